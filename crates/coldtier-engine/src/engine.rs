@@ -10,6 +10,7 @@ use crate::lifecycle::copy_queue::CopyQueue;
 use crate::maintenance::{MaintenanceTimers, sweep, sweep_schedule};
 use crate::query::snapshot_pins::SnapshotPins;
 use crate::registry::Registry;
+use crate::write::UnchangedRowCache;
 use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership};
 
 /// The namespaces of one node.
@@ -24,6 +25,7 @@ pub struct Engine {
     pub(crate) copy_queue: CopyQueue,
     pub(crate) maintenance_timers: MaintenanceTimers,
     pub(crate) running_sweeps: sweep::RunningSweeps,
+    pub(crate) unchanged_rows: UnchangedRowCache,
     pub(crate) snapshot_pins: SnapshotPins,
     pub(crate) swap_ids: SwapIdGenerator,
     pub(crate) write_order: WriteOrder,
@@ -46,6 +48,7 @@ impl Engine {
             copy_queue: CopyQueue::default(),
             maintenance_timers: MaintenanceTimers::default(),
             running_sweeps: sweep::RunningSweeps::default(),
+            unchanged_rows: UnchangedRowCache::default(),
             snapshot_pins: SnapshotPins::default(),
             swap_ids: SwapIdGenerator::new(&runtime),
             write_order: WriteOrder::default(),

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 
 use self::build::{check_build_size, estimate_staged_size};
 use self::prebuild::PrebuildState;
+pub(crate) use self::resolve::unchanged_rows::UnchangedRowCache;
 use self::resolve::{Resolution, RowOperations};
 use self::serial::SerialWrite;
 use crate::commit::{

@@ -2,7 +2,7 @@
 //!
 //! Writes pay for these lookups so that a query never has to ask whether an id was overwritten.
 
-mod unchanged_rows;
+pub(super) mod unchanged_rows;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +17,7 @@ use coldtier_runtime::BlockingClass;
 use futures::future::{try_join, try_join3};
 use roaring::RoaringBitmap;
 
-use self::unchanged_rows::remove_unchanged_rows;
+use self::unchanged_rows::{ChangeSearch, MATCH_BYTES_MAX};
 use super::prebuild::PrebuiltView;
 use super::rows::{
     RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids, read_ids,
@@ -66,12 +66,17 @@ impl RowOperations {
         }
     }
 
-    /// Returns the pool of [`find_targets`] in a namespace of `row_count` rows, if it needs one. On
-    /// a busy node, each handoff to a pool delays the group by several queries.
-    pub(super) fn select_lookup_pool(&self, row_count: u64) -> Option<BlockingClass> {
+    /// Returns the pool of [`find_targets`] in a namespace of `row_count` rows and `stored_bytes`, if
+    /// it needs one. On a busy node, each handoff to a pool delays the group by several queries.
+    pub(super) fn select_lookup_pool(
+        &self,
+        row_count: u64,
+        stored_bytes: u64,
+    ) -> Option<BlockingClass> {
         let filters = [self.bound.delete_by_filter.as_ref(), self.get_patch_filter()];
+        let is_large = row_count > PATCH_BY_FILTER_ROW_COUNT_MAX || stored_bytes > MATCH_BYTES_MAX;
         if filters.into_iter().flatten().any(|filter| is_filter_expensive(filter, row_count))
-            || (self.has_partial_patch() && row_count > PATCH_BY_FILTER_ROW_COUNT_MAX)
+            || (self.has_partial_patch() && is_large)
         {
             return Some(BlockingClass::Throttled);
         }
@@ -219,6 +224,7 @@ pub(super) async fn find_targets(
     reader: &Reader,
     operations: &RowOperations,
     prebuilt: PrebuiltView,
+    search: &ChangeSearch,
 ) -> Result<Targets> {
     let bound = &operations.bound;
     let ids: Vec<Id> = operations.list_ids().map(|(id, _)| id.clone()).collect();
@@ -240,13 +246,16 @@ pub(super) async fn find_targets(
         .min(PATCH_BY_FILTER_ROW_COUNT_MAX);
     let (allow_partial, mut unchanged_rows) =
         (operations.allow_partial_patch, patched_rows.clone());
-    if let Some((_, patch)) = &bound.patch_by_filter
-        && allow_partial
-        && count_rows(&patched_rows) > row_count_max
-    {
-        remove_unchanged_rows(snapshot, reader, patch, &mut patched_rows, row_count_max).await?;
-    }
+    let is_search_complete = match bound.patch_by_filter.as_ref().filter(|_| allow_partial) {
+        Some((_, patch)) => {
+            search
+                .remove_unchanged_rows(snapshot, reader, patch, &mut patched_rows, row_count_max)
+                .await?
+        }
+        None => true,
+    };
     unchanged_rows.iter_mut().zip(&patched_rows).for_each(|(rows, patched)| *rows -= patched);
+    let row_count_max = if is_search_complete { row_count_max } else { 0 };
     has_remaining |=
         limit_rows(&mut patched_rows, "patch_by_filter", row_count_max, allow_partial)?;
     for address in &mut addresses {

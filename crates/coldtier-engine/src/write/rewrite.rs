@@ -9,6 +9,7 @@ use coldtier_index::segment::Snapshot;
 use coldtier_runtime::{BlockingClass, Instant};
 
 use super::build::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};
+use super::resolve::unchanged_rows::ChangeSearch;
 use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
 use super::rows::{count_rows, read_ids};
 use super::staging::PatchStaging;
@@ -70,11 +71,18 @@ impl PreparedWrite {
         segments: &[HeadSegment],
     ) -> CommitResult<Arc<Targets>> {
         let row_count = segments.iter().map(HeadSegment::count_rows).sum();
-        let pool = self.adjust_pool(self.operations.select_lookup_pool(row_count));
+        let stored_bytes = segments.iter().map(HeadSegment::get_stored_bytes).sum();
+        let pool = self.adjust_pool(self.operations.select_lookup_pool(row_count, stored_bytes));
         let prebuilt = self.view_prebuilt_rows(segments);
         let needs_matches = scope.position.is_some_and(|position| position.needs_matches());
+        let search = ChangeSearch {
+            engine: scope.engine.clone(),
+            name: scope.namespace.name.clone(),
+            segment_ids: segments.iter().map(|segment| segment.id).collect(),
+            deadline: scope.compute_intermediate_deadline(READ_TIME_SHARE),
+        };
         let find = |snapshot, reader, operations: Arc<_>| async move {
-            let targets = find_targets(&snapshot, &reader, &operations, prebuilt).await?;
+            let targets = find_targets(&snapshot, &reader, &operations, prebuilt, &search).await?;
             let matches = needs_matches.then(|| targets.collect_matches());
             let ids = match matches.filter(|rows| count_rows(rows) <= COMPARED_MATCH_COUNT_MAX) {
                 Some(rows) => Some(read_ids(&snapshot, &reader, &rows).await?),

@@ -43,10 +43,10 @@ pub(super) fn limit_rows(
     Ok(row_count > row_count_max)
 }
 
-/// Keeps `row_count_max` of `rows`: those of the last segments, with the lowest ordinals.
+/// Keeps the first `row_count_max` of `rows`, in the order in which their batches are read.
 pub(super) fn truncate_rows(rows: &mut [RoaringBitmap], row_count_max: u64) {
     let mut excess_count = count_rows(rows).saturating_sub(row_count_max);
-    for ordinals in rows {
+    for ordinals in rows.iter_mut().rev() {
         let removed_count = excess_count.min(ordinals.len());
         ordinals.remove_biggest(removed_count);
         excess_count -= removed_count;

@@ -256,3 +256,33 @@ async fn running_large_patch_stores_no_purged_row() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeats_of_a_partial_patch_continue_a_slow_search_for_changed_rows() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    // No index compares an array.
+    let create_tags = |tag| Value::Array(vec![Value::Int(tag)]);
+    let create_tagged_row = |id| create_row(id, "tags", create_tags((id < 159_990).into()));
+    let upserts = (0..160_000).map(create_tagged_row).collect();
+    node.write_rows(WriteRequest { upserts, ..Default::default() }).await.unwrap();
+    let request = WriteRequest {
+        patch_by_filter: Some((Filter::And(Vec::new()), vec![("tags".into(), create_tags(1))])),
+        patch_by_filter_allow_partial: true,
+        ..Default::default()
+    };
+    // Each call has time for one batch of 50,000 rows.
+    for has_remaining in [true, true, true, false] {
+        let mut is_first = true;
+        fixture.select_slow_functions(move |class| {
+            class == BlockingClass::Throttled && std::mem::take(&mut is_first)
+        });
+        let mut options = node.create_options();
+        options.deadline = options.deadline + SLOW_FUNCTION_DURATION;
+        let outcome = node.engine.write_rows(&node.name, request.clone(), options).await.unwrap();
+        assert_eq!(outcome.row_counts.has_remaining, has_remaining);
+    }
+    let filter = Filter::Attribute("tags".into(), Predicate::In(vec![Value::Int(0)]));
+    let query = create_query(create_id_ranking(), Some(filter), &[]);
+    assert_eq!(node.query_rows(query, Default::default()).await.unwrap().0.len(), 0);
+}
