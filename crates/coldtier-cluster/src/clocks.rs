@@ -45,6 +45,20 @@ impl PeerClocks {
             offsets.retain(|_, offset| measured_at - offset.measured_at < OFFSET_RETENTION);
         }
     }
+
+    /// Returns the most by which the wall clock of `peer` trails this node's, if that was measured
+    /// recently. It is negative for a clock that is ahead.
+    pub(crate) fn get_lag_ms(&self, peer: Incarnation, now: Instant) -> Option<i64> {
+        let offset = *self.0.lock().get(&peer)?;
+        (now - offset.measured_at < OFFSET_RETENTION).then_some(offset.min_ms.saturating_neg())
+    }
+
+    /// Returns the largest time by which the wall clock of a recent peer is known to trail this node's.
+    pub(crate) fn get_largest_lag_ms(&self, now: Instant) -> i64 {
+        let offsets = self.0.lock();
+        let recent = offsets.values().filter(|offset| now - offset.measured_at < OFFSET_RETENTION);
+        recent.map(|offset| offset.max_ms.saturating_neg()).fold(0, i64::max)
+    }
 }
 
 impl Cluster {
@@ -54,13 +68,5 @@ impl Cluster {
         let offset = self.context.peers.clocks.0.lock().get(&member.incarnation).copied();
         let offset_ms = offset.map_or(0, |offset| offset.min_ms.midpoint(offset.max_ms));
         self.context.runtime.get_unix_time_ms().saturating_add(offset_ms)
-    }
-
-    /// Returns the largest time by which the wall clock of a recent peer is known to trail this node's.
-    pub fn get_clock_lag(&self) -> Duration {
-        let (offsets, now) = (self.context.peers.clocks.0.lock(), self.context.runtime.now());
-        let recent = offsets.values().filter(|offset| now - offset.measured_at < OFFSET_RETENTION);
-        let offset_ms = recent.map(|offset| offset.max_ms).min().unwrap_or(0);
-        Duration::from_millis(offset_ms.min(0).unsigned_abs())
     }
 }

@@ -15,6 +15,7 @@ mod clocks;
 mod cluster;
 mod connection_check;
 mod context;
+mod former_owners;
 mod forwarded_writes;
 mod lease;
 mod links;

@@ -39,6 +39,12 @@ pub trait Ownership: Send + Sync {
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
 
+    /// Returns the latest time at which a former owner of `slot` can have read `unix_time_ms` from its
+    /// wall clock for a commit, or `None` if no recent one is known.
+    fn convert_commit_time(&self, _slot: u16, _unix_time_ms: i64) -> Option<Instant> {
+        None
+    }
+
     /// Returns the newest format version that every member of the cluster reads.
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::LATEST

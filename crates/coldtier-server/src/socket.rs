@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::ClientConnection;
-pub(crate) use client_probe::{ClientProbe, ProbedStream};
+pub(crate) use client_probe::{ClientConfirmation, ClientProbe, ProbedStream};
 use tcp_state::read_tcp_state;
 
 /// The descriptors for storage connections and cache files, besides an eighth of all for the

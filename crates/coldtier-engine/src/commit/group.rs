@@ -15,7 +15,7 @@ use super::{
 use crate::engine::create_context;
 use crate::head::{Contents, Head, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, Result, RowCounts, WriteOptions, WriteOutcome};
+use crate::{Engine, EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
 const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
@@ -45,6 +45,10 @@ impl PendingCommit {
     /// Makes later writes wait for this one only if it will be submitted again.
     fn record_result<T>(&self, result: &CommitResult<T>) {
         self.set_stage(match result {
+            // Its entry node sends it again.
+            Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {
+                WriteStage::Preparing
+            }
             Ok(_) | Err(CommitError::Failed(_)) => WriteStage::Resolved,
             Err(_) => WriteStage::Preparing,
         });
@@ -131,6 +135,8 @@ impl Engine {
         // The replay check follows the read of `base` and the choice of the group. No delay after it
         // can reorder writes: a later one joins a later group, or makes this swap fail.
         self.refuse_inadmissible(group);
+        // The next owner compares this time with the arrival of a write that the waits have refused.
+        let scope = &CommitScope { now_ms: self.runtime.get_unix_time_ms(), ..*scope };
 
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;

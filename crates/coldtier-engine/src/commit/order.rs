@@ -1,6 +1,7 @@
 //! Commits overlapping writes in their order of arrival, so that a write whose client has left
 //! unnoticed cannot overwrite a newer one. See `journal/loss-8-abandoned-write.md`.
 
+mod handover;
 mod wait;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +15,6 @@ use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::receipt::get_latest_write_time_ms;
 use super::{CommitError, CommitResult, CommitScope, Footprint};
 use crate::head::Head;
 use crate::{
@@ -47,9 +47,6 @@ pub trait WriteOrigin: Send + Sync {
 
     /// Returns whether that node now waits for the response for another `extension`.
     async fn extend_deadline(&self, extension: Duration) -> bool;
-
-    /// Returns the largest time by which a peer's wall clock is known to trail that of this node.
-    fn get_clock_lag(&self) -> Duration;
 }
 
 /// The pending and recently applied writes of a node.
@@ -111,6 +108,8 @@ struct OrderState {
     /// When this node, as the owner, last applied a write.
     applied_at: Instant,
     protected: Vec<ProtectedWrite>,
+    /// The footprint of the latest applied write of a pipeline, which its unread ones may share.
+    pipelined_footprint: Weak<Footprint>,
 }
 
 /// An overtaken write whose retry is expected.
@@ -130,6 +129,14 @@ struct PendingWrite {
     extended_deadline: Instant,
     is_overtaken: bool,
     is_client_confirmed: bool,
+    /// Its entry node has routed it before the client acknowledged the first probe.
+    requires_confirmation: bool,
+    /// It stands for the unread writes of a pipeline.
+    is_placeholder: bool,
+    /// It has arrived together with such a placeholder.
+    is_pipelined: bool,
+    /// It stands for a write that this node has returned to its entry node.
+    is_returned: bool,
     /// Its preparation outlasts the wait of other writes, so an overlapping one must not overtake it.
     is_protected: bool,
     /// A schema change has invalidated such a preparation, so further ones count as overlapping.
@@ -197,21 +204,15 @@ impl OrderRegistration {
         self.0.update_write(|write| write.is_stalled = write.origin.is_none());
     }
 
+    /// Makes the write probe its client before its commit. If that fails, it fails with
+    /// [`OwnershipError::NotOwner`], so that its entry node may wait longer and send it again.
+    pub fn require_confirmation(&self) {
+        self.0.update_write(|write| write.requires_confirmation = true);
+    }
+
     /// Records that the body of the write has arrived from `origin`.
     pub fn set_origin(&self, origin: Arc<dyn WriteOrigin>) {
         self.0.update_write(|write| (write.origin, write.is_stalled) = (Some(origin), false));
-    }
-
-    /// Fails if this node has applied a newer write that this one could undo on another owner.
-    /// Otherwise returns the [`WriteArrival::routed_at`] for that owner.
-    pub fn check_handover(&self) -> Result<Instant> {
-        let WritePosition { order, key } = &self.0;
-        let state = order.state.lock();
-        let write = &state.pending[key];
-        match state.is_overtaken(*key, write) {
-            true => Err(EngineError::WriteOvertaken(order.name.clone())),
-            false => Ok(write.routed_at.max(state.applied_at)),
-        }
     }
 }
 
@@ -236,17 +237,27 @@ impl OrderState {
     /// Returns an earlier write that must reach `stage` before the write `key` does.
     fn find_predecessor(&self, key: OrderKey, stage: WriteStage) -> Option<&PendingWrite> {
         let write = self.pending.get(&key)?;
-        let mut earlier = self.pending.range(..key).rev().map(|(_, other)| other);
-        earlier.find(|other| {
+        let predecessor = self.pending.range(..key).rev().find(|(other_key, other)| {
             other.stage < stage
                 && match (write.wait_policy, write.overlaps_write(other)) {
+                    (_, overlap) if other.is_returned => {
+                        overlap != Some(false) && key.0 - other_key.0 > REORDERING_TOLERANCE
+                    }
                     (WaitPolicy::Never, _) => false,
                     (_, Some(is_overlapping)) => is_overlapping,
                     (WaitPolicy::AnyUnboundWrite, None) => true,
                     (WaitPolicy::PossibleOverlap, None) => !other.is_stalled,
-                    (WaitPolicy::KnownOverlap, None) => false,
+                    (WaitPolicy::KnownOverlap, None) => {
+                        other.is_placeholder && self.overlaps_pipelined_write(write)
+                    }
                 }
-        })
+        });
+        predecessor.map(|(_, other)| other)
+    }
+
+    fn overlaps_pipelined_write(&self, write: &PendingWrite) -> bool {
+        let footprints = write.footprint.as_ref().zip(self.pipelined_footprint.upgrade());
+        footprints.is_some_and(|(footprint, other)| footprint.overlaps_footprint(&other))
     }
 
     fn list_unresolved_writes(
@@ -403,15 +414,9 @@ impl WritePosition {
 
     /// Fails unless the write may be the next one that a group applies to `base`.
     pub(super) fn check_order(&self, scope: &CommitScope<'_>, base: &Head) -> CommitResult<()> {
-        let CommitScope { engine, namespace, .. } = *scope;
-        let (now, state) = (engine.runtime.now(), &mut *self.order.state.lock());
-        let write = state.pending.get(&self.key).ok_or(EngineError::DeadlineExceeded)?;
+        let state = &mut *self.order.state.lock();
         if base.log.snapshot_version > state.snapshot_version {
-            let clock_lag = write.origin.as_ref().map_or(Duration::ZERO, |o| o.get_clock_lag());
-            // Unlike the head's wall-clock time, this bound holds whatever the clock offsets.
-            let activated_at = engine.ownership.get_activation_time(namespace.slot).unwrap_or(now);
-            let written_at = estimate_write_time(engine, base, clock_lag)
-                .min(activated_at.max(self.order.created_at));
+            let written_at = self.order.estimate_write_time(scope, base);
             state.untracked_write_at = state.untracked_write_at.max(written_at);
             state.snapshot_version = base.log.snapshot_version;
         }
@@ -454,17 +459,6 @@ impl WriteOptions {
     }
 }
 
-/// Converts the time of the last write of `head` to this node's monotonic clock. The wall clock of its
-/// owner may trail by `clock_lag`.
-fn estimate_write_time(engine: &Engine, head: &Head, clock_lag: Duration) -> Instant {
-    let now_ms = engine.runtime.get_unix_time_ms();
-    let age_ms = now_ms.saturating_sub(match &head.contents {
-        Some(contents) => contents.updated_at_ms,
-        None => get_latest_write_time_ms(&head.log, now_ms),
-    });
-    engine.runtime.now() - Duration::from_millis(age_ms.max(0) as u64).saturating_sub(clock_lag)
-}
-
 impl Engine {
     /// Gives a write to namespace `name` its position. Call it before any work that may take long.
     pub fn register_write(&self, name: &NamespaceName, arrival: WriteArrival) -> OrderRegistration {
@@ -490,14 +484,19 @@ impl Engine {
         OrderRegistration(WritePosition { order, key })
     }
 
-    /// Makes every later write to namespace `name` wait for unread ones that have also arrived.
+    /// Makes later writes to namespace `name` wait, as for any unparsed write, for the unread ones
+    /// that follow the registered write with `arrival` on its connection.
     pub fn register_unread_writes(
         &self,
         name: &NamespaceName,
         arrival: WriteArrival,
     ) -> OrderRegistration {
         let registration = self.register_write(name, arrival);
-        registration.0.set_footprint(Footprint::create_global());
+        let WritePosition { order, key } = &registration.0;
+        for (other_key, write) in order.state.lock().pending.range_mut((key.0, 0)..=*key) {
+            (write.is_placeholder, write.is_pipelined) =
+                (write.is_placeholder || other_key == key, true);
+        }
         registration
     }
 
@@ -519,6 +518,9 @@ impl Engine {
             let write = state.pending.get_mut(&position.key);
             let footprint = write.as_ref().and_then(|write| write.footprint.clone());
             let footprint = footprint.unwrap_or_else(|| Arc::new(Footprint::create_global()));
+            if write.as_ref().is_some_and(|write| write.is_pipelined) {
+                state.pipelined_footprint = Arc::downgrade(&footprint);
+            }
             let passed_keys = write.and_then(|write| write.passed_keys.take()).unwrap_or_default();
             let byte_count =
                 footprint.count_bytes() + size_of_val(&passed_keys[..]) + ENTRY_OVERHEAD_BYTES;

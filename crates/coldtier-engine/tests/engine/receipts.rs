@@ -11,7 +11,7 @@ use crate::harness::*;
 const RECEIPT_COUNT_MAX: usize = 4;
 
 /// Adds an offset to the wall clock.
-pub(crate) struct OffsetPlatform(pub(crate) VirtualPlatform, pub(crate) Duration);
+struct OffsetPlatform(VirtualPlatform, Duration);
 
 impl Platform for OffsetPlatform {
     fn now(&self) -> Instant {

@@ -7,11 +7,9 @@ use coldtier_engine::{EngineError, OrderRegistration, Result, WriteArrival, Writ
 use coldtier_index::model::{
     AttributeChange, Comparison, DeclaredType, Filter, Predicate, ScalarType, Value, WriteRequest,
 };
-use coldtier_runtime::{Runtime, VirtualPlatform};
 use tokio::time::timeout;
 
 use crate::harness::*;
-use crate::receipts::OffsetPlatform;
 
 fn register_write(node: &TestNode, age_seconds: u64) -> OrderRegistration {
     let time = node.runtime.now() - Duration::from_secs(age_seconds);
@@ -220,19 +218,55 @@ async fn write_that_is_bound_again_does_not_undo_a_newer_deletion() {
     assert_eq!(node.get_metadata().await.row_count, 1);
 }
 
-/// The successor has no measurement of its predecessor's clock, so it trusts the time in the head.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a lag of 20 s hid the newer write")]
-async fn unmeasured_clock_lag_does_not_hide_a_newer_write_of_a_failed_owner() {
-    for lag_seconds in [0, 20] {
-        let platform = OffsetPlatform(VirtualPlatform::new(1), Duration::from_secs(lag_seconds));
-        let mut node = TestNode::start_owner().await;
-        sleep_seconds(5).await;
-        write_in_order(&node, create_tagged_upsert(1, Value::Null), 0).await.unwrap();
-        node.runtime = Runtime::new(platform);
-        let successor = node.fail_over().await;
-        let result = write_in_order(&successor, create_tagged_upsert(1, Value::Null), 3).await;
-        let is_refused = matches!(result, Err(EngineError::WriteOvertaken(_)));
-        assert!(is_refused, "a lag of {lag_seconds} s hid the newer write");
-    }
+async fn pipeline_blocks_other_rows_only_as_long_as_an_unparsed_write() {
+    let node = TestNode::start_owner().await;
+    let create_write = |id| create_tagged_upsert(id, Value::Null);
+    write_in_order(&node, create_write(0), 0).await.unwrap();
+    let now = node.runtime.now();
+    let arrival = WriteArrival { arrived_at: now, routed_at: now };
+    let first = node.engine.register_write(&node.name, arrival);
+    let _unread = node.engine.register_unread_writes(&node.name, arrival);
+    let options = WriteOptions { position: Some(first.get_position()), ..node.create_options() };
+    node.engine.write_rows(&node.name, create_write(1), options).await.unwrap();
+
+    let upsert = |id| timeout(Duration::from_secs(3), write_in_order(&node, create_write(id), 0));
+    upsert(2).await.expect("the disjoint write waited").unwrap();
+    upsert(1).await.expect_err("the write of the pipeline's row did not wait");
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_write_does_not_follow_a_newer_one_that_its_former_owner_commits_later() {
+    let node = TestNode::start_owner().await;
+    let create_write = |id| create_tagged_upsert(id, Value::Null);
+    write_in_order(&node, create_write(0), 0).await.unwrap();
+    sleep_seconds(1).await;
+    let [unparsed, older] = [(); 2].map(|()| register_write(&node, 0));
+    let options = WriteOptions { position: Some(older.get_position()), ..node.create_options() };
+    let bind = node.engine.write_rows(&node.name, create_write(1), options);
+    timeout(Duration::from_secs(1), bind).await.unwrap_err();
+    drop(unparsed);
+    write_in_order(&node, create_write(2), 0).await.unwrap();
+    let routed_at = node.engine.check_handover(&older).unwrap();
+    let arrival = WriteArrival { arrived_at: older.get_arrival_time(), routed_at };
+    drop(older);
+    write_in_order(&node, create_write(1), 0).await.unwrap();
+
+    let node = node.fail_over().await;
+    let resent = node.engine.register_write(&node.name, arrival);
+    let options = WriteOptions { position: Some(resent.get_position()), ..node.create_options() };
+    let result = node.engine.write_rows(&node.name, create_write(1), options).await;
+    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+}
+
+/// The rows of an unread request are unknown.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the disjoint write waited")]
+async fn disjoint_write_does_not_wait_for_a_pipeline() {
+    let node = TestNode::start_owner().await;
+    let now = node.runtime.now();
+    let arrival = WriteArrival { arrived_at: now, routed_at: now };
+    let _unread = node.engine.register_unread_writes(&node.name, arrival);
+    let write = write_in_order(&node, create_tagged_upsert(1, Value::Null), 0);
+    timeout(Duration::from_secs(1), write).await.expect("the disjoint write waited").unwrap();
 }

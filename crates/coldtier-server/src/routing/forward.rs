@@ -51,6 +51,9 @@ pub(super) struct ForwardedWrite {
     /// `None` from releases before 0.3.
     pub(super) age: Option<WriteAge>,
     pub(super) pipeline: Option<PipelineState>,
+    /// The client has not acknowledged its probe yet, so the owner must ask for one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) requires_confirmation: bool,
 }
 
 /// A client's connection, and whether a write arrived on it before the previous response.

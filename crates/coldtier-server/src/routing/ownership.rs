@@ -46,6 +46,10 @@ impl Ownership for ClusterOwnership {
         }
     }
 
+    fn convert_commit_time(&self, slot: u16, unix_time_ms: i64) -> Option<Instant> {
+        self.cluster.convert_commit_time(slot, unix_time_ms)
+    }
+
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::from_number(self.cluster.get_map().get_format_version())
             .expect("a node accepts no map beyond its `format_version_max`")

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Routing;
 use super::authentication::{create_rejection, receive_message};
-use super::write::OwnerRequest;
+use super::write::{OwnerRequest, PolledReply};
 use crate::api::ApiError;
 use crate::replication::HeadCheck;
 
@@ -48,6 +48,9 @@ pub(crate) enum PeerMessage {
     PrefetchHead { name: NamespaceName },
     /// Asks the owner which objects it has pinned. The reply is an `Option<Vec<String>>` of keys.
     ListPinnedKeys { name: NamespaceName, incarnation: u64 },
+    /// Asks for the next request about a write that the draining sender has forwarded. The reply is
+    /// an `Option<(u64, OwnerRequest)>`.
+    PollOwner { commit_id: u128, reply: Option<PolledReply> },
 }
 
 pub(super) async fn handle_peer_message(
@@ -93,6 +96,9 @@ async fn answer_message(
         }
         PeerMessage::AskEntryNode { commit_id, request } => {
             encode_message(&routing.routed_writes.answer_request(commit_id, request).await)
+        }
+        PeerMessage::PollOwner { commit_id, reply } => {
+            encode_message(&routing.answer_poll(commit_id, reply).await)
         }
         PeerMessage::PrefetchHead { name } => {
             routing.engine.confirm_head(&name).await?;

@@ -4,6 +4,7 @@
 mod arrival;
 mod owner_requests;
 mod pipeline;
+mod request_polling;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,16 +16,18 @@ use coldtier_engine::{EngineError, OrderRegistration, OwnershipError, WriteArriv
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
-use self::arrival::ForwardedArrival;
+use self::arrival::{ForwardedArrival, create_connection_error};
 use self::owner_requests::EntryNode;
 pub(crate) use self::owner_requests::{OwnerRequest, RoutedWrites};
 pub(crate) use self::pipeline::Pipelines;
+pub(crate) use self::request_polling::PolledReply;
 use super::forward::{
     CHECKED_TIME_HEADER, ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal,
 };
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, is_clone_request};
+use crate::socket::ClientConfirmation;
 
 /// The time in which a write gets its response, plus one second per `BODY_BYTES_PER_SECOND` up
 /// to `STAGING_TIME_MAX`. A bulk write may queue behind other builds and wait for a merge.
@@ -62,13 +65,13 @@ impl Routing {
             deadline: self.runtime.now() + timeout,
             guard: Arc::new(guard),
         };
-        let arrival = self.confirm_arrival(&mut request, options.deadline).await?;
+        let (arrival, confirmation) = self.confirm_arrival(&mut request, options.deadline).await?;
         let deadline = Arc::new(Mutex::new(options.deadline));
         let serve_owner = self.serve_owner_requests(&request, options.commit_id, &deadline);
         tokio::select! {
             biased;
             never = serve_owner => match never {},
-            result = self.repeat_attempts(&request, options, arrival, &deadline) => result,
+            result = self.repeat_attempts(&request, options, arrival, confirmation, &deadline) => result,
         }
     }
 
@@ -77,14 +80,16 @@ impl Routing {
         request: &NamespaceRequest,
         mut options: WriteOptions,
         mut arrival: WriteArrival,
+        mut confirmation: Option<ClientConfirmation>,
         deadline: &SharedDeadline,
     ) -> Result<Response, ApiError> {
         while self.runtime.now() < options.deadline {
             self.check_write(&options).map_err(convert_error)?;
             let map = self.cluster.get_map();
-            if let Some(response) =
-                self.attempt_write(request, &options, &mut arrival, deadline, &map).await?
-            {
+            let is_deferred = confirmation.is_some();
+            let attempt =
+                self.attempt_write(request, &options, &mut arrival, is_deferred, deadline, &map);
+            if let Some(response) = attempt.await? {
                 let is_forwarded =
                     map.get_slot(request.key_slot).owner != Some(self.cluster.get_incarnation());
                 if request.is_operation(NamespaceOperation::Purge)
@@ -96,6 +101,14 @@ impl Routing {
                 return Ok(response);
             }
             options.deadline = *deadline.lock();
+            if let Some(confirmation) = confirmation.take()
+                && !matches!(
+                    self.runtime.run_until(options.deadline, confirmation).await,
+                    Ok(Ok(()))
+                )
+            {
+                return Err(create_connection_error());
+            }
             let map_changed = self.cluster.wait_for_newer_map(map.get_epoch());
             let _ = self.runtime.run_until(self.runtime.now() + RETRY_INTERVAL, map_changed).await;
         }
@@ -132,6 +145,7 @@ impl Routing {
         request: &NamespaceRequest,
         options: &WriteOptions,
         arrival: &mut WriteArrival,
+        requires_confirmation: bool,
         deadline: &SharedDeadline,
         map: &RoutingMap,
     ) -> Result<Option<Response>, ApiError> {
@@ -142,12 +156,15 @@ impl Routing {
         let pipeline = request.parts.extensions.get().copied();
         if owner.incarnation == incarnation {
             let registration = self.register_write(request, *arrival);
+            if requires_confirmation {
+                registration.iter().for_each(OrderRegistration::require_confirmation);
+            }
             let _pipeline = self.register_pipeline(&request.name, incarnation, pipeline, *arrival);
             let response =
                 self.write_locally(request, options.clone(), registration.as_ref(), None).await;
             if response.is_none() {
                 if let Some(registration) = registration {
-                    arrival.routed_at = registration.check_handover()?;
+                    arrival.routed_at = self.engine.check_handover(&registration)?;
                 }
                 self.discount_attempt(request, map, started_at, deadline);
             }
@@ -165,6 +182,7 @@ impl Routing {
             timeout: options.deadline - self.runtime.now(),
             age: Some(self.measure_write_age(*arrival, owner)),
             pipeline,
+            requires_confirmation,
         };
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
@@ -182,6 +200,7 @@ impl Routing {
             biased;
             outcome = self.forward_request(request, owner, header) => outcome,
             never = registration.announce_write(owner) => match never {},
+            never = self.poll_owner_requests(owner, options.commit_id) => match never {},
             () = self.wait_until_fenced(owner) => {
                 ForwardOutcome::Unknown("the owner left the cluster before it answered".into())
             }
@@ -304,7 +323,7 @@ impl Routing {
         };
         let mut refusal = create_refusal(self.cluster.get_map().get_epoch(), convert_error(error));
         if let Some(registration) = registration {
-            let checked_time = match registration.check_handover() {
+            let checked_time = match self.engine.check_handover(registration) {
                 Ok(routed_at) => routed_at - registration.get_arrival_time(),
                 Err(error) => return ApiError::from(error).into_response(),
             };

@@ -11,6 +11,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -35,6 +36,10 @@ static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
 /// No event reports an acknowledgement, so its wait polls at intervals that grow between these.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(20);
+
+/// Completes once the client has shown that it waited for its request at some time after
+/// [`ClientProbe::start_confirmation`]. It may have left since.
+pub(crate) type ClientConfirmation = BoxFuture<'static, io::Result<()>>;
 
 /// A stream that omits from the next response what a [`ClientProbe`] has sent of it.
 pub(crate) struct ProbedStream<S> {
@@ -95,18 +100,16 @@ impl ClientProbe {
             && self.state.upgrade().is_some_and(|state| state.lock().has_responded)
     }
 
-    /// Completes once the client has shown that it waited for the request that was just read at some
-    /// time after this call began. It may have left since.
-    /// Returns the time for which that request had been in the kernel before this call.
-    pub(crate) async fn confirm_client(&self) -> io::Result<Duration> {
+    /// Returns the time for which the request that was just read had been in the kernel, and the
+    /// confirmation of its client.
+    pub(crate) fn start_confirmation(self) -> io::Result<(Duration, ClientConfirmation)> {
         let tcp = self.read_state()?;
-        if tcp.time_since_send >= UNPROBED_DELAY_MAX
+        let may_be_late = tcp.time_since_send >= UNPROBED_DELAY_MAX
             || tcp.has_retransmitted
-            || tcp.has_unacknowledged_bytes
-        {
-            self.send_probe().await?;
-        }
-        Ok(tcp.time_since_receive)
+            || tcp.has_unacknowledged_bytes;
+        let confirmation =
+            async move { if may_be_late { self.send_probe().await } else { Ok(()) } };
+        Ok((tcp.time_since_receive, confirmation.boxed()))
     }
 
     /// Completes once the client has acknowledged further bytes of the response, which must not start
@@ -114,13 +117,16 @@ impl ClientProbe {
     pub(crate) async fn send_probe(&self) -> io::Result<()> {
         let state = self.state.upgrade().ok_or(ErrorKind::NotConnected)?;
         self.wait_until(|_| !state.lock().is_unflushed).await?;
-        let offset = state.lock().prefix_length;
-        let bytes = RESPONSE_PREFIX.get(offset..offset + PROBE_LENGTH);
-        for byte in bytes.ok_or(ErrorKind::QuotaExceeded)?.chunks(1) {
-            let write =
-                poll_fn(|context| Pin::new(&mut state.lock().stream).poll_write(context, byte));
-            let length = write.await?;
-            state.lock().prefix_length += length;
+        for _ in 0..PROBE_LENGTH {
+            // Another probe of the request may advance `prefix_length` between two polls.
+            let write_byte = poll_fn(|context| {
+                let state = &mut *state.lock();
+                let byte = RESPONSE_PREFIX.get(state.prefix_length..=state.prefix_length);
+                let byte = byte.ok_or(ErrorKind::QuotaExceeded)?;
+                let result = Pin::new(&mut state.stream).poll_write(context, byte);
+                result.map_ok(|length| state.prefix_length += length)
+            });
+            write_byte.await?;
             poll_fn(|context| Pin::new(&mut state.lock().stream).poll_flush(context)).await?;
         }
         self.wait_until(|tcp| !tcp.has_unacknowledged_bytes).await

@@ -103,6 +103,33 @@ async fn write_whose_probe_is_acknowledged_late_does_not_overwrite_a_newer_one()
     late.await.unwrap().expect_err("the late write was applied");
 }
 
+/// Dropped packets delay the acknowledgement of the probe as a long round trip does. A stalled node
+/// may refuse an attempt, but not all of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn overlapping_writes_do_not_starve_a_client_with_a_long_round_trip() {
+    let _reservation = reserve_cluster_cores().await;
+    let (cluster, http) = (start_cluster(2, "instant").await, create_http_client());
+    wait_until_balanced(&cluster).await;
+    for node_url in cluster.get_node_urls() {
+        let (relay_url, socket) = start_relay(&node_url).await;
+        let write = |url: &str, value| write_value(http.post(format!("{url}{WRITE_PATH}")), value);
+        write(&relay_url, "initial").await.unwrap();
+        wait_until("the distant client's write commits", async || {
+            sleep(IDLE_TIME).await;
+            drop_incoming_packets(&socket);
+            let distant = tokio::spawn(write(&relay_url, "distant"));
+            sleep(Duration::from_millis(500)).await;
+            let newer = tokio::spawn(write(&node_url, "newer"));
+            sleep(Duration::from_millis(200)).await;
+            SockRef::from(&socket).detach_filter().unwrap();
+            let [distant, newer] = [distant.await.unwrap(), newer.await.unwrap()]
+                .map(|result| result.ok()?["snapshot_version"].as_u64());
+            distant.zip(newer).is_some_and(|(distant, newer)| distant <= newer)
+        })
+        .await;
+    }
+}
+
 /// The new owner cannot know the rows of its predecessor's last writes, or trust their times.
 #[tokio::test(flavor = "multi_thread")]
 async fn write_that_waits_for_a_failover_applies_only_if_its_client_is_connected() {

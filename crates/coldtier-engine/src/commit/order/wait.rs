@@ -6,7 +6,7 @@ use coldtier_runtime::Instant;
 
 use super::{OrderKey, OrderState, WaitPolicy, WritePosition, WriteStage};
 use crate::write::SMALL_BODY_BYTES;
-use crate::{Engine, EngineError, Result, WriteOptions};
+use crate::{Engine, EngineError, OwnershipError, Result, WriteOptions};
 
 /// The longest wait for an earlier write if it is unknown whether the two overlap.
 const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,7 +22,8 @@ impl OrderState {
         let later = (std::ops::Bound::Excluded(key), std::ops::Bound::Unbounded);
         write.origin.is_some()
             && !write.is_client_confirmed
-            && (key.0 < activated_at.max(self.forgotten_write_at)
+            && (write.requires_confirmation
+                || key.0 < activated_at.max(self.forgotten_write_at)
                 || self.applied.range(later).any(|(_, other)| other.may_overlap_write(write))
                 || self.pending.range(later).any(|(_, other)| {
                     other.passed_keys.is_some() && other.overlaps_write(write) != Some(false)
@@ -76,7 +77,11 @@ impl Engine {
         let needs_confirmation = order.state.lock().needs_confirmation(*key, activated_at);
         if needs_confirmation && let Some(origin) = position.get_origin() {
             if !origin.confirm_client().await? {
-                return Err(EngineError::WriteOvertaken(order.name.clone()));
+                let state = order.state.lock();
+                return Err(match state.pending.get(key) {
+                    Some(write) if write.requires_confirmation => OwnershipError::NotOwner.into(),
+                    _ => EngineError::WriteOvertaken(order.name.clone()),
+                });
             }
             position.update_write(|write| write.is_client_confirmed = true);
         }

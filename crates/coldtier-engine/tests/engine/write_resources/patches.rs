@@ -70,10 +70,6 @@ impl WriteOrigin for WaitingClient {
     async fn extend_deadline(&self, _: Duration) -> bool {
         true
     }
-
-    fn get_clock_lag(&self) -> Duration {
-        Duration::ZERO
-    }
 }
 
 #[tokio::test(start_paused = true)]

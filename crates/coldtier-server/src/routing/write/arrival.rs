@@ -7,13 +7,18 @@ use axum::body::HttpBody;
 use axum::extract::Request;
 use coldtier_cluster::Member;
 use coldtier_engine::{OrderRegistration, WriteArrival};
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 
 use super::pipeline::PipelineGuard;
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
 use crate::routing::forward::{ForwardHeader, PipelineState, WriteAge};
 use crate::routing::{NamespaceRequest, Routing};
-use crate::socket::ClientProbe;
+use crate::socket::{ClientConfirmation, ClientProbe};
+
+/// After this time without the client's acknowledgement, a write is routed and its owner probes the
+/// client. Otherwise newer writes, which wait only for a routed one, would always overtake it.
+const ENTRY_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A forwarded body counts as stalled after this time, plus one second per `TRANSFER_BYTES_PER_SECOND`.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -26,29 +31,43 @@ pub(super) struct ForwardedArrival {
     pub(super) _pipeline: Option<Arc<PipelineGuard>>,
 }
 
+pub(super) fn create_connection_error() -> ApiError {
+    let message = "the write was refused: the client's connection is closed or cut";
+    ApiError::new(ErrorKind::Unavailable, message)
+}
+
 impl Routing {
-    /// Returns the arrival of a client's write, or fails if that client may have left before it.
+    /// Returns the arrival of a client's write, and the confirmation of that client if it is still
+    /// pending. Fails if the client may have left before the arrival.
     pub(super) async fn confirm_arrival(
         &self,
         request: &mut NamespaceRequest,
         deadline: Instant,
-    ) -> Result<WriteArrival, ApiError> {
+    ) -> Result<(WriteArrival, Option<ClientConfirmation>), ApiError> {
         // The wait for the probe counts: the client may leave while its acknowledgement is lost.
         let (read_at, mut buffered_time) = (self.runtime.now(), Duration::ZERO);
+        let mut pending_confirmation = None;
         if let Some(probe) = request.parts.extensions.get::<ClientProbe>().cloned() {
             request.parts.extensions.insert(PipelineState {
                 connection_number: probe.get_connection_number(),
                 is_pipelined: probe.is_pipelined(),
             });
-            let Ok(Ok(time)) = self.runtime.run_until(deadline, probe.confirm_client()).await
-            else {
-                let message = "the write was refused: the client's connection is closed or cut";
-                return Err(ApiError::new(ErrorKind::Unavailable, message));
-            };
+            let (time, mut confirmation) =
+                probe.start_confirmation().map_err(|_| create_connection_error())?;
+            // Neither an owner of release 0.2 nor a purge probes the client.
+            let version = FormatVersion::from_number(self.cluster.get_map().get_format_version());
+            let may_defer = version.is_some_and(|version| version >= FormatVersion::V3)
+                && !request.is_operation(NamespaceOperation::Purge);
+            let timeout_at = if may_defer { read_at + ENTRY_PROBE_TIMEOUT } else { deadline };
+            match self.runtime.run_until(timeout_at, &mut confirmation).await {
+                Ok(Ok(())) => {}
+                Err(_) if may_defer => pending_confirmation = Some(confirmation),
+                _ => return Err(create_connection_error()),
+            }
             buffered_time = time;
         }
         let arrived_at = read_at - buffered_time;
-        Ok(WriteArrival { arrived_at, routed_at: arrived_at })
+        Ok((WriteArrival { arrived_at, routed_at: arrived_at }, pending_confirmation))
     }
 
     pub(super) fn measure_write_age(&self, arrival: WriteArrival, owner: &Member) -> WriteAge {
@@ -81,6 +100,9 @@ impl Routing {
             }
         });
         let registration = Arc::new(self.engine.register_write(&name, arrival));
+        if write.requires_confirmation {
+            registration.require_confirmation();
+        }
         let _pipeline =
             self.register_pipeline(&name, write.forwarder, write.pipeline, arrival).map(Arc::new);
 

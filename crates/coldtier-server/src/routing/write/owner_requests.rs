@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::SharedDeadline;
+use super::request_polling::QueuedRequests;
 use crate::routing::forward::ForwardedWrite;
 use crate::routing::{NamespaceRequest, PeerMessage, Routing};
 use crate::socket::ClientProbe;
 
 /// The longest wait for a client's acknowledgement, and for a forwarder's reply.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The reply tells whether the request has succeeded.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -29,9 +30,10 @@ pub(crate) enum OwnerRequest {
 
 type RequestSender = mpsc::UnboundedSender<(OwnerRequest, oneshot::Sender<bool>)>;
 
-/// The unanswered writes of this node's clients, by commit id.
+/// The unanswered writes of this node's clients, by commit id, and its requests about those of
+/// draining nodes.
 #[derive(Default)]
-pub(crate) struct RoutedWrites(Mutex<BTreeMap<u128, RequestSender>>);
+pub(crate) struct RoutedWrites(Mutex<BTreeMap<u128, RequestSender>>, pub(super) QueuedRequests);
 
 impl RoutedWrites {
     pub(crate) async fn answer_request(&self, commit_id: u128, request: OwnerRequest) -> bool {
@@ -82,8 +84,8 @@ pub(super) struct EntryNode {
 }
 
 impl EntryNode {
-    /// Returns `None` if the forwarder cannot be asked: it runs a release before 0.3, or it drains
-    /// and has closed its port. Another one that does not answer may send the write again.
+    /// Returns `None` if the forwarder runs a release before 0.3, and so cannot be asked. Another one
+    /// that does not answer may send the write again.
     async fn send_request(&self, request: OwnerRequest) -> Result<Option<bool>, OwnershipError> {
         let &Self { ref routing, commit_id, forwarded } = self;
         let Some(write) = forwarded else {
@@ -95,11 +97,12 @@ impl EntryNode {
         let map = routing.cluster.get_map();
         let forwarder = map.find_member(write.forwarder).ok_or(OwnershipError::NotOwner)?;
         let message = PeerMessage::AskEntryNode { commit_id, request };
-        match routing.send_message(forwarder, &message, routing.runtime.now() + REPLY_TIMEOUT).await
-        {
-            None if !forwarder.is_draining => Err(OwnershipError::NotOwner),
-            reply => Ok(reply),
-        }
+        let deadline = routing.runtime.now() + REPLY_TIMEOUT;
+        let reply = match routing.send_message(forwarder, &message, deadline).await {
+            None if forwarder.is_draining => routing.queue_owner_request(commit_id, request).await,
+            reply => reply,
+        };
+        reply.map(Some).ok_or(OwnershipError::NotOwner)
     }
 }
 
@@ -111,9 +114,5 @@ impl WriteOrigin for EntryNode {
 
     async fn extend_deadline(&self, extension: Duration) -> bool {
         self.send_request(OwnerRequest::ExtendDeadline(extension)).await == Ok(Some(true))
-    }
-
-    fn get_clock_lag(&self) -> Duration {
-        self.routing.cluster.get_clock_lag()
     }
 }

@@ -247,6 +247,7 @@ async fn delayed_write_does_not_follow_a_newer_one_after_two_moves() {
 /// A node's wall clock counts from its start, so that of `late_index` trails the others by `lag`.
 async fn start_cluster_with_offset(late_index: usize, lag: Duration) -> (TestCluster, [Client; 3]) {
     let mut cluster = TestCluster::new(0);
+    cluster.configure_node = Box::new(|config| config.engine.tail_bytes = 16 << 10);
     (0..3).filter(|&index| index != late_index).for_each(|i| cluster.start_nodes(i..i + 1));
     sleep(lag).await;
     cluster.start_nodes(late_index..late_index + 1);
@@ -280,6 +281,60 @@ async fn clock_offset_does_not_hide_a_newer_write_of_a_failed_owner() {
     cluster.kill_node(0);
     assert_eq!(older.await.unwrap(), Err("overloaded".into()));
     assert_eq!(clients[2].read_value().await, Ok(2));
+}
+
+/// Only a few of the nodes exchange heartbeats with the owner, and so measure its clock.
+async fn assert_unmeasured_lag_hides_no_write(lag: Duration) {
+    const NODE_COUNT: usize = 20;
+    let mut cluster = TestCluster::new(0);
+    cluster.start_nodes(1..NODE_COUNT);
+    sleep(lag).await;
+    cluster.start_nodes(0..1);
+    cluster.wait_until_converged().await;
+    sleep(Duration::from_secs(130)).await;
+    let (map, owner) = (cluster.read_map(), cluster.get_cluster(0).get_incarnation());
+    let is_owned = |name: &String| {
+        map.get_slot(coldtier_storage::keys::compute_slot(name)).owner == Some(owner)
+    };
+    let names = Vec::from_iter((0..200).map(|index| format!("tenant-{index}")).filter(is_owned));
+    let [direct, forwarding] =
+        [0, 1].map(|index| Vec::from_iter(names.iter().map(|n| cluster.create_client(index, n))));
+    cluster.break_links(1..NODE_COUNT, 0..1);
+    let older = Vec::from_iter(forwarding.iter().map(|c| start_write(c, build_file_save(1, "a"))));
+    sleep(Duration::from_millis(700)).await;
+    join_all(direct.iter().map(async |client| client.write_value(2).await.unwrap())).await;
+    cluster.kill_node(0);
+    assert!(!older.is_empty());
+    for (write, client) in older.into_iter().zip(&forwarding) {
+        let result = write.await.unwrap();
+        assert_eq!(client.read_value().await, Ok(2), "the older write was applied last");
+        assert_eq!(result, Err("overloaded".into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unmeasured_clock_lag_does_not_hide_a_newer_write_of_a_failed_owner() {
+    assert_unmeasured_lag_hides_no_write(Duration::from_secs(8)).await;
+}
+
+/// Without a bound on the lag, every write that waits for such a failover would be refused.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the older write was applied last")]
+async fn unmeasured_clock_lag_above_10_seconds_does_not_hide_a_newer_write() {
+    assert_unmeasured_lag_hides_no_write(Duration::from_secs(20)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clock_offset_does_not_fail_a_write_that_waits_for_a_handover() {
+    for late_index in 0..3 {
+        let (cluster, clients) =
+            start_cluster_with_offset(late_index, Duration::from_secs(3)).await;
+        clients[0].write_value(0).await.unwrap();
+        let write = start_slow_write(&cluster, &clients[1], 6).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.get_node(0).drain().await;
+        assert_eq!(write.await.unwrap().map(drop), Ok(()), "node {late_index} trails");
+    }
 }
 
 /// The nodes see the same as if the older write's client were waiting, and then it must commit.
@@ -329,15 +384,83 @@ async fn write_is_answered_by_its_deadline_despite_a_deploy() {
 #[tokio::test(start_paused = true)]
 async fn forwarder_waits_for_a_large_patch() {
     let (cluster, clients) = start_cluster().await;
+    assert_large_patch_commits(&cluster, &clients, || {}).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn draining_forwarder_with_a_closed_port_waits_for_a_large_patch() {
+    let (cluster, clients) = start_cluster().await;
+    cluster.get_node(1).drain().await;
+    assert_large_patch_commits(&cluster, &clients, || close_port(&cluster, 1)).await;
+}
+
+/// The open connections for membership messages stay, as in a shutdown.
+fn close_port(cluster: &TestCluster, index: usize) {
+    let links = (0..3).map(|source| ((format_address(source), format_address(index)), true));
+    cluster.environment.refusing_links.lock().extend(links);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reordered_write_of_a_draining_forwarder_commits_only_after_a_probe() {
+    for (is_poll_refused, expected) in [(false, 1), (true, 2)] {
+        let (cluster, clients) = start_cluster().await;
+        cluster.get_node(1).drain().await;
+        let refuse_poll = move |mut request: Request| {
+            if is_poll_refused && request.uri().path() == "/internal/namespaces" {
+                *request.body_mut() = Body::empty();
+            }
+            request
+        };
+        if let Some((router, _)) = cluster.environment.listeners.lock().get_mut(&format_address(0))
+        {
+            *router = router.clone().layer(tower::util::MapRequestLayer::new(refuse_poll));
+        }
+        *cluster.environment.forwarding_delay.lock() = Duration::from_millis(600);
+        let older = start_write(&clients[1], build_file_save(1, "a"));
+        sleep(Duration::from_millis(100)).await;
+        *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+        close_port(&cluster, 1);
+        clients[0].write_value(2).await.unwrap();
+        assert_eq!(older.await.unwrap().is_err(), is_poll_refused);
+        assert_eq!(clients[0].read_value().await, Ok(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_patch_commits_on_the_next_owner_after_a_handover() {
+    let (cluster, clients) = start_cluster().await;
+    let drain = async {
+        sleep(Duration::from_secs(25)).await;
+        let fault = StorageFault::DelayUploadsUntil(Instant::now() + Duration::from_secs(20));
+        cluster.set_storage_fault(1..3, Some(fault));
+        cluster.get_node(0).drain().await;
+    };
+    tokio::join!(assert_large_patch_commits(&cluster, &clients, || {}), drain);
+}
+
+/// Sends a patch of 20 s through node 1, and calls `on_arrival` once that node has it.
+async fn assert_large_patch_commits(
+    cluster: &TestCluster,
+    clients: &[Client; 3],
+    on_arrival: impl FnOnce(),
+) {
     let generator = &mut StdRng::seed_from_u64(0);
-    let create_row = |id| json!({"id": id, "text": Alphanumeric.sample_string(generator, 100_000)});
-    let rows = Vec::from_iter((1..=200).map(create_row));
-    clients[0].send_write(json!({"upsert_rows": rows})).await.unwrap();
+    // The rows compress, so the patch uploads its segment in one request, which the fault delays.
+    let mut create_row =
+        |id| json!({"id": id, "text": Alphanumeric.sample_string(generator, 100).repeat(800)});
+    for first_id in (1..1000).step_by(250) {
+        let rows = Vec::from_iter((first_id..first_id + 250).map(&mut create_row));
+        clients[0].send_write(json!({"upsert_rows": rows})).await.unwrap();
+    }
     sleep(Duration::from_secs(10)).await;
     let fault = StorageFault::DelayUploadsUntil(Instant::now() + Duration::from_secs(20));
     cluster.set_storage_fault(0..1, Some(fault));
     let patch = json!({"patch_by_filter": {"filters": ["id", "Gte", 0], "patch": {"value": 7}}});
-    assert_eq!(clients[1].send_write(patch).await.unwrap()["rows_patched"], 200);
+    let (patch, started_at) = (start_write(&clients[1], patch), Instant::now());
+    sleep(Duration::from_millis(2)).await;
+    on_arrival();
+    assert_eq!(patch.await.unwrap().unwrap()["rows_patched"], 1000);
+    assert!(started_at.elapsed() >= Duration::from_secs(20), "{:?}", started_at.elapsed());
     assert_eq!(clients[2].read_value().await, Ok(7));
 }
 

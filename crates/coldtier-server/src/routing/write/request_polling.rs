@@ -1,0 +1,114 @@
+//! A draining forwarder closes its port before its last responses, so it polls for the
+//! [`OwnerRequest`]s about its writes.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use coldtier_cluster::Member;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+
+use super::owner_requests::{OwnerRequest, REPLY_TIMEOUT};
+use crate::routing::{PeerMessage, Routing};
+
+/// The delay before a poll that carries no reply. Most writes end before their first poll.
+const POLL_DELAY: Duration = Duration::from_millis(200);
+
+/// The longest time for which the owner holds a poll.
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The forwarder's reply to the request with `number`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PolledReply {
+    number: u64,
+    has_succeeded: bool,
+}
+
+struct QueuedRequest {
+    number: u64,
+    request: OwnerRequest,
+    reply: oneshot::Sender<bool>,
+}
+
+/// The owner's requests that wait for a poll or for their reply, by commit id.
+#[derive(Default)]
+pub(super) struct QueuedRequests {
+    requests: Mutex<BTreeMap<u128, QueuedRequest>>,
+    next_number: AtomicU64,
+    request_added: Notify,
+}
+
+impl QueuedRequests {
+    fn remove_request(&self, commit_id: u128, number: u64) -> Option<QueuedRequest> {
+        let mut requests = self.requests.lock();
+        requests.get(&commit_id).filter(|queued| queued.number == number)?;
+        requests.remove(&commit_id)
+    }
+
+    async fn wait_for_request(&self, commit_id: u128) -> (u64, OwnerRequest) {
+        loop {
+            let request_added = self.request_added.notified();
+            if let Some(queued) = self.requests.lock().get(&commit_id) {
+                return (queued.number, queued.request);
+            }
+            request_added.await;
+        }
+    }
+}
+
+impl Routing {
+    /// Returns the reply of the forwarder of the write `commit_id`, or `None` after a timeout.
+    pub(super) async fn queue_owner_request(
+        &self,
+        commit_id: u128,
+        request: OwnerRequest,
+    ) -> Option<bool> {
+        let (queue, (reply, receiver)) = (&self.routed_writes.1, oneshot::channel());
+        let number = queue.next_number.fetch_add(1, Ordering::Relaxed);
+        queue.requests.lock().insert(commit_id, QueuedRequest { number, request, reply });
+        scopeguard::defer!(drop(queue.remove_request(commit_id, number)));
+        queue.request_added.notify_waiters();
+        self.runtime.run_until(self.runtime.now() + REPLY_TIMEOUT, receiver).await.ok()?.ok()
+    }
+
+    /// Delivers `reply`, and returns the next request about the write `commit_id` with its number.
+    pub(in crate::routing) async fn answer_poll(
+        &self,
+        commit_id: u128,
+        reply: Option<PolledReply>,
+    ) -> Option<(u64, OwnerRequest)> {
+        let queue = &self.routed_writes.1;
+        if let Some(PolledReply { number, has_succeeded }) = reply
+            && let Some(queued) = queue.remove_request(commit_id, number)
+        {
+            let _ = queued.reply.send(has_succeeded);
+        }
+        let deadline = self.runtime.now() + POLL_TIMEOUT;
+        self.runtime.run_until(deadline, queue.wait_for_request(commit_id)).await.ok()
+    }
+
+    /// Polls `owner` for its requests about the write `commit_id`, once this node drains.
+    pub(super) async fn poll_owner_requests(&self, owner: &Member, commit_id: u128) -> Infallible {
+        let (incarnation, mut reply) = (self.cluster.get_incarnation(), None);
+        loop {
+            if reply.is_none() {
+                self.runtime.sleep(POLL_DELAY).await;
+            }
+            let map = self.cluster.get_map();
+            if !map.find_member(incarnation).is_some_and(|member| member.is_draining) {
+                reply = None;
+                continue;
+            }
+            let message = PeerMessage::PollOwner { commit_id, reply: reply.take() };
+            let deadline = self.runtime.now() + REPLY_TIMEOUT;
+            let request = self.send_message(owner, &message, deadline).await;
+            if let Some(Some((number, request))) = request {
+                let has_succeeded = self.routed_writes.answer_request(commit_id, request).await;
+                reply = Some(PolledReply { number, has_succeeded });
+            }
+        }
+    }
+}
