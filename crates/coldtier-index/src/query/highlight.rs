@@ -49,7 +49,11 @@ impl<'a> Highlighter<'a> {
         queries: &[&TextQuery],
         options: &FullTextOptions,
     ) -> Self {
-        let revision = Revision::find(options).filter(Revision::changes_case);
+        let revision = Revision::find(options);
+        // The next revision of `code` only adds tokens.
+        let tokenizer = revision.as_ref().map_or(options.tokenizer, |r| r.options.tokenizer);
+        let options = &FullTextOptions { tokenizer, ..options.clone() };
+        let revision = revision.filter(Revision::changes_case);
         Self {
             highlight,
             stored: TokenMatcher::new(Tokenizer::new(options), queries),

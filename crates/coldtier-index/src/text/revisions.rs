@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Tokenizer, code::LEADING_SYMBOLS};
+use super::{Prefix, Tokenizer, code::LEADING_SYMBOLS};
 use crate::model::{FullTextOptions, Language, TokenizerKind};
 
 /// What `turkish_v1` makes of `İ`.
@@ -56,6 +56,12 @@ impl Revision {
         self.stored.language != self.revised.language
     }
 
+    /// Reports whether a token filter can miss rows. It finds `i++` in `$i++` by the token `i`, unless
+    /// that is a stop word.
+    pub(crate) fn affects_filters(&self) -> bool {
+        self.changes_case() || self.options.remove_stopwords
+    }
+
     /// Returns `None` if the index has every occurrence of `word` under its token.
     pub(crate) fn list_variants(&self, word: &str, is_prefix: bool) -> Option<WordVariants> {
         let Self { stored, revised, .. } = self;
@@ -70,11 +76,17 @@ impl Revision {
             let spellings = self.list_spellings(self.truncate_to_varied_letters(start));
             BTreeSet::from_iter(spellings.iter().map(|s| stored.normalize_word(s).into_owned()))
         };
-        let mut open_prefixes = BTreeSet::new();
+        let (mut open_prefixes, mut short_stems) = (BTreeSet::new(), BTreeSet::new());
         let is_truncated = self.truncate_to_varied_letters(&lowercase) != lowercase;
         if is_prefix {
             open_prefixes = list_prefixes(&lowercase);
             open_prefixes.remove(&*stored.normalize_word(word));
+            for spelling in open_prefixes.clone() {
+                let prefix = Prefix { token: String::new(), spellings: [spelling].into() };
+                let stems = prefix.list_stem_candidates(stored).unwrap_or_default();
+                short_stems.extend(stems.tokens);
+                open_prefixes.extend(stems.prefixes);
+            }
         }
         let mut prefixes = open_prefixes.clone();
         if self.changes_case() && stored.stemmer.is_some() {
@@ -91,6 +103,7 @@ impl Revision {
         }
         let own_key = stored.convert_token(word);
         let keys = spellings.iter().filter_map(|spelling| stored.convert_token(spelling));
+        let keys = keys.chain(short_stems);
         let keys = BTreeSet::from_iter(keys.filter(|key| Some(key) != own_key.as_ref()));
         (keys.len() + prefixes.len() > 0).then_some(WordVariants {
             token,

@@ -1,4 +1,4 @@
-//! Adds to a token filter the rows that a `turkish_v1` index misses for a capital `I` or `İ`.
+//! Adds to a token filter the rows that an index of an earlier revision misses.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -63,7 +63,7 @@ pub(super) fn compile_with_revision<'a>(
 ) -> Result<CompiledFilter<'a>> {
     let options = attribute.get_text_options()?;
     let stored = compile(options);
-    let Some(revision) = Revision::find(options).filter(Revision::changes_case) else {
+    let Some(revision) = Revision::find(options).filter(Revision::affects_filters) else {
         return Ok(stored);
     };
     let mut words = BTreeSet::from_iter(prefix.map(|word| (word.to_owned(), true)));

@@ -503,6 +503,24 @@ fn overlong_part_interrupts_an_identifier() {
 }
 
 #[test]
+fn first_turkish_revision_finds_a_prefix_beyond_the_stem() {
+    let texts = ["işler insanlar", "İşler", "İNSANLAR", "Işıklarımız", "bilgİlerİ"];
+    let operands = ["işl", "İşl", "insanl", "İnsanl", "ışıkl", "IŞIKLARI", "bilgil", "BİLGİLE"];
+    assert_first_turkish_revision_is_complete(&texts, &operands);
+}
+
+#[test]
+fn second_code_revision_finds_a_stop_word_between_two_symbols() {
+    let options = FullTextOptions::new(TokenizerKind::Code);
+    let corpus =
+        Corpus::new(FullTextOptions { remove_stopwords: true, ..options }, ["$a++;", "$a;"]);
+    let query = create_text_query("a++");
+    assert_eq!(corpus.filter_texts(Predicate::ContainsAnyToken(query.clone())), ["$a++;"]);
+    assert_eq!(corpus.find_all("a++"), ["$a++;"]);
+    assert_eq!(corpus.highlight_words(query), ["a++"]);
+}
+
+#[test]
 fn first_turkish_revision_ignores_mixed_case() {
     let words = Vec::from_iter(
         "bilgi bilgisi bilgilerinizi ışık ışığı ılıklığını kitap kitabı kitaplarınızı sıkı sıkıntılı \
