@@ -59,7 +59,7 @@ async fn detect_stalls(context: Arc<Context>) {
 }
 
 /// Calls `start` every `interval`. Its futures overlap, so a slow one never delays the next.
-async fn run_periodically<F: Future<Output = ()>>(
+pub(crate) async fn run_periodically<F: Future<Output = ()>>(
     runtime: &Runtime,
     interval: Duration,
     mut start: impl FnMut() -> F,

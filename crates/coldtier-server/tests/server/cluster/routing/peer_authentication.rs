@@ -10,7 +10,9 @@ use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER, SIGNATURE_HEADER};
+use coldtier_cluster::{
+    CONTROL_PATH, Incarnation, JOIN_EPOCH_COUNT, SECRET_HEADER, SIGNATURE_HEADER,
+};
 use http::{HeaderMap, HeaderValue};
 use parking_lot::Mutex;
 
@@ -41,11 +43,30 @@ fn share_listeners(source: &TestCluster, target: &TestCluster) {
     target.environment.listeners.lock().extend(source.environment.listeners.lock().clone());
 }
 
+/// Makes `target` accept the requests of the nodes of `source`, as it does those of an older release.
+fn copy_proofs(source: &TestCluster, target: &TestCluster) {
+    let store = &source.environment.store;
+    for key in store.list_keys().iter().filter(|key| key.starts_with("map/proof-")) {
+        target.environment.store.put_object(key, store.get_object(key).unwrap());
+    }
+}
+
+fn decode_sender(request: &Request) -> Option<Incarnation> {
+    // A tag precedes the checksum, the names of the headers and the sender.
+    let record = &hex::decode(request.headers().get(SIGNATURE_HEADER)?).unwrap()[32..];
+    Some(postcard::from_bytes::<(u64, Vec<String>, _)>(record).unwrap().2)
+}
+
 /// Returns a cluster whose nodes ignore the signatures of the nodes that start later, as 0.2.0 does.
 pub(crate) async fn start_older_release(node_count: usize) -> TestCluster {
-    let mut cluster =
-        TestCluster::start_configured(node_count, |config| config.cluster.format_version_max = 2)
-            .await;
+    start_release_of_format(2, node_count).await
+}
+
+async fn start_release_of_format(format_version: u8, node_count: usize) -> TestCluster {
+    let mut cluster = TestCluster::start_configured(node_count, move |config| {
+        config.cluster.format_version_max = format_version;
+    })
+    .await;
     cluster.configure_node = Box::new(|_| ());
     // Each node learns that the others sign, and then sends them no secret.
     cluster.run_for(Duration::from_secs(1)).await;
@@ -54,13 +75,8 @@ pub(crate) async fn start_older_release(node_count: usize) -> TestCluster {
     for index in 0..node_count {
         let senders = senders.clone();
         add_proxy(&cluster, index, move |mut request: Request, next: Next| {
-            if let Some(signature) = request.headers().get(SIGNATURE_HEADER) {
-                // A tag precedes the checksum, the names of the headers and the sender.
-                let record = &hex::decode(signature).unwrap()[32..];
-                let (_, _, sender) = postcard::from_bytes::<(u64, Vec<String>, _)>(record).unwrap();
-                if !senders.contains(&sender) {
-                    request.headers_mut().remove(SIGNATURE_HEADER);
-                }
+            if decode_sender(&request).is_some_and(|sender| !senders.contains(&sender)) {
+                request.headers_mut().remove(SIGNATURE_HEADER);
             }
             next.run(request)
         });
@@ -117,6 +133,76 @@ async fn edits_of_an_older_original_do_not_admit_a_node_on_a_copy() {
     original.get_node(3).leave().await;
     copy.wait_until_converged().await;
     assert_eq!(original.read_map().get_members().len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_of_an_older_original_does_not_admit_a_node_on_a_copy() {
+    start_nodes_on_copy_and_original(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the original admitted the node on the copy")]
+async fn upgrade_from_format_version_1_does_not_admit_a_node_on_a_copy() {
+    start_nodes_on_copy_and_original(1).await;
+}
+
+/// Asserts that two nodes which challenge the same older members stay in separate clusters.
+async fn start_nodes_on_copy_and_original(format_version: u8) {
+    for delay_ms in [0, 500, 1000, 3000] {
+        let mut original = start_release_of_format(format_version, 3).await;
+        let mut copy = copy_store(&original);
+        copy.start_nodes(4..5);
+        share_listeners(&copy, &original);
+        copy.run_for(Duration::from_millis(delay_ms)).await;
+        original.start_nodes(3..4);
+        for _ in 0..300 {
+            original.run_for(Duration::from_millis(50)).await;
+            let is_admitted = original.read_map().has_member(copy.get_cluster(4).get_incarnation());
+            assert!(
+                !is_admitted,
+                "the original admitted the node on the copy; delay {delay_ms} ms"
+            );
+        }
+        original.wait_until_converged().await;
+        copy.wait_until_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn joins_through_older_members_do_not_expire_each_other() {
+    let mut cluster = start_older_release(3).await;
+    let mut incarnations = Vec::new();
+    for index in 3..9 {
+        cluster.start_nodes(index..index + 1);
+        incarnations.push(cluster.get_cluster(index).get_incarnation());
+        cluster.run_for(Duration::from_millis(400)).await;
+    }
+    cluster.wait_until_converged().await;
+    let map = cluster.read_map();
+    assert!(incarnations.iter().all(|&incarnation| map.has_member(incarnation)), "{map:?}");
+    assert!(map.get_members().iter().all(|member| member.format_version >= Some(2)), "{map:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn older_member_that_stalls_in_a_challenge_does_not_delay_a_join() {
+    for stalled_index in 0..3 {
+        let mut cluster = start_older_release(3).await;
+        // The member rejects the first probes at once, and answers no request with the secret.
+        for index in 0..3 {
+            add_proxy(&cluster, index, move |request: Request, next: Next| async move {
+                let has_secret = request.headers().contains_key(SECRET_HEADER);
+                match (index == stalled_index, has_secret) {
+                    (true, true) => std::future::pending().await,
+                    (true, false) => {}
+                    (false, _) => tokio::time::sleep(Duration::from_millis(5)).await,
+                }
+                next.run(request).await
+            });
+        }
+        cluster.start_nodes(3..4);
+        let elapsed = cluster.wait_until(|| cluster.list_members().contains(&3)).await;
+        assert!(elapsed < Duration::from_secs(4), "{stalled_index}: {elapsed:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -329,13 +415,59 @@ async fn joiner_of_an_older_release_is_admitted_only_if_it_uses_the_store() {
             share_listeners(&copy, &original);
         }
         for _ in 0..200 {
-            // The requests of an older release are accepted without a proof.
-            let store = &copy.environment.store;
-            for key in store.list_keys().iter().filter(|key| key.starts_with("map/proof-")) {
-                original.environment.store.put_object(key, store.get_object(key).unwrap());
-            }
+            copy_proofs(&copy, &original);
             original.run_for(Duration::from_millis(50)).await;
         }
         assert_eq!(original.read_map().get_members().len(), if is_on_copy { 3 } else { 4 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn joiners_of_an_older_release_are_admitted_although_challenges_expire_their_joins() {
+    let mut cluster =
+        TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
+    let mut has_expired_join = false;
+    for index in 3..9 {
+        cluster.start_nodes(index..index + 1);
+        let first_incarnation = cluster.get_cluster(index).get_incarnation();
+        let first_epoch = cluster.read_map().get_epoch();
+        add_proxy(&cluster, index, |mut request: Request, next: Next| {
+            if request.headers().contains_key(SECRET_HEADER) {
+                request.headers_mut().remove(SIGNATURE_HEADER);
+            }
+            next.run(request)
+        });
+        let elapsed = cluster.wait_until(|| cluster.list_members().contains(&index)).await;
+        assert!(elapsed < Duration::from_secs(4), "{index}: {elapsed:?}");
+        has_expired_join |=
+            first_epoch < JOIN_EPOCH_COUNT && !cluster.read_map().has_member(first_incarnation);
+        cluster.wait_until_converged().await;
+    }
+    assert!(has_expired_join);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an older member admitted a node on a copy")]
+async fn older_node_on_a_copy_cannot_join_through_an_older_member() {
+    let (original, _) = start_and_record_secret().await;
+    let mut copy = copy_store(&original);
+    copy.configure_node = Box::new(|config| config.cluster.format_version_max = 2);
+    copy.break_links(3..4, 2..3);
+    copy.start_nodes(3..4);
+    // Node 2 is current, and sees an older node. The others see signed responses, which makes them
+    // skip the challenge, and a proof. A member of 0.2.0 requires neither.
+    let current_node = original.get_cluster(2).get_incarnation();
+    add_proxy(&copy, 3, move |mut request: Request, next: Next| {
+        if decode_sender(&request) == Some(current_node) {
+            request.headers_mut().remove(SIGNATURE_HEADER);
+        }
+        next.run(request)
+    });
+    share_listeners(&copy, &original);
+    for _ in 0..200 {
+        copy_proofs(&copy, &original);
+        original.run_for(Duration::from_millis(50)).await;
+        let member_count = original.read_map().get_members().len();
+        assert_eq!(member_count, 3, "an older member admitted a node on a copy");
     }
 }
