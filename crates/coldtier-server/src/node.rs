@@ -113,6 +113,7 @@ impl Node {
         });
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
+            storage: storage.clone(),
             admission,
             replicas,
             resumed_reads: routing::create_resumed_read_queue(),

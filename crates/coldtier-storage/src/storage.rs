@@ -253,6 +253,17 @@ impl Storage {
         self.scheduler.backend.select_bucket(key)
     }
 
+    /// Completes when the bucket at `bucket_index` has answered no request of this node for about a
+    /// second. While the bucket is idle, all callers together probe it twice a second.
+    pub async fn wait_for_bucket_outage(&self, bucket_index: usize) {
+        let bucket_index = bucket_index % self.count_buckets();
+        let key = (0..)
+            .map(|number: u32| format!("probe-{number}/"))
+            .find(|prefix| self.select_bucket(prefix) == bucket_index)
+            .expect("the range is endless");
+        self.scheduler.probe_until_outage(&key).await;
+    }
+
     /// Returns a snapshot of the counters.
     pub fn get_metrics(&self) -> StorageMetrics {
         self.scheduler.get_metrics()

@@ -91,16 +91,22 @@ impl ErrorKind {
 pub(crate) struct ApiError {
     kind: ErrorKind,
     message: String,
+    /// The key of the storage request that failed with [`StorageError::Unavailable`].
+    unavailable_key: Option<Box<str>>,
 }
 
 impl ApiError {
     /// Creates an error. `message` must not name another tenant's namespace.
     pub(crate) fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), unavailable_key: None }
     }
 
     pub(crate) fn get_kind(&self) -> ErrorKind {
         self.kind
+    }
+
+    pub(crate) fn get_unavailable_key(&self) -> Option<&str> {
+        self.unavailable_key.as_deref()
     }
 
     pub(super) fn reject_value(message: impl Display) -> Self {
@@ -157,7 +163,13 @@ impl From<EngineError> for ApiError {
             )
             | EngineError::Storage(_) => ErrorKind::Internal,
         };
-        Self::new(kind, error.to_string())
+        let unavailable_key = match &error {
+            EngineError::Storage(StorageError::Unavailable { key, .. }) => {
+                Some(key.as_str().into())
+            }
+            _ => None,
+        };
+        Self { kind, message: error.to_string(), unavailable_key }
     }
 }
 

@@ -4,6 +4,7 @@
 //! then [`route_request`], and reaches the API's handlers on this node or on the owner.
 
 mod authentication;
+mod bucket_outage;
 mod forward;
 mod guard;
 mod ownership;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, Cluster, PeerRejection, PeerRequest};
 use coldtier_engine::{Engine, NamespaceName};
 use coldtier_runtime::{Admission, FairQueue, Runtime, Ticket};
+use coldtier_storage::Storage;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::request::Parts;
@@ -61,6 +63,7 @@ pub(crate) struct Routing {
     pub(crate) runtime: Runtime,
     pub(crate) cluster: Cluster,
     pub(crate) engine: Arc<Engine>,
+    pub(crate) storage: Storage,
     pub(crate) admission: Arc<Admission>,
     pub(crate) replicas: Arc<Replicas>,
     pub(crate) resumed_reads: Arc<FairQueue>,

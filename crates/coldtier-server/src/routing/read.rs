@@ -18,6 +18,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use http::StatusCode;
 
+use super::bucket_outage::FAILED_BUCKET_HEADER;
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
 use super::guard::ArrivalState;
 use super::{ClientConnection, NamespaceRequest, PeerMessage, Routing};
@@ -84,6 +85,8 @@ struct Read<'a> {
 enum Attempt<'a> {
     Answered(Response),
     Failed,
+    /// The peer answered 503, and another node may succeed.
+    Unavailable(Response),
     /// The peer does not answer probes. It may still answer the read.
     Stalled(BoxFuture<'a, Option<Response>>),
 }
@@ -126,6 +129,7 @@ impl Routing {
             result.map_err(|_| ApiError::new(ErrorKind::Unavailable, message)).into_response();
         if received.is_none() {
             response.headers_mut().remove(SERVERS_HEADER);
+            response.headers_mut().remove(FAILED_BUCKET_HEADER);
         }
         response
     }
@@ -251,6 +255,7 @@ impl<'a> Read<'a> {
     /// Returns the first answer, which may still come from a peer that had stalled.
     async fn try_targets(mut self, targets: &[Target]) -> Response {
         let (mut targets, mut stalled_reads) = (targets.iter(), FuturesUnordered::new());
+        let (routing, mut failure) = (self.routing, None);
         loop {
             let receive_late_answer = async {
                 loop {
@@ -264,10 +269,12 @@ impl<'a> Read<'a> {
                 biased;
                 attempt = self.try_target(targets.next().copied()) => attempt,
                 Some(response) = receive_late_answer => return response,
+                Some(response) = routing.confirm_bucket_outage(&mut failure) => return response,
             };
             match attempt {
                 Attempt::Answered(response) => return response,
                 Attempt::Stalled(read) => stalled_reads.push(read),
+                Attempt::Unavailable(response) => failure = Some(response),
                 Attempt::Failed => {}
             }
         }
@@ -319,6 +326,7 @@ impl<'a> Read<'a> {
             biased;
             response = &mut read => response,
             () = self.wait_for_stall(&peer) => return Attempt::Stalled(read),
+            never = routing.probe_buckets() => never,
         };
         let Some(response) = response else { return Attempt::Failed };
         let now = routing.runtime.now();
@@ -330,7 +338,9 @@ impl<'a> Read<'a> {
                 self.overload_response = Some(response);
             }
             // If storage is unreachable from here too, another attempt would only delay the error.
-            StatusCode::SERVICE_UNAVAILABLE if routing.is_storage_reachable() && !is_fallback => {}
+            StatusCode::SERVICE_UNAVAILABLE if routing.is_storage_reachable() && !is_fallback => {
+                return Attempt::Unavailable(response);
+            }
             _ => {
                 routing.replicas.directory.read_header(&request.name, response.headers(), now);
                 return Attempt::Answered(response);
@@ -426,6 +436,7 @@ impl<'a> Read<'a> {
         if received.is_some() {
             let (directory, now) = (&routing.replicas.directory, routing.runtime.now());
             directory.write_header(&request.name, response.headers_mut(), now);
+            routing.add_failed_bucket_header(&mut response);
         }
         response
     }

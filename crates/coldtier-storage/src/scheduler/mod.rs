@@ -120,6 +120,11 @@ impl Scheduler {
         self.buckets[self.backend.select_bucket(key)].outage_detector.wait_for_outage(key).await
     }
 
+    /// Probes the bucket of `key` while it is idle, and completes when it is unresponsive.
+    pub(crate) async fn probe_until_outage(&self, key: &str) {
+        self.buckets[self.backend.select_bucket(key)].outage_detector.probe_until_outage(key).await;
+    }
+
     /// Returns whether the partition of any of `keys` throttled a read recently.
     pub(crate) fn is_throttled(&self, keys: &[String]) -> bool {
         keys.iter().any(|key| self.select_read_limiter(key).is_throttled(key))

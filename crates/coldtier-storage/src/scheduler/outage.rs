@@ -30,17 +30,20 @@ struct UnansweredPeriod {
     started_at: Instant,
     observed_at: Instant,
     probe_due_at: Instant,
+    has_probe: bool,
 }
 
 pub(super) struct OutageDetector {
     backend: Arc<dyn Backend>,
     runtime: Runtime,
     period: Mutex<Option<UnansweredPeriod>>,
+    answered_at: Mutex<Instant>,
 }
 
 impl OutageDetector {
     pub(super) fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Arc<Self> {
-        Arc::new(Self { backend, runtime, period: Mutex::default() })
+        let answered_at = Mutex::new(runtime.now());
+        Arc::new(Self { backend, runtime, period: Mutex::default(), answered_at })
     }
 
     pub(super) fn record_request(&self) {
@@ -49,6 +52,7 @@ impl OutageDetector {
 
     pub(super) fn record_answer(&self) {
         *self.period.lock() = None;
+        *self.answered_at.lock() = self.runtime.now();
     }
 
     /// Completes when the bucket, which holds `key`, is unresponsive.
@@ -56,16 +60,7 @@ impl OutageDetector {
         let mut failed_check_count = 0;
         loop {
             self.runtime.sleep(CHECK_INTERVAL).await;
-            let (duration, is_probe_due) = self.extend_period(|period, now| {
-                let is_probe_due = now >= period.probe_due_at;
-                if is_probe_due {
-                    period.probe_due_at = now + PROBE_INTERVAL;
-                }
-                (now - period.started_at, is_probe_due)
-            });
-            if is_probe_due {
-                self.start_probe(key);
-            }
+            let duration = self.check_period(key, false);
             failed_check_count =
                 if duration >= OUTAGE_THRESHOLD { failed_check_count + 1 } else { 0 };
             if failed_check_count == CHECK_COUNT {
@@ -75,14 +70,47 @@ impl OutageDetector {
         }
     }
 
+    /// Completes when the bucket, which holds `key`, has answered no probe for `OUTAGE_THRESHOLD`.
+    /// It needs no waiting request. The period continues from one call to the next.
+    pub(super) async fn probe_until_outage(self: &Arc<Self>, key: &str) {
+        loop {
+            let is_idle = self.runtime.now() - *self.answered_at.lock() >= PROBE_INTERVAL;
+            if is_idle && self.check_period(key, true) >= OUTAGE_THRESHOLD {
+                return;
+            }
+            self.runtime.sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Extends the period, starts a probe if one is due, and returns the period's duration. If
+    /// `is_idle`, the period may have no request, so its first probe is due at once.
+    fn check_period(self: &Arc<Self>, key: &str, is_idle: bool) -> Duration {
+        let (duration, is_probe_due) = self.extend_period(|period, now| {
+            let is_probe_due = now >= period.probe_due_at || is_idle && !period.has_probe;
+            if is_probe_due {
+                period.probe_due_at = now + PROBE_INTERVAL;
+                period.has_probe = true;
+            }
+            (now - period.started_at, is_probe_due)
+        });
+        if is_probe_due {
+            self.start_probe(key);
+        }
+        duration
+    }
+
     /// Records that a request is waiting, and passes the period and the time to `inspect`.
     fn extend_period<T>(&self, inspect: impl FnOnce(&mut UnansweredPeriod, Instant) -> T) -> T {
         let (mut period, now) = (self.period.lock(), self.runtime.now());
         // The bucket was idle or this process was paused, so nothing is known about the gap.
         period.take_if(|period| now - period.observed_at >= OUTAGE_THRESHOLD);
         let (started_at, observed_at, probe_due_at) = (now, now, now + PROBE_INTERVAL);
-        let period =
-            period.get_or_insert(UnansweredPeriod { started_at, observed_at, probe_due_at });
+        let period = period.get_or_insert(UnansweredPeriod {
+            started_at,
+            observed_at,
+            probe_due_at,
+            has_probe: false,
+        });
         period.observed_at = now;
         inspect(period, now)
     }

@@ -75,6 +75,61 @@ async fn strong_queries_fail_within_two_seconds() {
     }
 }
 
+/// Returns a cluster with two buckets and empty caches, and 16 namespaces with the value 1.
+async fn start_with_two_buckets() -> (TestCluster, Vec<String>) {
+    let mut cluster = TestCluster::new(0);
+    *cluster.environment.has_other_bucket.lock() = true;
+    cluster.configure_node = Box::new(|config| config.engine.tail_bytes = 1);
+    cluster.start_nodes(0..NODE_COUNT);
+    cluster.wait_until_converged().await;
+    let namespaces = Vec::from_iter((0..16).map(|index| format!("repository-{index}")));
+    for namespace in &namespaces {
+        cluster.create_client(0, namespace).write_value(1).await.unwrap();
+    }
+    cluster.restart_all_nodes().await;
+    (cluster, namespaces)
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_queries_fail_within_two_seconds_if_one_bucket_hangs() {
+    let (cluster, namespaces) = start_with_two_buckets().await;
+    cluster.set_storage_fault(0..NODE_COUNT, Some(StorageFault::HangOtherBucket));
+    let mut results = Vec::new();
+    for namespace in &namespaces {
+        let clients = create_clients(&cluster, namespace);
+        // A later query finds the owner at another stage of detecting the outage.
+        for delay_ms in [0, 300, 600, 900, 1200, 1500] {
+            for (index, client) in clients.iter().enumerate() {
+                let first = time_read(&clients[(index + 1) % NODE_COUNT], Duration::ZERO);
+                let second = time_read(client, Duration::from_millis(delay_ms));
+                for (result, latency) in join_all([first, second]).await {
+                    assert!(latency < ERROR_LATENCY_MAX, "{delay_ms} ms later: {latency:?}");
+                    results.push(result);
+                }
+                sleep(Duration::from_secs(5)).await;
+            }
+        }
+    }
+    results.sort();
+    results.dedup();
+    assert_eq!(results, [Ok(1), Err("unavailable".into())]);
+    cluster.set_storage_fault(0..NODE_COUNT, None);
+    for namespace in &namespaces {
+        assert_eq!(cluster.create_client(0, namespace).read_value().await, Ok(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_queries_succeed_if_a_bucket_hangs_for_the_owner_alone() {
+    let (cluster, namespaces) = start_with_two_buckets().await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::HangOtherBucket));
+    let clients = namespaces.iter().map(|namespace| cluster.create_client(1, namespace));
+    for result in join_all(clients.map(async |client| client.read_value().await)).await {
+        assert_eq!(result, Ok(1));
+    }
+    assert!(cluster.get_counter(1, "read_fallbacks").await > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_write_is_acknowledged_and_everything_resumes() {
     for fault in OUTAGES {
