@@ -175,4 +175,7 @@ async fn loss_of_all_established_connections_costs_two_heartbeats() {
     acceptor.lost_count.store(32, Ordering::Relaxed);
     assert!(!send_heartbeats(&pool, 0, 5).await[2..].contains(&false));
     assert_eq!(acceptor.reported_loss_count.load(Ordering::Relaxed), 1);
+    // A confirmation is not repeated, so it must not get one of the remaining lost connections.
+    let confirmations = (0..32).map(|_| send_message(&pool, 0, ControlOptions::default()));
+    assert!(!join_all(confirmations).await.contains(&false));
 }
