@@ -14,6 +14,14 @@
 - **Cause:** a relay sent only on its direct link.
 - **Fix:** a relay uses its own route. A signed header lists the nodes that a request has left, so outdated routes form no loop.
 - **Test:** `writes_pass_between_nodes_without_a_common_neighbor`.
-- **Open:** a node tries only its four successors as relays. In a cluster of more than five, it can therefore miss the only path.
-  `writes_pass_between_two_groups_with_one_link` is the expected failure.
-- **Not tried:** a search by every relay. Each dead node would start one on all members, just when they must evict it.
+
+## Groups with few links between them
+
+- **Found by** the independent review of this fix.
+- **Symptom:** in a cluster of more than five nodes, ready nodes on two sides of a partition could not forward writes to each other.
+- **Cause:** a node tried only its four successors as relays, and a relay without a route did not look for one.
+- **Fix:** a check also tries four relays of the node's other routes. After 4 s of failed checks between two members, it becomes a search: it adds 16 random members,
+  and each relay without a route starts a search of its own. A dead node has been evicted by then. Each relay lowers a depth of 8, so searches do not sustain each other.
+- **Cost:** a node starts at most four searches a second. With two groups of 20 and one link, a node sent about 210 membership messages a second in the first 25 s.
+  A node that is evicted before its route is found can join and be evicted again: in that run the map had 79 versions until all 40 were members.
+- **Tests:** `writes_pass_between_two_groups_with_one_link`, `writes_pass_through_a_chain_of_groups_with_single_links`.

@@ -3,8 +3,11 @@
 //! A late reply starts a *check* of the link: a heartbeat that is sent directly and, a little later,
 //! through a few other members. Requests then take the route that answered first, with timeouts that
 //! allow for its round trip. A relay uses its own route in turn. A healthy link has no checks.
+//!
+//! If the checks keep failing for a peer that stays a member, they become a *search*: they also try
+//! random members, and each relay without a route starts a search of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,8 +22,8 @@ use crate::authentication::SigningClient;
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::peer::{CONTROL_PATH, Message};
 use crate::timing::{
-    LINK_CHECK_INTERVAL, LINK_CHECK_TIMEOUT, LINK_RETENTION, RELAY_DELAY, SUSPICION_TIMEOUT,
-    VETO_TIMEOUT,
+    LINK_CHECK_INTERVAL, LINK_CHECK_TIMEOUT, LINK_RETENTION, RELAY_DELAY, SEARCH_DELAY,
+    SUSPICION_TIMEOUT, VETO_TIMEOUT,
 };
 use crate::transport::TransportError;
 use crate::wire::{create_peer_request, decode_message, pad_message};
@@ -30,6 +33,18 @@ const REQUEST_ROUND_TRIP_COUNT: u32 = 3;
 
 /// Has a value for each node that a request has left before its current sender.
 const RELAY_PATH_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-relay-path");
+
+/// Marks the heartbeats of a search, and holds its depth. A relay searches with one less, so that the
+/// searches end after the last failed request.
+const SEARCH_DEPTH_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-search-depth");
+const SEARCH_DEPTH_MAX: u8 = 8;
+
+/// The relays of other routes that a check tries, and the random members that a search adds.
+const KNOWN_RELAY_COUNT_MAX: usize = 4;
+const RANDOM_RELAY_COUNT: usize = 16;
+
+/// The searches that a node starts within [`LINK_CHECK_TIMEOUT`], however many peers are unreachable.
+const SEARCH_COUNT_MAX: usize = 8;
 
 /// The default is a direct link whose round trip is negligible.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -45,21 +60,33 @@ struct Link {
     is_check_running: bool,
     /// The start of the latest completed check, if no route answered it.
     failed_at: Option<Instant>,
+    /// The start of the first of the consecutive failed checks.
+    failing_since: Option<Instant>,
     /// The first and the latest of the peer's requests without a gap of [`SUSPICION_TIMEOUT`].
     inbound_period: Option<(Instant, Instant)>,
     /// When the connections were closed because new ones fail, until the direct link answers again.
     closed_at: Option<Instant>,
 }
 
+/// The parameters of one check.
+struct CheckPlan {
+    started_at: Instant,
+    relays: Vec<Incarnation>,
+    /// The value of [`SEARCH_DEPTH_HEADER`].
+    search_depth: Option<u8>,
+}
+
 pub(crate) struct Links {
     runtime: Runtime,
     client: Arc<SigningClient>,
     table: Mutex<BTreeMap<Incarnation, Link>>,
+    /// The start times of the recent searches.
+    search_times: Mutex<Vec<Instant>>,
 }
 
 impl Links {
     pub(crate) fn new(runtime: Runtime, client: Arc<SigningClient>) -> Self {
-        Self { runtime, client, table: Mutex::default() }
+        Self { runtime, client, table: Mutex::default(), search_times: Mutex::default() }
     }
 
     fn get_route(&self, member: &Member) -> Route {
@@ -109,6 +136,12 @@ impl Links {
         let encode_node = |node: Incarnation| {
             HeaderValue::try_from(node.to_string()).expect("an incarnation is a valid header value")
         };
+        let search_depth = request.headers().get(SEARCH_DEPTH_HEADER);
+        if let Some(depth @ 1..) = search_depth.and_then(|value| value.to_str().ok()?.parse().ok())
+            && self.get_route(target) == Route::default()
+        {
+            self.start_check_or_search(map, target, Some(depth - 1));
+        }
         request.headers_mut().append(RELAY_PATH_HEADER, encode_node(sender));
         let path = request.headers().get_all(RELAY_PATH_HEADER);
         let relay = (self.select_relay(map, target))
@@ -147,26 +180,83 @@ impl Links {
 
     /// Checks the link to `member` in the background, unless a check is running or recent.
     pub(crate) fn start_check(self: &Arc<Self>, map: &Arc<RoutingMap>, member: &Member) {
-        let now = self.runtime.now();
-        {
-            let mut table = self.table.lock();
-            let link = table.entry(member.incarnation).or_default();
-            let is_recent = link.check_started_at.is_some_and(|at| now - at < LINK_CHECK_INTERVAL);
-            if link.is_check_running || is_recent {
-                return;
-            }
-            (link.is_check_running, link.check_started_at) = (true, Some(now));
+        self.start_check_or_search(map, member, None);
+    }
+
+    /// `requested_depth` is that of a search on behalf of another node.
+    fn start_check_or_search(
+        self: &Arc<Self>,
+        map: &Arc<RoutingMap>,
+        member: &Member,
+        requested_depth: Option<u8>,
+    ) {
+        let Some(sender) = *self.client.proven_incarnation.read() else { return };
+        let (now, mut table) = (self.runtime.now(), self.table.lock());
+        let link = table.entry(member.incarnation).or_default();
+        let is_recent = link.check_started_at.is_some_and(|at| now - at < LINK_CHECK_INTERVAL);
+        if link.is_check_running || is_recent {
+            return;
         }
+        // A node that joined on such a route would be evicted before its observers found one.
+        let is_search_due = link.failing_since.is_some_and(|since| now - since >= SEARCH_DELAY);
+        let search_depth = requested_depth
+            .or(is_search_due.then_some(SEARCH_DEPTH_MAX))
+            .filter(|_| map.has_member(sender) && map.has_member(member.incarnation));
+        let is_search = search_depth.is_some() && self.try_admit_search(now);
+        if requested_depth.is_some() && !is_search {
+            return;
+        }
+        (link.is_check_running, link.check_started_at) = (true, Some(now));
+
+        // A member has connections to its successors already.
+        let mut relays = Vec::from_iter(link.route.relay);
+        relays.extend(map.get_ring_successors(sender).map(|relay| relay.incarnation));
+        if map.has_member(sender) && map.has_member(member.incarnation) {
+            let known_relays =
+                BTreeSet::from_iter(table.values().filter_map(|link| link.route.relay));
+            relays.extend(self.sample_nodes(known_relays.into_iter(), KNOWN_RELAY_COUNT_MAX));
+        }
+        if is_search {
+            let members = map.members.iter().map(|member| member.incarnation);
+            relays.extend(self.sample_nodes(members, RANDOM_RELAY_COUNT));
+        }
+        drop(table);
+        let mut excluded = BTreeSet::from([sender, member.incarnation]);
+        relays.retain(|&relay| excluded.insert(relay));
+        let plan = CheckPlan { started_at: now, relays, search_depth };
         let (links, map, member) = (self.clone(), map.clone(), member.clone());
-        let check = async move { links.check_link(&map, &member, now).await };
+        let check = async move { links.check_link(&map, &member, &plan).await };
         self.runtime.spawn_scoped(TaskClass::Control, check).forget();
     }
 
-    async fn check_link(&self, map: &RoutingMap, member: &Member, started_at: Instant) {
-        let mut route = self.find_route(map, member).await;
+    fn try_admit_search(&self, now: Instant) -> bool {
+        let mut times = self.search_times.lock();
+        times.retain(|&started_at| now - started_at < LINK_CHECK_TIMEOUT);
+        let is_admitted = times.len() < SEARCH_COUNT_MAX;
+        times.extend(is_admitted.then_some(now));
+        is_admitted
+    }
+
+    /// Returns up to `count` random ones of `nodes`.
+    fn sample_nodes(
+        &self,
+        nodes: impl Iterator<Item = Incarnation>,
+        count: usize,
+    ) -> Vec<Incarnation> {
+        let mut nodes = Vec::from_iter(nodes);
+        if nodes.len() > count {
+            nodes.sort_by_cached_key(|_| self.runtime.generate_u64());
+            nodes.truncate(count);
+        }
+        nodes
+    }
+
+    async fn check_link(&self, map: &RoutingMap, member: &Member, plan: &CheckPlan) {
+        let started_at = plan.started_at;
+        let mut route = self.find_route(map, member, plan).await;
         // A single late reply may be due to a pause of either node.
         if let Some(first) = route.filter(|&route| route != Route::default()) {
-            route = (self.find_route(map, member).await)
+            route = (self.find_route(map, member, plan).await)
                 .map(|next| Route { round_trip: next.round_trip.min(first.round_trip), ..next });
         }
         let mut table = self.table.lock();
@@ -179,20 +269,21 @@ impl Links {
         link.closed_at.take_if(|&mut closed_at| is_direct && closed_at < started_at);
         link.route = route.unwrap_or_default();
         link.failed_at = route.is_none().then_some(started_at);
+        link.failing_since = route.is_none().then(|| link.failing_since.unwrap_or(started_at));
         link.is_check_running = false;
     }
 
-    async fn find_route(&self, map: &RoutingMap, member: &Member) -> Option<Route> {
-        let sender = (*self.client.proven_incarnation.read())?;
-        // A member has connections to its successors already.
-        let relays = map.get_ring_successors(sender).filter(|relay| {
-            relay.incarnation != member.incarnation
-                && !relay.is_draining
-                && map.requires_signature(relay)
-        });
+    async fn find_route(
+        &self,
+        map: &RoutingMap,
+        member: &Member,
+        plan: &CheckPlan,
+    ) -> Option<Route> {
+        let relays = (plan.relays.iter().filter_map(|&relay| map.find_member(relay)))
+            .filter(|relay| !relay.is_draining && map.requires_signature(relay));
         let attempts = FuturesUnordered::new();
         for relay in [None].into_iter().chain(relays.map(Some)) {
-            attempts.push(self.measure_route(map, relay, member));
+            attempts.push(self.measure_route(map, relay, member, plan.search_depth));
         }
         let mut routes = attempts.filter_map(std::future::ready);
         self.runtime.run_until(self.runtime.now() + LINK_CHECK_TIMEOUT, routes.next()).await.ok()?
@@ -203,6 +294,7 @@ impl Links {
         map: &RoutingMap,
         relay: Option<&Member>,
         member: &Member,
+        search_depth: Option<u8>,
     ) -> Option<Route> {
         if relay.is_some() {
             self.runtime.sleep(RELAY_DELAY).await;
@@ -211,8 +303,12 @@ impl Links {
             true => Message::TestConnection,
             false => Message::Heartbeat,
         };
-        let sent_at = self.runtime.now();
-        if !self.exchange_message(map, relay, member, &message).await {
+        let (sent_at, mut request) =
+            (self.runtime.now(), create_peer_request(CONTROL_PATH, &message));
+        if let Some(depth) = search_depth {
+            request.headers_mut().insert(SEARCH_DEPTH_HEADER, u16::from(depth).into());
+        }
+        if !self.exchange_request(map, relay, member, request).await {
             return None;
         }
         Some(match (relay, self.runtime.now() - sent_at) {
@@ -229,7 +325,17 @@ impl Links {
         member: &Member,
         message: &Message,
     ) -> bool {
-        let request = self.pad_request(map, member, create_peer_request(CONTROL_PATH, message));
+        self.exchange_request(map, relay, member, create_peer_request(CONTROL_PATH, message)).await
+    }
+
+    async fn exchange_request(
+        &self,
+        map: &RoutingMap,
+        relay: Option<&Member>,
+        member: &Member,
+        request: Request<Bytes>,
+    ) -> bool {
+        let request = self.pad_request(map, member, request);
         let response = self.client.send_request(map, relay, member, request).await;
         // An older release does not know every message.
         response.is_ok_and(|response| {

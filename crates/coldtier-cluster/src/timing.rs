@@ -78,6 +78,9 @@ pub(crate) const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
 /// The minimum interval between a cleared takeover request and the next one.
 pub(crate) const TAKEOVER_BACKOFF: Duration = Duration::from_secs(10);
 
+/// A cluster that stays small for this long after a takeover has shrunk permanently.
+pub(crate) const TAKEOVER_RECORD_RETENTION: Duration = Duration::from_secs(24 * 3600);
+
 /// The member at index i checks a takeover request from i times this duration on.
 pub(crate) const TAKEOVER_CHECK_STAGGER: Duration = Duration::from_millis(150);
 
@@ -118,6 +121,10 @@ pub(crate) const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A check tries relays if the direct link has not answered within this duration.
 pub(crate) const RELAY_DELAY: Duration = Duration::from_millis(250);
+
+/// A search for a route starts when the checks of a link have failed for this long. A dead peer has
+/// been evicted by then.
+pub(crate) const SEARCH_DELAY: Duration = Duration::from_secs(4);
 
 /// The route of a link that has had no check for this long is forgotten.
 pub(crate) const LINK_RETENTION: Duration = Duration::from_secs(10);

@@ -9,6 +9,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::keys::MAP_KEY;
 use coldtier_storage::{StorageError, StorageMetrics};
 use futures::future::join_all;
+use http::StatusCode;
 
 use super::write_check::has_new_failure;
 use crate::context::Context;
@@ -24,6 +25,13 @@ const COMPARISON_COUNT_MIN: usize = 3;
 pub(crate) struct BucketFault {
     pub(crate) since: Instant,
     pub(crate) error: String,
+}
+
+/// The responses of some members to [`Message::TestBucket`].
+struct TestResults {
+    success_count: usize,
+    /// The members that do not know the message.
+    unsupported_count: usize,
 }
 
 /// Tests each bucket after a request of this node has failed.
@@ -104,32 +112,41 @@ impl Context {
     }
 
     /// Asks the successors first, so that an outage does not cost a test by every voter for each node.
+    /// Members of older releases cannot run a test, so the majority is one of the other members.
     async fn can_majority_write(&self, bucket_index: usize) -> bool {
         let (map, incarnation) = (self.get_map(), self.get_incarnation());
         let successors = Vec::from_iter(map.get_ring_successors(incarnation));
-        let sample_size = successors.len() + usize::from(map.has_member(incarnation));
-        if self.count_writers(&map, successors, bucket_index).await * 2 <= sample_size {
+        let mut sample_size = successors.len() + usize::from(map.has_member(incarnation));
+        let mut results = self.collect_test_results(&map, successors, bucket_index).await;
+        if (results.success_count + results.unsupported_count) * 2 <= sample_size {
             return false;
         }
-        let voters = map.get_voters();
-        let others = voters.iter().filter(|voter| voter.incarnation != incarnation).collect();
-        sample_size >= map.members.len()
-            || self.count_writers(&map, others, bucket_index).await * 2 > voters.len()
+        if sample_size < map.members.len() {
+            let voters = map.get_voters();
+            let others = voters.iter().filter(|voter| voter.incarnation != incarnation).collect();
+            results = self.collect_test_results(&map, others, bucket_index).await;
+            sample_size = voters.len();
+        }
+        results.success_count * 2 > sample_size - results.unsupported_count
     }
 
-    async fn count_writers(
+    async fn collect_test_results(
         &self,
         map: &Arc<RoutingMap>,
         members: Vec<&Member>,
         bucket_index: usize,
-    ) -> usize {
+    ) -> TestResults {
         let deadline = self.runtime.now() + LEASE_DURATION * 2;
-        let can_write = |member| async move {
+        let request_test = |member| async move {
             let request = create_peer_request(CONTROL_PATH, &Message::TestBucket { bucket_index });
             let exchange = self.peers.links.send_request(map, member, request);
-            let result = self.runtime.run_until(deadline, exchange).await;
-            matches!(result, Ok(Ok(response)) if response.status().is_success())
+            Some(self.runtime.run_until(deadline, exchange).await.ok()?.ok()?.status())
         };
-        join_all(members.into_iter().map(can_write)).await.into_iter().map(usize::from).sum()
+        let statuses = join_all(members.into_iter().map(request_test)).await;
+        let count_status = |status| statuses.iter().filter(|&&other| other == Some(status)).count();
+        TestResults {
+            success_count: count_status(StatusCode::OK),
+            unsupported_count: count_status(StatusCode::NOT_IMPLEMENTED),
+        }
     }
 }

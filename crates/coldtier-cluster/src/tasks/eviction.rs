@@ -1,18 +1,23 @@
 //! Decides which reported members a coordinator evicts, and whether it clears a takeover request.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, TaskClass};
+use futures::future::RemoteHandle;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use super::takeover::advance_takeover;
 use crate::context::Context;
-use crate::map::{Change, Incarnation, Member, RoutingMap};
-use crate::peer::Status;
+use crate::map::{Change, Incarnation, Member, RoutingMap, Takeover};
+use crate::peer::{Message, Status};
 use crate::timing::{
-    HEARTBEAT_INTERVAL, LEASE_DURATION, POLL_INTERVAL, PROBE_TIMEOUT, SHARED_FAULT_TIMEOUT,
-    SUSPICION_TIMEOUT, TAKEOVER_CHECK_STAGGER, VETO_TIMEOUT, WRITE_FAULT_TIMEOUT,
+    HEARTBEAT_INTERVAL, LEASE_DURATION, LINK_CHECK_TIMEOUT, POLL_INTERVAL, PROBE_TIMEOUT,
+    SHARED_FAULT_TIMEOUT, SUSPICION_TIMEOUT, TAKEOVER_CHECK_STAGGER, VETO_TIMEOUT,
+    WRITE_FAULT_TIMEOUT,
 };
 
 /// The number of observers whose reports an eviction requires, if the cluster has that many.
@@ -27,6 +32,8 @@ pub(super) struct EvictionPolicy {
     majority_missed_at: Option<Instant>,
     /// When a shared fault last left no majority of the voters with a lease.
     outage_seen_at: Option<Instant>,
+    /// A [`check_return_trips`], and the request that it decides on.
+    return_trips: Option<(Option<Takeover>, RemoteHandle<bool>)>,
 }
 
 impl EvictionPolicy {
@@ -36,6 +43,7 @@ impl EvictionPolicy {
             majority_confirmed_at: None,
             majority_missed_at: None,
             outage_seen_at: None,
+            return_trips: None,
         }
     }
 
@@ -160,7 +168,25 @@ impl EvictionPolicy {
         let is_due = map.takeover.is_some()
             && age >= TAKEOVER_CHECK_STAGGER * member_index as u32
             && !self.is_recent(self.majority_missed_at, HEARTBEAT_INTERVAL);
-        (is_due && self.check_majority(map).await).then_some(Change::ClearTakeover)
+        (is_due && self.check_majority(map).await).then_some(())?;
+        // A member without a majority stays in the map if the nodes that reach it cannot evict it.
+        let is_member_request = map.has_member(map.takeover?.requester);
+        (!is_member_request || self.poll_return_trips(map)).then_some(Change::ClearTakeover)
+    }
+
+    /// Returns whether the latest [`check_return_trips`] for the map's takeover request has succeeded,
+    /// and starts the next one. It runs in the background, so that it delays no eviction.
+    fn poll_return_trips(&mut self, map: &Arc<RoutingMap>) -> bool {
+        self.return_trips.take_if(|(takeover, _)| *takeover != map.takeover);
+        match self.return_trips.as_mut().map(|(_, check)| check.now_or_never()) {
+            Some(None) => return false,
+            Some(Some(true)) => return self.return_trips.take().is_some(),
+            Some(Some(false)) | None => {}
+        }
+        let check = check_return_trips(self.context.clone(), map.clone());
+        let check = self.context.runtime.spawn_scoped(TaskClass::Control, check);
+        self.return_trips = Some((map.takeover, check));
+        false
     }
 
     async fn check_majority(&mut self, map: &Arc<RoutingMap>) -> bool {
@@ -176,4 +202,20 @@ impl EvictionPolicy {
     fn is_recent(&self, instant: Option<Instant>, age_max: Duration) -> bool {
         instant.is_some_and(|instant| self.context.runtime.now() - instant < age_max)
     }
+}
+
+/// Returns whether a majority of the voters also reaches this node, as forwarded writes require.
+async fn check_return_trips(context: Arc<Context>, map: Arc<RoutingMap>) -> bool {
+    let (Context { peers, runtime, .. }, map) = (&*context, &*map);
+    let Some(own_entry) = map.find_member(context.get_incarnation()) else { return false };
+    let return_trips = FuturesUnordered::new();
+    for voter in map.get_voters() {
+        let exchange =
+            peers.links.exchange_message(map, Some(voter), own_entry, &Message::Heartbeat);
+        return_trips.push(async move { voter == own_entry || exchange.await });
+    }
+    let majority_count = map.get_voters().len() / 2 + 1;
+    let count = return_trips.filter(|&is_success| ready(is_success)).take(majority_count).count();
+    let count = runtime.run_until(runtime.now() + LINK_CHECK_TIMEOUT, count).await;
+    count == Ok(majority_count)
 }

@@ -46,11 +46,16 @@ pub(super) async fn maintain_membership(context: Arc<Context>) {
 }
 
 /// Returns the required change if it can be submitted now. Only active tenures can be released,
-/// so a drain waits for their activation. A node with a faulty bucket would be evicted again.
+/// so a drain waits for their activation. A node with a faulty bucket stays outside the map. It
+/// requests its own removal, since a coordinator of an older release does not evict it.
 fn select_change(state: &State, now: Instant) -> Option<Change> {
     let is_early = state.phase == Phase::Draining && !state.leases.is_fully_active(now);
     let is_unfit = state.phase == Phase::Serving && !state.write_check.bucket_faults.is_empty();
-    state.get_required_change().filter(|_| state.leases.is_valid(now) && !is_early && !is_unfit)
+    let change = match is_unfit {
+        true => state.is_member().then_some(Change::Remove(state.identity.incarnation)),
+        false => state.get_required_change(),
+    };
+    change.filter(|_| state.leases.is_valid(now) && !is_early)
 }
 
 /// Returns false if this node found no way to join.

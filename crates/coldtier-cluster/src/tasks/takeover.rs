@@ -4,13 +4,13 @@
 //! through the store: a member that has a majority clears the request. Evicted nodes that reach
 //! each other and outnumber the members take over regardless. A new process cannot know whether it
 //! replaces an evicted one. It counts as evicted while the cluster has at most half of the members
-//! that it had before a takeover.
+//! that it had before a recent takeover.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldtier_storage::StorageError;
+use coldtier_storage::{ObjectEntry, StorageError};
 use futures::future::{join, join_all};
 
 use crate::context::Context;
@@ -19,28 +19,38 @@ use crate::map_access::create_request_context;
 use crate::peer::Message;
 use crate::timing::{
     LEASE_DURATION, LINK_CHECK_TIMEOUT, POLL_INTERVAL, PROBE_TIMEOUT, TAKEOVER_DELAY,
+    TAKEOVER_RECORD_RETENTION,
 };
 
 /// An empty object records a takeover. Its name ends with the number of members before it.
 const RECORD_PREFIX: &str = "map/takeover-";
 
 impl Context {
-    /// Returns whether the cluster has more than half of the members that the record `key` states.
-    fn has_recovered_from(&self, key: &str) -> bool {
-        let member_count = key.strip_prefix(RECORD_PREFIX).and_then(|count| count.parse().ok());
-        self.get_map().members.len() * 2 > member_count.unwrap_or(0)
+    /// Returns whether `record` is recent, and the cluster has at most half of the members that it states.
+    fn is_record_in_use(&self, record: &ObjectEntry) -> bool {
+        let member_count =
+            record.key.strip_prefix(RECORD_PREFIX).and_then(|count| count.parse().ok());
+        let age_ms = record.modified_at_ms.map_or(0, |time| self.runtime.get_unix_time_ms() - time);
+        self.get_map().members.len() * 2 <= member_count.unwrap_or(0)
+            && age_ms < TAKEOVER_RECORD_RETENTION.as_millis() as i64
+    }
+
+    async fn list_takeover_records(&self) -> Result<Vec<ObjectEntry>, StorageError> {
+        self.storage.list(RECORD_PREFIX, None, usize::MAX, &self.create_proof_context()).await
     }
 
     async fn is_minority_of_former_cluster(&self) -> bool {
-        let keys = self.list_keys(RECORD_PREFIX).await.unwrap_or_default();
-        keys.iter().any(|key| !self.has_recovered_from(key))
+        let records = self.list_takeover_records().await.unwrap_or_default();
+        records.iter().any(|record| self.is_record_in_use(record))
     }
 
     /// A cluster that has recovered may shrink for other reasons later.
     pub(crate) async fn list_obsolete_takeover_records(&self) -> Result<Vec<String>, StorageError> {
-        let mut keys = self.list_keys(RECORD_PREFIX).await?;
-        keys.retain(|key| self.has_recovered_from(key));
-        Ok(keys)
+        let records = self.list_takeover_records().await?.into_iter();
+        Ok(records
+            .filter(|record| !self.is_record_in_use(record))
+            .map(|record| record.key)
+            .collect())
     }
 }
 

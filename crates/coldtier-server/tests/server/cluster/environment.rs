@@ -144,6 +144,8 @@ pub(crate) struct Environment {
     pub(crate) store: MemoryBackend,
     /// Whether nodes that start see two buckets, both of which `store` holds.
     pub(crate) has_other_bucket: Mutex<bool>,
+    /// The age that listings report for every object, if any.
+    pub(crate) listed_object_age: Mutex<Option<Duration>>,
     /// The keys of the storage requests other than those for the routing map.
     pub(crate) requested_keys: Mutex<Vec<String>>,
     pub(crate) control_traffic: Mutex<ControlTraffic>,
@@ -337,7 +339,13 @@ impl Backend for Endpoint {
             _ => {}
         }
         let is_map = request.key == MAP_KEY;
-        let response = self.environment.store.apply_request(request);
+        let mut response = self.environment.store.apply_request(request);
+        if let Some(age) = *self.environment.listed_object_age.lock()
+            && let Ok(backend::Response::Listing { entries, .. }) = &mut response
+        {
+            let modified_at_ms = Some(self.runtime.get_unix_time_ms() - age.as_millis() as i64);
+            entries.iter_mut().for_each(|entry| entry.modified_at_ms = modified_at_ms);
+        }
         if is_map {
             let body_bytes = match &response {
                 Ok(backend::Response::Object { bytes, .. }) => bytes.len(),

@@ -1,5 +1,6 @@
 //! Membership converges and then stays unchanged. All durations are virtual.
 
+mod link_graphs;
 mod partial_faults;
 
 use std::time::Duration;
