@@ -241,6 +241,8 @@ async fn purge_without_scratch_files(write_count: u64) {
     }
     let deletes = (0..500).step_by(50).flat_map(|id| create_delete(id..id + 1).deletes).collect();
     node.write_rows(WriteRequest { deletes, ..Default::default() }).await.unwrap();
+    // A running merge would reserve some of the segments.
+    sleep_seconds(100).await;
     node.engine.purge_namespace(&node.name).await.expect("the purge needs a scratch disk");
     node.assert_ids((0..500).filter(|id| id % 50 != 0)).await;
 }
