@@ -111,7 +111,7 @@ impl Engine {
 
     /// Reports whether `bytes` have a wrong checksum, and are what the store has. Other ranges are
     /// read, because a faulty link may damage equal responses equally.
-    async fn is_stored_corrupt(
+    pub(crate) async fn is_stored_corrupt(
         &self,
         key: &str,
         bytes: &[u8],

@@ -79,8 +79,8 @@ pub(super) fn collect_references(objects: &[BranchIndex]) -> BTreeSet<BranchRefe
 }
 
 impl Engine {
-    /// Reads one object of the index of `source`. One that is corrupt in two reads counts as empty,
-    /// and is rebuilt.
+    /// Reads one object of the index of `source`. One that is stored corrupt counts as empty, and is
+    /// rebuilt.
     async fn read_branch_index(
         &self,
         source: &NamespaceName,
@@ -90,9 +90,11 @@ impl Engine {
         let (key, mut corrupt_bytes) = (get_index_key(source, shard), None);
         while let GetOutcome::Found { bytes, etag } = self.storage.get(&key, None, context).await? {
             let decoded = decode_references(&bytes);
-            if decoded.is_some() || corrupt_bytes.replace(bytes.clone()) == Some(bytes) {
-                let (references, has_shards) =
-                    decoded.unwrap_or((BTreeSet::new(), shard.is_none()));
+            if decoded.is_some()
+                || (corrupt_bytes.replace(bytes.clone()).as_ref() == Some(&bytes)
+                    && self.is_stored_corrupt(&key, &bytes, &etag, context).await?)
+            {
+                let (references, has_shards) = decoded.unwrap_or_default();
                 return Ok(BranchIndex { references, shard, has_shards, etag: Some(etag) });
             }
         }

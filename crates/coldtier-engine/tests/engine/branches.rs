@@ -495,3 +495,42 @@ async fn damaged_key_of_an_unindexed_reference_deletes_no_shared_segment() {
         assert_stored_ids(&branch, 0..300).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn damaged_responses_neither_shard_nor_empty_the_branch_index() {
+    let source = start_with_source().await;
+    create_branch(&source, "earlier").await;
+    let mut damaged_count = 0;
+    source.store.set_handler(move |objects, request| {
+        let is_index = request.key.contains("/!branches-");
+        let mut response = objects.apply_request(request)?;
+        if let Response::Object { bytes, .. } = &mut response
+            && is_index
+            && damaged_count < 2
+        {
+            damaged_count += 1;
+            *bytes = bytes.iter().map(|byte| byte ^ 1).collect();
+        }
+        Ok(response)
+    });
+    create_branch(&source, "later").await;
+    let stored_keys = source.store.objects.list_keys();
+    assert_eq!(stored_keys.iter().filter(|key| key.contains("/!branches-")).count(), 1);
+    omit_listed_keys(&source, "branch!");
+    source.delete_namespace().await.unwrap();
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(outcome.retaining_branches.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_rebuilds_a_corrupt_branch_index() {
+    let source = start_with_source().await;
+    let branch = create_branch(&source, "fork").await;
+    let key = keys::get_branch_index_key(source.name.as_str());
+    source.store.objects.put_object(&key, "corrupt content".into());
+    sweep_namespaces(&[&source]).await;
+    omit_listed_keys(&source, "branch!");
+    source.delete_namespace().await.unwrap();
+    source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_stored_ids(&branch, 0..300).await;
+}
