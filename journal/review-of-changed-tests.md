@@ -17,8 +17,8 @@ The fixes stay, so the earlier bound runs as an expected failure unless it was w
 
 | Test | Before | After | Fix | The earlier bound |
 |---|---|---|---|---|
-| Cold queries of 20,000 rows | 16 GETs, 2 MB | 22 GETs, 4 MB | Verified vector search | Back for keyword and hybrid queries. `first_vector_query_is_within_the_budget_of_other_queries` |
-| Rounds behind an ordered copy | 2 | 3 in a tenth of the queries | The same | `every_filtered_query_takes_two_rounds` |
+| Cold queries of 20,000 rows | 16 GETs, 2 MB | 22 GETs, 4 MB | Verified vector search | Back for keyword queries. Hybrid ones met it until searches scanned all codes. `first_vector_query_is_within_the_budget_of_other_queries` |
+| Rounds behind an ordered copy | 2 | 3 in a tenth of the queries | The same | Back for one filter, since searches scan all codes. That fix raised four bounds on the share of codes read, from 0.4 to between 0.5 and 1.0 |
 | Head reads in a burst of cold queries | 1 | 2 | Monotonic strong reads | Wrong: a read that precedes a query can miss a late swap. The count is still exact |
 | Warm queries without storage requests | After one query | After two, and 1 s | The same | `second_query_after_a_restart_sends_no_storage_request` |
 | A replica with a slow owner | 300 ms | 525 ms | The same | `replica_reads_storage_while_its_owner_answers_checks_slowly` |
@@ -63,7 +63,7 @@ Probably the update of the index failed after the last reference was deleted; a 
 | `deploy_restarts_slow_write_too_late` | Passes | `deploy_does_not_fail_a_write_that_needs_most_of_its_time` |
 | `full_disk_leaves_large_namespace_unsettled` | Passes | `namespace_above_the_memory_limit_settles_without_scratch_files` |
 | `validate_reads_shortens_outage_of_idle_namespace` | Passes | `eventual_queries_of_an_idle_namespace_outlast_an_outage_with_validated_reads` |
-| `complete_patch_by_filter_never_commits` | No verdict: its set-up timed out at a load average above 100 | `slow_complete_patch_commits_on_top_of_the_writes_during_its_build` |
+| `complete_patch_by_filter_never_commits` | Passes. In a first run its set-up timed out, at a load average above 100 | `slow_complete_patch_commits_on_top_of_the_writes_during_its_build` |
 
 Five scripts of fixed membership bugs still ran as expected failures, where no result failed the suite. They must now pass.
 They and the three restored ones each passed three runs of a debug build, at a load average of about 100.
