@@ -47,6 +47,8 @@ FIXED_SCRIPTS = [
     "concurrent_results_exceed_memory_bound.py --forwarded",
     "concurrent_results_exceed_memory_bound.py --uneven",
     "concurrent_results_exceed_memory_bound.py --groups",
+    "full_cache_disk_blocks_purge.py",
+    "results_up_to_1000_rows_exceed_memory_bound.py",
     "hanging_scratch_close_blocks_merge.py",
     "hanging_scratch_read_blocks_merge.py",
     "purge_skips_cache_of_evicted_node.py --audit",

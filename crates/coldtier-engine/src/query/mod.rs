@@ -4,7 +4,6 @@ pub(crate) mod cost;
 pub(crate) mod executor;
 mod explain;
 mod recall;
-mod result_memory;
 pub(crate) mod snapshot_pins;
 
 use std::sync::Arc;
@@ -60,7 +59,6 @@ impl Engine {
             }
             let contents = loaded.stored.head.get_contents(name)?;
             let row_count = contents.count_rows();
-            result_memory::reserve_result_memory(&request, contents).await?;
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
             let mut executor = self.create_head_executor(name, &loaded.stored, &context, pool);
             self.record_segment_use(&namespace, &contents.segments, &executor);

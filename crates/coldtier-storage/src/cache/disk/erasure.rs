@@ -75,7 +75,20 @@ impl DiskCache {
         files.expiry.write_all_at(&now_ms.to_le_bytes(), 0)
     }
 
+    /// Empties the cache if it cannot erase single records, since a truncation needs no free space.
     fn erase_records(
+        &self,
+        files: &CacheFiles,
+        is_erased: impl Fn(u128) -> bool,
+    ) -> io::Result<()> {
+        self.erase_single_records(files, is_erased).or_else(|error| {
+            self.report_error("erasure of records", &error);
+            self.clear();
+            files.data.set_len(0)
+        })
+    }
+
+    fn erase_single_records(
         &self,
         files: &CacheFiles,
         is_erased: impl Fn(u128) -> bool,
@@ -99,12 +112,8 @@ impl DiskCache {
         extents.sort_unstable();
         let mut unused_start = 0;
         for (offset, length) in extents {
-            if unused_start < offset
-                && let Err(error) = punch_hole(&files.data, unused_start..offset)
-            {
-                self.report_error("hole punching", &error);
-                self.clear();
-                return files.data.set_len(0);
+            if unused_start < offset {
+                punch_hole(&files.data, unused_start..offset)?;
             }
             unused_start = offset + length;
         }

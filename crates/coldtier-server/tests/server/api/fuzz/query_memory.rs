@@ -409,3 +409,35 @@ async fn slow_downloads_do_not_delay_other_namespaces() {
         () = send_queries => {}
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn cold_queries_with_small_results_do_not_wait_for_each_other() {
+    let node = TestNode::start().await;
+    let random = &mut StdRng::seed_from_u64(0);
+    let create_row = |id| {
+        let vector = Vec::from_iter((0..768).map(|_| random.random::<f32>()));
+        json!({"id": id, "vector": vector, "path": format!("src/{id}.py")})
+    };
+    let rows = Vec::from_iter((0..500).map(create_row));
+    node.write(json!({"distance_metric": "cosine_distance", "upsert_rows": rows})).await;
+    node.delay_storage();
+    let query = json!({"rank_by": ["vector", "ANN", vec![1; 768]], "top_k": 500, "include_attributes": ["path"]});
+    let measure_queries = async |query_count| {
+        drop_caches(&node).await;
+        let start = tokio::time::Instant::now();
+        let queries = (0..query_count).map(|_| node.query(query.clone()));
+        let reserved_bytes = async {
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            let metrics = String::from_utf8(node.get("/metrics").await.body.to_vec()).unwrap();
+            let sample =
+                metrics.lines().find_map(|line| line.strip_prefix("coldtier_query_memory_bytes "));
+            sample.unwrap().parse::<f64>().unwrap() as u64
+        };
+        let (_, reserved_bytes) = tokio::join!(futures::future::join_all(queries), reserved_bytes);
+        (start.elapsed(), reserved_bytes)
+    };
+    // The rows have 1.5 MB, of which the result has 10 KB.
+    let (duration, reserved_bytes) = measure_queries(1).await;
+    assert!((1..4 << 20).contains(&reserved_bytes), "{reserved_bytes}");
+    assert!(measure_queries(30).await.0 <= duration + Duration::from_millis(150));
+}
