@@ -169,14 +169,18 @@ async fn merges_without_storage_release_their_permits() {
 
 /// Returns a node that cannot create scratch files, because their directory is `file`.
 async fn start_without_scratch_files(file: &tempfile::NamedTempFile) -> TestNode {
-    start_with_merge_limit(file, 12 << 20).await
+    start_with_merge_limit(file, 12 << 20, create_config()).await
 }
 
-async fn start_with_merge_limit(file: &tempfile::NamedTempFile, bytes_max: u64) -> TestNode {
+async fn start_with_merge_limit(
+    file: &tempfile::NamedTempFile,
+    bytes_max: u64,
+    config: EngineConfig,
+) -> TestNode {
     let config = EngineConfig {
         scratch_directory: Some(file.path().into()),
         memory_merge_bytes_max: bytes_max,
-        ..create_config()
+        ..config
     };
     TestNode::start_owner().await.start_peer(config).activate().await
 }
@@ -231,25 +235,24 @@ async fn large_rebuild_without_scratch_files_writes_several_segments() {
     node.assert_ids(2..198).await;
 }
 
-/// Purges 45 MB, which is nine times the memory limit, after `write_count` writes of equal size.
+/// Purges 45 MB, which is 18 times the memory limit, after `write_count` writes of equal size.
 async fn purge_without_scratch_files(write_count: u64) {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let node = start_with_merge_limit(&file, 5_000_000).await;
+    let config = EngineConfig { segment_count_max: 30, ..create_config() };
+    let node = start_with_merge_limit(&file, 2_500_000, config).await;
     let row_count = 500 / write_count;
     for start in (0..500).step_by(row_count as usize) {
         write_large_rows(&node, start..start + row_count).await;
     }
-    let deletes = (0..500).step_by(50).flat_map(|id| create_delete(id..id + 1).deletes).collect();
+    let deletes = (0..500).step_by(25).flat_map(|id| create_delete(id..id + 1).deletes).collect();
     node.write_rows(WriteRequest { deletes, ..Default::default() }).await.unwrap();
-    // A running merge would reserve some of the segments.
-    sleep_seconds(100).await;
     node.engine.purge_namespace(&node.name).await.expect("the purge needs a scratch disk");
-    node.assert_ids((0..500).filter(|id| id % 50 != 0)).await;
+    node.assert_ids((0..500).filter(|id| id % 25 != 0)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn purge_of_many_segments_succeeds_without_scratch_files() {
-    purge_without_scratch_files(10).await;
+    purge_without_scratch_files(20).await;
 }
 
 #[tokio::test(start_paused = true)]
