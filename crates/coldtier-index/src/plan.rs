@@ -142,6 +142,9 @@ const UNRESERVED_RESULT_BYTES_MAX: usize = 1 << 20;
 const ROUND_BYTES_MAX: u64 = 96 << 20;
 const LARGE_READ_BYTES_MIN: u64 = 1 << 20;
 
+/// One read counts as at most this many bytes, so that a scan of vector codes never fills a round alone.
+const COUNTED_READ_BYTES_MAX: u64 = 64 << 20;
+
 /// The ranges supplied to a plan, by start offset. No range contains another.
 #[derive(Default)]
 struct SuppliedRanges(BTreeMap<u64, Bytes>);
@@ -421,7 +424,8 @@ impl SegmentReader<'_> {
                 ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
             let is_large = byte_count >= LARGE_READ_BYTES_MIN;
             if !is_large || state.next_round_bytes < ROUND_BYTES_MAX {
-                state.next_round_bytes += if is_large { byte_count } else { 0 };
+                state.next_round_bytes +=
+                    if is_large { byte_count.min(COUNTED_READ_BYTES_MAX) } else { 0 };
                 state.next_round.entry(name).or_default().extend(ranges);
             }
             state.started_round_count
@@ -667,6 +671,20 @@ mod tests {
         });
         let rounds = plan.run(|_, _| block.clone()).1;
         assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [3, 2]);
+    }
+
+    #[test]
+    fn one_read_does_not_fill_a_round() {
+        let block = Bytes::from(vec![0; ROUND_BYTES_MAX as usize]);
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            let location = LOCATION;
+            let segment = reader.open(&location);
+            let starts = [0, 1, 2].map(|index| index * ROUND_BYTES_MAX);
+            try_join_all(starts.map(|start| segment.read_range(start..start + ROUND_BYTES_MAX)))
+                .await
+        });
+        let rounds = plan.run(|_, _| block.clone()).1;
+        assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [2, 1]);
     }
 
     #[test]
