@@ -62,7 +62,7 @@ The last row was measured with a scan of the nearest 64 MB. Its reads covered th
 In process, a warm search of 1M rows then took 8 ms instead of 3, on a busy machine. [Performance](../docs/performance.md#against-020) has the throughput of a node.
 
 On a node, 110 MB of codes exceeded the 96 MiB of a round, and cold hybrid queries at 1M rows took up to five rounds and 684 ms. One read now counts as at most 64 MiB, so that the keyword's reads share that round.
-`one_read_does_not_fill_a_round` tests this, but the hybrid queries were not timed again.
+`one_read_does_not_fill_a_round` tests this. They then took three rounds and at most 395 ms, though in a release build and at a lower load.
 
 Under `valgrind --tool=none`, which hides AVX-512, the benchmark gave the same segment length, recall, GETs and bytes on 12,000 real rows.
 
