@@ -178,17 +178,20 @@ impl Engine {
     }
 
     /// Records in the first marker that the head of `namespace` exists. It may be a tombstone.
+    /// Returns false if that marker is not the one that this node has stored, since a damaged read
+    /// could hide its confirmation.
     pub(crate) async fn store_provisional_marker(
         &self,
         namespace: &Namespace,
         context: &RequestContext,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let pending = namespace.marker_progress.lock().pending.take();
         let body = Bytes::copy_from_slice(&self.runtime.generate_u128().to_le_bytes());
-        let swap = self.swap_marker(&namespace.name, 0, pending, body, async || Ok(true), context);
+        let swap = self.swap_marker(&namespace.name, 0, pending, body, async || Ok(false), context);
         let stored = swap.await.map_err(|error| EngineError::UnknownOutcome(error.to_string()))?;
+        let is_stored = stored.is_some();
         namespace.marker_progress.lock().pending = stored;
-        Ok(())
+        Ok(is_stored)
     }
 
     /// Confirms the first marker after the commit that has created `namespace`.

@@ -85,9 +85,13 @@ impl Engine {
                 position: None,
             };
             let attempt = self.attempt_commit(&scope, &mut group).await;
-            if !matches!(attempt, Ok(Some(_)) | Err(EngineError::UnknownOutcome(_))) {
-                let positions = group.iter().filter_map(PendingCommit::get_position);
-                positions.for_each(WritePosition::revoke_application);
+            let positions = group.iter().filter_map(PendingCommit::get_position);
+            match attempt {
+                Ok(Some(_)) => {}
+                Err(EngineError::UnknownOutcome(_)) => {
+                    positions.for_each(WritePosition::revoke_version)
+                }
+                _ => positions.for_each(WritePosition::revoke_application),
             }
             let results = match attempt {
                 Ok(None) => continue,
@@ -140,7 +144,7 @@ impl Engine {
 
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
-        let mut head = base.head.clone();
+        let (mut head, write_version) = (base.head.clone(), self.ownership.get_write_version());
         receipt::remove_expired_writes(&mut head.log, scope.now_ms);
         let mut outcomes = Vec::with_capacity(group.len());
         let mut earliest_deadline = None::<Instant>;
@@ -165,6 +169,10 @@ impl Engine {
                 self.runtime.yield_to_ready_tasks().await;
                 yield_at = self.runtime.now() + YIELD_INTERVAL;
             }
+        }
+        // The format version selects the expiry of a receipt, and so its position in the log.
+        if self.ownership.get_write_version() != write_version {
+            return Ok(None);
         }
 
         // A lease excludes acknowledged swaps of other nodes, but not those with an unknown outcome.

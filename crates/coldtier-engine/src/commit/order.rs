@@ -395,8 +395,14 @@ impl WritePosition {
 
     /// Forgets that a group has applied the write, since no swap commits that group.
     pub(super) fn revoke_application(&self) {
+        self.revoke_version();
+        self.order.state.lock().applied.remove(&self.key);
+    }
+
+    /// Records that the swap of the write may be lost, so that another owner may commit its version.
+    pub(super) fn revoke_version(&self) {
         let state = &mut *self.order.state.lock();
-        if let Some(applied) = state.applied.remove(&self.key) {
+        if let Some(applied) = state.applied.get(&self.key) {
             state.snapshot_version = state.snapshot_version.min(applied.snapshot_version - 1);
         }
     }

@@ -53,11 +53,8 @@ impl Engine {
             self.record_committed_version(&namespace.name, &base.head, head);
         }
         if head.contents.is_some() && matches!(result, Ok(SwapResult::Committed)) {
-            if is_creation {
-                match confirmation {
-                    Some(confirmation) => confirmation?,
-                    None => self.confirm_new_marker(namespace, context).await?,
-                }
+            if is_creation && confirmation.transpose()? != Some(true) {
+                self.confirm_new_marker(namespace, context).await?;
             }
             self.start_marker_check(namespace, head.log.incarnation);
         }

@@ -462,3 +462,31 @@ async fn sweep_restores_the_lost_marker_of_a_live_namespace() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn damaged_confirmed_marker_does_not_become_provisional() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..1)).await.unwrap();
+    let branch = source.select_namespace("branch");
+    let key = coldtier_storage::keys::get_marker_key("branch", "0");
+    // The marker is confirmed once the tombstone exists, and a bit of it flips.
+    let marker_key = key.clone();
+    let mut head_put_count = 0;
+    source.store.set_handler(move |objects, request| {
+        if matches!(request.operation, Operation::Put { .. })
+            && request.key.ends_with("/branch/head")
+        {
+            head_put_count += 1;
+            if head_put_count > 1 {
+                return Err(BackendError::Refused("status 403".into()));
+            }
+            objects.put_object(&marker_key, "3".into());
+        }
+        objects.apply_request(request)
+    });
+    let options = branch.create_options();
+    let clone =
+        source.engine.clone_namespace(&source.name, &branch.name, CloneMode::Branch, options);
+    clone.await.unwrap_err();
+    assert_eq!(source.store.objects.get_object(&key).unwrap(), "3");
+}

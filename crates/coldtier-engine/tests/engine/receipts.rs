@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{EngineConfig, Idempotency, RequestAttempt, WriteArrival, WriteOptions};
+use coldtier_engine::{
+    EngineConfig, HeadSummary, Idempotency, RequestAttempt, WriteArrival, WriteOptions,
+};
+use coldtier_index::model::{Value, WriteRequest};
+use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
+use coldtier_storage::keys;
 use futures::future::{BoxFuture, join_all};
 
 use crate::harness::*;
@@ -161,4 +166,33 @@ async fn delayed_repeat_whose_receipt_expires_does_not_follow_a_newer_write() {
     };
     tokio::join!(delete, repeat).0.unwrap();
     node.assert_ids([]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_of_a_group_keep_their_order_when_the_format_version_rises() {
+    for delay_ms in (0..1000).step_by(40) {
+        let node = TestNode::start_owner().await;
+        node.set_write_version(FormatVersion::V2);
+        node.write_rows(create_upsert(0..1000)).await.unwrap();
+        let node = node.fail_over().await;
+        node.set_write_version(FormatVersion::V2);
+        let patches = vec![create_row(0, "path", Value::Null)];
+        let patch = WriteRequest { patches, ..Default::default() };
+        // Only the patch reads the segment, and so delays the second receipt of its group.
+        let requests = [WriteRequest::default(), patch];
+        let writes = (1..).zip(requests).map(async |(commit_id, request)| {
+            let attempt = Some(RequestAttempt::new(&[commit_id as u8], 0));
+            let options = WriteOptions { commit_id, attempt, ..node.create_options() };
+            node.engine.write_rows(&node.name, request, options).await.unwrap();
+        });
+        let raise_version = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            node.set_write_version(FormatVersion::V3);
+        };
+        tokio::join!(join_all(writes), raise_version);
+        let bytes = node.store.objects.get_object(&keys::get_head_key(node.name.as_str()));
+        let head = HeadSummary::decode(&node.name, &bytes.unwrap()).unwrap();
+        let commit_ids = Vec::from_iter(head.latest_writes.iter().map(|(key, _)| *key));
+        assert!(commit_ids.is_sorted(), "{delay_ms} ms: {commit_ids:?}");
+    }
 }

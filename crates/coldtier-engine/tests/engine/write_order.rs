@@ -7,6 +7,8 @@ use coldtier_engine::{EngineError, OrderRegistration, Result, WriteArrival, Writ
 use coldtier_index::model::{
     AttributeChange, Comparison, DeclaredType, Filter, Predicate, ScalarType, Value, WriteRequest,
 };
+use coldtier_storage::BackendError;
+use coldtier_storage::backend::Operation;
 use tokio::time::timeout;
 
 use crate::harness::*;
@@ -269,4 +271,28 @@ async fn disjoint_write_does_not_wait_for_a_pipeline() {
     let _unread = node.engine.register_unread_writes(&node.name, arrival);
     let write = write_in_order(&node, create_tagged_upsert(1, Value::Null), 0);
     timeout(Duration::from_secs(1), write).await.expect("the disjoint write waited").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_swap_does_not_hide_the_write_of_another_owner_with_its_version() {
+    let node = TestNode::start_owner().await;
+    let create_write = |id| create_tagged_upsert(id, Value::Null);
+    write_in_order(&node, create_write(0), 0).await.unwrap();
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } => Err(BackendError::Unknown("connection reset".into())),
+        _ => objects.apply_request(request),
+    });
+    write_in_order(&node, create_write(2), 0).await.unwrap_err();
+    node.revoke_lease();
+    sleep_seconds(40).await;
+    node.store.set_handler(|objects, request| objects.apply_request(request));
+
+    let older = register_write(&node, 1);
+    let other_owner = node.start_peer(create_config()).activate().await;
+    other_owner.write_rows(create_write(1)).await.unwrap();
+    other_owner.revoke_lease();
+    let node = node.activate().await;
+    let options = WriteOptions { position: Some(older.get_position()), ..node.create_options() };
+    let result = node.engine.write_rows(&node.name, create_write(1), options).await;
+    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
 }
