@@ -127,7 +127,12 @@ impl<'a> Call<'a> {
     }
 
     async fn send_with_retries(&self) -> Outcome {
-        let (mut failure_count, mut unanswered_count, mut kept_permit) = (0, 0, None);
+        // A slow store would answer neither a lease read nor its retry within their deadline. Hedges
+        // and the next poll cover a lost one.
+        let is_lease_read =
+            self.context.class == RequestClass::Lease && policy::is_read(&self.operation);
+        let mut unanswered_count = u32::from(is_lease_read);
+        let (mut failure_count, mut kept_permit) = (0, None);
         loop {
             let permits = self.acquire_permits(kept_permit).await?;
             let idle_timeout = policy::compute_timeout(&self.operation, unanswered_count);

@@ -60,6 +60,8 @@ pub(crate) enum StorageFault {
     HangUploadParts,
     /// No upload of a segment completes before this time.
     DelayUploadsUntil(tokio::time::Instant),
+    /// Every response takes this much longer.
+    Delay(Duration),
     /// Responses other than those for the routing map take this much longer.
     DelayData(Duration),
     /// Likewise, and meanwhile they report a transfer rate far below the nominal one.
@@ -328,6 +330,7 @@ impl Backend for Endpoint {
             {
                 tokio::time::sleep_until(time).await
             }
+            Some(StorageFault::Delay(delay)) => sleep(delay).await,
             Some(StorageFault::DelayData(delay)) if request.key != MAP_KEY => sleep(delay).await,
             Some(StorageFault::Congest(duration)) if request.key != MAP_KEY => {
                 let end = self.runtime.now() + duration;

@@ -260,6 +260,18 @@ async fn slow_or_throttled_reads_succeed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn store_that_answers_after_the_read_timeout_is_not_an_outage() {
+    let cluster = start_cluster(&["slow"]).await;
+    cluster
+        .set_storage_fault(0..NODE_COUNT, Some(StorageFault::Delay(Duration::from_millis(1200))));
+    sleep(5 * LEASE_DURATION).await;
+    for (client, value) in create_clients(&cluster, "slow").into_iter().zip(2..) {
+        client.write_value(value).await.unwrap();
+        assert_eq!(client.read_value().await, Ok(value));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pause_of_the_node_is_not_an_outage() {
     let mut cluster = start_cluster(&["cold"]).await;
     cluster.restart_all_nodes().await;
