@@ -358,7 +358,7 @@ impl Engine {
         let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
         for prefix in foreign.into_iter().chain([home]) {
             let keys = incarnations.iter().map(|incarnation| format!("{prefix}{incarnation}"));
-            self.delete_objects(keys.collect(), context).await?;
+            self.delete_objects(keys.collect(), || context.clone()).await?;
         }
         Ok(())
     }

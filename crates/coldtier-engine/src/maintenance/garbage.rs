@@ -199,7 +199,8 @@ impl Engine {
         let deleted = BTreeSet::from_iter(graph.list_unused_references().cloned());
         let mut keys = Vec::from_iter(deleted.iter().map(|reference| reference.get_key()));
         keys.extend(unused.into_keys().map(|segment| ObjectName::Segment(segment).get_key(name)));
-        self.delete_objects(keys, &self.create_sweep_context()).await?;
+        // Each DELETE has its own deadline, since a repeat would start with the same indexed references.
+        self.delete_objects(keys, || self.create_sweep_context()).await?;
         let missing = &(&graph.direct_references - &deleted) - &collect_references(&graph.index);
         let context = self.create_sweep_context();
         self.update_branch_index(name, graph.index, &deleted, &missing, &context).await?;
@@ -223,11 +224,12 @@ impl Engine {
     pub(crate) async fn delete_objects(
         &self,
         keys: Vec<String>,
-        context: &RequestContext,
+        create_context: impl Fn() -> RequestContext,
     ) -> Result<()> {
+        let create_context = &create_context;
         let delete_object = |key: String| async move {
             self.block_cache.remove(&key);
-            self.storage.delete(&key, context).await
+            self.storage.delete(&key, &create_context()).await
         };
         let deletes = stream::iter(keys).map(delete_object).buffered(DELETE_CONCURRENCY);
         Ok(deletes.try_collect().await?)

@@ -88,6 +88,6 @@ impl Engine {
             parse_record_key(key)
                 .is_some_and(|(time_ms, _)| self.get_remaining_time(time_ms, retention).is_zero())
         });
-        self.delete_objects(Vec::from_iter(keys), &self.create_sweep_context()).await
+        self.delete_objects(Vec::from_iter(keys), || self.create_sweep_context()).await
     }
 }

@@ -534,3 +534,15 @@ async fn sweep_rebuilds_a_corrupt_branch_index() {
     source.engine.purge_namespace(&source.name).await.unwrap();
     assert_stored_ids(&branch, 0..300).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_deletes_more_references_than_fit_in_one_request_timeout() {
+    let source = start_with_source().await;
+    for index in 0..640 {
+        create_branch(&source, &format!("fork-{index}")).await.delete_namespace().await.unwrap();
+    }
+    source.delete_namespace().await.unwrap();
+    *source.store.deletion_delay.lock() = Duration::from_secs(2);
+    source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(source.store.list_segment_keys(), [""; 0]);
+}

@@ -490,3 +490,14 @@ async fn damaged_confirmed_marker_does_not_become_provisional() {
     clone.await.unwrap_err();
     assert_eq!(source.store.objects.get_object(&key).unwrap(), "3");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an earlier release omits the namespace")]
+async fn namespace_of_format_version_3_is_listed_by_an_earlier_release() {
+    let node = start_with_foreign_shard().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    // Releases 0.1 and 0.2 list only the prefixes of the shards.
+    let shard_prefix = keys::get_marker_key(node.name.as_str(), "");
+    let is_listed = list_marker_keys(&node).iter().any(|key| key.starts_with(&shard_prefix));
+    assert!(is_listed, "an earlier release omits the namespace");
+}

@@ -32,6 +32,8 @@ pub(crate) struct TestStore {
     pub(crate) swap_faults: Mutex<VecDeque<SwapFault>>,
     /// Added to the response time of the next request, after it has been evaluated.
     pub(crate) next_response_delay: Mutex<Duration>,
+    /// Added to the response time of each DELETE.
+    pub(crate) deletion_delay: Mutex<Duration>,
     /// The time that the store needs to copy an object.
     pub(crate) copy_duration: Mutex<Duration>,
     /// Concurrent copies share the store's bandwidth.
@@ -106,7 +108,10 @@ impl Backend for TestStore {
         let is_swap =
             request.key.ends_with("/head") && matches!(request.operation, Operation::Put { .. });
         let fault = is_swap.then(|| self.swap_faults.lock().pop_front()).flatten();
-        let response_delay = std::mem::take(&mut *self.next_response_delay.lock());
+        let mut response_delay = std::mem::take(&mut *self.next_response_delay.lock());
+        if let Operation::Delete = request.operation {
+            response_delay += *self.deletion_delay.lock();
+        }
         let broken_connection = Err(BackendError::Unknown("connection reset".into()));
         sleep(ONE_WAY_LATENCY).await;
         if let Operation::Copy { .. } = request.operation {
