@@ -178,12 +178,16 @@ impl World {
                     namespaces.iter().find(is_recorded).map_or("", |n| n.as_str()),
                 )
             }
-            // A confirmed or a provisional marker. No write may undo a confirmation.
+            // A confirmed marker, which no write may undo, or a provisional first marker, which
+            // replaces only a pending or a provisional one.
             (None, Some(object))
                 if key.starts_with('x')
                     && (object == "1"
                         || (object.len() == 16
-                            && old_object.as_ref().is_none_or(|old| old != "1"))) =>
+                            && matches!(parse_marker_key(key), Some((_, "0")))
+                            && old_object
+                                .as_ref()
+                                .is_some_and(|old| matches!(old.len(), 8 | 16)))) =>
             {
                 self.check_head_exists(key, parse_marker_key(key).unwrap_or_default().0)
             }

@@ -73,6 +73,23 @@ async fn concurrent_copies_beyond_the_bandwidth_wait_and_succeed() {
     source.select_namespace("copy-199").assert_ids(0..300).await;
 }
 
+/// A known issue: the wait for a turn does not count toward the deadline.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a copy outlasted its deadline")]
+async fn copy_behind_many_others_is_answered_by_its_deadline() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    *source.store.copy_duration.lock() = Duration::from_millis(200);
+    let copy_source = async |index| {
+        let copy = source.select_namespace(&format!("copy-{index}"));
+        // The source has under 1 MB.
+        let run_copy = copy.clone_namespace(&source, CloneMode::Copy);
+        tokio::time::timeout(Duration::from_secs(11), run_copy).await.is_ok()
+    };
+    let is_answered = futures::future::join_all((0..200).map(copy_source)).await;
+    assert!(!is_answered.contains(&false), "a copy outlasted its deadline");
+}
+
 #[tokio::test(start_paused = true)]
 async fn failed_or_abandoned_copy_leaves_only_a_tombstone() {
     let source = TestNode::start_owner().await;

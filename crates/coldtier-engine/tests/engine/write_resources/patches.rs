@@ -282,3 +282,17 @@ async fn repeats_of_a_partial_patch_continue_a_slow_search_for_changed_rows() {
     let query = create_query(create_id_ranking(), Some(filter), &[]);
     assert_eq!(node.query_rows(query, Default::default()).await.unwrap().0.len(), 0);
 }
+
+/// A known issue: a patch that builds outside the commit extends its deadline.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the patch outlasted its deadline")]
+async fn slow_complete_patch_is_answered_by_its_deadline() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    node.write_rows(create_large_rows(0..1000, 80_000)).await.unwrap();
+    sleep_seconds(10).await;
+    fixture.select_slow_functions(|class| class == BlockingClass::Bulk);
+    let patch = write_in_order(node, create_tag_patch());
+    let result = tokio::time::timeout(Duration::from_secs(11), patch).await;
+    assert!(result.is_ok(), "the patch outlasted its deadline");
+}

@@ -175,15 +175,16 @@ fn recall_holds_with_projected_codes() {
     // The last rows lie outside the main directions.
     let mut vectors = generate_anisotropic(1, 20_000);
     vectors.extend(generate_uniform(3, 20, 256));
-    assert_eq!(count_bits(&Fixture::build(CosineDistance, vectors.clone())), 256);
-    let fixture = Fixture::build_in_version(FormatVersion::V2, vectors);
-    assert_eq!(count_bits(&fixture), 192);
-    let queries = generate_anisotropic(2, QUERY_COUNT);
-    assert_unfiltered_recall("similar", &fixture, &queries, 10);
-    assert_recall("one in 50", &fixture, &queries, 10, |_| Some(|row| row % 50 == 0));
-    for row in 20_000..20_020 {
-        let search = fixture.create_search(&fixture.vectors[row], 1);
-        assert_eq!(fixture.search_rows(&search, None), [row]);
+    for (version, bit_count) in [(FormatVersion::V2, 192), (FormatVersion::LATEST, 256)] {
+        let fixture = Fixture::build_in_version(version, vectors.clone());
+        assert_eq!(count_bits(&fixture), bit_count);
+        let queries = generate_anisotropic(2, QUERY_COUNT);
+        assert_unfiltered_recall("similar", &fixture, &queries, 10);
+        assert_recall("one in 50", &fixture, &queries, 10, |_| Some(|row| row % 50 == 0));
+        for row in 20_000..20_020 {
+            let search = fixture.create_search(&fixture.vectors[row], 1);
+            assert_eq!(fixture.search_rows(&search, None), [row]);
+        }
     }
 
     let fixture = Fixture::build_in_version(FormatVersion::V2, generate_uniform(1, 20_000, 256));

@@ -402,6 +402,12 @@ fn first_turkish_revision_ignores_case() {
         assert_eq!(stored.rank_texts(create_text_query("sık")), ["sık", "SIK"]);
         assert_eq!(stored.highlight_words(create_text_query("sık")), ["sık", "SIK"]);
     }
+    let options = FullTextOptions {
+        language: Language::TurkishV1,
+        ascii_folding: true,
+        ..FullTextOptions::new(TokenizerKind::WordV2)
+    };
+    assert_eq!(Corpus::new(options, texts).find_all("id"), ["ID"]);
 }
 
 /// Asserts that each of `operands` finds and highlights in `turkish_v1` what it does in `turkish_v2`.

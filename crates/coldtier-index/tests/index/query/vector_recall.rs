@@ -247,6 +247,16 @@ fn recall_holds_with_wide_unshaped_codes() {
 }
 
 #[test]
+fn recall_holds_with_shaped_codes() {
+    assert_recall(create_layout(&[24_000], 384), &DISTRIBUTIONS);
+}
+
+#[test]
+fn recall_holds_at_production_size() {
+    assert_recall(create_layout(&[125_000], 768), &[Distribution::Drift]);
+}
+
+#[test]
 fn recall_holds_with_shaped_and_replicated_codes() {
     let layout = create_layout(&[24_000], 384);
     assert_recall(Layout { version: FormatVersion::V2, ..layout }, &DISTRIBUTIONS);
