@@ -1,6 +1,6 @@
 # Review of the tests that the fixes changed
 
-Two independent reviews read the changes to existing tests: from 97124eb to f61c254, and [from there to 3304f09](#from-f61c254-to-3304f09).
+Three independent reviews read the changes to existing tests: from 97124eb to f61c254, [from there to 3304f09](#from-f61c254-to-3304f09), and [from there to b189448](#from-3304f09-to-b189448).
 
 ## Weakened, and tightened again
 
@@ -78,3 +78,38 @@ They and the three restored ones each passed three runs of a debug build, at a l
 
 Of the patches in `experiments/weakened-rules`, one did not apply, one applied outside its function and did not compile, and one changed a head
 after its swap and so had no effect. All three are repaired, and the simulation catches them.
+
+## From 3304f09 to b189448
+
+| Change | Verdict | Now |
+|---|---|---|
+| b189448: the test of throttled writes accepts 429s | Weaker, and it hid [a regression](throttled-writes-test-depends-on-seed.md). | The limiter is fixed. The original test is back, with four more seeds |
+| feb3138, 8e82a4b: the simulation accepts a provisional marker | Needed, but too wide: 16 bytes could replace any unconfirmed marker. | Only a first marker, and only a pending or provisional one |
+| `forwarder_waits_for_a_large_patch` has a new workload | The old one was wrong: its patch took 0.4 s, since the fault did not delay it, and it passes without the extended deadline. | The new one fails without the extension on the owner or on the forwarder |
+| 97f9f74: two recall tests are pinned to format version 2 | Needed for replicated and projected codes, but the current format lost those workloads. | `recall_holds_with_shaped_codes` and `recall_holds_at_production_size` run them in it |
+| 97f9f74: `recall_holds_with_projected_codes` checks only the bit count of the current format | Weaker without need. | It checks the recall of both versions |
+| 97f9f74: `probes_only_part_of_structured_data` divides the thresholds | Needed: only a segment above 128 MB of codes is probed in part. The bound is the same. | |
+| 97f9f74, 826ed77: four bounds of `ordered_copy.rs` rose from 0.4 to between 0.5 and 1.0 | Looser, as the cost of scanning the codes of all matches. The earlier bounds required the skipping that lost recall. Two other assertions are stricter. | |
+| 97f9f74: the budgets of `cold_queries.rs` | Equal to 3304f09 for vector and hybrid queries, and stricter for keyword queries. | The lower budget is an expected failure |
+| 6cff010, 082b11a: the exact Turkish assertions | Those of `sık` only moved. That of `id` was lost for `word_v2` with `ascii_folding`. | Restored |
+| 8228dfb: the engine's expected failure for an unmeasured clock | Replaced by two cluster tests: a lag of 8 s passes, and one of 20 s is the expected failure. | |
+| Two expected failures pass, the fixtures have a new version, and helpers were extracted | Stricter, or mechanical. | |
+
+No recall test builds replicated or projected codes in format version 3, which needs over 128 MB of codes.
+
+### The deleted script `abandoned_upsert_undoes_filter_write`
+
+The bug is fixed. The script's set-up required `rows_affected == 1`, which holds only if the newer write overtakes the upsert.
+With a patch and with a deletion, 3304f09 affects one row, and the upsert then undoes that. b189448 waits for the upsert, after which the filter matches no row.
+It reports 0 rows, and the row does not change again. That is the order of arrival.
+
+### Tests without their fixes
+
+| Removed | Fails |
+|---|---|
+| The comparison of a filter's matches with an earlier upsert | `filter_waits_for_an_older_write_that_would_undo_it` |
+| `blocks_schema_changes` | `new_attributes_do_not_starve_a_slow_complete_patch` |
+| The former owner's own clock offset, for the largest lag | `clock_offset_does_not_fail_a_write_that_waits_for_a_handover` |
+| The replacement of `code_v3` and `turkish_v2` | `revisions_of_format_version_3_are_replaced_if_a_node_refuses_them`. Its messages are copies, so the new `import_replaces_the_revisions_that_format_version_2_refuses` uses a real node, and fails too |
+| The reservation of a peer's response; the reuse of its permit | `responses_of_peers_are_reserved_once_and_before_their_bodies`, for each |
+| The transport's call of that reservation | Only `concurrent_results_exceed_memory_bound.py --forwarded`, at 2,764 MiB. It runs in CI |

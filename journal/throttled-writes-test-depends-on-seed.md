@@ -1,10 +1,20 @@
-# The test of throttled writes depended on its seed
+# Light throttling refused first writes
 
 - **Found by** running the workload of `throttling_loses_no_write_and_sequential_names_spread_evenly` with other seeds.
-- **Symptom:** with a fifth of all attempts throttled at random, 2 of 10 seeds refused writes with a 429: 85 and 9 of 10,000. No acknowledged write was lost.
-- **Cause:** the test required that no write is refused, but a throttled node refuses work beyond about a second of queue. A bucket's window settles where a quarter of the
-  attempts are throttled, so at a fifth it grows slowly and fluctuates. The test's 200 writes can then gather on one node, and exceed its limit.
-- **Wrong guess:** that the window's fluctuation alone causes the refusals. With half steps from 16 to 32 requests, 1 of 20 seeds failed. With half steps from 16 on, 22 of 60 failed.
-  That variant, and one from 4 to 32, also broke `limit_serves_answered_queries_and_every_lease`. The limiter is unchanged.
-- **Fix:** the test keeps its workload, and repeats a write after a 429. It permits no other error, and refusals for under 5% of the writes. It now also checks that no refused write applied.
-  In 40 seeds, at most 24 writes were refused.
+- **Symptom:** with a fifth of all attempts throttled at random, 4 of 20 seeds refused 6 to 85 of 10,000 writes with a 429. No acknowledged write was lost.
+  97124eb refused none in 40 seeds, so this was a regression.
+- **Cause:** since fb54a28, a creation sends three reads instead of one, which takes a node above 32 reads in flight. Each 503 cut the bucket's window to its usage at that instant, or to 32.
+  While the lease is throttled, a success adds only a third of a request. So the window had no margin, and was at 19 to 28 in the logged refusals. Its queue then exceeded a second of work.
+- **Fix** (`limiter.rs`): after the first 2 s of throttling, a 503 keeps up to 32 unused requests above the usage. A window with a queue has none, so an overload settles as before.
+- **Cost:** a burst can send up to 32 more requests to a partition that throttles lightly.
+- **Tests:** that test, with its original seed and assertions, and `throttling_refuses_no_write_with_other_seeds` with the four seeds that failed. With the fix, 40 seeds refuse no write, and the workload takes about 22 s of virtual time instead of 26.
+
+## Failed attempts
+
+| Attempt | Result |
+|---|---|
+| Half steps from 16 to 32 requests; from 16 on | 1 of 20 seeds failed; 22 of 60 |
+| Half steps from 16 on, or from 4 to 32 | Broke `limit_serves_answered_queries_and_every_lease` |
+| b189448: the test repeats a write after a 429 | A weaker test and no fix, so it is reverted |
+| The margin from the first 503 on, or twice the usage | No refusal in 30 seeds each, but an admitted query of `limit_serves_answered_queries_and_every_lease` timed out |
+| A queue limit that follows the window's size | Broke that test and `short_queue_refuses_queries_only_while_the_store_throttles` |

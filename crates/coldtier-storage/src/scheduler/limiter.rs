@@ -26,7 +26,9 @@ const INITIAL_DURATION: Duration = Duration::from_secs(2);
 /// After one 503, the lease counts as throttled until the bucket has sent none for this long. So a
 /// node whose own lease reads happen to succeed still yields to those of the others.
 const LEASE_THROTTLING_DURATION: Duration = Duration::from_secs(30);
-/// A 503 also removes the unused part of a window, down to two ordinary rounds.
+/// A 503 also removes the unused part of a window, down to two ordinary rounds. After
+/// [`INITIAL_DURATION`] they are a margin above the usage. Without it, a window follows the lows of
+/// its usage, and queues requests that the store would serve.
 const UNUSED_WINDOW_MAX: u64 = 32;
 /// A window is lifted this long after its last 503. Stores count requests by the second.
 const THROTTLING_DURATION: Duration = Duration::from_secs(3);
@@ -288,10 +290,13 @@ impl RequestWindow {
         throttling.take_if(|old| old.expiry <= now);
         let (size, start) =
             throttling.as_ref().map_or((self.max_size, now), |old| (old.size, old.start));
-        let used_size = self.gate.get_usage().used.max(UNUSED_WINDOW_MAX) as f64;
-        let min_size =
-            if now - start < INITIAL_DURATION { initial_min_size } else { self.min_size };
-        let size = (size.min(used_size) - 1.0).max(min_size).min(self.max_size);
+        let used_size = self.gate.get_usage().used;
+        let (min_size, retained_size) = if now - start < INITIAL_DURATION {
+            (initial_min_size, used_size.max(UNUSED_WINDOW_MAX))
+        } else {
+            (self.min_size, used_size + UNUSED_WINDOW_MAX)
+        };
+        let size = (size.min(retained_size as f64) - 1.0).max(min_size).min(self.max_size);
         *throttling = Some(Throttling {
             size,
             start,

@@ -119,31 +119,28 @@ async fn second_query_after_a_restart_sends_no_storage_request() {
 /// <https://github.com/quickwit-oss/quickwit/issues/4824>
 #[tokio::test(start_paused = true)]
 async fn throttling_loses_no_write_and_sequential_names_spread_evenly() {
+    assert_throttled_writes_succeed(0).await;
+}
+
+/// If a window has no margin above its usage, a fifth of all seeds get a 429.
+#[tokio::test(start_paused = true)]
+async fn throttling_refuses_no_write_with_other_seeds() {
+    for seed in [6, 9, 17, 19] {
+        assert_throttled_writes_succeed(seed).await;
+    }
+}
+
+async fn assert_throttled_writes_succeed(seed: u64) {
     const NAMESPACE_COUNT: usize = 10_000;
-    let mut cluster = TestCluster::start(NODE_COUNT).await;
+    let mut cluster = TestCluster::new(seed);
+    cluster.start_nodes(0..NODE_COUNT);
+    cluster.wait_until_converged().await;
     let clients: Vec<_> = (1..=NAMESPACE_COUNT)
         .map(|number| cluster.create_client(number % NODE_COUNT, &format!("repo-{number:06}")))
         .collect();
     cluster.set_storage_fault(0..NODE_COUNT, Some(StorageFault::Throttle { percent: 20 }));
-    // These writes can exceed a node's queue limit of one second. Each attempt writes another row, so
-    // a refused one that had applied would be the first row.
-    let write_until_admitted = async |client: &Client| {
-        let mut refusal_count = 0;
-        loop {
-            let row = json!({"id": refusal_count, "value": refusal_count});
-            match client.send_write(json!({"upsert_rows": [row]})).await {
-                Ok(_) => return refusal_count,
-                Err(code) => assert_eq!(code, "overloaded"),
-            }
-            refusal_count += 1;
-            sleep(Duration::from_secs(1)).await;
-        }
-    };
-    let writes = stream::iter(clients.iter().enumerate())
-        .map(async |(index, client)| (index, write_until_admitted(client).await));
-    let refusal_counts: BTreeMap<usize, u64> = writes.buffer_unordered(200).collect().await;
-    let refusal_count: u64 = refusal_counts.values().sum();
-    assert!(refusal_count < NAMESPACE_COUNT as u64 / 20, "{refusal_count} refusals");
+    let write = async |client: &Client| client.write_value(1).await.unwrap();
+    stream::iter(&clients).for_each_concurrent(200, write).await;
 
     // A creation is six requests, and 1.25 attempts of each are expected.
     let keys = cluster.take_requested_keys();
@@ -159,8 +156,6 @@ async fn throttling_loses_no_write_and_sequential_names_spread_evenly() {
     }
 
     cluster.restart_all_nodes().await;
-    let verify = async |(index, value): (usize, u64)| {
-        assert_eq!(clients[index].read_value().await, Ok(value));
-    };
-    stream::iter(refusal_counts).for_each_concurrent(200, verify).await;
+    let verify = async |client: &Client| assert_eq!(client.read_value().await, Ok(1));
+    stream::iter(&clients).for_each_concurrent(200, verify).await;
 }
