@@ -8,3 +8,4 @@
 - **Rejected:** treating the 503 as final, which fails the queries of an owner that alone lacks the bucket. A probe after the 503 leaves too little time to tell a slow bucket from a hanging one.
 - **Cost:** with several buckets, up to two GETs a second for each idle bucket while a node has a slow forwarded read. An owner of 0.2.0 names no bucket.
 - **Tests:** `forwarded_queries_fail_within_two_seconds_if_one_bucket_hangs`, `forwarded_queries_succeed_if_a_bucket_hangs_for_the_owner_alone`.
+  The expected failure is `query_to_an_older_owner_fails_within_two_seconds_if_one_bucket_hangs`.

@@ -99,7 +99,7 @@ impl Context {
         let can_connect = || self.test_exchange(map, member, &Message::TestConnection);
         // Failures before and after each comparison exclude a short fault that all nodes share.
         for _ in 0..COMPARISON_COUNT {
-            if can_connect().await || !self.test_other_connections(map, member).await {
+            if can_connect().await || !self.is_fault_confined(map, member).await {
                 return None;
             }
         }
@@ -113,6 +113,16 @@ impl Context {
         );
         self.peers.links.close_connections(map, member);
         Some(())
+    }
+
+    /// Returns whether the failure of a test concerns only the link to `peer`. Two nodes have no other
+    /// link, but a shared failure of new connections would spare a large message on an established one.
+    async fn is_fault_confined(&self, map: &RoutingMap, peer: &Member) -> bool {
+        let exchange = self.peers.links.exchange_padded_heartbeat(map, peer);
+        self.test_other_connections(map, peer).await
+            || map.members.len() == 2
+                && self.runtime.run_until(self.runtime.now() + LINK_CHECK_TIMEOUT, exchange).await
+                    != Ok(true)
     }
 
     /// Returns whether this node can open a connection to a successor other than `peer`, or any

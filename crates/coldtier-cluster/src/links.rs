@@ -328,6 +328,16 @@ impl Links {
         self.exchange_request(map, relay, member, create_peer_request(CONTROL_PATH, message)).await
     }
 
+    /// Like [`Self::exchange_message`], for a large heartbeat on the direct link.
+    pub(crate) async fn exchange_padded_heartbeat(
+        &self,
+        map: &RoutingMap,
+        member: &Member,
+    ) -> bool {
+        let request = create_peer_request(CONTROL_PATH, &Message::Heartbeat);
+        self.exchange_request(map, None, member, request.map(|body| pad_message(&body))).await
+    }
+
     async fn exchange_request(
         &self,
         map: &RoutingMap,

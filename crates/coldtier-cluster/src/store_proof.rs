@@ -140,7 +140,7 @@ impl Context {
     async fn sweep_proofs(&self) -> Result<(), StorageError> {
         let mut keys = self.list_keys(PROOF_PREFIX).await?;
         keys.extend(self.list_obsolete_takeover_records().await?);
-        for bucket_index in self.list_other_buckets() {
+        for bucket_index in 0..self.storage.count_buckets() {
             // The outage of one bucket must not stop the sweep of the others.
             let prefix = self.find_test_prefix(bucket_index);
             keys.extend(self.list_keys(&prefix).await.unwrap_or_default());

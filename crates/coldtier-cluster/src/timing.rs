@@ -144,5 +144,5 @@ pub(crate) const CONNECTION_TEST_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The interval between the test writes to a bucket without the map, unless a verdict is changing.
+/// The interval between the test writes to a failing bucket, unless a verdict is changing.
 pub(crate) const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(2);

@@ -1,7 +1,9 @@
 //! Tests whether this node alone cannot write to a bucket that does not hold the map.
 //!
 //! The outage of such a bucket must leave every node ready for the other buckets. So a failure counts
-//! as a [write fault](super::write_check) only while a majority of the members succeeds.
+//! as a [write fault](super::write_check) only while a majority of the members succeeds, or the only
+//! other one. During an upgrade the test also covers the bucket of the map, since a coordinator of an
+//! older release evicts no member that answers.
 
 use std::sync::Arc;
 
@@ -43,22 +45,23 @@ pub(super) async fn check_buckets(context: Arc<Context>) {
             context.runtime.sleep(POLL_INTERVAL).await;
             let old_totals = std::mem::replace(&mut totals, context.storage.get_metrics());
             // A write does not get to its PUT if the read of its head fails.
-            if has_new_failure(&old_totals.put, &totals.put)
-                || has_new_failure(&old_totals.get, &totals.get)
-            {
+            let has_failed = has_new_failure(&old_totals.put, &totals.put)
+                || has_new_failure(&old_totals.get, &totals.get);
+            if has_failed && context.requires_bucket_check(bucket_index) {
                 context.observe_bucket(bucket_index).await;
                 context.runtime.sleep(BUCKET_CHECK_INTERVAL).await;
             }
         }
     };
-    join_all(context.list_other_buckets().map(check_bucket)).await;
+    join_all((0..context.storage.count_buckets()).map(check_bucket)).await;
     std::future::pending().await
 }
 
 impl Context {
-    pub(crate) fn list_other_buckets(&self) -> impl Iterator<Item = usize> + use<> {
-        let map_index = self.storage.select_bucket(MAP_KEY);
-        (0..self.storage.count_buckets()).filter(move |&index| index != map_index)
+    fn requires_bucket_check(&self, bucket_index: usize) -> bool {
+        let map = self.get_map();
+        bucket_index != self.storage.select_bucket(MAP_KEY)
+            || map.members.iter().any(|member| !map.requires_signature(member))
     }
 
     /// Returns the prefix of the test objects in a bucket. A key's first component selects its bucket.
@@ -115,25 +118,30 @@ impl Context {
     /// Members of older releases cannot run a test, so the majority is one of the other members.
     async fn can_majority_write(&self, bucket_index: usize) -> bool {
         let (map, incarnation) = (self.get_map(), self.get_incarnation());
-        let successors = Vec::from_iter(map.get_ring_successors(incarnation));
-        let mut sample_size = successors.len() + usize::from(map.has_member(incarnation));
-        let mut results = self.collect_test_results(&map, successors, bucket_index).await;
-        if (results.success_count + results.unsupported_count) * 2 <= sample_size {
-            return false;
-        }
+        let mut others = Vec::from_iter(map.get_ring_successors(incarnation));
+        let mut sample_size = others.len() + usize::from(map.has_member(incarnation));
+        let mut results = self.collect_test_results(&map, &others, bucket_index).await;
         if sample_size < map.members.len() {
+            if (results.success_count + results.unsupported_count) * 2 <= sample_size {
+                return false;
+            }
             let voters = map.get_voters();
-            let others = voters.iter().filter(|voter| voter.incarnation != incarnation).collect();
-            results = self.collect_test_results(&map, others, bucket_index).await;
+            others = voters.iter().filter(|voter| voter.incarnation != incarnation).collect();
+            results = self.collect_test_results(&map, &others, bucket_index).await;
             sample_size = voters.len();
         }
-        results.success_count * 2 > sample_size - results.unsupported_count
+        let tester_count = sample_size - results.unsupported_count;
+        // One success is likely in a shared, intermittent fault, so the only other member tests twice.
+        if (results.success_count, tester_count) == (1, 2) {
+            return self.collect_test_results(&map, &others, bucket_index).await.success_count > 0;
+        }
+        results.success_count * 2 > tester_count
     }
 
     async fn collect_test_results(
         &self,
         map: &Arc<RoutingMap>,
-        members: Vec<&Member>,
+        members: &[&Member],
         bucket_index: usize,
     ) -> TestResults {
         let deadline = self.runtime.now() + LEASE_DURATION * 2;
@@ -142,7 +150,7 @@ impl Context {
             let exchange = self.peers.links.send_request(map, member, request);
             Some(self.runtime.run_until(deadline, exchange).await.ok()?.ok()?.status())
         };
-        let statuses = join_all(members.into_iter().map(request_test)).await;
+        let statuses = join_all(members.iter().copied().map(request_test)).await;
         let count_status = |status| statuses.iter().filter(|&&other| other == Some(status)).count();
         TestResults {
             success_count: count_status(StatusCode::OK),

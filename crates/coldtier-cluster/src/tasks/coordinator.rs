@@ -81,16 +81,20 @@ pub(crate) fn receive_report(context: &Context, observer: Incarnation, suspects:
     context.inbox_changed.notify_one();
 }
 
-/// Sends `message` to the first healthy voter outside `suspects`, or else to this node.
+/// Sends `message` to the first healthy voter outside `suspects`, or else to this node. This node
+/// comes last while its writes fail.
 pub(super) async fn send_to_coordinator(
     context: &Context,
     suspects: &[Incarnation],
     message: Message,
 ) {
     let (map, incarnation) = (context.get_map(), context.get_incarnation());
+    let can_write = context.get_status().write_failure_duration.is_zero();
     let candidates: Vec<_> = (map.get_voters().iter())
-        .take_while(|member| member.incarnation != incarnation)
-        .filter(|member| !suspects.contains(&member.incarnation))
+        .take_while(|member| member.incarnation != incarnation || !can_write)
+        .filter(|member| {
+            member.incarnation != incarnation && !suspects.contains(&member.incarnation)
+        })
         .collect();
     match context.peers.find_healthy(&map, &candidates).await {
         Some(member) => drop(context.peers.send(&map, member, &message, PROBE_TIMEOUT).await),

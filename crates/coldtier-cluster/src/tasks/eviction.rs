@@ -110,7 +110,8 @@ impl EvictionPolicy {
             .collect()
     }
 
-    /// Returns whether this node's writes to the store succeed steadily, and a majority's succeed.
+    /// Returns whether this node's writes to the store succeed steadily, and those of a majority or of
+    /// all voters but one succeed.
     async fn check_majority_writes(&self, map: &Arc<RoutingMap>) -> bool {
         let (context, voters, now) = (&self.context, map.get_voters(), self.context.runtime.now());
         context.state.write().write_check.request_tests(now);
@@ -119,7 +120,8 @@ impl EvictionPolicy {
         }
         let statuses =
             context.collect_statuses(map, voters.iter().collect(), usize::MAX, VETO_TIMEOUT).await;
-        statuses.values().filter(|status| status.is_operational()).count() > voters.len() / 2
+        let writer_count = statuses.values().filter(|status| status.is_operational()).count();
+        writer_count > voters.len() / 2 || writer_count + 1 == voters.len()
     }
 
     /// Returns the lease age at which a member that answers is evicted. If many lack a lease, the

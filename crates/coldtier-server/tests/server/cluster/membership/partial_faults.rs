@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::OBSERVATION_PERIOD;
 use crate::cluster::environment::{PACKET_BYTES, ProcessState, StorageFault};
 use crate::cluster::harness::{TestCluster, format_address};
-use crate::cluster::routing::peer_authentication::add_proxy;
+use crate::cluster::routing::peer_authentication::{add_proxy, start_older_release};
 
 /// Returns the node indexes in the order of the map, whose first member coordinates.
 fn list_indexes_in_map_order<const N: usize>(cluster: &TestCluster) -> [usize; N] {
@@ -414,6 +414,58 @@ async fn node_that_alone_cannot_write_to_another_bucket_is_evicted_until_it_can(
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_of_two_nodes_that_cannot_write_is_evicted_until_it_can() {
+    for fault in [StorageFault::RefuseWrites, StorageFault::RefuseOtherBucket] {
+        for index in 0..2 {
+            let cluster = start_with_bucket_fault(2, 0, fault).await;
+            cluster.set_storage_fault(index..index + 1, Some(fault));
+            let eviction = cluster.wait_for_members(vec![1 - index]);
+            let (_, elapsed) = tokio::join!(write_all_namespaces(&cluster, 1 - index), eviction);
+            assert!(elapsed < Duration::from_secs(20), "{fault:?}: {elapsed:?}");
+            cluster.assert_stable(OBSERVATION_PERIOD).await;
+            assert!(write_all_namespaces(&cluster, 1 - index).await);
+            cluster.set_storage_fault(0..2, None);
+            cluster.wait_until_converged().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_write_fault_of_two_nodes_evicts_neither() {
+    use StorageFault::{RefuseOtherBucket, RefuseWrites, ThrottleWrites};
+    for fault in [RefuseWrites, RefuseOtherBucket, ThrottleWrites { percent: 95 }] {
+        let cluster = start_with_bucket_fault(2, 0, fault).await;
+        let map = cluster.read_map();
+        // Each fault ends at another phase of the tests.
+        for duration_ms in (0..12).map(|index| 20_000 + index * 450) {
+            cluster.set_storage_fault(0..2, Some(fault));
+            let duration = Duration::from_millis(duration_ms);
+            tokio::join!(write_all_namespaces(&cluster, 0), sleep(duration));
+            for index in 0..2 {
+                cluster.set_storage_fault(index..index + 1, None);
+                cluster.run_for(Duration::from_millis(200)).await;
+            }
+            cluster.run_for(Duration::from_secs(10)).await;
+        }
+        assert_eq!(cluster.read_map().get_members(), map.get_members(), "{fault:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_alone_cannot_write_to_the_bucket_of_the_map_leaves_during_an_upgrade() {
+    for (seed, node_count, newer_count) in (0..4).flat_map(|seed| [(seed, 3, 2), (seed, 12, 3)]) {
+        let cluster = start_upgrade_with_two_buckets(seed, node_count, newer_count).await;
+        cluster.set_storage_fault(0..1, Some(StorageFault::RefuseWrites));
+        let eviction = cluster.wait_for_members((1..node_count).collect());
+        assert!(!tokio::join!(write_all_namespaces(&cluster, 1), eviction).0);
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        assert!(write_all_namespaces(&cluster, 1).await);
+        cluster.set_storage_fault(0..1, None);
+        cluster.wait_until_converged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_alone_cannot_write_to_another_bucket_leaves_during_an_upgrade() {
     for (seed, node_count, newer_count) in (0..4).flat_map(|seed| [(seed, 5, 3), (seed, 12, 3)]) {
         let cluster = start_upgrade_with_two_buckets(seed, node_count, newer_count).await;
@@ -439,6 +491,25 @@ async fn shared_fault_of_another_bucket_evicts_nobody_during_an_upgrade() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shared_fault_of_the_bucket_of_the_map_evicts_nobody_during_an_upgrade() {
+    for fault in [StorageFault::RefuseWrites, StorageFault::Hang] {
+        for newer_count in 1..5 {
+            let cluster = start_upgrade_with_two_buckets(0, 5, newer_count).await;
+            let map = cluster.read_map();
+            cluster.set_storage_fault(0..5, Some(fault));
+            assert!(!write_all_namespaces(&cluster, 0).await);
+            cluster.run_for(OBSERVATION_PERIOD).await;
+            for index in (0..5).rev() {
+                cluster.set_storage_fault(index..index + 1, None);
+                cluster.run_for(Duration::from_millis(200)).await;
+            }
+            cluster.run_for(OBSERVATION_PERIOD).await;
+            assert_eq!(cluster.read_map().get_members(), map.get_members(), "{fault:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the node with the faulty bucket is still a member")]
 async fn first_upgraded_node_leaves_if_it_alone_cannot_write_to_another_bucket() {
     let cluster = start_upgrade_with_two_buckets(0, 3, 1).await;
@@ -446,6 +517,17 @@ async fn first_upgraded_node_leaves_if_it_alone_cannot_write_to_another_bucket()
     write_all_namespaces(&cluster, 1).await;
     cluster.run_for(OBSERVATION_PERIOD).await;
     assert_eq!(cluster.list_members(), [1, 2], "the node with the faulty bucket is still a member");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write fails on the broken link")]
+async fn writes_resume_if_only_an_older_node_could_relay_them() {
+    let cluster = start_older_release(3).await;
+    cluster.partition_nodes(0..1, 1..2);
+    cluster.run_for(OBSERVATION_PERIOD).await;
+    for entry in cluster.list_members() {
+        assert!(write_all_namespaces(&cluster, entry).await, "a write fails on the broken link");
+    }
 }
 
 /// Starts nodes with two buckets. Those from `newer_count` on act as 0.2.0 does: they do not know the
@@ -484,7 +566,7 @@ async fn start_upgrade_with_two_buckets(
 
 #[tokio::test(start_paused = true)]
 async fn shared_fault_of_another_bucket_leaves_all_nodes_ready() {
-    for (node_count, affected_count) in [(2, 1), (5, 3), (5, 5), (20, 11)] {
+    for (node_count, affected_count) in [(2, 2), (4, 2), (5, 3), (5, 5), (20, 11)] {
         for fault in [StorageFault::RefuseOtherBucket, StorageFault::HangOtherBucket] {
             let cluster = start_with_bucket_fault(node_count, affected_count, fault).await;
             let map = cluster.read_map();
@@ -515,12 +597,7 @@ async fn loss_of_large_packets_is_treated_as_the_loss_of_all() {
         let links =
             links.iter().map(|&(source, target)| (format_address(source), format_address(target)));
         cluster.environment.narrow_links.lock().extend(links);
-        // Random digits do not compress.
-        let generator = VirtualPlatform::new(0);
-        let text = String::from_iter(
-            (0..PACKET_BYTES / 4).map(|_| generator.generate_random().to_string()),
-        );
-        let body = json!({"upsert_rows": [{"id": 1, "text": text}], "schema": {"text": {"type": "string", "filterable": false}}});
+        let body = create_large_write();
         let namespace = cluster.find_namespace(0);
         let send_write =
             async |entry| cluster.create_client(entry, &namespace).send_write(body.clone()).await;
@@ -532,6 +609,51 @@ async fn loss_of_large_packets_is_treated_as_the_loss_of_all() {
             send_write(entry).await.unwrap();
         }
     }
+}
+
+/// Returns a write that does not fit into one packet.
+fn create_large_write() -> serde_json::Value {
+    // Random digits do not compress.
+    let generator = VirtualPlatform::new(0);
+    let text =
+        String::from_iter((0..PACKET_BYTES / 4).map(|_| generator.generate_random().to_string()));
+    json!({"upsert_rows": [{"id": 1, "text": text}], "schema": {"text": {"type": "string", "filterable": false}}})
+}
+
+/// Makes every link lose large packets, and asserts that large writes to node 0 resume.
+async fn assert_writes_resume_without_large_packets(node_count: usize) {
+    let cluster = TestCluster::start(node_count).await;
+    for (source, target) in (0..node_count).flat_map(|a| (0..node_count).map(move |b| (a, b))) {
+        let link = (format_address(source), format_address(target));
+        cluster.environment.narrow_links.lock().extend((source != target).then_some(link));
+    }
+    let namespace = cluster.find_namespace(0);
+    let send_write = async |entry| {
+        cluster.create_client(entry, &namespace).send_write(create_large_write()).await
+    };
+    let _ = timeout(Duration::from_secs(40), async {
+        while send_write(1).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+    cluster.assert_stable(OBSERVATION_PERIOD).await;
+    for entry in cluster.list_members() {
+        assert!(send_write(entry).await.is_ok(), "a large write through a member fails");
+    }
+    cluster.environment.narrow_links.lock().clear();
+    cluster.wait_until_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_resume_if_the_link_of_two_nodes_loses_large_packets() {
+    assert_writes_resume_without_large_packets(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a large write through a member fails")]
+async fn writes_resume_if_all_links_of_three_nodes_lose_large_packets() {
+    assert_writes_resume_without_large_packets(3).await;
 }
 
 /// Leaves only the links between consecutive nodes of `order`, and waits for the routes to follow.
