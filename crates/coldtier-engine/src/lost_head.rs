@@ -3,12 +3,11 @@
 //! The *head record* says that a name has had a head. It is stored where no first marker in the
 //! head's bucket says so: for a name that was deleted, and before a foreign marker is confirmed.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
-use futures::future::try_join;
+use futures::future::{FutureExt, pending, try_join};
 
 use crate::head::{Head, ObjectName};
 use crate::maintenance::sweep::parse_segment_names;
@@ -45,23 +44,25 @@ impl Engine {
         name: &NamespaceName,
         context: &RequestContext,
     ) -> Result<HeadEvidence> {
-        let mut listing = pin!(self.list_head_evidence(name, context));
+        let listing = self.list_head_evidence(name, context).boxed().shared();
         let timeout_at = self.runtime.now() + MARKER_LISTING_TIMEOUT;
-        let result = self.runtime.run_until(timeout_at, &mut listing).await;
+        let result = self.runtime.run_until(timeout_at, listing.clone()).await;
         let has_failed = matches!(
             result,
             Err(_) | Ok(Err(EngineError::Storage(StorageError::Unavailable { .. })))
         );
-        if has_failed
-            && context.class == RequestClass::Foreground
-            && Box::pin(self.is_name_unconfirmed(name, context)).await?
-        {
-            return Ok(HeadEvidence::Absent);
+        if has_failed && context.class == RequestClass::Foreground {
+            // An unpolled listing would keep the request permits that these reads wait for.
+            let is_unconfirmed = tokio::select! {
+                biased;
+                result = Box::pin(self.is_name_unconfirmed(name, context)) => result?,
+                never = listing.clone().then(|_| pending()) => never,
+            };
+            if is_unconfirmed {
+                return Ok(HeadEvidence::Absent);
+            }
         }
-        match result {
-            Ok(result) => result,
-            Err(_) => listing.await,
-        }
+        listing.await
     }
 
     /// Reports whether `name` has no head record, and its first marker is absent or pending.

@@ -311,6 +311,21 @@ async fn outage_of_listings_blocks_no_new_name_and_hides_no_lost_head() {
     }
 }
 
+/// The listings take all 512 request permits.
+#[tokio::test(start_paused = true)]
+async fn overdue_listings_of_new_names_release_their_request_permits() {
+    let node = TestNode::start_owner().await;
+    *node.store.are_listings_hanging.lock() = true;
+    let names = Vec::from_iter((0..520).map(|i| node.select_namespace(&format!("new-{i}"))));
+    let started_at = tokio::time::Instant::now();
+    let repair_listings = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        *node.store.are_listings_hanging.lock() = false;
+    };
+    tokio::join!(futures::future::join_all(names.iter().map(assert_not_found)), repair_listings);
+    assert!(started_at.elapsed().as_secs() < 5, "{:?}", started_at.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn purge_fails_if_its_listing_omits_the_head() {
     let node = TestNode::start_owner().await;
