@@ -276,7 +276,17 @@ async fn apply_pending(
             let position = options.position.as_ref();
             let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };
             let was_unchanged = head.contents.as_ref().is_some_and(Contents::is_unchanged_branch);
-            let mut outcome = mutation.apply(scope, head).await?;
+            let mut outcome = mutation.apply(scope, head).await.map_err(|error| match &error {
+                // The client would conclude from a refusal that its call was not applied.
+                CommitError::Failed(cause)
+                    if is_ambiguous_retry
+                        && cause.is_refusal()
+                        && !mutation.is_repeat_refusal(cause) =>
+                {
+                    EngineError::AmbiguousRetry.into()
+                }
+                _ => error,
+            })?;
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
             if let Some(position) = &options.position {

@@ -45,6 +45,11 @@ pub(crate) trait Mutation: Send + Sync + 'static {
     /// each rejected swap. The future of a client's mutation may be dropped, so it must not wait
     /// after its first change of `head`.
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome>;
+
+    /// Reports whether `refusal` is the documented response to a repeat of the applied mutation.
+    fn is_repeat_refusal(&self, _refusal: &EngineError) -> bool {
+        false
+    }
 }
 
 /// Changes nothing itself. Every swap drops expired receipts and empty segments.

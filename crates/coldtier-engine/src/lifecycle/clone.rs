@@ -156,6 +156,10 @@ impl PreparedMutation for PreparedClone {
 
 #[async_trait]
 impl Mutation for PreparedClone {
+    fn is_repeat_refusal(&self, refusal: &EngineError) -> bool {
+        matches!(refusal, EngineError::InvalidRequest(_))
+    }
+
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         check_empty(&scope.namespace.name, head)?;
         let (contents, now_ms) = (self.contents.clone()?, scope.now_ms);

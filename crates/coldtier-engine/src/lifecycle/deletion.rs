@@ -144,6 +144,10 @@ impl PreparedMutation for Deletion {}
 
 #[async_trait]
 impl Mutation for Deletion {
+    fn is_repeat_refusal(&self, refusal: &EngineError) -> bool {
+        matches!(refusal, EngineError::NamespaceNotFound(_))
+    }
+
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         head.get_contents(&scope.namespace.name)?;
         check_writable(&scope.namespace.name, head)?;

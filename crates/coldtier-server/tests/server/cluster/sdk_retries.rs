@@ -190,3 +190,32 @@ async fn retry_with_a_new_key_applies_although_its_body_is_known() {
     client.send_request(request.body(build_upsert(1).to_string().into()).unwrap()).await;
     assert_eq!(client.read_value().await, Ok(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_an_applied_write_is_not_refused_for_a_newer_state() {
+    let deletion = ("POST /v2/namespaces/retried", json!({"delete_by_filter": ["value", "Eq", 1]}));
+    let set_flag = |flag| ("PATCH /v1/namespaces/retried/metadata", json!({"read_only": flag}));
+    let drop_value = ("POST /v1/namespaces/retried/schema", json!({"value": {"drop": true}}));
+    for ((route, body), (newer_route, newer_body), refusal_status) in [
+        (deletion.clone(), set_flag(true), 403),
+        (deletion, drop_value, 400),
+        (set_flag(false), ("DELETE /v2/namespaces/retried", json!({})), 404),
+    ] {
+        let cluster = start_cluster(FormatVersion::LATEST).await;
+        let client = cluster.create_client(0, NAMESPACE);
+        client.write_value(1).await.unwrap();
+        assert_eq!(send_attempt(&client, route, &body, 0).await, 200);
+        assert_eq!(send_attempt(&client, newer_route, &newer_body, 0).await, 200);
+        assert_eq!(send_attempt(&client, route, &body, 1).await, 503, "{newer_body}");
+        assert_eq!(send_attempt(&client, route, &body, 0).await, refusal_status);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_an_unapplied_write_gets_its_refusal() {
+    let cluster = start_cluster(FormatVersion::LATEST).await;
+    let client = cluster.create_client(0, NAMESPACE);
+    client.write_value(1).await.unwrap();
+    let body = json!({"delete_by_filter": ["misspelled", "Eq", 1]});
+    assert_eq!(send_attempt(&client, "POST /v2/namespaces/retried", &body, 1).await, 400);
+}
