@@ -202,3 +202,29 @@ async fn backlog_refuses_no_read_of_a_resident_object() {
     assert!(matches!(other_result, Err(StorageError::Overloaded { .. })), "{other_result:?}");
     assert_eq!(resident_result, Ok(()));
 }
+
+/// A known issue: after a throttled lease read, the window widens too slowly to empty its queue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a query was refused after the throttling")]
+async fn query_is_not_refused_one_second_after_throttling() {
+    let store = ModelStore::new();
+    let client = Client::new(store.clone());
+    let context = client.create_context(RequestClass::Foreground);
+    client.storage.get(KEY, None, &context).await.unwrap();
+    let start = Instant::now();
+    store.set_script(move |_| match start.elapsed().as_secs() < 6 {
+        true => Behavior::Fail(BackendError::Throttled),
+        false => Behavior::NORMAL,
+    });
+    let keys = Vec::from_iter((0..1000).map(|index| format!("{:x}/object", index % 16)));
+    let backlog = join_all(keys.iter().map(|key| client.storage.get(key, None, &context)));
+    let lease_context = client.create_context(RequestClass::Lease);
+    let later_query = async {
+        sleep(Duration::from_secs(7)).await;
+        time_query(&client, context.tenant.reverse_bits(), 16).await.0
+    };
+    let (_, _, result) =
+        tokio::join!(backlog, client.storage.get(MAP_KEY, None, &lease_context), later_query);
+    let is_refused = matches!(result, Err(StorageError::Overloaded { .. }));
+    assert!(!is_refused, "a query was refused after the throttling");
+}
