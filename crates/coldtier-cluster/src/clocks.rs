@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
 use crate::map::{Incarnation, Member};
@@ -18,6 +19,15 @@ struct ClockOffset {
     min_ms: i64,
     max_ms: i64,
     measured_at: Instant,
+}
+
+/// Bounds on the time by which the clock of `peer` is ahead of the receiver's, from a third node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportedClockOffset {
+    peer: Incarnation,
+    min_ms: i64,
+    max_ms: i64,
+    age: Duration,
 }
 
 #[derive(Default)]
@@ -46,6 +56,23 @@ impl PeerClocks {
         }
     }
 
+    /// Returns the offset of `peer` from `receiver`, if this node has measured both.
+    pub(crate) fn report_offset(
+        &self,
+        peer: Incarnation,
+        receiver: Incarnation,
+        now: Instant,
+    ) -> Option<ReportedClockOffset> {
+        let offsets = self.0.lock();
+        let (offset, base) = (offsets.get(&peer)?, offsets.get(&receiver)?);
+        Some(ReportedClockOffset {
+            peer,
+            min_ms: offset.min_ms.saturating_sub(base.max_ms),
+            max_ms: offset.max_ms.saturating_sub(base.min_ms),
+            age: now - offset.measured_at.min(base.measured_at),
+        })
+    }
+
     /// Returns the most by which the wall clock of `peer` trails this node's, if that was measured
     /// recently. It is negative for a clock that is ahead.
     pub(crate) fn get_lag_ms(&self, peer: Incarnation, now: Instant) -> Option<i64> {
@@ -62,6 +89,15 @@ impl PeerClocks {
 }
 
 impl Cluster {
+    /// Adopts `report`, unless this node has a recent offset of its peer.
+    pub fn record_clock_offset(&self, report: ReportedClockOffset) {
+        let ReportedClockOffset { peer, min_ms, max_ms, age } = report;
+        let (now, mut offsets) = (self.context.runtime.now(), self.context.peers.clocks.0.lock());
+        if offsets.get(&peer).is_none_or(|offset| now - offset.measured_at >= OFFSET_RETENTION) {
+            offsets.insert(peer, ClockOffset { min_ms, max_ms, measured_at: now - age });
+        }
+    }
+
     /// Returns the time on the wall clock of `member`, or on this node's if its offset is unknown.
     /// [`Self::is_available`] measures it.
     pub fn estimate_unix_time_ms(&self, member: &Member) -> i64 {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 
 use crate::Cluster;
-use crate::map::{Incarnation, RoutingMap};
+use crate::clocks::ReportedClockOffset;
+use crate::map::{Incarnation, Member, RoutingMap};
 use crate::timing::LEASE_DURATION;
 
 /// Every write that has waited since a tenure ended has passed its deadline after this time.
@@ -61,6 +62,22 @@ impl FormerOwners {
 }
 
 impl Cluster {
+    /// Returns the clock offset of the slot's latest former owner that has left the cluster, which
+    /// `owner` can no longer measure.
+    pub fn report_former_owner_clock(
+        &self,
+        key_slot: u16,
+        owner: &Member,
+    ) -> Option<ReportedClockOffset> {
+        let (now, state) = (self.context.runtime.now(), self.context.state.read());
+        let slot_index = state.map.get_slot_index(key_slot);
+        let tenures = state.former_owners.tenures.iter().rev();
+        let former_owner = (tenures.take_while(|tenure| now - tenure.ended_at < TENURE_RETENTION))
+            .filter(|tenure| tenure.slot_index == slot_index)
+            .find_map(|tenure| tenure.owner.filter(|&peer| !state.map.has_member(peer)))?;
+        self.context.peers.clocks.report_offset(former_owner, owner.incarnation, now)
+    }
+
     /// Returns the latest time at which a recent former owner of the slot can have read
     /// `unix_time_ms` for a commit, or `None` if this node knows of no such owner.
     pub fn convert_commit_time(&self, key_slot: u16, unix_time_ms: i64) -> Option<Instant> {

@@ -35,6 +35,7 @@ mod transport;
 mod wire;
 
 pub use authentication::{ControlToken, PeerRejection, PeerRequest, REJECTION_HEADER};
+pub use clocks::ReportedClockOffset;
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
 pub use forwarded_writes::WriteRegistration;
 pub use map::{

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
-use coldtier_cluster::{Incarnation, Member, TransportError};
+use coldtier_cluster::{Incarnation, Member, ReportedClockOffset, TransportError};
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,9 @@ pub(super) struct ForwardedWrite {
     /// The client has not acknowledged its probe yet, so the owner must ask for one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) requires_confirmation: bool,
+    /// Lets the owner date the last commit of its predecessor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) former_owner_clock: Option<ReportedClockOffset>,
 }
 
 /// A client's connection, and whether a write arrived on it before the previous response.

@@ -183,6 +183,7 @@ impl Routing {
             age: Some(self.measure_write_age(*arrival, owner)),
             pipeline,
             requires_confirmation,
+            former_owner_clock: self.cluster.report_former_owner_clock(request.key_slot, owner),
         };
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
@@ -341,6 +342,7 @@ impl Routing {
         let write = header.write.ok_or(OwnershipError::NotOwner)?;
         let guard = ReplayGuard::new(&self.cluster, &request.parts, Some(write))?;
         let deadline = self.runtime.now() + write.timeout;
+        write.former_owner_clock.inspect(|&report| self.cluster.record_clock_offset(report));
         self.cluster.refresh_map(write.map_epoch, deadline).await;
         let slot = self.cluster.get_map().get_slot(request.key_slot);
         if slot.epoch != header.tenure_epoch || slot.owner != Some(self.cluster.get_incarnation()) {

@@ -283,11 +283,12 @@ async fn clock_offset_does_not_hide_a_newer_write_of_a_failed_owner() {
     assert_eq!(clients[2].read_value().await, Ok(2));
 }
 
-/// Only a few of the nodes exchange heartbeats with the owner, and so measure its clock.
-async fn assert_unmeasured_lag_hides_no_write(lag: Duration) {
-    const NODE_COUNT: usize = 20;
+const LARGE_NODE_COUNT: usize = 20;
+
+/// Returns namespaces of node 0. Only a few nodes exchange heartbeats with it, and so measure its clock.
+async fn start_cluster_with_unmeasured_lag(lag: Duration) -> (TestCluster, Vec<String>) {
     let mut cluster = TestCluster::new(0);
-    cluster.start_nodes(1..NODE_COUNT);
+    cluster.start_nodes(1..LARGE_NODE_COUNT);
     sleep(lag).await;
     cluster.start_nodes(0..1);
     cluster.wait_until_converged().await;
@@ -297,9 +298,59 @@ async fn assert_unmeasured_lag_hides_no_write(lag: Duration) {
         map.get_slot(coldtier_storage::keys::compute_slot(name)).owner == Some(owner)
     };
     let names = Vec::from_iter((0..200).map(|index| format!("tenant-{index}")).filter(is_owned));
+    (cluster, names)
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarder_that_has_measured_a_failed_owner_gets_a_refusal_only_after_a_newer_write() {
+    for (lag_seconds, has_newer_write) in [(0, false), (20, true)] {
+        let (mut cluster, names) =
+            start_cluster_with_unmeasured_lag(Duration::from_secs(lag_seconds)).await;
+        let [direct, forwarding] =
+            [0, 1].map(|i| Vec::from_iter(names.iter().map(|n| cluster.create_client(i, n))));
+        join_all(forwarding.iter().map(async |client| client.write_value(0).await.unwrap())).await;
+        sleep(Duration::from_millis(200)).await;
+        cluster.break_links(1..LARGE_NODE_COUNT, 0..1);
+        let upsert = json!({"upsert_rows": [{"id": 1, "value": 1}]});
+        let writes = Vec::from_iter(forwarding.iter().map(|c| start_write(c, upsert.clone())));
+        sleep(Duration::from_millis(700)).await;
+        if has_newer_write {
+            join_all(direct.iter().map(async |client| client.write_value(2).await.unwrap())).await;
+        }
+        cluster.kill_node(0);
+        assert!(!writes.is_empty());
+        for write in writes {
+            let expected = if has_newer_write { Err("overloaded".into()) } else { Ok(()) };
+            assert_eq!(write.await.unwrap().map(drop), expected);
+        }
+    }
+}
+
+/// A known issue: neither the forwarder nor the next owner has measured the failed owner's clock.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write without a newer one was refused")]
+async fn unmeasured_clock_does_not_fail_a_write_that_waits_for_a_failover() {
+    let (mut cluster, names) = start_cluster_with_unmeasured_lag(Duration::ZERO).await;
+    for name in &names {
+        cluster.create_client(0, name).write_value(0).await.unwrap();
+    }
+    cluster.kill_node(0);
+    sleep(Duration::from_millis(500)).await;
+    let clients = (1..LARGE_NODE_COUNT)
+        .zip(names.iter().cycle())
+        .map(|(index, name)| cluster.create_client(index, name));
+    let results = join_all(clients.map(async |client| client.write_value(1).await)).await;
+    assert!(
+        !results.contains(&Err("overloaded".into())),
+        "a write without a newer one was refused"
+    );
+}
+
+async fn assert_unmeasured_lag_hides_no_write(lag: Duration) {
+    let (mut cluster, names) = start_cluster_with_unmeasured_lag(lag).await;
     let [direct, forwarding] =
         [0, 1].map(|index| Vec::from_iter(names.iter().map(|n| cluster.create_client(index, n))));
-    cluster.break_links(1..NODE_COUNT, 0..1);
+    cluster.break_links(1..LARGE_NODE_COUNT, 0..1);
     let older = Vec::from_iter(forwarding.iter().map(|c| start_write(c, build_file_save(1, "a"))));
     sleep(Duration::from_millis(700)).await;
     join_all(direct.iter().map(async |client| client.write_value(2).await.unwrap())).await;
