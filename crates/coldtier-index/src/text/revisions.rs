@@ -143,8 +143,11 @@ impl Revision {
             self.revised.normalize_word(spelling) == token
                 || self.revised.convert_token(spelling).is_some_and(|t| t == token)
         };
+        // The stemmer needs the diacritics that folding has removed from the key.
+        let is_folded = self.options.ascii_folding && key.contains('i');
         key != token
-            && (word.matches('i').count() > AMBIGUOUS_LETTER_COUNT_MAX
+            && (is_folded
+                || word.matches('i').count() > AMBIGUOUS_LETTER_COUNT_MAX
                 || combine_replacements(&word, &[('i', 'I')], AMBIGUOUS_LETTER_COUNT_MAX)
                     .iter()
                     .any(has_token))

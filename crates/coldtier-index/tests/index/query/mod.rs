@@ -1,6 +1,7 @@
 //! Query evaluation, compared with a linear scan and checked for its storage rounds.
 
 mod cancellation;
+mod earlier_indexes;
 mod fixture;
 mod generator;
 mod large_rows;

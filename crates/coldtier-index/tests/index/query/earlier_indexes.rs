@@ -1,0 +1,54 @@
+//! Words that an index of an earlier tokenizer revision has under another token, or lacks.
+
+use coldtier_index::model::*;
+
+use super::fixture::*;
+
+fn assert_text_is_found(options: FullTextOptions, text: &str, query: TextQuery) {
+    let mut schema = create_schema(ScalarType::Uint);
+    schema.attributes.get_mut("text").unwrap().full_text = Some(options);
+    let attributes = vec![("text", Value::String(text.into()))];
+    let document = create_document(&schema, Id::Uint(0), attributes);
+    let mut namespace = Namespace::new(schema);
+    namespace.add_segment(&[document], &[], false);
+    let filter = create_filter("text", Predicate::ContainsAllTokens(query.clone()));
+    for query in [
+        create_query(create_ordering("id"), Some(filter)),
+        create_query(Ranking::Score(Score::Bm25("text".into(), query)), None),
+    ] {
+        let rows = namespace.query_rows(query.clone()).unwrap();
+        assert!(!rows.is_empty(), "the query misses {text:?}: {query:?}");
+    }
+}
+
+fn create_turkish_options() -> FullTextOptions {
+    FullTextOptions { language: Language::TurkishV1, ..FullTextOptions::new(TokenizerKind::WordV3) }
+}
+
+#[test]
+fn first_turkish_revision_finds_a_folded_inflection_in_capitals() {
+    for (word, text) in [("çiçek", "ÇİÇEĞİ"), ("ilişkilendirilmiş", "İLİŞKİLENDİRİLMİŞ")]
+    {
+        let options =
+            FullTextOptions { stemming: true, ascii_folding: true, ..create_turkish_options() };
+        assert_text_is_found(options, text, create_text_query(word));
+    }
+}
+
+/// A known issue: each `İ` has three bytes in the token, which exceeds `max_token_length`.
+#[test]
+#[should_panic(expected = "the query misses")]
+fn first_turkish_revision_finds_a_long_word_in_capitals() {
+    let query = create_text_query("ilişkilendirilebilirliğini");
+    assert_text_is_found(create_turkish_options(), "İLİŞKİLENDİRİLEBİLİRLİĞİNİ", query);
+}
+
+/// A known issue: the index has only `$the`, and a prefix has no variants with a leading symbol.
+#[test]
+#[should_panic(expected = "the query misses")]
+fn second_code_revision_finds_a_stop_word_between_two_symbols_by_a_prefix() {
+    let options =
+        FullTextOptions { remove_stopwords: true, ..FullTextOptions::new(TokenizerKind::Code) };
+    let query = TextQuery { last_as_prefix: true, ..create_text_query("th") };
+    assert_text_is_found(options, "$the++", query);
+}
