@@ -26,6 +26,8 @@ TIMED_SCRIPTS = [
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
     "cold_scan_exceeds_latency_limit.py",
+    "whole_scan_exceeds_latency_limits.py",
+    "whole_scan_exceeds_latency_limits.py --subqueries",
     "minio_paused_upload_blocks_failover.py",
     "memory_bound_has_exceptions.py --large-body",
     "memory_bound_has_exceptions.py --small-values",

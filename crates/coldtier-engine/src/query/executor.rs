@@ -155,28 +155,36 @@ impl Executor {
     {
         let objects = self.objects.clone();
         let create_plan = || Plan::new(objects.clone(), &create_future);
-        let (mut step, mut _guard) = self.start_plan(create_plan()).await?;
-        while matches!(step.0, Progress::Paused) && step.1.get_reserved_bytes() == 0 {
-            self.pool.get_or_insert(BlockingClass::Foreground);
-            let mut plan = step.1;
-            step = self.run_computation(|| (plan.advance(), plan)).await;
-        }
-        let byte_count = match &step.0 {
-            Progress::NeedsRound(round) => Some(count_round_bytes(round)),
-            Progress::Paused => Some(step.1.get_reserved_bytes()),
-            Progress::Complete(_) => None,
-        };
-        if let Some(byte_count) = byte_count {
+        let (mut step, mut _guard) = self.run_until_reservation(create_plan()).await?;
+        let held_bytes = self.get_held_bytes();
+        if let Some(byte_count) = count_required_bytes(&step) {
             let mut reservation = pin!(self.reserve_memory(byte_count));
             if let Some(result) = poll_immediate(&mut reservation).await {
                 result?;
             } else {
                 drop(step);
                 reservation.await?;
-                (step, _guard) = self.start_plan(create_plan()).await?;
+                (step, _guard) = self.run_until_reservation(create_plan()).await?;
+                if let Some(byte_count) = count_required_bytes(&step) {
+                    self.shrink_memory(byte_count.max(held_bytes));
+                }
             }
         }
         self.finish_plan(step, |_| ()).await
+    }
+
+    /// Runs `plan` until it completes or needs memory.
+    async fn run_until_reservation<T: Send + 'static>(
+        &mut self,
+        plan: Plan<'static, Result<T, IndexError>>,
+    ) -> Result<(PlanStep<T>, CancellationGuard)> {
+        let (mut step, guard) = self.start_plan(plan).await?;
+        while matches!(step.0, Progress::Paused) && step.1.get_reserved_bytes() == 0 {
+            self.pool.get_or_insert(BlockingClass::Foreground);
+            let mut plan = step.1;
+            step = self.run_computation(|| (plan.advance(), plan)).await;
+        }
+        Ok((step, guard))
     }
 
     /// Runs `plan`, and passes each of its rounds to `observe_round`.
@@ -208,9 +216,9 @@ impl Executor {
         (mut progress, mut plan): PlanStep<T>,
         mut observe_round: impl FnMut(&Round),
     ) -> Result<T> {
-        let mut supplied_bytes = 0;
+        let mut supplied_bytes: u64 = 0;
         loop {
-            let round = match progress {
+            let mut round = match progress {
                 Progress::Complete(output) => return Ok(output?),
                 Progress::NeedsRound(round) => round,
                 Progress::Paused => {
@@ -223,18 +231,65 @@ impl Executor {
                 }
             };
             observe_round(&round);
-            let round_bytes = count_round_bytes(&round);
-            supplied_bytes = (supplied_bytes + round_bytes).min(RETAINED_BYTES_MAX as u64);
-            self.reserve_memory(supplied_bytes.max(round_bytes) + plan.get_reserved_bytes())
-                .await?;
+            let (held_bytes, reserved_bytes) = (self.get_held_bytes(), plan.get_reserved_bytes());
+            let add_round =
+                |round_bytes: u64| (supplied_bytes + round_bytes).min(RETAINED_BYTES_MAX as u64);
+            let count_memory =
+                |round_bytes| add_round(round_bytes).max(round_bytes) + reserved_bytes;
+            let mut round_bytes = count_round_bytes(&round);
+            let mut reservation = pin!(self.reserve_memory(count_memory(round_bytes)));
+            if let Some(result) = poll_immediate(&mut reservation).await {
+                result?;
+            } else {
+                reservation.await?;
+                // The queries that held the memory may have read the same ranges.
+                (round, plan) = self.supply_cached_ranges(round, plan).await;
+                round_bytes = count_round_bytes(&round);
+                self.shrink_memory(count_memory(round_bytes).max(held_bytes));
+            }
+            supplied_bytes = add_round(round_bytes);
             plan = self.fetch_round(&round, plan).await?;
             (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
         }
     }
 
-    async fn reserve_memory(&self, byte_count: u64) -> Result<()> {
-        let Some(ticket) = &self.ticket else { return Ok(()) };
-        Ok(ticket.reserve_miss_memory(byte_count).await?)
+    fn reserve_memory(&self, byte_count: u64) -> impl Future<Output = Result<()>> + use<> {
+        let ticket = self.ticket.clone();
+        async move {
+            let Some(ticket) = ticket else { return Ok(()) };
+            Ok(ticket.reserve_miss_memory(byte_count).await?)
+        }
+    }
+
+    fn get_held_bytes(&self) -> u64 {
+        self.ticket.as_ref().map_or(0, |ticket| ticket.get_held_bytes())
+    }
+
+    fn shrink_memory(&self, byte_count: u64) {
+        self.ticket.iter().for_each(|ticket| ticket.shrink_memory(byte_count));
+    }
+
+    /// Supplies the ranges of `round` that the memory cache has, and returns the others. Like any
+    /// cache hit, they need no reservation.
+    async fn supply_cached_ranges<T: Send + 'static>(
+        &self,
+        mut round: Round,
+        mut plan: Plan<'static, T>,
+    ) -> (Round, Plan<'static, T>) {
+        let objects = self.objects.clone();
+        let supply_ranges = move || {
+            for (&name, ranges) in &mut round {
+                let cached = objects.get_ranges(name, ranges);
+                for (range, bytes) in std::mem::take(ranges).into_iter().zip(cached) {
+                    match bytes {
+                        Some(bytes) => plan.supply_range(name, range.start, bytes),
+                        None => ranges.push(range),
+                    }
+                }
+            }
+            (round, plan)
+        };
+        self.run_computation(supply_ranges).await
     }
 
     async fn run_computation<T: Send + 'static>(
@@ -278,6 +333,15 @@ impl Executor {
             }
         }
         Ok(plan)
+    }
+}
+
+/// Returns the memory that a new plan needs to continue, unless it is complete.
+fn count_required_bytes<T>((progress, plan): &PlanStep<T>) -> Option<u64> {
+    match progress {
+        Progress::NeedsRound(round) => Some(count_round_bytes(round)),
+        Progress::Paused => Some(plan.get_reserved_bytes()),
+        Progress::Complete(_) => None,
     }
 }
 

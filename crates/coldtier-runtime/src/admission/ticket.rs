@@ -150,6 +150,11 @@ impl Ticket {
         self.reserve_memory(byte_count, Duration::ZERO).await
     }
 
+    /// Returns the memory that the request has reserved.
+    pub fn get_held_bytes(&self) -> u64 {
+        self.state.lock().memory.as_ref().map_or(0, |(byte_count, _)| *byte_count)
+    }
+
     /// Releases the request's memory.
     pub fn release_memory(&self) {
         let mut state = self.state.lock();

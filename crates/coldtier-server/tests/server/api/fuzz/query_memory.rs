@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::body::{Body, to_bytes};
 use http::Response;
 use http_body_util::BodyExt;
+use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
@@ -440,4 +441,37 @@ async fn cold_queries_with_small_results_do_not_wait_for_each_other() {
     let (duration, reserved_bytes) = measure_queries(1).await;
     assert!((1..4 << 20).contains(&reserved_bytes), "{reserved_bytes}");
     assert!(measure_queries(30).await.0 <= duration + Duration::from_millis(150));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_queries_do_not_reserve_what_others_have_read() {
+    const SHARED_ROW_COUNT: usize = 200;
+    const QUERY_COUNT: usize = 40;
+    let node = TestNode::start().await;
+    let random = &mut StdRng::seed_from_u64(0);
+    let create_row = |id| {
+        let content = Alphanumeric.sample_string(random, 150_000);
+        json!({"id": id, "content": content, "line": id})
+    };
+    let rows = Vec::from_iter((0..SHARED_ROW_COUNT + 4 * QUERY_COUNT).map(create_row));
+    let unindexed = |name| json!({"type": name, "filterable": false});
+    let schema = json!({"content": unindexed("string"), "line": unindexed("int")});
+    node.write(json!({"schema": schema, "upsert_rows": rows})).await;
+    node.delay_storage();
+    // As in a vector search, each query reads the same large range and a row of its own.
+    let send_query = |index: usize| {
+        let ids = Vec::from_iter((0..SHARED_ROW_COUNT).chain([SHARED_ROW_COUNT + 4 * index]));
+        node.query(json!({
+            "rank_by": ["id", "asc"], "filters": ["id", "In", ids], "top_k": 1000,
+            "include_attributes": ["line"],
+        }))
+    };
+    let measure_queries = async |query_count| {
+        drop_caches(&node).await;
+        let start = tokio::time::Instant::now();
+        futures::future::join_all((0..query_count).map(send_query)).await;
+        start.elapsed()
+    };
+    let (single, concurrent) = (measure_queries(1).await, measure_queries(QUERY_COUNT).await);
+    assert!(concurrent <= single + Duration::from_millis(120), "{concurrent:?}; one: {single:?}");
 }
