@@ -271,7 +271,12 @@ async fn apply_pending(
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
-            options.position.iter().try_for_each(|p| p.check_order(scope, &base.head))?;
+            let order = options.position.iter().try_for_each(|p| p.check_order(scope, &base.head));
+            // Otherwise a series of overlapping writes would find one stale preparation per swap.
+            if matches!(order, Err(CommitError::Blocked)) {
+                mutation.check_preparation(head)?;
+            }
+            order?;
             let is_ambiguous_retry = scope.engine.is_ambiguous_retry(&head.log, options);
             let position = options.position.as_ref();
             let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };

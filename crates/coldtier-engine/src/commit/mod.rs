@@ -46,6 +46,11 @@ pub(crate) trait Mutation: Send + Sync + 'static {
     /// after its first change of `head`.
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome>;
 
+    /// Fails with [`CommitError::Stale`] if the mutation must be prepared again for `head`.
+    fn check_preparation(&self, _head: &Head) -> CommitResult<()> {
+        Ok(())
+    }
+
     /// Reports whether `refusal` is the documented response to a repeat of the applied mutation.
     fn is_repeat_refusal(&self, _refusal: &EngineError) -> bool {
         false

@@ -281,18 +281,22 @@ impl Mutation for PreparedWrite {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         let CommitScope { engine, namespace, .. } = *scope;
         check_target(&namespace.name, head, self.may_create)?;
+        self.check_preparation(head)?;
+        namespace.write_activity.lock().latest_kind = self.get_kind();
+        engine.check_capacity(namespace, head, &self.get_new_segments())?;
+
+        self.check_widened_types(scope, head).await?;
+        self.apply_operations(scope, head).await
+    }
+
+    fn check_preparation(&self, head: &Head) -> CommitResult<()> {
         let current_schema = head.contents.as_ref().map(|contents| &contents.schema);
         let is_schema_valid =
             current_schema == self.base_schema.as_ref() || current_schema == Some(&self.schema);
         if !is_schema_valid || head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
-        check_generation(head, &self.get_new_segments())?;
-        namespace.write_activity.lock().latest_kind = self.get_kind();
-        engine.check_capacity(namespace, head, &self.get_new_segments())?;
-
-        self.check_widened_types(scope, head).await?;
-        self.apply_operations(scope, head).await
+        check_generation(head, &self.get_new_segments())
     }
 }
 

@@ -9,6 +9,7 @@ use coldtier_index::model::{
 };
 use coldtier_storage::BackendError;
 use coldtier_storage::backend::Operation;
+use futures::future::{join, try_join_all};
 use tokio::time::timeout;
 
 use crate::harness::*;
@@ -295,4 +296,28 @@ async fn lost_swap_does_not_hide_the_write_of_another_owner_with_its_version() {
     let options = WriteOptions { position: Some(older.get_position()), ..node.create_options() };
     let result = node.engine.write_rows(&node.name, create_write(1), options).await;
     assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_writes_with_stale_preparations_share_swaps() {
+    for follows_deletion in [false, true] {
+        let node = &TestNode::start_owner().await;
+        write_in_order(node, create_tagged_upsert(1, Value::Int(0)), 0).await.unwrap();
+        let delete = async {
+            if follows_deletion {
+                let registration = register_write(node, 0);
+                let position = Some(registration.get_position());
+                let options = WriteOptions { position, ..node.create_options() };
+                node.engine.delete_namespace(&node.name, options).await.unwrap();
+            }
+        };
+        let write = |index| {
+            let name = if follows_deletion { "tag".into() } else { format!("attribute{index}") };
+            let upserts = vec![create_row(1, &name, Value::Int(index))];
+            write_in_order(node, WriteRequest { upserts, ..Default::default() }, 0)
+        };
+        let ((), versions) = join(delete, try_join_all((0..200).map(write))).await;
+        let versions = versions.unwrap();
+        assert!(versions.is_sorted() && versions[199] <= 10, "{versions:?}");
+    }
 }
