@@ -194,6 +194,7 @@ impl PreparedWrite {
         let CommitScope { engine, namespace, context, .. } = *scope;
         let bytes_max = scratch_directory.map_or(MEMORY_SEGMENT_BYTES, |_| STREAMED_SEGMENT_BYTES);
         reserve_memory(engine.estimate_build_memory(targets.document_bytes.min(bytes_max))).await?;
+        Ticket::get_current().iter().for_each(|ticket| ticket.extend_memory_wait(context.deadline));
         let (version, targets) = (engine.ownership.get_write_version(), targets.clone());
         let mut staging =
             PatchStaging::new(self.schema.clone(), version, scratch_directory.cloned(), 0);

@@ -24,8 +24,8 @@ const CACHE_MISS_BYTES_MIN: u64 = 1 << 20;
 const SMALL_WRITE_BYTES_MAX: u64 = 8 << 20;
 const MEDIUM_WRITE_BYTES_MAX: u64 = 40 << 20;
 
-/// The longest wait of a write for working memory. It leaves part of the shortest deadline for the
-/// work itself.
+/// The longest wait of a write for working memory, unless [`Ticket::extend_memory_wait`] allows more.
+/// It leaves part of the shortest deadline for the work itself.
 const WRITE_MEMORY_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// The CPU time of a request outside its handler, mostly for HTTP.
@@ -62,6 +62,8 @@ struct TicketState {
     queued_time: Duration,
     /// Zero unless the queues are known to drain by themselves.
     burst_timeout: Duration,
+    /// A write is not refused for lack of working memory before this time.
+    memory_deadline: Instant,
     /// The bytes that were requested, and their permit.
     memory: Option<(u64, Permit)>,
     /// While the request has this permit, `memory` is a whole share.
@@ -116,6 +118,11 @@ impl Ticket {
     /// Lets the request wait for threads as long as a cache miss waits for memory.
     pub fn allow_burst(&self) {
         self.state.lock().burst_timeout = CACHE_MISS_BURST_TIMEOUT;
+    }
+
+    /// Lets a write wait for working memory until `deadline`, since a refusal would waste its work.
+    pub fn extend_memory_wait(&self, deadline: Instant) {
+        self.state.lock().memory_deadline = deadline;
     }
 
     /// Acquires `amount` from `queue` as a new request.
@@ -312,7 +319,7 @@ impl Ticket {
             memory if self.kind == RequestKind::Write => {
                 let mut permit = self.enqueue_started(queue, byte_count);
                 drop(memory);
-                let deadline = runtime.now() + WRITE_MEMORY_TIMEOUT;
+                let deadline = self.state.lock().memory_deadline.max(runtime.now() + WRITE_MEMORY_TIMEOUT);
                 let result = runtime.run_until(deadline, permit.wait_for_grant()).await;
                 result.map_err(|_| Overloaded { resource_name: queue.resource_name })?;
                 (byte_count, permit)

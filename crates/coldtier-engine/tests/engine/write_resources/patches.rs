@@ -142,6 +142,30 @@ async fn slow_complete_patch_commits_after_a_new_attribute() {
     assert_eq!(count_patched_rows(node).await, 1001);
 }
 
+/// The rows are compressed, so each patch learns only from reading them that it needs half of the memory.
+#[tokio::test(start_paused = true)]
+async fn large_patch_that_has_read_rows_waits_for_memory_until_its_deadline() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.node;
+    source.write_rows(create_large_rows(0..1000, 80_000)).await.unwrap();
+    sleep_seconds(10).await;
+    let nodes = Vec::from_iter((0..3).map(|i| source.select_namespace(&format!("branch-{i}"))));
+    for node in &nodes {
+        node.clone_namespace(source, coldtier_engine::CloneMode::Branch).await.unwrap();
+    }
+    let mut slow_builds = 0..2;
+    fixture.select_slow_functions(move |class| {
+        class == BlockingClass::Bulk && slow_builds.next().is_some()
+    });
+    let patches = (0..).zip(&nodes).map(async |(tenant, node): (u64, _)| {
+        let ticket = fixture.admission.issue_ticket(tenant, RequestKind::Write, Duration::ZERO);
+        ticket.run_handler(write_in_order(node, create_tag_patch())).await?
+    });
+    for result in futures::future::join_all(patches).await {
+        assert_eq!(result.unwrap().row_counts.patched, 1000);
+    }
+}
+
 async fn write_in_order(node: &TestNode, request: WriteRequest) -> Result<WriteOutcome> {
     let now = node.runtime.now();
     let arrival = WriteArrival { arrived_at: now, routed_at: now };
