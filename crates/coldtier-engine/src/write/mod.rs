@@ -14,7 +14,7 @@ mod widen;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
-use coldtier_index::model::bind::bind_write;
+use coldtier_index::model::bind::{bind_write, bind_write_and_free_upserts};
 use coldtier_index::model::{IndexError, Schema, WriteRequest};
 use coldtier_index::segment::{FormatVersion, SegmentBuilder, Snapshot};
 use coldtier_runtime::BlockingClass;
@@ -220,12 +220,16 @@ impl Engine {
 /// Returns the schema after the write, its operations and its upserts.
 fn build_write(
     base_schema: Option<&Schema>,
-    WriteInput { request, position, .. }: WriteInput,
+    WriteInput { mut request, position, .. }: WriteInput,
     version: FormatVersion,
     uncompressed_bytes_max: u64,
     caller: Weak<()>,
 ) -> Result<(Arc<Schema>, RowOperations, StagedUpserts), IndexError> {
-    let (schema, mut bound) = bind_write(base_schema, &request, version)?;
+    let (schema, mut bound) = match Arc::get_mut(&mut request) {
+        Some(request) => bind_write_and_free_upserts(base_schema, request, version)?,
+        // A serial write may be bound again.
+        None => bind_write(base_schema, &request, version)?,
+    };
     if let Some(position) = position {
         position.set_footprint(Footprint::new(&request, &bound, base_schema, &schema));
     }

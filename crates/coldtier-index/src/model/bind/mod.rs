@@ -31,7 +31,7 @@ pub(crate) use expression::bind_comparison;
 pub use number::find_inexact_integer;
 pub use query::bind_query;
 pub use vector::{decode_base64_vector, read_vector_elements};
-pub use write::{bind_write, check_patched_document};
+pub use write::{bind_write, bind_write_and_free_upserts, check_patched_document};
 
 use super::limits::NAME_BYTES_MAX;
 use super::{IndexError, Result, quote_text};

@@ -1,5 +1,7 @@
 //! Binds the operations of a write.
 
+use std::borrow::Borrow;
+
 use rustc_hash::FxHashSet;
 
 use super::expression::{ExpressionBinder, FilterUsage};
@@ -22,8 +24,31 @@ pub fn bind_write(
     version: FormatVersion,
 ) -> Result<(Schema, BoundWrite)> {
     let schema = evolve_schema(current, request, version)?;
+    bind_to_schema(current, schema, request, request.upserts.iter(), version)
+}
+
+/// Like [`bind_write`], but removes the upserts from `request`, and frees each once it is bound.
+pub fn bind_write_and_free_upserts(
+    current: Option<&Schema>,
+    request: &mut WriteRequest,
+    version: FormatVersion,
+) -> Result<(Schema, BoundWrite)> {
+    let schema = evolve_schema(current, request, version)?;
+    let upserts = std::mem::take(&mut request.upserts);
+    bind_to_schema(current, schema, request, upserts.into_iter(), version)
+}
+
+fn bind_to_schema(
+    current: Option<&Schema>,
+    schema: Schema,
+    request: &WriteRequest,
+    upserts: impl Iterator<Item: Borrow<UntypedRow>>,
+    version: FormatVersion,
+) -> Result<(Schema, BoundWrite)> {
     let write = match schema.id_type {
-        Some(id_type) => WriteBinder { schema: &schema, id_type }.bind_operations(request)?,
+        Some(id_type) => {
+            WriteBinder { schema: &schema, id_type }.bind_operations(request, upserts)?
+        }
         // No document has ever existed, so patches and deletes match nothing.
         None => BoundWrite::default(),
     };
@@ -80,9 +105,13 @@ struct WriteBinder<'a> {
 }
 
 impl WriteBinder<'_> {
-    fn bind_operations(&self, request: &WriteRequest) -> Result<BoundWrite> {
+    fn bind_operations(
+        &self,
+        request: &WriteRequest,
+        upserts: impl Iterator<Item: Borrow<UntypedRow>>,
+    ) -> Result<BoundWrite> {
         let vector_columns: Vec<_> = self.schema.iter_vector_columns().collect();
-        let bind_upsert = |row| {
+        let bind_upsert = |row: &UntypedRow| {
             self.bind_row("upsert", row, |id, mut attributes| {
                 attributes.retain(|(_, value)| *value != Value::Null);
                 let document = Document { id, attributes };
@@ -105,7 +134,7 @@ impl WriteBinder<'_> {
         let bind_delete =
             |id| coerce_id(id, self.id_type).map_err(|error| add_context(error, "deletes"));
         Ok(BoundWrite {
-            upserts: request.upserts.iter().map(bind_upsert).collect::<Result<_>>()?,
+            upserts: upserts.map(|row| bind_upsert(row.borrow())).collect::<Result<_>>()?,
             patches: request.patches.iter().map(bind_patch).collect::<Result<_>>()?,
             deletes: request.deletes.iter().map(bind_delete).collect::<Result<_>>()?,
             delete_by_filter: (request.delete_by_filter.as_ref())

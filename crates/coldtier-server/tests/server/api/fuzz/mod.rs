@@ -6,6 +6,7 @@ mod monitor;
 mod query_memory;
 mod requests;
 mod stored;
+mod write_memory;
 
 use std::ops::Range;
 
