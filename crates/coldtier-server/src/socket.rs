@@ -26,6 +26,11 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 2048;
 /// A connection lets other tasks run after copying this many bytes, which takes about 0.2 ms.
 const YIELD_INTERVAL_BYTES: usize = 256 << 10;
 
+/// Above this many connections, each reads at most [`SHORT_READ_BYTES`] at once. The HTTP library
+/// enlarges its buffer of 8 KiB whenever a read fills it, and no budget counts those buffers.
+const LONG_READ_CONNECTION_COUNT_MAX: usize = 2048;
+const SHORT_READ_BYTES: usize = 4 << 10;
+
 /// The numbers of connections that a node may have open.
 #[derive(Clone, Copy)]
 pub(crate) struct ConnectionLimits {
@@ -56,13 +61,13 @@ impl ConnectionCounter {
 /// A counted TCP connection whose state its requests can inspect.
 pub(crate) struct Socket {
     stream: Arc<Mutex<TcpStream>>,
-    _counter: ConnectionCounter,
+    counter: ConnectionCounter,
     bytes_since_yield: usize,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, counter: ConnectionCounter) -> Self {
-        Self { stream: Arc::new(Mutex::new(stream)), _counter: counter, bytes_since_yield: 0 }
+        Self { stream: Arc::new(Mutex::new(stream)), counter, bytes_since_yield: 0 }
     }
 
     /// Tokio counts operations and not bytes, so a large body would occupy a thread until its end.
@@ -115,7 +120,16 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         ready!(self.poll_turn(context));
         let earlier_length = buffer.filled().len();
-        ready!(Pin::new(&mut *self.stream.lock()).poll_read(context, buffer))?;
+        if buffer.remaining() > SHORT_READ_BYTES
+            && self.counter.count_connections() > LONG_READ_CONNECTION_COUNT_MAX
+        {
+            let mut prefix = ReadBuf::new(buffer.initialize_unfilled_to(SHORT_READ_BYTES));
+            ready!(Pin::new(&mut *self.stream.lock()).poll_read(context, &mut prefix))?;
+            let length = prefix.filled().len();
+            buffer.advance(length);
+        } else {
+            ready!(Pin::new(&mut *self.stream.lock()).poll_read(context, buffer))?;
+        }
         self.bytes_since_yield += buffer.filled().len() - earlier_length;
         Poll::Ready(Ok(()))
     }
@@ -187,6 +201,24 @@ mod tests {
             !connection.is_open()
         });
         assert!(is_closed);
+    }
+
+    #[tokio::test]
+    async fn reads_are_short_only_among_many_connections() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, counter) = (listener.accept().await.unwrap().0, ConnectionCounter::default());
+        let body = Vec::from_iter((0..3 * SHORT_READ_BYTES).map(|index| (index % 251) as u8));
+        client.write_all(&body).await.unwrap();
+        let mut received = vec![0; body.len()];
+        while stream.peek(&mut received).await.unwrap() < body.len() {}
+        let mut socket = Socket::new(stream, counter.clone());
+        let other_connections = vec![counter.clone(); LONG_READ_CONNECTION_COUNT_MAX];
+        assert_eq!(socket.read(&mut received).await.unwrap(), SHORT_READ_BYTES);
+        drop(other_connections);
+        let length = socket.read(&mut received[SHORT_READ_BYTES..]).await.unwrap();
+        assert_eq!(length, 2 * SHORT_READ_BYTES);
+        assert!(received == body);
     }
 
     #[tokio::test]

@@ -319,7 +319,8 @@ impl Ticket {
             memory if self.kind == RequestKind::Write => {
                 let mut permit = self.enqueue_started(queue, byte_count);
                 drop(memory);
-                let deadline = self.state.lock().memory_deadline.max(runtime.now() + WRITE_MEMORY_TIMEOUT);
+                let deadline =
+                    self.state.lock().memory_deadline.max(runtime.now() + WRITE_MEMORY_TIMEOUT);
                 let result = runtime.run_until(deadline, permit.wait_for_grant()).await;
                 result.map_err(|_| Overloaded { resource_name: queue.resource_name })?;
                 (byte_count, permit)
