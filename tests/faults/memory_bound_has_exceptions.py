@@ -26,19 +26,20 @@ def start_node(cluster: Cluster, environment: dict[str, str] | None = None) -> S
 
 def write_large_body(cluster: Cluster, is_control: bool) -> None:
     write = build_upsert(0, 1000 if is_control else 12_500, payload_length=20_000)
+    write["upsert_condition"] = ["id", "Gte", 0]
     assert start_node(cluster).send_write("a", write, timeout=120)[0] == 200
 
 
 def write_small_values(cluster: Cluster, is_control: bool) -> None:
-    rows = [{"id": index, "tags": ["a" * 8] * 1000} for index in range(100 if is_control else 7500)]
-    assert start_node(cluster).send_write("a", {"upsert_rows": rows}, timeout=120)[0] == 200
+    columns = {"id": list(range(1000 if is_control else 8_000_000))}
+    assert start_node(cluster).send_write("a", {"upsert_columns": columns}, timeout=120)[0] == 200
 
 
 def open_connections(cluster: Cluster, is_control: bool) -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     node, connections = start_node(cluster), []
-    chunk = json.dumps(build_upsert(0, 100)).encode()
+    chunk = json.dumps(build_upsert(0, 100)).encode()[:16_000]
     headers = b"POST /v2/namespaces/a HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n"
     for _ in range(100 if is_control else CONNECTION_COUNT):
         connections.append(socket.create_connection(("127.0.0.1", node.port), timeout=30))
