@@ -49,8 +49,8 @@ spec:
     metadata:
       labels: { app: coldtier }
     spec:
-      # 5 s of preStop, 20 s of --handover-timeout and 35 s to drain.
-      terminationGracePeriodSeconds: 60
+      # 5 s of preStop, 20 s of --handover-timeout, 35 s to drain and 100 s for a slow write.
+      terminationGracePeriodSeconds: 160
       # Service links would set variables that start with COLDTIER_.
       enableServiceLinks: false
       automountServiceAccountToken: false

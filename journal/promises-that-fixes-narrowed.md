@@ -17,3 +17,6 @@ The manual states each promise as before, and the README lists the exception. A 
 | No refusal after the start | Remove `WRITE_MEMORY_TIMEOUT` | A small write would get a 503 about 2.5 s later, or start its swap just before the deadline, with an unknown outcome |
 | The shutdown time | Close the remaining connections after 35 s | That fails the same requests as SIGKILL, and also where the operator allows more time |
 | No storage request | Fence at the first query | Every namespace that is read once would cost a PUT, and queries during that swap would still read the head |
+
+The shutdown time contradicts the 60 s that a body may take, so no node can keep both promises. `deploy/kubernetes.yaml` now delays SIGKILL
+beyond the longest ordinary write. A large patch [is no longer refused](large-patch-refused-after-its-start.md) once it reads rows.
