@@ -1,6 +1,7 @@
 """Checks a recorded directory: `check_history.py DIRECTORY`. Exits with 1 if a promise is broken."""
 
 import bisect
+import functools
 import multiprocessing
 import sys
 from collections import Counter, defaultdict
@@ -15,6 +16,10 @@ from model import Json
 
 # No request may fail if it starts this long after every node is ready again.
 RECOVERY_SECONDS = 3.5
+# The limits for the clients of other nodes if one node fails.
+FAILOVER_FAULTS = ("kill", "pause", "restart", "power_loss")
+FAILOVER_READ_SECONDS = 0.75
+FAILOVER_WRITE_SECONDS = 5
 
 
 class Attempt(NamedTuple):
@@ -44,15 +49,31 @@ def list_attempts(record: Json) -> Iterator[Attempt]:
     if category is None or record["attempts"][0][4] == "sdk":
         return
     for node, start, end, status, code, message in record["attempts"]:
-        if code != "abandoned" and "changed nothing" not in message:
+        # The timeout of a client may be too short for a large write.
+        is_abandoned = code == "abandoned" or (code == "timeout" and record.get("copy_count", 1) > 1)
+        if not is_abandoned and "changed nothing" not in message:
             is_failure = status in (0, 408, 429) or status >= 500
             yield Attempt(start, end, node, status, is_failure, category, f"{code} {message}" if is_failure else "")
 
 
-def check_lines(lines: list[bytes]) -> tuple[list[Violation], list[Attempt], Counter[str]]:
+def check_pins(records: list[Json], incidents: list[Json]) -> Iterator[Violation]:
+    """Finds the pins that have expired without a deletion, a purge or a fault that may move their namespace."""
+    causes = [(incident["start"], incident["ready"] + RECOVERY_SECONDS) for incident in incidents]
+    causes += [(r["attempts"][0][1], r["attempts"][-1][2] + 1) for r in records if r["kind"] in ("delete", "purge")]
+    pinned_at = {}
+    for record in sorted(records, key=lambda record: record["attempts"][0][1 + (record["kind"] == "pin")]):
+        _, start, end, status, _, _ = record["attempts"][0]
+        if record["kind"] == "pin" and status == 200:
+            pinned_at[record["version"]] = start
+        elif status == 410 and not any(first < end and pinned_at[record["pinned_version"]] < last for first, last in causes):
+            yield Violation("Pin", "the pin has expired early", record)
+
+
+def check_lines(incidents: list[Json], lines: list[bytes]) -> tuple[list[Violation], list[Attempt], Counter[str]]:
     records = [orjson.loads(line) for line in lines]
     attempts = [attempt for record in records for attempt in list_attempts(record)]
-    return check_namespace(records), attempts, Counter(record["kind"] for record in records)
+    violations = [*check_namespace(records), *check_pins(records, incidents)]
+    return violations, attempts, Counter(record["kind"] for record in records)
 
 
 def check_outage(incident: Json, attempts: list[Attempt]) -> Iterator[str]:
@@ -63,16 +84,16 @@ def check_outage(incident: Json, attempts: list[Attempt]) -> Iterator[str]:
             yield f"answered {age:.1f} s into a storage outage: {attempt}"
 
 
-def report_incident(incident: Json, attempts: list[Attempt]) -> list[str]:
+def report_incident(incident: Json, attempts: list[Attempt]) -> list[Violation]:
     """Prints the effect of `incident` on the attempts up to the next one, and returns its violations."""
     start, end = incident["start"], incident["end"]
-    healthy = [attempt for attempt in attempts if attempt.node not in incident["victims"]]
+    healthy = [attempt for attempt in attempts if attempt.node not in incident["victims"] + incident["unready"]]
     reads = [attempt for attempt in healthy if attempt.category in ("strong", "eventual", "minimum")]
     failed_writes = [attempt for attempt in healthy if attempt.category == "write" and attempt.is_failure]
     failures = [attempt for attempt in attempts if attempt.is_failure]
     print(
         f"{start:9.1f} {'+'.join(incident['names'])} {incident['details']} nodes {incident['victims']} for {end - start:.1f} s,"
-        f" ready after {incident['ready'] - end:.1f} s; other nodes: {sum(read.is_failure for read in reads)} failed reads,"
+        f" also unready: {incident['unready']}, ready after {incident['ready'] - end:.1f} s; other nodes: {sum(read.is_failure for read in reads)} failed reads,"
         f" slowest {max((read.end - read.start for read in reads), default=0):.2f} s; {len(failed_writes)} failed writes,"
         f" last sent at {max((write.start for write in failed_writes), default=start) - start:.1f} s;"
         f" last failure sent {max((failure.start for failure in failures), default=start) - end:+.1f} s from the repair"
@@ -83,26 +104,38 @@ def report_incident(incident: Json, attempts: list[Attempt]) -> list[str]:
         problems.append(f"{len(late)} attempts failed after the recovery, the last: {late[-1]}")
     if incident["names"][0] == "outage":
         problems += list(check_outage(incident, attempts))[:3]
-    return problems
+    if incident["names"] == ["deploy"]:
+        problems += [f"a deploy has failed {attempt}" for attempt in healthy if attempt.is_failure][:3]
+    delayed = []
+    if len(incident["names"]) == 1 and incident["names"][0] in FAILOVER_FAULTS:
+        problems += [f"a failover has failed {read}" for read in reads if read.is_failure][:3]
+        delayed = [read for read in reads if read.end - read.start > FAILOVER_READ_SECONDS][:1]
+        delayed += [write for write in failed_writes if incident["injected"] + FAILOVER_WRITE_SECONDS < write.start < end][:1]
+    return [
+        *(Violation("Availability", problem, incident) for problem in problems),
+        *(Violation("FailoverTime", str(attempt), incident) for attempt in delayed),
+    ]
 
 
 def check_directory(directory: Path) -> int:
     violations: list[Violation] = []
     attempts: list[Attempt] = []
     counts: Counter[str] = Counter()
+    incidents = [orjson.loads(line) for line in (directory / "faults.jsonl").read_bytes().splitlines()]
     with multiprocessing.Pool(4) as pool:
-        for result in pool.imap_unordered(check_lines, load_lines(directory).values()):
+        for result in pool.imap_unordered(functools.partial(check_lines, incidents), load_lines(directory).values()):
             violations += result[0]
             attempts += result[1]
             counts += result[2]
     attempts.sort()
-    incidents = [orjson.loads(line) for line in (directory / "faults.jsonl").read_bytes().splitlines()]
     indexes = [bisect.bisect_left(attempts, incident["start"], key=lambda attempt: attempt.start) for incident in incidents]
     for incident, first, last in zip(incidents, indexes, [*indexes[1:], len(attempts)], strict=False):
         next_start = attempts[last].start if last < len(attempts) else float("inf")
         # An attempt that overlaps the next incident may fail because of that.
         own_attempts = [attempt for attempt in attempts[first:last] if attempt.end < next_start]
-        violations += [Violation("Availability", problem, incident) for problem in report_incident(incident, own_attempts)]
+        violations += report_incident(incident, own_attempts)
+    early_failures = [attempt for attempt in attempts if attempt.is_failure and attempt.end < incidents[0]["start"]]
+    violations += [Violation("Availability", f"failed before the first fault: {attempt}", {}) for attempt in early_failures[:3]]
     verdicts: Counter[str] = Counter()
     for verdict, message, record in violations:
         verdicts[verdict] += 1

@@ -100,7 +100,7 @@ class Cluster:
         for index in range(node_count):
             name, port = f"node-{index}", first_port + 1 + index
             command = [
-                *(binary, "serve", f"--node-name={name}", f"--listen=127.0.0.1:{port}", "--store=s3://bucket"),
+                *(binary, "serve", f"--node-name={name}", f"--listen=127.0.0.1:{port}"),
                 *(f"--cache-dir={directory}/{name}", "--threads=2", "--memory-cache-size=192MiB"),
                 *("--disk-cache-size=128MiB", "--garbage-grace-period=10s", *tls_options, *options),
             ]

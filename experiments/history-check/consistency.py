@@ -15,6 +15,7 @@ from typing import NamedTuple
 from model import Json, State, apply_write, convert_rows, find_refusal, has_condition, list_row_ids
 
 WRITE_KINDS = ("write", "delete", "read_only", "restore")
+MARKER_SECONDS_MAX = 120
 
 
 class Violation(NamedTuple):
@@ -74,12 +75,11 @@ def build_operations(record: Json) -> Iterator[Operation]:
         if status == 200 and record["expected_rows"] is None:
             yield Operation(record, *record["clone_times"])
     elif kind == "listing":
-        # A name may be listed during and after a creation that fails, so only the final listing is checked for that.
-        if status == 200 and (not record["is_listed"] or record["is_final"]):
-            yield Operation(record, start, end)
+        if status == 200:
+            yield Operation(record, start, end, is_strong=False)
     elif "version" in record:
         yield Operation(record, start, end, 2 * record["version"] + 1, is_strong)
-    elif status == 404 and kind != "purge":
+    elif status == 404 and kind not in ("purge", "repeat"):
         if is_strong:
             yield Operation(record, start, end)
         elif "staleness" in record:
@@ -89,12 +89,18 @@ def build_operations(record: Json) -> Iterator[Operation]:
 def check_response(record: Json) -> Iterator[Violation]:
     """Checks what one call shows by itself."""
     for _, _, _, status, _, message in record["attempts"]:
-        if status in (401, 413, 422, 500) or (status == 400 and "already exists" not in message):
+        if status in (401, 409, 413, 422, 500) or (status == 400 and "already exists" not in message):
             yield Violation("UnexpectedStatus", f"{status}: {message}", record)
+    if any(attempt[4] == "unavailable" for attempt in record["attempts"][0 if record.get("is_keyed") else 1 :]):
+        yield Violation("UnexpectedStatus", "a keyed or retried write has the code `unavailable`", record)
     if record["kind"] == "backup_query" and record["attempts"][0][3] == 404:
         yield Violation("Branch", "an acknowledged branch or copy is absent", record)
     if record["kind"] == "query" and record.get("is_final") and record["attempts"][0][3] not in (200, 404):
         yield Violation("Recovery", "the final query failed", record)
+    if record["kind"] == "repeat" and record["attempts"][0][3] in (200, 400, 403, 404):
+        fields = ("snapshot_version", "rows_affected", "rows_upserted", "rows_patched", "rows_deleted")
+        if any(record["response"].get(field) != record["expected_response"].get(field) for field in fields):
+            yield Violation("Idempotency", "the response to a keyed repeat differs from the first", record)
     if "group_ids" not in record:
         return
     rows = record["rows"]
@@ -102,6 +108,14 @@ def check_response(record: Json) -> Iterator[Violation]:
         yield Violation("ExactSnapshot", "the filter disagrees with the rows of its snapshot", record)
     if record["word_ids"] != [row[0] for row in rows if row[3] == record["word"]]:
         yield Violation("ExactSnapshot", "the keyword ranking disagrees with the rows of its snapshot", record)
+    copy_count = record["copy_count"]
+    score = math.log((len(rows) * copy_count + 1) / (len(record["word_ids"]) * copy_count + 0.5))
+    if not all(math.isclose(actual, score, rel_tol=1e-3) for actual in record["scores"]):
+        yield Violation("ExactSnapshot", f"a BM25 score is not {score}", record)
+    if record["aggregations"] != {"count": len(rows) * copy_count, "sum": sum(row[1] for row in rows) * copy_count}:
+        yield Violation("ExactSnapshot", "an aggregate disagrees with the rows of its snapshot", record)
+    if "neighbors" in record and record["neighbors"] != sorted([int(row[3][-1]) ** 2, row[0]] for row in rows):
+        yield Violation("ExactSnapshot", "the vector ranking disagrees with the rows of its snapshot", record)
     if record.get("expected_rows") not in (None, rows):
         yield Violation("Branch", "the rows of a branch or copy have changed", record)
     if record["version"] < record.get("minimum_version", 0):
@@ -146,6 +160,8 @@ def matches_state(operation: Operation, state: State) -> bool:
         return bool(record["is_listed"] == (state.rows is not None))
     if status == 404:
         return state.rows is None
+    if record.get("is_read_only", state.is_read_only) != state.is_read_only:
+        return False
     return state.rows is not None and ("rows" not in record or convert_rows(record["rows"]) == state.rows)
 
 
@@ -211,7 +227,9 @@ class OrderSearch:
         record = operation.record
         result = apply_write(state, record)
         if result is None or any(
-            record["response"].get(name, 0) != count for name, count in result[1].items() if name in record["response"]
+            record["response"][name] != count * record["copy_count"]
+            for name, count in result[1].items()
+            if name in record["response"]
         ):
             return None
         if operation.earlier_attempts in applied and (result[0] != state or has_condition(record["body"])):
@@ -282,7 +300,20 @@ class OrderSearch:
         )
 
 
+def remove_ambiguous_listings(records: list[Json]) -> list[Json]:
+    """A deleted name may be listed until the acknowledgement, or else until its marker is collected."""
+    deletions = [record["attempts"] for record in records if record["kind"] == "delete"]
+    periods = [(attempts[0][1], attempts[-1][2] + MARKER_SECONDS_MAX * (attempts[-1][3] != 200)) for attempts in deletions]
+    return [
+        record
+        for record in records
+        if not record.get("is_listed")
+        or not any(start < record["attempts"][0][2] and record["attempts"][0][1] < end for start, end in periods)
+    ]
+
+
 def check_namespace(records: list[Json]) -> list[Violation]:
+    records = remove_ambiguous_listings(records)
     violations = [violation for record in records for violation in check_response(record)]
     operations = [operation for record in records for operation in build_operations(record)]
     violations += check_real_time([operation for operation in operations if operation.rank >= 0])

@@ -1,5 +1,7 @@
 """Injects one incident at a time, and records its times in `faults.jsonl`."""
 
+import functools
+import itertools
 import json
 import random
 import shutil
@@ -30,6 +32,8 @@ class Incident:
     details: list[str] = field(default_factory=list)
     # The indexes of the nodes whose clients may get errors.
     victims: list[int] = field(default_factory=list)
+    # The other nodes that were not ready before the repair.
+    unready: list[int] = field(default_factory=list)
     start: float = 0
     # The time at which the first fault had taken effect.
     injected: float = 0
@@ -99,9 +103,7 @@ class FaultInjector:
             process.send_signal(signal.SIGCONT)
             time.sleep(self.generator.uniform(0.05, 0.8))
 
-    def inject_deploy(self) -> None:
-        node = self.choose_victim()
-        node.process.terminate()
+    def wait_for_exit(self, node: Server) -> None:
         node.process.send_signal(signal.SIGCONT)
         deadline = time.monotonic() + 56
         while node.process.poll() is None and time.monotonic() < deadline:
@@ -109,7 +111,31 @@ class FaultInjector:
         if node.process.poll() is None:
             self.incident.problems.append(f"{node.name} did not exit within 56 s of SIGTERM")
             node.stop_process()
+
+    def inject_deploy(self) -> None:
+        node = self.choose_victim()
+        node.process.terminate()
+        self.wait_for_exit(node)
         self.restart_node(node)
+
+    def inject_kill_during_deploy(self) -> None:
+        node = self.choose_victim()
+        node.process.terminate()
+        time.sleep(self.generator.uniform(0, 2))
+        node.stop_process()
+        self.restart_node(node)
+        time.sleep(self.generator.uniform(0, 3))
+        node.stop_process()
+        self.repairs.append(lambda: self.restart_node(node))
+
+    def inject_scale_in(self) -> None:
+        """Drains two nodes at once, which join at once at the repair."""
+        nodes = [self.choose_victim(), self.choose_victim()]
+        for node in nodes:
+            node.process.terminate()
+        for node in nodes:
+            self.wait_for_exit(node)
+            self.repairs.append(functools.partial(self.restart_node, node))
 
     def inject_isolation(self) -> None:
         node, direction = self.choose_victim(), self.choose_option(["both", "outbound", "inbound"])
@@ -130,6 +156,13 @@ class FaultInjector:
         self.incident.details.append(f"{source.name} to {target.name}")
         rules = build_link_rules(source, target, self.choose_option(["drop", RESET]))
         self.rules += rules[: self.choose_option([1, 2])]
+
+    def inject_random_cuts(self) -> None:
+        for source, target in self.generator.sample(
+            list(itertools.permutations(self.cluster.nodes, 2)), self.choose_option([3, 6, 9])
+        ):
+            self.incident.details.append(f"{source.name}>{target.name}".replace("node-", ""))
+            self.rules.append(build_request_rule(source.group_id, target))
 
     def inject_split(self) -> None:
         minority = [self.choose_victim(), self.choose_victim()]
@@ -202,6 +235,16 @@ class FaultInjector:
         ]
         self.store_faults += [{"kind": kind, "operations": ["get"], "probability": 0.05} for kind in kinds]
 
+    def inject_store_errors(self) -> None:
+        """Unlike the other faults of the store, it also affects listings, copies and deletions."""
+        kinds = [{"type": "drop_response"}, {"type": "error", "status": 503}, {"type": "error", "status": 500}]
+        kinds += [{"type": "late_write", "delay_ms": 3000}, {"type": "delay", "delay_ms": 700}]
+        self.store_faults += [{"kind": kind, "probability": 0.06} for kind in kinds]
+
+    def inject_slow_store(self) -> None:
+        kind = {"type": "delay", "delay_ms": self.choose_option([150, 400, 900])}
+        self.store_faults.append({"kind": kind, "probability": self.choose_option([0.5, 1])})
+
     def inject_outage(self) -> None:
         store = self.cluster.store
         match self.choose_option(["kill", "drop", "refuse"]):
@@ -223,6 +266,9 @@ class FaultInjector:
             if self.cluster.store.process.poll() is None:
                 self.cluster.set_store_faults(self.store_faults)
         time.sleep(duration_seconds)
+        for index, node in enumerate(self.cluster.nodes):
+            if index not in incident.victims and node.send_request("GET", "/readyz")[0] != 200:
+                incident.unready.append(index)
         incident.end = time.monotonic()
         set_packet_rules([])
         for repair in self.repairs:

@@ -23,12 +23,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("binary", type=os.path.abspath)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--duration", type=float, default=300, help="seconds in which incidents start")
+    parser.add_argument("--call-count", type=int, default=0, help="extend --duration until the record has this many calls")
+    parser.add_argument("--fault-count", type=int, default=0, help="extend --duration until the record has this many faults")
     parser.add_argument("--first-port", type=int, default=20000, help="the store's port; the nodes use the next ones")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--node-count", type=int, default=5)
     parser.add_argument("--worker-count", type=int, default=2, help="client processes")
     parser.add_argument("--namespace-count", type=int, default=15, help="for each client process")
     parser.add_argument("--pause", type=float, default=0.05, help="mean seconds between a client's queries")
+    parser.add_argument("--large-kinds", nargs="*", default=["hot", "wide"], help="one namespace for each; default: hot wide")
+    parser.add_argument("--bucket-count", type=int, default=1)
     parser.add_argument("--profile", default="brief", help="of the simulated store")
     parser.add_argument(
         "--faults", default=",".join(FaultInjector.list_fault_names()), help="default: %(default)s; A+B combines two"
@@ -60,18 +64,33 @@ def monitor_memory(cluster: Cluster) -> None:
                 pass  # The process has exited.
 
 
+def count_new_calls(directory: Path, offsets: dict[Path, int]) -> int:
+    """Counts the lines of the record from `offsets` on, and advances those."""
+    call_count = 0
+    for path in directory.glob("history-*.jsonl"):
+        with path.open("rb") as file:
+            file.seek(offsets.get(path, 0))
+            call_count += file.read().count(b"\n")
+            offsets[path] = file.tell()
+    return call_count
+
+
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
     injector, generator = FaultInjector(cluster, arguments.seed, arguments.binary), random.Random(arguments.seed)
     names = arguments.faults.split(",")
     schedule: list[str] = []
     deadline = time.monotonic() + arguments.duration
     time.sleep(8)
-    while time.monotonic() < deadline:
+    offsets: dict[Path, int] = {}
+    call_count = fault_count = 0
+    while time.monotonic() < deadline or call_count < arguments.call_count or fault_count < max(arguments.fault_count, 1):
         schedule = schedule or generator.sample(names, len(names))
         selected = schedule.pop().split("+")
         if generator.random() < arguments.combined_share:
             selected += [name for name in generator.choice(names).split("+") if name not in selected]
         injector.run_incident(selected, float(generator.choice(arguments.fault_seconds.split(","))), arguments.quiet_seconds)
+        fault_count += len(selected)
+        call_count += count_new_calls(cluster.directory, offsets)
     if arguments.long_outage:
         injector.run_incident(["outage"], 70, arguments.quiet_seconds)
     time.sleep(8)
@@ -84,7 +103,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> None:
         arguments.first_port,
         arguments.node_count,
         arguments.profile,
-        arguments.node_option,
+        [*(f"--store=s3://bucket-{index}" for index in range(arguments.bucket_count)), *arguments.node_option],
         arguments.tls,
     )
     for index, node in enumerate(cluster.nodes):
@@ -95,7 +114,9 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> None:
             node.environment |= {"LD_PRELOAD": arguments.faketime_library, "FAKETIME": clock}
             node.environment |= {} if "x" in clock else {"DONT_FAKE_MONOTONIC": "1"}
     ports = [node.port for node in cluster.nodes]
-    options = WorkloadOptions(directory, ports, arguments.tls, arguments.seed, arguments.namespace_count, arguments.pause)
+    options = WorkloadOptions(
+        directory, ports, arguments.tls, arguments.seed, arguments.namespace_count, arguments.pause, arguments.large_kinds
+    )
     workers = [
         multiprocessing.Process(target=run_worker, args=(options, index), daemon=True) for index in range(arguments.worker_count)
     ]
@@ -127,6 +148,8 @@ def main() -> int:
     directory = arguments.output_directory.resolve()
     directory.mkdir(parents=True)
     record_history(arguments, directory)
+    # A worker of the checker would inherit the handler, and may then outlast the termination of its pool.
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     return check_directory(directory)
 
 

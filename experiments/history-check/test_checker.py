@@ -78,6 +78,15 @@ def hide_namespace(records: list[Json], generator: random.Random) -> None:
     del query["version"], query["group_ids"]
 
 
+def change_score(records: list[Json], generator: random.Random) -> None:
+    generator.choice([record for record in list_strong_queries(records) if record["scores"]])["scores"][0] *= 1.01
+
+
+def apply_keyed_repeat(records: list[Json], generator: random.Random) -> None:
+    repeats = [record for record in records if record["kind"] == "repeat" and record["attempts"][0][3] == 200]
+    generator.choice(repeats)["response"]["snapshot_version"] += 1
+
+
 def main() -> int:
     lines_by_name = load_lines(Path(sys.argv[1]))
     histories = [
@@ -87,7 +96,7 @@ def main() -> int:
     generator, missed_count = random.Random(1), 0
     mutations: list[Callable[[list[Json], random.Random], None]] = [
         *(lose_write, make_strong_query_stale, make_eventual_query_stale, reorder_write, apply_refused_write),
-        *(replay_abandoned_write, change_row_count, change_row, hide_namespace),
+        *(replay_abandoned_write, change_row_count, change_row, hide_namespace, change_score, apply_keyed_repeat),
     ]
     for mutate_records in mutations:
         verdicts: Counter[str] = Counter()

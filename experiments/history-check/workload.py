@@ -3,10 +3,12 @@
 import asyncio
 import base64
 import itertools
+import math
 import random
 import ssl
 import struct
 import time
+from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -23,6 +25,9 @@ ROW_IDS = list(range(6))
 FIRST_BALLAST_ID = 1000
 BALLAST_ROW_COUNT = 12000
 BALLAST_DIMENSIONS = 256
+# A "wide" namespace stores this many copies of each row, so that a patch of two rows builds outside the commit.
+WIDE_COPY_COUNT = 100
+WIDE_PADDING_BYTES = 33_000
 UNKNOWN_WRITE_COUNT_MAX = 3
 FINAL_TIMEOUT_SECONDS = 90
 SCHEMA: Json = {
@@ -41,10 +46,12 @@ class WorkloadOptions:
     seed: int
     namespace_count: int
     pause_seconds: float
+    # The first client process also has one namespace of each of these kinds.
+    large_kinds: list[str]
 
 
-def encode_vector(generator: random.Random, dimensions: int) -> str:
-    return base64.b64encode(struct.pack(f"<{dimensions}f", *(generator.random() for _ in range(dimensions)))).decode()
+def encode_vector(elements: list[float]) -> str:
+    return base64.b64encode(struct.pack(f"<{len(elements)}f", *elements)).decode()
 
 
 class Recorder:
@@ -122,11 +129,15 @@ class Recorder:
 
 class NamespaceWorkload:
     def __init__(self, recorder: Recorder, name: str, kind: str) -> None:
-        """`kind` is "plain", "lifecycle" (also deleted and restored) or "hot" (busy enough for replicas)."""
+        """README.md describes each `kind`."""
         self.recorder, self.name, self.kind, self.generator = recorder, name, kind, recorder.generator
         self.path = f"/v2/namespaces/{name}"
         self.dimensions = BALLAST_DIMENSIONS if kind == "hot" else self.generator.choice([0, 4])
-        self.vectors = [encode_vector(self.generator, self.dimensions) for _ in range(8)]
+        # The row with the text `wordK` is at distance K² from the first vector.
+        self.vectors = [encode_vector([index] + [0.0] * (self.dimensions - 1)) for index in range(3)]
+        self.copy_count = WIDE_COPY_COUNT if kind == "wide" else 1
+        self.stops_at = time.monotonic() + (self.generator.uniform(0.5, 6) if kind == "new" else math.inf)
+        self.repeatable_writes: deque[tuple[str, str, bytes | None, dict[str, str], Json]] = deque(maxlen=20)
         self.unknown_end_times: list[float] = []
         self.barrier_lock = asyncio.Lock()
         self.latest_version = 0
@@ -134,13 +145,16 @@ class NamespaceWorkload:
         self.pinned_version: int | None = None
         self.backups: list[tuple[str, list[Any]]] = []
 
+    def is_running(self) -> bool:
+        return not self.recorder.is_stopping and time.monotonic() < self.stops_at
+
     def build_row(self, row_id: int, stamp: int) -> Json:
         group = self.generator.randrange(3)
         row: Json = {"id": row_id, "stamp": stamp, "group": group, "text": f"word{stamp % 3}"}
         if self.generator.random() < 0.3:
             row["extra"] = f"value{stamp}"
         if self.dimensions:
-            row["vector"] = self.generator.choice(self.vectors)
+            row["vector"] = self.vectors[stamp % 3]
         return row
 
     def build_upsert(self, row_ids: list[int], stamp: int) -> Json:
@@ -180,10 +194,23 @@ class NamespaceWorkload:
             case _:
                 return {"schema": {"extra": {"type": "string", "full_text_search": generator.random() < 0.5}}}
 
+    def add_copies(self, body: Json) -> Json:
+        """Repeats each operation by id of `body` for the copies of its row."""
+        offsets, body = range(0, self.copy_count * FIRST_BALLAST_ID, FIRST_BALLAST_ID), dict(body)
+        padding = {"padding": base64.b64encode(self.generator.randbytes(WIDE_PADDING_BYTES)).decode()}
+        for field, attributes in (("upsert_rows", padding), ("patch_rows", {})):
+            if field in body:
+                body[field] = [row | attributes | {"id": row["id"] + offset} for row in body[field] for offset in offsets]
+        if "deletes" in body:
+            body["deletes"] = [row_id + offset for row_id in body["deletes"] for offset in offsets]
+        return body
+
     async def send_write(self, body: Json, mode: str, kind: str = "write", **details: Any) -> bool:
         """`mode` is "single", "abandon", "retry" (as the SDKs), "keyed", "persistent" (keyed, unlimited) or "sdk"."""
         recorder, wire_body = self.recorder, body
-        if "upsert_rows" in body and mode != "persistent" and self.generator.random() < 0.02:
+        if self.kind == "wide":
+            wire_body = self.add_copies(body)
+        elif "upsert_rows" in body and mode != "persistent" and self.generator.random() < 0.02:
             padding = base64.b64encode(self.generator.randbytes(720_000)).decode()
             wire_body = body | {"upsert_rows": [body["upsert_rows"][0] | {"padding": padding}, *body["upsert_rows"][1:]]}
         method, path = {"delete": ("DELETE", self.path), "read_only": ("PATCH", f"/v1/namespaces/{self.name}/metadata")}.get(
@@ -202,6 +229,8 @@ class NamespaceWorkload:
                     headers["x-stainless-retry-count"] = str(retry_count)
                 attempt, content, should_retry = await recorder.send_attempt(method, path, encoded, timeout, headers)
                 attempts.append(attempt)
+                if is_keyed and attempt[3] == 200 and self.kind != "wide":
+                    self.repeatable_writes.append((method, path, encoded, headers, content))
                 if not should_retry:
                     break
                 await asyncio.sleep(self.generator.uniform(0, min(0.8, 0.1 * 2**retry_count)))
@@ -210,13 +239,19 @@ class NamespaceWorkload:
             recorded_body["upsert_rows"] = [row | {"vector": None} for row in body["upsert_rows"]]
         content.pop("performance", None)
         record = {"namespace": self.name, "kind": kind, "is_keyed": is_keyed, "attempts": attempts}
-        recorder.write_record(record | {"body": recorded_body, "response": content} | details)
+        recorder.write_record(record | {"body": recorded_body, "response": content, "copy_count": self.copy_count} | details)
         if attempts[-1][3] == 200:
             self.latest_version = max(self.latest_version, content["snapshot_version"])
             return True
         if any(map(may_have_applied, attempts)):
             self.unknown_end_times.append(attempts[-1][2])
         return False
+
+    async def repeat_keyed_write(self) -> None:
+        method, path, body, headers, expected = self.repeatable_writes.popleft()
+        attempt, content, _ = await self.recorder.send_attempt(method, path, body, 15, headers)
+        record = {"namespace": self.name, "kind": "repeat", "attempts": [attempt]}
+        self.recorder.write_record(record | {"response": content, "expected_response": expected})
 
     async def send_barrier(self) -> None:
         """Commits a write that overlaps every other, which bounds the checker's search."""
@@ -232,15 +267,15 @@ class NamespaceWorkload:
         """`level` is "strong", "eventual", "minimum" or "pinned". Returns the rows."""
         generator, path = self.generator, f"/v2/namespaces/{name or self.name}/query"
         group, word = generator.randrange(3), f"word{generator.randrange(3)}"
+        id_filter = ["id", "Lt", FIRST_BALLAST_ID]
         queries: list[Json] = [
-            {
-                "filters": ["id", "Lt", FIRST_BALLAST_ID],
-                "top_k": 20,
-                "exclude_attributes": ["padding"] + ["vector"] * bool(self.dimensions),
-            },
-            {"filters": ["group", "Eq", group], "top_k": 20},
-            {"rank_by": ["text", "BM25", word], "top_k": 20},
+            {"filters": id_filter, "top_k": 20, "exclude_attributes": ["padding"] + ["vector"] * bool(self.dimensions)},
+            {"filters": ["And", [id_filter, ["group", "Eq", group]]], "top_k": 20},
+            {"rank_by": ["text", "BM25", word], "filters": id_filter, "top_k": 20},
+            {"filters": ["group", "Gte", 0], "aggregate_by": {"count": ["Count"], "sum": ["Sum", "stamp"]}},
         ]
+        if self.dimensions:
+            queries.append({"rank_by": ["vector", "ANN", self.vectors[0]], "filters": id_filter, "top_k": 20})
         if self.kind == "hot":
             queries.append({"rank_by": ["vector", "kNN", self.vectors[0]], "filters": ["group", "Eq", -1], "top_k": 1})
         body: Json = {"queries": queries}
@@ -262,10 +297,14 @@ class NamespaceWorkload:
         }
         rows = None
         if attempt[3] == 200:
-            results = [result["rows"] for result in content["results"]]
+            results = [result.get("rows") for result in content["results"]]
             rows = [[row["id"], row.get("stamp"), row.get("group"), row.get("text"), row.get("extra")] for row in results[0]]
             record |= {"version": content["snapshot_version"], "rows": rows, "group": group, "word": word}
             record |= {"group_ids": [row["id"] for row in results[1]], "word_ids": [row["id"] for row in results[2]]}
+            record |= {"scores": [row["$dist"] for row in results[2]], "aggregations": content["results"][3]["aggregations"]}
+            record["copy_count"] = self.copy_count
+            if self.dimensions:
+                record["neighbors"] = [[row["$dist"], row["id"]] for row in results[4]]
             if not name and level != "pinned":
                 self.latest_version = max(self.latest_version, content["snapshot_version"])
                 self.latest_stamps = {row[0]: row[1] for row in rows}
@@ -282,11 +321,11 @@ class NamespaceWorkload:
             "listing": ("GET", f"/v1/namespaces?prefix={self.name}"),
         }[kind]
         attempt, content, _ = await self.recorder.send_attempt(method, path, None, 15 if kind == "purge" else 8)
-        record: Json = {"namespace": self.name, "kind": kind, "attempts": [attempt], "is_final": self.recorder.is_stopping}
+        record: Json = {"namespace": self.name, "kind": kind, "attempts": [attempt]}
         if attempt[3] == 200 and kind == "listing":
             record["is_listed"] = any(entry["id"] == self.name for entry in content["namespaces"])
         elif attempt[3] == 200 and kind != "purge":
-            record["version"] = content["snapshot_version"]
+            record |= {"version": content["snapshot_version"], "is_read_only": content.get("read_only", False)}
             if kind == "pin":
                 self.pinned_version = content["snapshot_version"]
         self.recorder.write_record(record)
@@ -312,8 +351,10 @@ class NamespaceWorkload:
     async def run_lifecycle_client(self) -> None:
         """Is the only client that uses the backups, so none is deleted during its use."""
         generator = self.generator
-        while not self.recorder.is_stopping:
+        while self.is_running():
             await asyncio.sleep(generator.expovariate(1 / 2))
+            if self.repeatable_writes and self.kind != "idle":
+                await self.repeat_keyed_write()
             choice, mode = generator.random(), generator.choice(["keyed", "single", "retry"])
             if choice < 0.2:
                 await self.create_backup()
@@ -322,7 +363,7 @@ class NamespaceWorkload:
                 await self.send_query("strong", name, backup=name, expected_rows=rows)
             elif choice < 0.53:
                 await self.send_metadata_request("purge")
-            elif self.kind != "lifecycle" or len(self.unknown_end_times) >= UNKNOWN_WRITE_COUNT_MAX:
+            elif self.kind not in ("lifecycle", "new") or len(self.unknown_end_times) >= UNKNOWN_WRITE_COUNT_MAX:
                 continue
             elif choice < 0.63:
                 await self.send_write({"read_only": True}, mode, "read_only")
@@ -335,8 +376,8 @@ class NamespaceWorkload:
                     await self.send_write({field: name}, mode, "restore", rows=rows)
 
     async def run_writer(self, pause_seconds: float) -> None:
-        while not self.recorder.is_stopping:
-            await asyncio.sleep(self.generator.expovariate(1 / pause_seconds))
+        while self.is_running():
+            await asyncio.sleep(min(self.generator.expovariate(1 / pause_seconds), 30))
             if self.barrier_lock.locked():
                 await asyncio.sleep(0.2)
             elif len(self.unknown_end_times) >= UNKNOWN_WRITE_COUNT_MAX:
@@ -350,7 +391,7 @@ class NamespaceWorkload:
             ["strong", "eventual", "minimum", "pinned", "metadata", "listing", "pin"],
             [68, 12, 6, 8, 4, 1.5, 0.5],
         )
-        while not self.recorder.is_stopping:
+        while self.is_running():
             await asyncio.sleep(self.generator.expovariate(1 / pause_seconds))
             level = self.generator.choices(levels, weights)[0]
             if level in ("metadata", "listing", "pin"):
@@ -359,33 +400,42 @@ class NamespaceWorkload:
                 await self.send_query(level)
 
     async def run_clients(self) -> None:
-        await self.send_barrier()
+        if self.kind != "new":
+            await self.send_barrier()
         if self.kind == "hot":
             row_ids = range(FIRST_BALLAST_ID, FIRST_BALLAST_ID + BALLAST_ROW_COUNT)
-            rows = [{"id": row_id, "group": -1, "vector": encode_vector(self.generator, self.dimensions)} for row_id in row_ids]
+            vectors = (encode_vector([self.generator.random() for _ in range(self.dimensions)]) for _ in row_ids)
+            rows = [{"id": row_id, "group": -1, "vector": vector} for row_id, vector in zip(row_ids, vectors, strict=True)]
             body = orjson.dumps({"upsert_rows": rows})
             while (await self.recorder.send_attempt("POST", self.path, body, 60))[0][3] != 200:
                 await asyncio.sleep(1)
         pause = self.recorder.options.pause_seconds
         readers = [self.run_reader(0.04) for _ in range(8)] if self.kind == "hot" else [self.run_reader(pause) for _ in range(2)]
-        await asyncio.gather(*readers, *(self.run_writer(pause * 8) for _ in range(3)), self.run_lifecycle_client())
-        await self.send_query("strong", is_final=True)
+        write_pause = {"wide": 2, "idle": 20}.get(self.kind, pause * 8)
+        await asyncio.gather(*readers, *(self.run_writer(write_pause) for _ in range(3)), self.run_lifecycle_client())
+        await self.send_query("strong", is_final=self.recorder.is_stopping)
         await self.send_metadata_request("listing")
         for name, rows in self.backups:
             await self.send_query("strong", name, backup=name, expected_rows=rows)
+
+
+async def run_namespace(recorder: Recorder, name: str, kind: str) -> None:
+    for index in itertools.takewhile(lambda _: not recorder.is_stopping, itertools.count()):
+        await NamespaceWorkload(recorder, f"{name}-{index:04}", kind).run_clients()
 
 
 async def record_workload(options: WorkloadOptions, worker_index: int) -> None:
     """Runs until the file `stop` exists in the output directory."""
     with (options.directory / f"history-{worker_index}.jsonl").open("wb") as output:
         recorder = Recorder(options, worker_index, output)
-        kinds = ["lifecycle" if index % 3 == 0 else "plain" for index in range(options.namespace_count)]
-        kinds += ["hot"] * (worker_index == 0)
-        workloads = [
-            NamespaceWorkload(recorder, f"{kind}-{options.seed}-{worker_index}-{index:03}", kind)
-            for index, kind in enumerate(kinds)
-        ]
-        clients = asyncio.gather(*(workload.run_clients() for workload in workloads))
+        small_kinds = itertools.cycle(["plain", "lifecycle", "new", "plain", "idle"])
+        kinds = list(itertools.islice(small_kinds, options.namespace_count)) + options.large_kinds * (worker_index == 0)
+        clients = asyncio.gather(
+            *(
+                run_namespace(recorder, f"{kind}-{options.seed}-{worker_index}-{index:03}", kind)
+                for index, kind in enumerate(kinds)
+            )
+        )
         while not (options.directory / "stop").exists() and not clients.done():
             await asyncio.sleep(0.2)
         recorder.is_stopping = True
