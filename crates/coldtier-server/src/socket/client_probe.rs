@@ -96,15 +96,21 @@ impl ClientProbe {
     /// before a probe.
     pub(crate) fn is_pipelined(&self) -> bool {
         let tcp = self.read_state().unwrap_or_default();
-        tcp.time_since_receive > tcp.time_since_send + PIPELINING_LEAD_MIN
-            && self.state.upgrade().is_some_and(|state| state.lock().has_responded)
+        tcp.time_since_receive > tcp.time_since_send + PIPELINING_LEAD_MIN && self.has_responded()
+    }
+
+    fn has_responded(&self) -> bool {
+        self.state.upgrade().is_some_and(|state| state.lock().has_responded)
     }
 
     /// Returns the time for which the request that was just read had been in the kernel, and the
     /// confirmation of its client.
     pub(crate) fn start_confirmation(self) -> io::Result<(Duration, ClientConfirmation)> {
         let tcp = self.read_state()?;
-        let may_be_late = tcp.time_since_send >= UNPROBED_DELAY_MAX
+        // A client sends its first request before the handshake has ended on this side.
+        let handshake_time =
+            if self.has_responded() { Duration::ZERO } else { tcp.round_trip_time };
+        let may_be_late = handshake_time + tcp.time_since_send >= UNPROBED_DELAY_MAX
             || tcp.has_retransmitted
             || tcp.has_unacknowledged_bytes;
         let confirmation =

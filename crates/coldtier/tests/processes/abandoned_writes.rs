@@ -6,7 +6,7 @@ use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use crate::secure_cluster::{ADMIN_KEY, SecureCluster};
@@ -84,6 +84,27 @@ async fn late_write_is_not_applied_with_tls_or_through_a_forwarder() {
         let post = |url| http.post(url).bearer_auth(ADMIN_KEY);
         assert_late_write_is_not_applied(node_url, post, true).await;
     }
+}
+
+/// Without `TCP_QUICKACK`, the last acknowledgement of the handshake is 200 ms late, like a lost one.
+#[tokio::test(flavor = "multi_thread")]
+async fn write_after_a_late_handshake_is_not_applied() {
+    let _reservation = reserve_core().await;
+    let (cluster, http) = (start_cluster(1, "instant").await, create_http_client());
+    let node_url = &cluster.get_node_urls()[0];
+    write_value(http.post(format!("{node_url}{WRITE_PATH}")), "newer").await.unwrap();
+
+    let socket = TcpSocket::new_v4().unwrap();
+    SockRef::from(&socket).set_tcp_quickack(false).unwrap();
+    let address = node_url.trim_start_matches("http://").parse().unwrap();
+    let mut stream = socket.connect(address).await.unwrap().into_std().unwrap();
+    drop_incoming_packets(&stream);
+    sleep(IDLE_TIME).await;
+    let request = format!("DELETE {WRITE_PATH} HTTP/1.1\r\nHost: node\r\n\r\n");
+    std::io::Write::write_all(&mut stream, request.as_bytes()).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let response = http.get(format!("{node_url}{WRITE_PATH}/metadata")).send().await.unwrap();
+    assert_eq!(response.status(), 200, "the late deletion was applied");
 }
 
 /// A socket that received the probe before its close also acknowledges it after the link's recovery.
