@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use coldtier_index::model::Id;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::{CommitError, CommitResult, CommitScope, Footprint};
 use crate::head::Head;
@@ -33,6 +33,9 @@ const PROTECTION_PERIOD: Duration = Duration::from_secs(120);
 const RETENTION_PERIOD: Duration = Duration::from_secs(45);
 const RETAINED_BYTES_MAX: usize = 16 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+/// The memory of all [`UncomparedFootprint`]s.
+const UNCOMPARED_BYTES_MAX: usize = 32 << 20;
 
 /// The time of arrival, and a number that is unique on this node.
 type OrderKey = (Instant, u64);
@@ -56,6 +59,7 @@ pub(crate) struct WriteOrder {
     next_number: AtomicU64,
     retained: Mutex<RetainedWrites>,
     refused: Mutex<RefusedFootprints>,
+    uncompared_budget: UncomparedBudget,
     /// Limits the memory of [`Engine::compute_footprint_on_demand`] to that of one request.
     pub(super) early_parse_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -77,6 +81,35 @@ impl RefusedFootprints {
             self.byte_count -= oldest.count_bytes() + ENTRY_OVERHEAD_BYTES;
         }
         Arc::downgrade(footprint)
+    }
+}
+
+/// The footprint of a forgotten write, kept for earlier writes whose footprints were still unknown.
+struct UncomparedFootprint {
+    footprint: Arc<Footprint>,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// A permit is one byte.
+struct UncomparedBudget(Arc<Semaphore>);
+
+impl Default for UncomparedBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(UNCOMPARED_BYTES_MAX)))
+    }
+}
+
+impl UncomparedBudget {
+    /// Returns `None` unless the budget has room for `footprint` and `reference_count` references.
+    fn retain_footprint(
+        &self,
+        footprint: &Arc<Footprint>,
+        reference_count: usize,
+    ) -> Option<Arc<UncomparedFootprint>> {
+        let byte_count =
+            footprint.count_bytes() + reference_count * size_of::<usize>() + ENTRY_OVERHEAD_BYTES;
+        let _permit = self.0.clone().try_acquire_many_owned(byte_count.try_into().ok()?).ok()?;
+        Some(Arc::new(UncomparedFootprint { footprint: footprint.clone(), _permit }))
     }
 }
 
@@ -128,6 +161,8 @@ struct PendingWrite {
     /// The deadline to which an earlier attempt was extended.
     extended_deadline: Instant,
     is_overtaken: bool,
+    /// The forgotten later writes that it must not follow if they overlap it.
+    later_footprints: Vec<Arc<UncomparedFootprint>>,
     is_client_confirmed: bool,
     /// Its entry node has routed it before the client acknowledged the first probe.
     requires_confirmation: bool,
@@ -282,6 +317,7 @@ impl OrderState {
 
     fn is_overtaken(&self, key: OrderKey, write: &PendingWrite) -> bool {
         write.is_overtaken
+            || write.later_footprints.iter().any(|later| write.may_undo_write(&later.footprint))
             || self.untracked_write_at - write.routed_at > REORDERING_TOLERANCE
             || (self.applied.range(key..))
                 .any(|(later, other)| other.excludes_write(*later, key, write))
@@ -297,16 +333,30 @@ impl OrderState {
             })
     }
 
-    fn forget_applied_write(&mut self, key: OrderKey) {
+    fn forget_applied_write(&mut self, key: OrderKey, budget: &UncomparedBudget) {
         let Some(applied) = self.applied.remove(&key) else { return };
         self.forgotten_write_at = self.forgotten_write_at.max(key.0);
-        for (earlier, write) in self.pending.range_mut(..key) {
-            write.is_overtaken |= applied.excludes_write(key, *earlier, write);
+        let earlier = self.pending.range_mut(..key);
+        let excluded = Vec::from_iter(
+            earlier.filter(|(earlier, write)| applied.excludes_write(key, **earlier, write)),
+        );
+        let retained = budget.retain_footprint(&applied.footprint, excluded.len());
+        for (_, write) in excluded {
+            match &retained {
+                Some(later) if write.footprint.is_none() => {
+                    write.later_footprints.push(later.clone());
+                }
+                _ => write.is_overtaken = true,
+            }
         }
     }
 }
 
 impl PendingWrite {
+    fn may_undo_write(&self, later: &Footprint) -> bool {
+        self.footprint.as_ref().is_none_or(|footprint| later.overlaps_footprint(footprint))
+    }
+
     /// Returns `None` if either footprint is unknown.
     fn overlaps_write(&self, earlier: &Self) -> Option<bool> {
         let footprint = self.footprint.as_ref()?;
@@ -325,7 +375,7 @@ impl AppliedWrite {
     }
 
     fn may_overlap_write(&self, earlier: &PendingWrite) -> bool {
-        earlier.footprint.as_ref().is_none_or(|other| self.footprint.overlaps_footprint(other))
+        earlier.may_undo_write(&self.footprint)
     }
 }
 
@@ -372,6 +422,11 @@ impl WritePosition {
 
     pub(crate) fn get_origin(&self) -> Option<Arc<dyn WriteOrigin>> {
         self.order.state.lock().pending.get(&self.key)?.origin.clone()
+    }
+
+    /// Reports whether an earlier write to the namespace is unresolved.
+    pub(crate) fn has_earlier_write(&self) -> bool {
+        self.order.state.lock().list_unresolved_writes(self.key).next().is_some()
     }
 
     /// Reports whether an earlier write may address the rows that the filters of this one match.
@@ -544,7 +599,7 @@ impl Engine {
             && let Some((WritePosition { order, key }, byte_count)) = retained.writes.pop_front()
         {
             retained.byte_count -= byte_count;
-            order.state.lock().forget_applied_write(key);
+            order.state.lock().forget_applied_write(key, &self.write_order.uncompared_budget);
         }
     }
 }

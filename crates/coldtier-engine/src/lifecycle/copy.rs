@@ -8,13 +8,16 @@ use coldtier_index::segment::Segment;
 use coldtier_runtime::Permit;
 use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{FutureExt, join, join_all, try_join};
+use parking_lot::Mutex;
 
 use super::clone::{PreparedClone, check_empty, replace_segments};
 use crate::commit::{CommitError, CommitResult};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, NamespaceName, OwnershipError, Result, WriteOptions, WriteOutcome};
+use crate::{
+    Engine, NamespaceName, OwnershipError, Result, WriteOptions, WriteOutcome, WritePosition,
+};
 
 const SHORT_COPY_DURATION_MAX: Duration = Duration::from_secs(1);
 
@@ -39,11 +42,12 @@ impl Engine {
         .await?;
         let objects = source_head.head.get_segments().iter().filter(|segment| !segment.is_inline());
         let byte_count: u64 = objects.map(HeadSegment::get_stored_bytes).sum();
-        let _permit;
+        let permit = &Mutex::new(None);
         if byte_count > 0 {
             // A waiting copy pins no source, and the queue bounds the heads of the running ones.
             drop((source, source_head, head_memory));
-            _permit = self.admit_copy(byte_count, destination, &mut options).await?;
+            let acquired = self.admit_copy(byte_count, destination, &mut options).await?;
+            *permit.lock() = Some(acquired);
             source = self.registry.open_namespace(source_name);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
             source_head = self.read_head(&source, context).await?;
@@ -51,10 +55,16 @@ impl Engine {
         let source = &source;
         options.deadline = options.deadline + source_head.head.compute_rewrite_timeout();
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        let position = options.position.as_ref();
         let prepare = |stored: Arc<StoredHead>| async move {
             let source_head = source.get_cached_head().stored;
             let copy = self.copy_contents(source, &source_head, destination, &stored.head, context);
-            PreparedClone::new(copy.await, &stored.head, None)
+            let contents = copy.await;
+            // The commit waits for earlier writes, which may be copies that wait for this permit.
+            if position.is_some_and(WritePosition::has_earlier_write) {
+                *permit.lock() = None;
+            }
+            PreparedClone::new(contents, &stored.head, None)
         };
         self.commit_write(destination, &options, context, prepare).await
     }

@@ -3,13 +3,15 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use coldtier_engine::{EngineError, OrderRegistration, Result, WriteArrival, WriteOptions};
+use coldtier_engine::{
+    CloneMode, EngineError, OrderRegistration, Result, WriteArrival, WriteOptions,
+};
 use coldtier_index::model::{
     AttributeChange, Comparison, DeclaredType, Filter, Predicate, ScalarType, Value, WriteRequest,
 };
 use coldtier_storage::BackendError;
 use coldtier_storage::backend::Operation;
-use futures::future::{join, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use tokio::time::timeout;
 
 use crate::harness::*;
@@ -320,4 +322,43 @@ async fn overlapping_writes_with_stale_preparations_share_swaps() {
         let versions = versions.unwrap();
         assert!(versions.is_sorted() && versions[199] <= 10, "{versions:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unparsed_write_follows_a_forgotten_write_only_if_they_are_disjoint() {
+    let node = TestNode::start_owner().await;
+    let create_write = |id| create_tagged_upsert(id, Value::Null);
+    write_in_order(&node, create_write(0), 0).await.unwrap();
+    let [overlapping, disjoint] = [(); 2].map(|()| register_write(&node, 0));
+    write_in_order(&node, create_write(1), 0).await.unwrap();
+    // The next write evicts the previous one by its age, as a large footprint does by its size.
+    sleep_seconds(46).await;
+    write_in_order(&node, create_write(2), 0).await.unwrap();
+
+    let resume_write = |registration: &OrderRegistration, id| {
+        let position = Some(registration.get_position());
+        let options = WriteOptions { position, ..node.create_options() };
+        node.engine.write_rows(&node.name, create_write(id), options)
+    };
+    assert!(matches!(resume_write(&overlapping, 1).await, Err(EngineError::WriteOvertaken(_))));
+    resume_write(&disjoint, 3).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_wait_for_an_earlier_copy_leave_it_a_permit() {
+    let source = &TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    let node = &source.select_namespace("copy");
+    let registrations = Vec::from_iter((0..100).map(|_| register_write(node, 0)));
+    let copies = registrations.into_iter().enumerate().map(async |(index, registration)| {
+        if index == 0 {
+            sleep_seconds(1).await;
+        }
+        let position = Some(registration.get_position());
+        let options = WriteOptions { position, ..node.create_options() };
+        node.engine.clone_namespace(&source.name, &node.name, CloneMode::Copy, options).await
+    });
+    let mut results = join_all(copies).await.into_iter();
+    results.next().unwrap().unwrap();
+    assert!(results.all(|result| matches!(result, Err(EngineError::InvalidRequest(_)))));
 }
