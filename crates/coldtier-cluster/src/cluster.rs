@@ -296,7 +296,7 @@ impl Cluster {
                 return Ok(None);
             }
             Message::TestBucket { bucket_index }
-                if self.context.test_bucket(bucket_index).await.is_err() =>
+                if !self.context.confirm_bucket(bucket_index).await =>
             {
                 return Ok(None);
             }

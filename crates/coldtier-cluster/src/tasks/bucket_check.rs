@@ -73,11 +73,17 @@ impl Context {
             .expect("the range is endless")
     }
 
-    pub(crate) async fn test_bucket(&self, bucket_index: usize) -> Result<(), StorageError> {
+    /// Handles [`Message::TestBucket`]. A node that cannot store the map must not make a peer leave.
+    pub(crate) async fn confirm_bucket(&self, bucket_index: usize) -> bool {
+        self.test_bucket(bucket_index).await.is_ok() && !self.state.read().write_check.is_failing()
+    }
+
+    async fn test_bucket(&self, bucket_index: usize) -> Result<(), StorageError> {
         // Concurrent tests must not wait for each other's lock on one key.
         let key =
             format!("{}{:016x}", self.find_test_prefix(bucket_index), self.runtime.generate_u64());
-        self.storage.put(&key, pad_message(&[]), &self.create_proof_context()).await?;
+        let context = &self.create_proof_context();
+        self.hedge_test_write(|| self.storage.put(&key, pad_message(&[]), context)).await?;
         let _ = self.storage.delete(&key, &self.create_proof_context()).await;
         Ok(())
     }

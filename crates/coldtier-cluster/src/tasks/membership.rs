@@ -48,14 +48,20 @@ pub(super) async fn maintain_membership(context: Arc<Context>) {
 /// Returns the required change if it can be submitted now. Only active tenures can be released,
 /// so a drain waits for their activation. A node with a faulty bucket stays outside the map. It
 /// requests its own removal, since a coordinator of an older release does not evict it.
+/// An evicted node whose lease expires between two polls would be evicted again, so it stays outside too.
 fn select_change(state: &State, now: Instant) -> Option<Change> {
     let is_early = state.phase == Phase::Draining && !state.leases.is_fully_active(now);
     let is_unfit = state.phase == Phase::Serving && !state.write_check.bucket_faults.is_empty();
     let change = match is_unfit {
-        true => state.is_member().then_some(Change::Remove(state.identity.incarnation)),
+        true => (state.is_member() && state.map.members.len() > 1)
+            .then_some(Change::Remove(state.identity.incarnation)),
         false => state.get_required_change(),
     };
-    change.filter(|_| state.leases.is_valid(now) && !is_early)
+    let leased_until = match change {
+        Some(Change::Join(_)) if state.was_evicted => now + POLL_INTERVAL,
+        _ => now,
+    };
+    change.filter(|_| state.leases.is_valid(leased_until) && !is_early)
 }
 
 /// Returns false if this node found no way to join.
@@ -99,4 +105,24 @@ fn select_candidates<'a>(context: &Context, map: &'a RoutingMap, name: &str) -> 
     others.sort_by_key(|member| Some(member.incarnation) != map.editor);
     others.truncate(JOIN_CANDIDATE_COUNT);
     others
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::tests::create_map;
+    use crate::tasks::bucket_check::BucketFault;
+
+    #[test]
+    fn member_with_a_faulty_bucket_leaves_unless_it_is_the_last() {
+        for member_count in [1, 2] {
+            let (map, now) = (create_map(8, member_count), Instant::default());
+            let mut state = State::new(map.members[0].clone(), map, now);
+            state.confirm_map(now);
+            let fault = BucketFault { since: now, error: String::new() };
+            (state.phase, state.write_check.bucket_faults) = (Phase::Serving, [(1, fault)].into());
+            let is_leaving = matches!(select_change(&state, now), Some(Change::Remove(_)));
+            assert_eq!(is_leaving, member_count > 1);
+        }
+    }
 }

@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use coldtier_storage::OperationMetrics;
+use futures::future::select_all;
 
 use super::bucket_check::BucketFault;
 use crate::context::Context;
 use crate::timing::{LEASE_DURATION, POLL_INTERVAL};
+
+/// The attempts of a test write start at [`POLL_INTERVAL`] from each other.
+const TEST_ATTEMPT_COUNT: u32 = 4;
 
 /// The latest results of this node's test writes.
 #[derive(Default)]
@@ -27,6 +31,11 @@ impl WriteCheck {
         self.requested_until = now + LEASE_DURATION;
     }
 
+    /// Reports whether the latest test of the map's bucket has failed.
+    pub(crate) fn is_failing(&self) -> bool {
+        matches!(self.result, Some((false, _)))
+    }
+
     pub(crate) fn get_success_duration(&self, now: Instant) -> Duration {
         self.get_duration(true, now)
     }
@@ -39,6 +48,20 @@ impl WriteCheck {
     fn get_duration(&self, expected: bool, now: Instant) -> Duration {
         let result = self.result.filter(|&(is_success, _)| is_success == expected);
         result.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+}
+
+impl Context {
+    /// Returns the first result of several attempts of `write`, so that a lost request fails no test.
+    pub(super) async fn hedge_test_write<F: Future>(&self, write: impl Fn() -> F) -> F::Output {
+        let write = &write;
+        let send_attempt = |index| async move {
+            if index > 0 {
+                self.runtime.sleep(POLL_INTERVAL * index).await;
+            }
+            write().await
+        };
+        select_all((0..TEST_ATTEMPT_COUNT).map(send_attempt).map(Box::pin)).await.0
     }
 }
 
@@ -59,7 +82,7 @@ pub(super) async fn check_writes(context: Arc<Context>) {
         let has_failed = has_new_failure(&old_totals, &totals);
         let identity = {
             let mut state = context.state.write();
-            let is_failing = matches!(state.write_check.result, Some((false, _)));
+            let is_failing = state.write_check.is_failing();
             let is_due = has_failed || is_failing || started_at < state.write_check.requested_until;
             // The rules for leases cover a pause, and a fault that affects reads too.
             if !(is_due && state.is_member() && started_at >= state.suspicion_resumes_at) {
@@ -71,7 +94,7 @@ pub(super) async fn check_writes(context: Arc<Context>) {
             }
             state.identity.clone()
         };
-        let result = context.store_proof(&identity).await;
+        let result = context.hedge_test_write(|| context.store_proof(&identity)).await;
         let is_success = result.is_ok();
         context.update_state(|state, now| {
             let previous = state.write_check.result.filter(|&(result, _)| result == is_success);

@@ -90,7 +90,12 @@ impl Revision {
         }
         let mut prefixes = open_prefixes.clone();
         if self.changes_case() && stored.stemmer.is_some() {
-            let start = token.strip_suffix(ALTERNATING_CONSONANTS).filter(|start| start.len() > 1);
+            let start = token.strip_suffix(ALTERNATING_CONSONANTS);
+            if start == Some("i") {
+                // The stemmer takes the dot of `İ` for a consonant, and so reduces `İti` to one letter.
+                short_stems.insert(stored.normalize_word("İ").into_owned());
+            }
+            let start = start.filter(|start| start.len() > 1);
             prefixes.extend(list_prefixes(start.unwrap_or(&token)));
         } else if is_truncated {
             prefixes.extend(list_prefixes(&lowercase));

@@ -4,6 +4,7 @@
 //! answer counts, including throttling and a part of a body. See `journal/storage-outage.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
@@ -38,12 +39,22 @@ pub(super) struct OutageDetector {
     runtime: Runtime,
     period: Mutex<Option<UnansweredPeriod>>,
     answered_at: Mutex<Instant>,
+    probed_at: Mutex<Instant>,
+    /// Whether the latest answer to a probe took over [`PROBE_INTERVAL`].
+    is_slow: AtomicBool,
 }
 
 impl OutageDetector {
     pub(super) fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Arc<Self> {
         let answered_at = Mutex::new(runtime.now());
-        Arc::new(Self { backend, runtime, period: Mutex::default(), answered_at })
+        Arc::new(Self {
+            backend,
+            runtime,
+            period: Mutex::default(),
+            answered_at,
+            probed_at: Mutex::default(),
+            is_slow: AtomicBool::new(false),
+        })
     }
 
     pub(super) fn record_request(&self) {
@@ -59,6 +70,12 @@ impl OutageDetector {
     pub(super) async fn wait_for_outage(self: &Arc<Self>, key: &str) -> BackendError {
         let mut failed_check_count = 0;
         loop {
+            // A slow bucket would answer the probes of a period after its last check.
+            if self.is_slow.load(Ordering::Relaxed)
+                && self.runtime.now() - *self.probed_at.lock() >= PROBE_INTERVAL
+            {
+                self.start_probe(key);
+            }
             self.runtime.sleep(CHECK_INTERVAL).await;
             let duration = self.check_period(key, false);
             failed_check_count =
@@ -93,7 +110,7 @@ impl OutageDetector {
             }
             (now - period.started_at, is_probe_due)
         });
-        if is_probe_due {
+        if is_probe_due && (is_idle || !self.is_slow.load(Ordering::Relaxed)) {
             self.start_probe(key);
         }
         duration
@@ -121,6 +138,8 @@ impl OutageDetector {
         let (detector, key) = (self.clone(), format!("{prefix}/{PROBE_OBJECT_NAME}"));
         let operation = Operation::Get { range: None, if_none_match: None };
         let request = Request { key, operation, class: RequestClass::Foreground, sink: None };
+        let sent_at = self.runtime.now();
+        *self.probed_at.lock() = sent_at;
         self.runtime.spawn(async move {
             let Self { backend, runtime, .. } = &*detector;
             let deadline = runtime.now() + PROBE_TIMEOUT;
@@ -128,6 +147,7 @@ impl OutageDetector {
                 && outcome.err().is_none_or(|error| policy::is_answer(&error))
             {
                 detector.record_answer();
+                detector.is_slow.store(runtime.now() - sent_at > PROBE_INTERVAL, Ordering::Relaxed);
             }
         });
     }

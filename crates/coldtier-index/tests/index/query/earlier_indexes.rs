@@ -35,6 +35,14 @@ fn first_turkish_revision_finds_a_folded_inflection_in_capitals() {
     }
 }
 
+#[test]
+fn first_turkish_revision_finds_an_inflection_whose_stored_stem_is_one_letter() {
+    for ascii_folding in [false, true] {
+        let options = FullTextOptions { stemming: true, ascii_folding, ..create_turkish_options() };
+        assert_text_is_found(options, "İti", create_text_query("itler"));
+    }
+}
+
 /// A known issue: each `İ` has three bytes in the token, which exceeds `max_token_length`.
 #[test]
 #[should_panic(expected = "the query misses")]

@@ -44,10 +44,16 @@ pub(crate) enum StorageFault {
     RefuseWrites,
     /// PUTs above [`PACKET_BYTES`] get no response.
     LoseLargeWrites,
+    /// This percentage of the PUTs gets no response.
+    LoseWrites { percent: u64 },
+    /// PUTs get a 403 in the bucket of the map.
+    RefuseMapBucket,
     /// PUTs get a 403 in the bucket without the map.
     RefuseOtherBucket,
     /// Requests to that bucket get no response.
     HangOtherBucket,
+    /// Its responses take this much longer.
+    DelayOtherBucket(Duration),
     /// This percentage of the PUTs gets 503 SlowDown.
     ThrottleWrites { percent: u64 },
     /// Requests get no response.
@@ -292,9 +298,21 @@ impl Backend for Endpoint {
             Some(StorageFault::LoseLargeWrites) if matches!(&request.operation, backend::Operation::Put { body, .. } if body.len() > PACKET_BYTES) => {
                 pending().await
             }
-            Some(StorageFault::RefuseOtherBucket)
+            Some(StorageFault::LoseWrites { percent })
                 if matches!(request.operation, backend::Operation::Put { .. })
-                    && self.select_bucket(&request.key) == 1 =>
+                    && self.runtime.generate_u64() % 100 < percent =>
+            {
+                pending().await
+            }
+            Some(StorageFault::DelayOtherBucket(delay))
+                if self.select_bucket(&request.key) == 1 =>
+            {
+                sleep(delay).await
+            }
+            Some(fault @ (StorageFault::RefuseMapBucket | StorageFault::RefuseOtherBucket))
+                if matches!(request.operation, backend::Operation::Put { .. })
+                    && (self.select_bucket(&request.key) == 1)
+                        == (fault == StorageFault::RefuseOtherBucket) =>
             {
                 return Err(BackendError::Refused("access denied".into()));
             }

@@ -306,6 +306,46 @@ async fn store_that_answers_after_the_read_timeout_is_not_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn evicted_node_does_not_rejoin_while_its_lease_expires_between_polls() {
+    let cluster = start_cluster(&[]).await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::Hang));
+    cluster.wait_for_members(vec![1, 2]).await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::Delay(Duration::from_millis(1700))));
+    let epoch = cluster.read_map().get_epoch();
+    cluster.run_for(Duration::from_secs(30)).await;
+    assert_eq!(cluster.read_map().get_epoch(), epoch);
+    cluster.set_storage_fault(0..1, Some(StorageFault::Delay(Duration::from_millis(1200))));
+    cluster.wait_until_converged().await;
+}
+
+/// Returns the failure count of sequential cold reads, if the bucket without the map is slow.
+async fn count_failed_reads_of_a_slow_bucket() -> usize {
+    let (cluster, namespaces) = start_with_two_buckets().await;
+    let fault = StorageFault::DelayOtherBucket(Duration::from_millis(1150));
+    cluster.set_storage_fault(0..NODE_COUNT, Some(fault));
+    let mut failure_count = 0;
+    for (namespace, delay_ms) in namespaces.iter().zip((0..).step_by(300)) {
+        let client = cluster.create_client(0, namespace);
+        let (result, _) = time_read(&client, Duration::from_millis(delay_ms)).await;
+        failure_count += usize::from(result != Ok(1));
+    }
+    failure_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_idle_bucket_fails_at_most_one_read_of_each_node() {
+    let failure_count = count_failed_reads_of_a_slow_bucket().await;
+    assert!(failure_count <= NODE_COUNT, "{failure_count} reads failed");
+}
+
+/// A known issue: the read is cancelled before its response, and the first probe is answered too late.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a slow bucket counts as an outage")]
+async fn slow_idle_bucket_fails_no_read() {
+    assert_eq!(count_failed_reads_of_a_slow_bucket().await, 0, "a slow bucket counts as an outage");
+}
+
+#[tokio::test(start_paused = true)]
 async fn pause_of_the_node_is_not_an_outage() {
     let mut cluster = start_cluster(&["cold"]).await;
     cluster.restart_all_nodes().await;

@@ -415,18 +415,61 @@ async fn node_that_alone_cannot_write_to_another_bucket_is_evicted_until_it_can(
 
 #[tokio::test(start_paused = true)]
 async fn one_of_two_nodes_that_cannot_write_is_evicted_until_it_can() {
-    for fault in [StorageFault::RefuseWrites, StorageFault::RefuseOtherBucket] {
+    use StorageFault::{HangOtherBucket, RefuseOtherBucket, RefuseWrites};
+    for (fault, limit_seconds) in
+        [(RefuseWrites, 12), (RefuseOtherBucket, 12), (HangOtherBucket, 22)]
+    {
         for index in 0..2 {
             let cluster = start_with_bucket_fault(2, 0, fault).await;
             cluster.set_storage_fault(index..index + 1, Some(fault));
             let eviction = cluster.wait_for_members(vec![1 - index]);
             let (_, elapsed) = tokio::join!(write_all_namespaces(&cluster, 1 - index), eviction);
-            assert!(elapsed < Duration::from_secs(20), "{fault:?}: {elapsed:?}");
+            assert!(elapsed < Duration::from_secs(limit_seconds), "{fault:?}: {elapsed:?}");
             cluster.assert_stable(OBSERVATION_PERIOD).await;
             assert!(write_all_namespaces(&cluster, 1 - index).await);
             cluster.set_storage_fault(0..2, None);
             cluster.wait_until_converged().await;
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_cannot_store_the_map_does_not_displace_one_with_another_faulty_bucket() {
+    for is_simultaneous in [true, false] {
+        let cluster = start_with_bucket_fault(2, 1, StorageFault::RefuseOtherBucket).await;
+        if !is_simultaneous {
+            tokio::join!(write_all_namespaces(&cluster, 1), cluster.wait_for_members(vec![1]));
+        }
+        cluster.set_storage_fault(1..2, Some(StorageFault::RefuseMapBucket));
+        tokio::join!(write_all_namespaces(&cluster, 1), cluster.run_for(OBSERVATION_PERIOD));
+        cluster.assert_stable(OBSERVATION_PERIOD).await;
+        assert_eq!(cluster.get_cluster(0).check_readiness(), Ok(()));
+        cluster.set_storage_fault(0..2, None);
+        cluster.wait_until_converged().await;
+    }
+}
+
+/// A known issue: each failed PUT of the coordinator, in any bucket, makes the fault look shared.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the node that cannot write is still a member")]
+async fn node_that_cannot_write_is_evicted_during_a_shared_fault_of_another_bucket() {
+    let cluster = start_with_bucket_fault(3, 3, StorageFault::RefuseOtherBucket).await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::RefuseWrites));
+    tokio::join!(write_all_namespaces(&cluster, 1), cluster.run_for(OBSERVATION_PERIOD));
+    assert_eq!(cluster.list_members(), [1, 2], "the node that cannot write is still a member");
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_loss_of_some_writes_evicts_nobody() {
+    for node_count in [2, 3] {
+        let fault = StorageFault::LoseWrites { percent: 25 };
+        let cluster = start_with_bucket_fault(node_count, node_count, fault).await;
+        let map = cluster.read_map();
+        for index in 0..500 {
+            let client = cluster.create_client(0, &format!("repository-{}", index % 16));
+            let _ = client.write_value(index).await;
+        }
+        assert_eq!(cluster.read_map().get_members(), map.get_members(), "{node_count} nodes");
     }
 }
 
