@@ -1,6 +1,6 @@
 # Review of the tests that the fixes changed
 
-Three independent reviews read the changes to existing tests: from 97124eb to f61c254, [from there to 3304f09](#from-f61c254-to-3304f09), and [from there to b189448](#from-3304f09-to-b189448).
+Four independent reviews read the changes to existing tests: from 97124eb to f61c254, [from there to 3304f09](#from-f61c254-to-3304f09), [from there to b189448](#from-3304f09-to-b189448), and [from there to 93d0c81](#from-b189448-to-93d0c81).
 
 ## Weakened, and tightened again
 
@@ -113,3 +113,13 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | The replacement of `code_v3` and `turkish_v2` | `revisions_of_format_version_3_are_replaced_if_a_node_refuses_them`. Its messages are copies, so the new `import_replaces_the_revisions_that_format_version_2_refuses` uses a real node, and fails too |
 | The reservation of a peer's response; the reuse of its permit | `responses_of_peers_are_reserved_once_and_before_their_bodies`, for each |
 | The transport's call of that reservation | Only `concurrent_results_exceed_memory_bound.py --forwarded`, at 2,764 MiB. It runs in CI |
+
+## From b189448 to 93d0c81
+
+| Change | Verdict | Now |
+|---|---|---|
+| aa40b52: `shared_fault_of_another_bucket_leaves_all_nodes_ready` replaces one of two nodes by two of two and two of four | Justified: the old case required [the bug](one-of-two-nodes-cannot-write.md). Two of four still checks exactly half. The assertions and times are the same. | |
+| aa40b52: that case moved to `one_of_two_nodes_that_cannot_write_is_evicted_until_it_can` | Less strict: it lost the hanging bucket, and allowed 20 s where the test of three nodes allows 12. | It has the hanging bucket, and the limits of that test |
+| d4acc7a: the test of throttled writes | Stricter: it accepts no 429, and has four more seeds. | |
+| 908dece: the recall of projected codes, the Turkish assertions and the simulation's check of markers | Stricter. | |
+| aa40b52, f3571c8, 6580956: extracted set-up functions, and a delay for DELETEs in the test store | The same workloads and assertions. The delay is zero by default. | |
