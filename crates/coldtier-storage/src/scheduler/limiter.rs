@@ -39,6 +39,10 @@ const ROUND_TRIPS_PER_SECOND: f64 = 12.0;
 /// For this long after its first 503, a window queues as many seconds of work instead of one. That
 /// absorbs the burst after a cache loss.
 const BURST_DURATION: Duration = Duration::from_secs(5);
+/// This long after its last 503, a window is still growing, so it queues the work of a larger one. A
+/// shorter delay or a larger size would delay the refusals under lasting throttling.
+const RECOVERY_DELAY: Duration = Duration::from_millis(750);
+const RECOVERY_WINDOW_SIZE: f64 = 8.0;
 /// The parts of two multipart uploads, or a full bulk window of short reads.
 const BULK_REQUEST_COUNT_MAX: u64 = 32;
 
@@ -270,6 +274,9 @@ impl RequestWindow {
             }
             Some(Throttling { size, start, .. }) if now - start < BURST_DURATION => {
                 get_rate(size).max(get_rate(self.min_size) * BURST_DURATION.as_secs())
+            }
+            Some(throttling) if now - throttling.last_throttled_at > RECOVERY_DELAY => {
+                get_rate(RECOVERY_WINDOW_SIZE)
             }
             Some(_) => get_rate(self.min_size),
         }

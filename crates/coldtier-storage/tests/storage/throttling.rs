@@ -207,6 +207,15 @@ async fn backlog_refuses_no_read_of_a_resident_object() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a query was refused after the throttling")]
 async fn query_is_not_refused_one_second_after_throttling() {
+    assert_admission_after_throttling(1000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_backlog_refuses_no_query_one_second_after_throttling() {
+    assert_admission_after_throttling(160).await;
+}
+
+async fn assert_admission_after_throttling(request_count: usize) {
     let store = ModelStore::new();
     let client = Client::new(store.clone());
     let context = client.create_context(RequestClass::Foreground);
@@ -216,7 +225,7 @@ async fn query_is_not_refused_one_second_after_throttling() {
         true => Behavior::Fail(BackendError::Throttled),
         false => Behavior::NORMAL,
     });
-    let keys = Vec::from_iter((0..1000).map(|index| format!("{:x}/object", index % 16)));
+    let keys = Vec::from_iter((0..request_count).map(|index| format!("{:x}/object", index % 16)));
     let backlog = join_all(keys.iter().map(|key| client.storage.get(key, None, &context)));
     let lease_context = client.create_context(RequestClass::Lease);
     let later_query = async {
@@ -226,5 +235,5 @@ async fn query_is_not_refused_one_second_after_throttling() {
     let (_, _, result) =
         tokio::join!(backlog, client.storage.get(MAP_KEY, None, &lease_context), later_query);
     let is_refused = matches!(result, Err(StorageError::Overloaded { .. }));
-    assert!(!is_refused, "a query was refused after the throttling");
+    assert!(!is_refused, "a query was refused after the throttling of {request_count} requests");
 }
