@@ -85,6 +85,8 @@ struct Tenant {
     /// The sequence number of the latest grant, or of the first arrival.
     turn: u64,
     waiters: BTreeMap<WaiterKey, Waiter>,
+    /// The largest amount that a started request has asked for since the tenant was last idle.
+    started_amount_max: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -156,6 +158,14 @@ impl FairQueue {
         self.state.lock().waiter_count > 0
     }
 
+    /// Returns whether a started request of `holder` has grown beyond `amount`, and its tenant holds
+    /// so much that other tenants pass its waiters.
+    pub(super) fn has_grown_request(&self, holder: Holder, amount: u64) -> bool {
+        let state = self.state.lock();
+        state.iter_tenant(holder.tenant).any(|tenant| tenant.started_amount_max > amount)
+            && state.is_large_holding(state.sum_held_amounts(holder))
+    }
+
     /// Returns the wait of a request behind all others of `api_key`, at the rate since the first of
     /// them arrived.
     pub(super) fn predict_drain_time(&self, api_key: u64, now: Instant) -> Option<Duration> {
@@ -200,6 +210,11 @@ impl FairQueue {
         let amount = amount.min(state.share);
         let mut permit =
             Permit { queue: self.clone(), holder, amount, is_from_reserve: false, waiter: None };
+        if phase != RequestPhase::New
+            && let Some(tenant) = state.tenants.get_mut(&holder)
+        {
+            tenant.started_amount_max = tenant.started_amount_max.max(amount);
+        }
         if state.ranking.is_empty() && state.has_room(state.sum_held_amounts(holder), amount) {
             state.update_tenant(holder, |tenant| tenant.held_amount += amount);
             return permit;
@@ -255,6 +270,10 @@ impl State {
 
     fn sum_held_amounts(&self, holder: Holder) -> u64 {
         self.iter_tenant(holder.tenant).map(|tenant| tenant.held_amount).sum()
+    }
+
+    fn is_large_holding(&self, held_amount: u64) -> bool {
+        held_amount > self.share / 4
     }
 
     /// Returns the grants in which one API key gets `own_count`.
@@ -345,7 +364,7 @@ impl State {
                 return Some((id, key));
             }
             // Only a tenant that holds much is passed, or small requests would starve a large one.
-            if held_amount <= self.share / 4 {
+            if !self.is_large_holding(held_amount) {
                 break;
             }
         }
@@ -382,14 +401,14 @@ impl Permit {
     }
 
     /// Waits for `timeout`, and returns whether the permit was granted. The wait is renewed up to
-    /// `burst_timeout`, unless another request has been refused within that time.
+    /// `get_burst_timeout()`, unless another request has been refused within that time.
     pub(super) async fn wait_with_timeout(
         &mut self,
         runtime: &Runtime,
         timeout: Duration,
-        burst_timeout: Duration,
+        get_burst_timeout: impl Fn() -> Duration,
     ) -> bool {
-        let queued_at = runtime.now();
+        let (queued_at, allows_burst) = (runtime.now(), !get_burst_timeout().is_zero());
         let (is_standing, mut is_refused) = {
             let mut state = self.queue.state.lock();
             state.standing_since.take_if(|since| queued_at > *since + STANDING_DURATION_MAX);
@@ -399,9 +418,7 @@ impl Permit {
                 Some(_) => (true, delay > STANDING_QUEUE_TIMEOUT / 4),
                 None => (
                     false,
-                    state.waiter_count > LONG_QUEUE_LENGTH
-                        && delay > timeout
-                        && burst_timeout.is_zero(),
+                    state.waiter_count > LONG_QUEUE_LENGTH && delay > timeout && !allows_burst,
                 ),
             }
         };
@@ -410,6 +427,7 @@ impl Permit {
             if runtime.run_until(runtime.now() + timeout, self.wait_for_grant()).await.is_ok() {
                 return true;
             }
+            let burst_timeout = get_burst_timeout();
             let (refused_at, now) = (self.queue.state.lock().refused_at, runtime.now());
             is_refused = now >= queued_at + burst_timeout
                 || refused_at.is_some_and(|time| now < time + burst_timeout);

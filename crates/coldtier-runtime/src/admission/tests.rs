@@ -227,6 +227,36 @@ async fn cache_misses_wait_longer_only_until_the_first_refusal() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn large_results_wait_longer_only_for_their_own_tenant() {
+    for (tenant, byte_count, expected_wait_ms) in
+        [(0, 64 * MIB, 9000), (0, 8 * MIB, 750), (2, 64 * MIB, 750)]
+    {
+        let admission = start_virtual_node();
+        let grown = issue_ticket(&admission, 0);
+        for byte_count in [64 * MIB, 150 * MIB] {
+            grown.reserve_result_memory(byte_count).await.unwrap();
+        }
+        let _tickets = [1, 3].map(|tenant| reserve_until_full(&admission, tenant, 64 * MIB));
+        let queued_at = admission.runtime.now();
+        issue_ticket(&admission, tenant).reserve_result_memory(byte_count).await.unwrap_err();
+        assert_eq!(admission.runtime.now() - queued_at, expected_wait_ms * MILLISECOND);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_results_of_one_tenant_take_turns() {
+    let admission = start_virtual_node();
+    let queries = (0..6).map(async |_| {
+        let ticket = issue_ticket(&admission, 0);
+        for byte_count in [64 * MIB, 150 * MIB] {
+            ticket.reserve_result_memory(byte_count).await.unwrap();
+            sleep(400 * MILLISECOND).await;
+        }
+    });
+    join_all(queries).await;
+}
+
 /// Returns the name of the thread that runs a foreground function of `tenant`.
 async fn find_thread(admission: &Arc<Admission>, tenant: u64) -> String {
     let get_name = || std::thread::current().name().unwrap_or_default().to_owned();

@@ -20,6 +20,11 @@ const CACHE_MISS_BURST_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least reservation of a query that misses the cache: the size of a large head.
 const CACHE_MISS_BYTES_MIN: u64 = 1 << 20;
 
+/// A result from this size on waits this long behind results of its tenant that have grown larger,
+/// since those hold the share while they are encoded and until the budget of responses has room.
+const LARGE_RESULT_BYTES_MIN: u64 = 32 << 20;
+const LARGE_RESULT_BURST_TIMEOUT: Duration = Duration::from_secs(9);
+
 /// A write that needs more working memory uses the budget of medium writes, or that of large ones.
 const SMALL_WRITE_BYTES_MAX: u64 = 8 << 20;
 const MEDIUM_WRITE_BYTES_MAX: u64 = 40 << 20;
@@ -132,7 +137,7 @@ impl Ticket {
         amount: u64,
     ) -> Result<Permit, Overloaded> {
         let burst_timeout = self.state.lock().burst_timeout;
-        self.acquire_with_burst(queue, self.holder, amount, burst_timeout).await
+        self.acquire_with_burst(queue, self.holder, amount, || burst_timeout).await
     }
 
     /// Acquires `amount` from `queue` in the order of arrival. The caller bounds the wait.
@@ -149,12 +154,17 @@ impl Ticket {
 
     /// Raises the request's memory to `byte_count`, before it reads the disk or the store.
     pub async fn reserve_miss_memory(&self, byte_count: u64) -> Result<(), Overloaded> {
-        self.reserve_memory(byte_count.max(CACHE_MISS_BYTES_MIN), CACHE_MISS_BURST_TIMEOUT).await
+        self.reserve_memory(byte_count.max(CACHE_MISS_BYTES_MIN), || CACHE_MISS_BURST_TIMEOUT).await
     }
 
     /// Raises the request's memory to `byte_count`, before it builds a large result.
     pub async fn reserve_result_memory(&self, byte_count: u64) -> Result<(), Overloaded> {
-        self.reserve_memory(byte_count, Duration::ZERO).await
+        let get_burst_timeout = || {
+            let follows_larger_result = byte_count >= LARGE_RESULT_BYTES_MIN
+                && self.admission.query_memory.has_grown_request(self.holder, byte_count);
+            if follows_larger_result { LARGE_RESULT_BURST_TIMEOUT } else { Duration::ZERO }
+        };
+        self.reserve_memory(byte_count, get_burst_timeout).await
     }
 
     /// Returns the memory that the request has reserved.
@@ -195,7 +205,7 @@ impl Ticket {
         let queue = &self.admission.head_memory;
         let tenant = bucket_index.map_or(self.holder.tenant, |index| index as u64);
         let holder = Holder { tenant, ..self.holder };
-        self.acquire_with_burst(queue, holder, byte_count, CACHE_MISS_BURST_TIMEOUT).await
+        self.acquire_with_burst(queue, holder, byte_count, || CACHE_MISS_BURST_TIMEOUT).await
     }
 
     /// Reserves a thread for the foreground function that follows at once. Without this call, a
@@ -307,7 +317,7 @@ impl Ticket {
     async fn reserve_memory(
         &self,
         byte_count: u64,
-        burst_timeout: Duration,
+        get_burst_timeout: impl Fn() -> Duration,
     ) -> Result<(), Overloaded> {
         let (runtime, queue) = (&self.admission.runtime, self.select_memory_queue(byte_count));
         if self.state.lock().oversized_query.is_some() {
@@ -335,7 +345,7 @@ impl Ticket {
             }
             None => (
                 byte_count,
-                self.acquire_with_burst(queue, self.holder, byte_count, burst_timeout).await?,
+                self.acquire_with_burst(queue, self.holder, byte_count, get_burst_timeout).await?,
             ),
         };
         self.state.lock().memory = Some(memory);
@@ -352,7 +362,7 @@ impl Ticket {
         queue: &Arc<FairQueue>,
         holder: Holder,
         amount: u64,
-        burst_timeout: Duration,
+        get_burst_timeout: impl Fn() -> Duration,
     ) -> Result<Permit, Overloaded> {
         let runtime = &self.admission.runtime;
         let mut permit = queue.enqueue_request(runtime, holder, amount, RequestPhase::New);
@@ -361,8 +371,8 @@ impl Ticket {
         }
         let (queued_at, queued_time) = (runtime.now(), self.state.lock().queued_time);
         let timeout = QUEUE_TIMEOUT.saturating_sub(queued_time).max(STANDING_QUEUE_TIMEOUT);
-        let is_granted = permit.wait_with_timeout(runtime, timeout, burst_timeout).await;
-        if burst_timeout.is_zero() {
+        let is_granted = permit.wait_with_timeout(runtime, timeout, &get_burst_timeout).await;
+        if get_burst_timeout().is_zero() {
             self.state.lock().queued_time += runtime.now() - queued_at;
         }
         is_granted.then_some(permit).ok_or(Overloaded { resource_name: queue.resource_name })
