@@ -250,16 +250,23 @@ impl Engine {
     }
 
     /// Returns the listed and the indexed references of `source`, and the index. If there are more
-    /// than `count_max`, they may be incomplete.
+    /// than `count_max`, both may be incomplete.
     pub(super) async fn find_references(
         &self,
         source: &NamespaceName,
         count_max: usize,
     ) -> Result<(BTreeSet<BranchReference>, Vec<BranchIndex>)> {
         let context = &self.create_sweep_context();
-        let (listed, index) =
-            try_join(self.list_references(source), self.read_index_objects(source, context))
-                .await?;
+        let listing = self.list_references(source, count_max);
+        let read_index = self.read_index_objects(source, context);
+        let (listed, index) = if count_max == usize::MAX {
+            try_join(listing, read_index).await?
+        } else {
+            // Thousands of branches may collect at once, so none of them reads a large index.
+            let listed = listing.await?;
+            let index = if listed.len() > count_max { Vec::new() } else { read_index.await? };
+            (listed, index)
+        };
         let indexed = collect_references(&index);
         let references = &listed | &indexed;
         if references.len() > count_max {
@@ -270,7 +277,7 @@ impl Engine {
             return Ok((references, index));
         }
         // Either the reference was just deleted, or its key was damaged and hides another one.
-        let listed = self.list_references(source).await?;
+        let listed = self.list_references(source, usize::MAX).await?;
         if let Some(reference) = listed.intersection(&absent).next() {
             let cause = "the listed branch reference does not exist";
             return Err(create_listing_error(reference.get_key(), cause));
@@ -293,10 +300,18 @@ impl Engine {
         Ok(absent.into_iter().flatten().collect())
     }
 
-    async fn list_references(&self, source: &NamespaceName) -> Result<BTreeSet<BranchReference>> {
+    /// If there are more than `count_max` references, the result may be incomplete.
+    async fn list_references(
+        &self,
+        source: &NamespaceName,
+        count_max: usize,
+    ) -> Result<BTreeSet<BranchReference>> {
         let context = &self.create_sweep_context();
         let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX);
-        let listed_keys = self.list_keys_with_head(source, Some(&prefix), context).await?;
+        // The head follows the references.
+        let limit = count_max.saturating_add(2);
+        let listed_keys = self.list_keys_with_head(source, Some(&prefix), limit, context).await?;
+        let is_truncated = listed_keys.len() >= limit;
         let head_key = keys::get_head_key(source.as_str());
         let mut references = BTreeSet::new();
         for key in listed_keys.into_iter().filter(|key| *key != head_key) {
@@ -308,24 +323,30 @@ impl Engine {
                 return Err(create_listing_error(key, "the listed key is no branch reference"));
             }
         }
+        if is_truncated && references.len() <= count_max {
+            return Box::pin(self.list_references(source, usize::MAX)).await;
+        }
         Ok(references)
     }
 
-    /// Lists the keys of namespace `name` after `start_after`, which precedes the head. Fails if the
-    /// listing omits a head that exists.
+    /// Lists up to `limit` keys of namespace `name` after `start_after`, which precedes the head.
+    /// Fails if a shorter listing omits a head that exists.
     pub(super) async fn list_keys_with_head(
         &self,
         name: &NamespaceName,
         start_after: Option<&str>,
+        limit: usize,
         context: &RequestContext,
     ) -> Result<Vec<String>> {
         let (prefix, head_key) =
             (keys::get_object_key(name.as_str(), ""), keys::get_head_key(name.as_str()));
         // The head may have been created after the first listing.
         for _ in 0..2 {
-            let entries = self.storage.list(&prefix, start_after, usize::MAX, context).await?;
+            let entries = self.storage.list(&prefix, start_after, limit, context).await?;
             let keys = Vec::from_iter(entries.into_iter().map(|entry| entry.key));
-            if keys.contains(&head_key) || !self.storage.contains_object(&head_key, context).await?
+            if keys.len() >= limit
+                || keys.contains(&head_key)
+                || !self.storage.contains_object(&head_key, context).await?
             {
                 return Ok(keys);
             }

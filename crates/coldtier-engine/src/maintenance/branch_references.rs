@@ -133,18 +133,23 @@ impl Engine {
         branch_count_max: usize,
     ) -> Result<Option<BranchGraph>> {
         let (direct_references, index) = self.find_references(name, branch_count_max).await?;
-        let mut unread = direct_references.clone();
+        if direct_references.len() > branch_count_max {
+            return Ok(None);
+        }
+        let (mut found, mut unread) = (direct_references.clone(), direct_references.clone());
         let mut states = BTreeMap::new();
         while !unread.is_empty() {
-            if states.len() + unread.len() > branch_count_max {
-                return Ok(None);
-            }
             let read_state = |r| self.read_branch_state(r, grace_period, branch_count_max);
-            let reads = stream::iter(unread).map(read_state);
-            let level: Vec<_> = reads.buffered(HEAD_READ_CONCURRENCY).try_collect().await?;
-            unread = level.iter().flat_map(|(_, state)| state.references.clone()).collect();
-            states.extend(level);
-            unread.retain(|reference| !states.contains_key(reference));
+            let level = stream::iter(std::mem::take(&mut unread));
+            let mut reads = level.map(read_state).buffered(HEAD_READ_CONCURRENCY);
+            while let Some((reference, state)) = reads.try_next().await? {
+                unread
+                    .extend(state.references.iter().filter(|&r| found.insert(r.clone())).cloned());
+                if found.len() > branch_count_max {
+                    return Ok(None);
+                }
+                states.insert(reference, state);
+            }
         }
         Ok(Some(BranchGraph { direct_references, index, states }))
     }

@@ -148,10 +148,10 @@ impl Engine {
     pub async fn list_stored_keys(&self, name: &NamespaceName) -> Result<Vec<String>> {
         let (prefix, context) =
             (keys::get_object_key(name.as_str(), ""), self.create_sweep_context());
-        let (listed_keys, striped_keys) =
-            futures::try_join!(self.list_keys_with_head(name, None, &context), async {
-                Ok(self.storage.list_striped_keys(&prefix, &context).await?)
-            },)?;
+        let (listed_keys, striped_keys) = futures::try_join!(
+            self.list_keys_with_head(name, None, usize::MAX, &context),
+            async { Ok(self.storage.list_striped_keys(&prefix, &context).await?) },
+        )?;
         Ok(listed_keys.into_iter().chain(striped_keys).collect())
     }
 

@@ -54,20 +54,26 @@ impl Engine {
             return Ok(());
         }
         let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(()) };
-        let (prefix, mut start_after) = (keys::get_slot_prefix(slot), None);
+        let (prefix, mut listed_keys) = (keys::get_slot_prefix(slot), Vec::new());
         let mut has_striped_flag = false;
         loop {
             let context = self.create_sweep_context();
-            let listing =
-                self.storage.list(&prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context);
-            let mut listed_keys = Vec::from_iter(listing.await?.into_iter().map(|entry| entry.key));
+            let start_after = listed_keys.last().map(String::as_str);
+            let page = self.storage.list(&prefix, start_after, LIST_PAGE_SIZE, &context).await?;
+            let is_last_page = page.len() < LIST_PAGE_SIZE;
+            listed_keys.extend(page.into_iter().map(|entry| entry.key));
             has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));
-            self.sweep_namespaces(&listed_keys).await;
-            if listed_keys.len() < LIST_PAGE_SIZE {
+            if is_last_page {
                 break;
             }
-            start_after = listed_keys.pop();
+            // Each sweep of a source reads all its branches, so the last namespace waits for its other keys.
+            let last_name = listed_keys.last().and_then(|key| parse_namespace_name(key));
+            let is_earlier = |key: &String| parse_namespace_name(key) != last_name;
+            let key_count = listed_keys.iter().rposition(is_earlier).map_or(0, |index| index + 1);
+            self.sweep_namespaces(&listed_keys[..key_count]).await;
+            listed_keys.drain(..key_count);
         }
+        self.sweep_namespaces(&listed_keys).await;
         if has_striped_flag {
             let striped_keys =
                 self.storage.list_striped_keys(&prefix, &self.create_sweep_context()).await?;
@@ -186,9 +192,13 @@ impl Engine {
 
 /// Returns each namespace of the sorted `listed_keys` with its part of them.
 fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])> {
-    let parse_name = |key: &String| NamespaceName::parse(keys::parse_object_key(key)?.0).ok();
-    let groups = listed_keys.chunk_by(|left, right| parse_name(left) == parse_name(right));
-    groups.filter_map(|group| Some((parse_name(&group[0])?, group))).collect()
+    let groups = listed_keys
+        .chunk_by(|left, right| parse_namespace_name(left) == parse_namespace_name(right));
+    groups.filter_map(|group| Some((parse_namespace_name(&group[0])?, group))).collect()
+}
+
+fn parse_namespace_name(key: &str) -> Option<NamespaceName> {
+    NamespaceName::parse(keys::parse_object_key(key)?.0).ok()
 }
 
 pub(crate) fn parse_segment_names(listed_keys: &[String]) -> Vec<SegmentName> {

@@ -546,3 +546,87 @@ async fn purge_deletes_more_references_than_fit_in_one_request_timeout() {
     source.engine.purge_namespace(&source.name).await.unwrap();
     assert_eq!(source.store.list_segment_keys(), [""; 0]);
 }
+
+async fn create_branches(source: &TestNode, branch_count: usize) -> Vec<TestNode> {
+    let names = Vec::from_iter((0..branch_count).map(|index| format!("{}-{index}", source.name)));
+    join_all(names.iter().map(|name| create_branch(source, name))).await
+}
+
+/// Deletes `source` and then `branch`, and returns the requests of the collection of `branch`.
+async fn record_collection_requests(source: &TestNode, branch: &TestNode) -> Vec<Request> {
+    source.delete_namespace().await.unwrap();
+    sleep_seconds(200).await;
+    branch.delete_namespace().await.unwrap();
+    source.store.take_requests();
+    sleep_seconds(200).await;
+    // The sweep lists other slots meanwhile.
+    let mut requests = source.store.take_requests();
+    requests.retain(|Request { key, .. }| {
+        key.contains(source.name.as_str()) || key.contains("/!branches-")
+    });
+    requests
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_of_one_of_many_branches_reads_few_references() {
+    let source = start_with_source().await;
+    let branches = create_branches(&source, 300).await;
+    let requests = record_collection_requests(&source, &branches[0]).await;
+    let list_limits =
+        Vec::from_iter(requests.iter().filter_map(|request| match request.operation {
+            Operation::List { limit, .. } => Some(limit),
+            _ => None,
+        }));
+    assert!(matches!(list_limits[..], [..40]), "{list_limits:?}");
+    assert!(requests.iter().all(|request| !request.key.contains("/!branches-")));
+    assert_stored_ids(&branches[1], 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_stops_reading_branches_once_it_has_found_too_many() {
+    let source = start_with_source().await;
+    let (branches, mut leaves) = (create_branches(&source, 30).await, Vec::new());
+    for branch in &branches {
+        leaves.extend(create_branches(branch, 3).await);
+    }
+    let requests = record_collection_requests(&source, &leaves[0]).await;
+    let is_listing = |request: &&Request| matches!(request.operation, Operation::List { .. });
+    let listing_count = requests.iter().filter(is_listing).count();
+    assert!(listing_count < 15, "{listing_count} listings");
+    assert_stored_ids(&leaves[1], 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_reads_each_branch_once_if_the_references_exceed_a_page() {
+    let source = start_with_source().await;
+    let branches = create_branches(&source, 1100).await;
+    source.delete_namespace().await.unwrap();
+    sleep_seconds(200).await;
+    source.store.take_requests();
+    source.engine.sweep_slot(source.name.compute_slot()).await.unwrap();
+    let head_key = keys::get_head_key(branches[0].name.as_str());
+    let requests = source.store.take_requests();
+    assert_eq!(requests.iter().filter(|request| *request.key == *head_key).count(), 1);
+    assert_stored_ids(&branches[0], 0..300).await;
+
+    for branch in &branches {
+        branch.delete_namespace().await.unwrap();
+    }
+    sweep_namespaces(&[&source]).await;
+    assert_eq!(source.store.list_segment_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_is_prompt_with_up_to_32_branches() {
+    for branch_count in 31..=35 {
+        let source = start_with_source().await;
+        let branches = create_branches(&source, branch_count).await;
+        for branch in &branches {
+            branch.delete_namespace().await.unwrap();
+        }
+        source.delete_namespace().await.unwrap();
+        sleep_seconds(200).await;
+        let is_collected = source.store.list_segment_keys().is_empty();
+        assert_eq!(is_collected, branch_count <= 32, "{branch_count} branches");
+    }
+}
