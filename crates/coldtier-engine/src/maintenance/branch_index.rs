@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use coldtier_storage::{
     BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
 };
@@ -284,6 +285,25 @@ impl Engine {
         }
         let later_absent = self.select_absent_references(&listed - &references).await?;
         Ok((&(&references - &absent) | &(&listed - &later_absent), index))
+    }
+
+    /// Stores the references that the index of `source` has and the store lacks. Those in
+    /// `listed_keys` are skipped. The next sweep deletes one that is unused.
+    pub(super) async fn restore_references(
+        &self,
+        source: &NamespaceName,
+        listed_keys: &[String],
+    ) -> Result<()> {
+        let index = self.read_index_objects(source, &self.create_sweep_context()).await?;
+        let listed = listed_keys.iter().filter_map(|key| BranchReference::parse_key(key)).collect();
+        for reference in
+            self.select_absent_references(&collect_references(&index) - &listed).await?
+        {
+            let key = reference.get_key();
+            tracing::warn!(key, "an indexed branch reference is missing, and is stored again");
+            self.storage.put(&key, Bytes::new(), &self.create_sweep_context()).await?;
+        }
+        Ok(())
     }
 
     async fn select_absent_references(

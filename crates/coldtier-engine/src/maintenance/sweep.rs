@@ -55,7 +55,7 @@ impl Engine {
         }
         let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(()) };
         let (prefix, mut listed_keys) = (keys::get_slot_prefix(slot), Vec::new());
-        let mut has_striped_flag = false;
+        let (mut has_striped_flag, mut permanent_keys) = (false, BTreeSet::new());
         loop {
             let context = self.create_sweep_context();
             let start_after = listed_keys.last().map(String::as_str);
@@ -63,6 +63,8 @@ impl Engine {
             let is_last_page = page.len() < LIST_PAGE_SIZE;
             listed_keys.extend(page.into_iter().map(|entry| entry.key));
             has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));
+            permanent_keys
+                .extend(listed_keys.iter().filter(|key| keys::is_permanent_key(key)).cloned());
             if is_last_page {
                 break;
             }
@@ -70,22 +72,32 @@ impl Engine {
             let last_name = listed_keys.last().and_then(|key| parse_namespace_name(key));
             let is_earlier = |key: &String| parse_namespace_name(key) != last_name;
             let key_count = listed_keys.iter().rposition(is_earlier).map_or(0, |index| index + 1);
-            self.sweep_namespaces(&listed_keys[..key_count]).await;
+            self.sweep_namespaces(&listed_keys[..key_count], &permanent_keys).await;
             listed_keys.drain(..key_count);
         }
-        self.sweep_namespaces(&listed_keys).await;
+        self.sweep_namespaces(&listed_keys, &permanent_keys).await;
         if has_striped_flag {
             let striped_keys =
                 self.storage.list_striped_keys(&prefix, &self.create_sweep_context()).await?;
-            self.sweep_namespaces(&Vec::from_iter(striped_keys)).await;
+            self.sweep_namespaces(&Vec::from_iter(striped_keys), &BTreeSet::new()).await;
         }
         Ok(())
     }
 
-    async fn sweep_namespaces(self: &Arc<Self>, listed_keys: &[String]) {
+    /// Also restores the references of each source whose branch index is in `permanent_keys`.
+    async fn sweep_namespaces(
+        self: &Arc<Self>,
+        listed_keys: &[String],
+        permanent_keys: &BTreeSet<String>,
+    ) {
         for (name, listed_keys) in group_by_namespace(listed_keys) {
             if let Ok(Err(error)) = catch_panic(self.sweep_namespace(&name, listed_keys)).await {
                 tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
+            }
+            if permanent_keys.contains(&keys::get_branch_index_key(name.as_str()))
+                && let Err(error) = self.restore_references(&name, listed_keys).await
+            {
+                tracing::warn!(namespace = %name, %error, "cannot restore the branch references");
             }
         }
     }

@@ -630,3 +630,15 @@ async fn collection_is_prompt_with_up_to_32_branches() {
         assert_eq!(is_collected, branch_count <= 32, "{branch_count} branches");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn sweep_restores_a_lost_reference() {
+    let source = start_with_source().await;
+    let branch = create_branch(&source, "fork").await;
+    lose_objects(&source, |key| key.contains("/branch!"));
+    sweep_namespaces(&[&source]).await;
+    lose_objects(&source, |key| key.contains("/!branches-"));
+    source.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source]).await;
+    assert_stored_ids(&branch, 0..300).await;
+}
