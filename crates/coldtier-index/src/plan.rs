@@ -142,6 +142,10 @@ const UNRESERVED_RESULT_BYTES_MAX: usize = 1 << 20;
 const ROUND_BYTES_MAX: u64 = 96 << 20;
 const LARGE_READ_BYTES_MIN: u64 = 1 << 20;
 
+/// Small reads have the same limit. Few rounds exceed the first part, so its ranges are not recorded.
+const UNCOUNTED_SMALL_READ_BYTES: u64 = 32 << 20;
+const COUNTED_SMALL_READ_BYTES_MAX: u64 = ROUND_BYTES_MAX - UNCOUNTED_SMALL_READ_BYTES;
+
 /// One read counts as at most this many bytes, so that a scan of vector codes never fills a round alone.
 const COUNTED_READ_BYTES_MAX: u64 = 64 << 20;
 
@@ -170,6 +174,31 @@ fn slice_range(bytes: &Bytes, range: &Range<u64>) -> Option<Bytes> {
         .then(|| bytes.slice(range.start as usize..range.end as usize))
 }
 
+/// The small reads of one round. Many operands may read the same range, which then counts once.
+#[derive(Default)]
+struct SmallReads {
+    uncounted_bytes: u64,
+    counted_bytes: u64,
+    counted_ranges: BTreeSet<(SegmentName, u64, u64)>,
+}
+
+impl SmallReads {
+    /// Adds the read of `ranges` and returns true, unless the round is full.
+    fn admit_read(&mut self, name: SegmentName, ranges: &[Range<u64>]) -> bool {
+        if self.counted_bytes >= COUNTED_SMALL_READ_BYTES_MAX {
+            return false;
+        }
+        for &Range { start, end } in ranges {
+            if self.uncounted_bytes < UNCOUNTED_SMALL_READ_BYTES {
+                self.uncounted_bytes += end.saturating_sub(start);
+            } else if self.counted_ranges.insert((name, start, end)) {
+                self.counted_bytes += end.saturating_sub(start);
+            }
+        }
+        true
+    }
+}
+
 #[derive(Default)]
 struct ReaderState {
     supplied: BTreeMap<SegmentName, SuppliedRanges>,
@@ -179,6 +208,7 @@ struct ReaderState {
     next_round: Round,
     /// The bytes of the large reads in `next_round`.
     next_round_bytes: u64,
+    small_reads: SmallReads,
     /// The rounds that [`Plan::advance`] has returned.
     started_round_count: u32,
     /// Those of them whose ranges have been supplied.
@@ -386,7 +416,7 @@ impl SegmentReader<'_> {
         Ok(self.read_ranges(&[range]).await?.swap_remove(0))
     }
 
-    /// Reads all `ranges` in at most one round, unless other large reads have filled it.
+    /// Reads all `ranges` in at most one round, unless other reads have filled it.
     pub async fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let mut results = self.get_cached_ranges(ranges);
         while let Some(missing_index) = results.iter().position(Option::is_none) {
@@ -397,8 +427,18 @@ impl SegmentReader<'_> {
                 )));
             };
             let missing = ranges.iter().zip(&results).filter(|(_, result)| result.is_none());
-            self.wait_for_round(name, missing.map(|(range, _)| range.clone()).collect()).await;
-            self.fill_from_supplied(name, ranges, &mut results);
+            let (round_index, is_admitted) =
+                self.add_to_round(name, missing.map(|(range, _)| range.clone()).collect());
+            let round = self.reader.wait_until(|state| state.supplied_round_count > round_index);
+            if is_admitted {
+                round.await;
+                self.fill_from_supplied(name, ranges, &mut results);
+            } else {
+                // Otherwise the waiting reads would together retain the bytes of every round.
+                results.clear();
+                round.await;
+                results = self.get_cached_ranges(ranges);
+            }
         }
         let byte_count: usize = results.iter().flatten().map(Bytes::len).sum();
         self.reader.charge_work(byte_count / READ_BYTES_PER_NANOSECOND).await;
@@ -417,20 +457,22 @@ impl SegmentReader<'_> {
         result
     }
 
-    async fn wait_for_round(&self, name: SegmentName, ranges: Vec<Range<u64>>) {
-        let round_index = {
-            let mut state = self.reader.state.lock();
-            let byte_count: u64 =
-                ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
-            let is_large = byte_count >= LARGE_READ_BYTES_MIN;
-            if !is_large || state.next_round_bytes < ROUND_BYTES_MAX {
-                state.next_round_bytes +=
-                    if is_large { byte_count.min(COUNTED_READ_BYTES_MAX) } else { 0 };
-                state.next_round.entry(name).or_default().extend(ranges);
-            }
-            state.started_round_count
+    /// Adds `ranges` to the next round unless that is full. Returns its index, and whether it has them.
+    fn add_to_round(&self, name: SegmentName, ranges: Vec<Range<u64>>) -> (u32, bool) {
+        let mut state = self.reader.state.lock();
+        let byte_count: u64 =
+            ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
+        let is_large = byte_count >= LARGE_READ_BYTES_MIN;
+        let is_admitted = match is_large {
+            true => state.next_round_bytes < ROUND_BYTES_MAX,
+            false => state.small_reads.admit_read(name, &ranges),
         };
-        self.reader.wait_until(|state| state.supplied_round_count > round_index).await;
+        if is_admitted {
+            state.next_round_bytes +=
+                if is_large { byte_count.min(COUNTED_READ_BYTES_MAX) } else { 0 };
+            state.next_round.entry(name).or_default().extend(ranges);
+        }
+        (state.started_round_count, is_admitted)
     }
 }
 
@@ -518,7 +560,7 @@ impl<'a, T> Plan<'a, T> {
         if state.supplied_bytes > RETAINED_BYTES_MAX {
             state.release_supplied_ranges();
         }
-        state.next_round_bytes = 0;
+        (state.next_round_bytes, state.small_reads) = Default::default();
         // The driver assembles each range, and many operands may read the same column.
         for ranges in state.next_round.values_mut() {
             ranges.sort_unstable_by_key(|range| (range.start, range.end));
@@ -671,6 +713,47 @@ mod tests {
         });
         let rounds = plan.run(|_, _| block.clone()).1;
         assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [3, 2]);
+    }
+
+    #[test]
+    fn distinct_small_reads_wait_while_a_round_is_full() {
+        let length = LARGE_READ_BYTES_MIN / 2;
+        let block = Bytes::from(vec![0; length as usize]);
+        for (distinct_count, expected) in [(500, &[192, 192, 116][..]), (100, &[100])] {
+            let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+                let location = LOCATION;
+                let segment = reader.open(&location);
+                let starts = (0..500).map(|index| index % distinct_count * length);
+                try_join_all(starts.map(|start| segment.read_range(start..start + length))).await
+            });
+            let rounds = plan.run(|_, _| block.clone()).1;
+            assert_eq!(
+                Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn a_read_that_waits_for_a_later_round_retains_no_bytes() {
+        let (length, owner) = (COUNTED_READ_BYTES_MAX, Arc::<[u8]>::from([0]));
+        let block = Bytes::from(vec![0; length as usize]);
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            let location = LOCATION;
+            let segment = reader.open(&location);
+            let read_ranges = |index: u64| async move {
+                segment.read_ranges(&[0..1, index * length..(index + 1) * length]).await.map(drop)
+            };
+            try_join_all((1..=6).map(read_ranges)).await
+        });
+        let (_, rounds) = plan.run(|_, range| match range.start {
+            0 => {
+                assert_eq!(Arc::strong_count(&owner), 1);
+                Bytes::from_owner(owner.clone())
+            }
+            _ => block.clone(),
+        });
+        assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [3, 2, 3]);
     }
 
     #[test]

@@ -4,8 +4,10 @@
 //! one page into the next. So the sequence is built in *stages*: each searches twice as deep as the
 //! previous one, and appends the nearest rows that the sequence lacks.
 
-use std::iter::successors;
+use std::iter::{repeat_n, successors};
 
+use fixedbitset::FixedBitSet;
+use futures::future::{BoxFuture, FutureExt};
 use rustc_hash::FxHashSet;
 
 use super::context::Context;
@@ -15,9 +17,7 @@ use super::row_set::RowSet;
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, Result, VectorQuery};
 use crate::plan::try_join_all;
-use crate::vector::{
-    FilterSummary, KeyFilter, Neighbor, VectorSearch, search_filtered_vectors, search_vectors,
-};
+use crate::vector::{FilterSummary, KeyFilter, Neighbor, VectorSearch, search_filtered_vectors};
 
 /// Beyond this many surplus ties, their order comes from the id column instead of from their rows.
 const DECODED_TIE_COUNT_MAX: usize = 1024;
@@ -34,8 +34,7 @@ pub(super) async fn find_staged_neighbors(
     let get_next_end =
         |&end: &usize| (end < count).then(|| (2 * end).clamp(1, RESULT_ROW_COUNT_MAX.max(count)));
     let stage_ends: Vec<_> = successors(Some(stage_length), get_next_end).collect();
-    let searches = stage_ends.iter().map(|&end| find_neighbors(context, query, filter, end, false));
-    let mut stages = try_join_all(searches).await?;
+    let mut stages = search_stages(context, query, filter, &stage_ends, false).await?;
     let mut hits = stages.remove(0);
     for (stage, &end) in stages.into_iter().zip(&stage_ends[1..]) {
         let get_row = |hit: &Hit| (hit.segment_index, hit.ordinal);
@@ -61,26 +60,41 @@ pub(super) async fn find_neighbors(
     count: usize,
     is_exact: bool,
 ) -> Result<Vec<Hit>> {
-    let search = VectorSearch { is_exact, ..create_search(context, query, count)? };
+    Ok(search_stages(context, query, filter, &[count], is_exact).await?.remove(0))
+}
+
+/// Runs a search for each of `counts` in shared rounds. All share one evaluation of `filter`.
+async fn search_stages(
+    context: Context<'_>,
+    query: &VectorQuery,
+    filter: Option<&Filter>,
+    counts: &[usize],
+    is_exact: bool,
+) -> Result<Vec<Vec<Hit>>> {
+    let search = VectorSearch { is_exact, ..create_search(context, query, 0)? };
     if is_zero_query(query) {
         hits::request_id_ranks(context);
     }
-    let Context { snapshot, reader, .. } = context;
-    let neighbors = match filter {
-        None => search_vectors(snapshot, reader, &search).await?,
-        Some(filter) => {
-            let filter = CompiledFilter::compile_reserved(context, filter).await?;
-            let summary = filter.create_summary(context, search.attribute_id);
-            let matches = async {
-                let matches =
-                    Candidates::read_compiled(context, filter).await?.into_matches().await?;
-                Ok(matches.into_iter().map(RowSet::into_bits).collect())
-            };
-            search_filtered_vectors(snapshot, reader, &search, Some((&summary, Box::pin(matches))))
-                .await?
-        }
-    };
-    convert_neighbors(context, query, neighbors, count).await
+    let (mut summary, mut matches) = (None, None);
+    if let Some(filter) = filter {
+        let filter = CompiledFilter::compile_reserved(context, filter).await?;
+        summary = Some(filter.create_summary(context, search.attribute_id));
+        let read_matches: BoxFuture<Result<Vec<FixedBitSet>>> = Box::pin(async {
+            let matches = Candidates::read_compiled(context, filter).await?.into_matches().await?;
+            Ok(matches.into_iter().map(RowSet::into_bits).collect())
+        });
+        matches = Some(read_matches.shared());
+    }
+    let (Context { snapshot, reader, .. }, mut searches) = (context, Vec::new());
+    for (&top_k, matches) in counts.iter().zip(repeat_n(matches, counts.len())) {
+        let filter = summary.as_ref().zip(matches.map(FutureExt::boxed));
+        searches.push(async move {
+            let search = VectorSearch { top_k, ..search };
+            let neighbors = search_filtered_vectors(snapshot, reader, &search, filter).await?;
+            convert_neighbors(context, query, neighbors, top_k).await
+        });
+    }
+    try_join_all(searches).await
 }
 
 /// Like [`find_neighbors`], among the live `rows` of each segment.

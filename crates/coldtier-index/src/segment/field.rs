@@ -123,6 +123,25 @@ impl<'a> Field<'a> {
         TermBlock::find_terms(&Vec::from_iter(blocks.iter().zip(keys.iter().map(K::as_ref))))
     }
 
+    /// Returns the number of leading `keys` whose blocks have about [`TERM_BATCH_SIZE`] bytes.
+    pub(crate) fn count_batch_keys(&self, keys: &[impl AsRef<[u8]>]) -> Result<usize> {
+        if self.get_size() <= TERM_BATCH_SIZE || self.get_term_count() == 0 {
+            return Ok(keys.len());
+        }
+        let (mut selected, mut size) = (BTreeSet::new(), 0);
+        for (key_count, key) in keys.iter().enumerate() {
+            let index = self.layout.blocks.find_block(key.as_ref())?;
+            if selected.insert(index) {
+                if size >= TERM_BATCH_SIZE {
+                    return Ok(key_count);
+                }
+                let range = self.layout.blocks.get_byte_range(index..index + 1);
+                size += range.end - range.start;
+            }
+        }
+        Ok(keys.len())
+    }
+
     /// Calls `visit` with each key in `range` and its term, in key order.
     pub(crate) async fn scan_terms(
         &self,

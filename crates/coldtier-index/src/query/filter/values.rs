@@ -174,15 +174,19 @@ pub(super) async fn read_missing_rows(field: Field<'_>, row_count: u32) -> Resul
     Ok(RowSet::from_column(&column, row_count, |element| element == 0))
 }
 
-/// Returns the rows that have one of `keys`.
+/// Returns the rows that have one of `keys`, in one round for each batch of term blocks.
 pub(super) async fn read_key_rows<K: AsRef<[u8]> + Sync>(
     field: Field<'_>,
-    keys: &[K],
+    mut keys: &[K],
     row_count: u32,
 ) -> Result<RowSet> {
-    let terms = field.find_terms(keys).await?;
     let mut rows = RowSet::create_empty(row_count);
-    terms.iter().flatten().try_for_each(|term| rows.insert_postings(&term.postings))?;
+    while !keys.is_empty() {
+        let batch;
+        (batch, keys) = keys.split_at(field.count_batch_keys(keys)?);
+        let terms = field.find_terms(batch).await?;
+        terms.iter().flatten().try_for_each(|term| rows.insert_postings(&term.postings))?;
+    }
     Ok(rows)
 }
 

@@ -19,6 +19,9 @@ use crate::vector::{Simd, compute_mask, iterate_set_bits};
 /// Inflates the remaining weight by more than the rounding error of any sum.
 const ROUNDING_MARGIN: f64 = 1.0 + 1e-9;
 
+/// Unlike `f64::MIN_POSITIVE`, it admits subnormal scores, such as those of a steep `Decay`.
+const POSITIVE_SCORE_MIN: f64 = 0.0_f64.next_up();
+
 /// Scanning continues until the remaining weight is below this fraction of the threshold. At 1,
 /// nearly every scored row is a candidate, and a lookup costs more than a scanned posting.
 const SCAN_END_FRACTION: f64 = 0.6;
@@ -35,7 +38,7 @@ pub(super) struct Collector {
 
 impl Collector {
     pub(super) fn new(count: usize) -> Self {
-        Self { count, hits: Vec::new(), threshold: f64::MIN_POSITIVE, selection_length: count }
+        Self { count, hits: Vec::new(), threshold: POSITIVE_SCORE_MIN, selection_length: count }
     }
 
     pub(super) fn add_rows(
@@ -190,7 +193,7 @@ impl<'a> Window<'a> {
         index: usize,
         scores: &PartialScores<'_>,
     ) -> Vec<(u32, f64)> {
-        let min_score = self.get_min_partial_score(index).max(f64::MIN_POSITIVE);
+        let min_score = self.get_min_partial_score(index).max(POSITIVE_SCORE_MIN);
         let mut candidates = Vec::with_capacity(512);
         // `words` masks the stale scores beyond the end of the segment.
         let groups = scores.as_slice().as_chunks::<WORD_ROW_COUNT>().0.iter();

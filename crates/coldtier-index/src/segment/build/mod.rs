@@ -9,6 +9,7 @@ mod buckets;
 mod dictionary;
 mod fields;
 mod invert;
+mod long_keys;
 mod optional_indexes;
 mod output;
 mod patterns;

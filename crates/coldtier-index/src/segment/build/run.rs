@@ -6,12 +6,14 @@
 //! ```
 //!
 //! The lengths list the rows that have the attribute, with token counts in place of frequencies.
+//! The suffixes of [long keys](super::long_keys) are a separate record.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
 
+use super::long_keys::{PREFIX_LENGTH, create_surrogate};
 use super::spill::SpillBuffer;
 use super::term_table::read_key_prefix;
 use crate::model::Result;
@@ -31,16 +33,25 @@ type RunIndex = Vec<(Box<[u8]>, usize)>;
 pub(super) struct RunWriter {
     bytes: Vec<u8>,
     index: RunIndex,
+    /// The first ordinal.
+    run_id: u64,
+    suffixes: Vec<u8>,
 }
 
 impl RunWriter {
     pub(super) fn new(lengths: &[Posting]) -> Result<Self> {
-        let mut writer = Self { bytes: Vec::new(), index: Vec::new() };
+        let run_id = lengths.first().map_or(0, |length| length.ordinal.into());
+        let mut writer =
+            Self { bytes: Vec::new(), index: Vec::new(), run_id, suffixes: Vec::new() };
         writer.write_postings(lengths).map(|()| writer)
     }
 
     /// Appends a term. Keys must ascend.
     pub(super) fn add_term(&mut self, key: &[u8], postings: &[Posting]) -> Result<()> {
+        let key = match key.len() {
+            ..=PREFIX_LENGTH => key,
+            _ => &create_surrogate(key, self.run_id, &mut self.suffixes),
+        };
         let interval = INDEX_INTERVAL_MIN.max(key.len() * BYTES_PER_INDEXED_BYTE_MIN);
         if self.index.last().is_none_or(|(_, offset)| self.bytes.len() - offset >= interval) {
             self.index.push((key.into(), self.bytes.len()));
@@ -59,7 +70,8 @@ impl RunWriter {
     }
 
     pub(super) fn store_run(self, spill: &mut SpillBuffer) -> Result<Run> {
-        Ok(Run { range: spill.append(&self.bytes)?, index: self.index })
+        let (range, suffixes) = (spill.append(&self.bytes)?, spill.append(&self.suffixes)?);
+        Ok(Run { range, index: self.index, id: self.run_id, suffixes })
     }
 }
 
@@ -67,9 +79,12 @@ impl RunWriter {
 pub(super) struct Run {
     range: Range<u64>,
     index: RunIndex,
+    pub(super) id: u64,
+    pub(super) suffixes: Range<u64>,
 }
 
 impl Run {
+    /// Excludes the suffixes.
     pub(super) fn get_size(&self) -> usize {
         (self.range.end - self.range.start) as usize
     }
@@ -215,6 +230,23 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    #[test]
+    fn the_merge_of_a_range_holds_no_long_key() {
+        let mut spill = SpillBuffer::new(None);
+        let create_run = |ordinal: u32| {
+            let postings = [Posting { ordinal, frequency: 1 }];
+            let mut writer = RunWriter::new(&postings).unwrap();
+            (0..20).for_each(|byte| writer.add_term(&vec![byte; 100_000], &postings).unwrap());
+            writer.store_run(&mut spill).unwrap()
+        };
+        let runs = Vec::from_iter((0..20).map(create_run));
+        for keys in split_keys(&runs, 256 << 10) {
+            let buffers = runs.iter().map(|run| run.read_terms(&spill, &keys).unwrap());
+            let byte_count: usize = buffers.map(|buffer| buffer.capacity()).sum();
+            assert!(byte_count < 1 << 20, "a range holds {byte_count} bytes");
+        }
+    }
 
     #[test]
     fn ranges_of_any_size_merge_each_posting_once_and_in_order() {

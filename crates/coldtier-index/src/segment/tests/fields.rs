@@ -160,6 +160,30 @@ fn long_common_prefixes_keep_the_root_small() {
     assert_value_field(&fixture, "path");
 }
 
+#[test]
+fn long_keys_of_many_runs_are_sorted_and_distinct() {
+    let schema = create_schema_with(&[
+        ("path", ValueType::Scalar(ScalarType::String)),
+        ("tags", ValueType::Array(ScalarType::String)),
+    ]);
+    // The keys repeat, start with each other, and differ in later passes of the sort.
+    let mut rng = StdRng::seed_from_u64(0);
+    let mut create_value = || {
+        let length = [0, 509, 510, 511, 512, 3000, 9000, 20_000][rng.random_range(0..8)];
+        let ending = format!("{:b}", rng.random_range(1..32));
+        let first = if rng.random_ratio(1, 10) { "w" } else { "x" };
+        Value::String([first, &"x".repeat(length), &ending[1..].replace('0', "\0")].concat())
+    };
+    let create_document = |index| {
+        let tags = Value::Array((0..index % 3).map(|_| create_value()).collect());
+        let attributes = vec![(AttributeId(0), create_value()), (AttributeId(1), tags)];
+        Document { id: Id::Uint(index), attributes }
+    };
+    let fixture = Fixture::build(schema, (0..4000).map(create_document).collect());
+    assert_value_field(&fixture, "path");
+    assert_value_field(&fixture, "tags");
+}
+
 proptest! {
     #[test]
     fn keys_preserve_order_and_value(

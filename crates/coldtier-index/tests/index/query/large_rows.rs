@@ -85,6 +85,14 @@ fn long_keys_are_read_in_batches() {
     assert!(rows.into_iter().map(|row| row.id).eq((3597..3607).map(Id::Uint)));
 
     for attribute in ["path", "tags"] {
+        let ids = (0..3700).filter(|id| id % 100 != 0);
+        let filter = create_filter(attribute, Predicate::In(ids.clone().map(create_key).collect()));
+        let query = RowQuery { limit: 3700, ..create_query(create_ordering("id"), Some(filter)) };
+        let QueryResult::Rows(rows) = run_query(Query::Rows(query)) else {
+            panic!("expected rows")
+        };
+        assert!(rows.into_iter().map(|row| row.id).eq(ids.map(Id::Uint)));
+
         let create_group_key = |name: &str| GroupKey {
             label: name.into(),
             attribute: name.into(),

@@ -246,3 +246,16 @@ fn token_sequence_spans_the_elements_of_a_pre_tokenized_array() {
     let filter = create_filter("titles", predicate);
     assert_ids(&namespace, create_query(create_ordering("id"), Some(filter)), &[0, 2]);
 }
+
+#[test]
+fn subnormal_scores_are_ranked() {
+    let weights = [0.0, 5e-324, 1e-310, 1.0].map(Value::Float);
+    let namespace = create_namespace(&create_documents("weight", weights), &[]);
+    let filter = create_filter("weight", Predicate::Compare(Comparison::Gt, Value::Float(0.0)));
+    for (score, expected) in [
+        (Score::Attribute("weight".into()), [3, 2, 1]),
+        (Score::Product(1e-310, Box::new(Score::Filter(filter))), [1, 2, 3]),
+    ] {
+        assert_ids(&namespace, create_query(Ranking::Score(score), None), &expected);
+    }
+}

@@ -1,5 +1,6 @@
 //! The responses to queries and writes, serialized straight from the model's types.
 
+use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,6 +22,9 @@ use super::write::WriteSummary;
 /// The lengths of the strings that are escaped with SIMD. That takes a buffer of six times the
 /// length, which a short string does not repay and a long one cannot afford.
 const SIMD_ESCAPE_LENGTHS: Range<usize> = 128..64 << 10;
+
+/// The buffer of a response may grow up to this length.
+const GROWING_LENGTH_MAX: usize = 32 << 20;
 
 /// The form of vectors in a response. Base64 holds little-endian elements of the column's type.
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -253,9 +257,47 @@ pub(in crate::api) fn encode_query_response(
             storage_bytes,
         },
     };
-    let mut output = Vec::with_capacity(estimate_json_length(outcome, result_size, encoding));
-    serde_json::to_writer(&mut output, &body)?;
-    Ok(output)
+    serialize_without_growth(&body, estimate_json_length(outcome, result_size, encoding))
+}
+
+/// Keeps its input until that exceeds `length_max`, and then only counts it.
+struct BoundedBuffer {
+    bytes: Vec<u8>,
+    length: usize,
+    length_max: usize,
+}
+
+impl io::Write for BoundedBuffer {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.length += bytes.len();
+        if self.length <= self.length_max {
+            self.bytes.extend_from_slice(bytes);
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Serializes a large `body` twice if it exceeds `estimated_length`, since a buffer that grows is
+/// in memory twice.
+fn serialize_without_growth(
+    body: &impl Serialize,
+    estimated_length: usize,
+) -> serde_json::Result<Vec<u8>> {
+    let mut capacity = estimated_length;
+    loop {
+        let (bytes, length_max) = (Vec::with_capacity(capacity), capacity.max(GROWING_LENGTH_MAX));
+        let mut output = BoundedBuffer { bytes, length: 0, length_max };
+        serde_json::to_writer(&mut output, body)?;
+        if output.length <= length_max {
+            return Ok(output.bytes);
+        }
+        capacity = output.length;
+    }
 }
 
 #[derive(Serialize)]

@@ -475,3 +475,34 @@ async fn cold_queries_do_not_reserve_what_others_have_read() {
     let (single, concurrent) = (measure_queries(1).await, measure_queries(QUERY_COUNT).await);
     assert!(concurrent <= single + Duration::from_millis(120), "{concurrent:?}; one: {single:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_stages_of_a_vector_page_share_their_filter() {
+    let node = TestNode::start().await;
+    let mut rng = StdRng::seed_from_u64(0);
+    let elements = Vec::from_iter((0..ROW_COUNT * 32).map(|_| rng.random::<i8>()));
+    let columns = json!({"id": Vec::from_iter(0..ROW_COUNT), "vector": elements});
+    node.write(json!({"distance_metric": "cosine_distance", "upsert_columns": columns})).await;
+    drop_caches(&node).await;
+    let query = json!({
+        "rank_by": ["vector", "ANN", elements[..32]],
+        "filters": ["Or", vec![json!(["id", "In", columns["id"]]); 30]],
+        "top_k": 1,
+        "offset": ROW_COUNT - 1,
+    });
+    let response = send_bounded_query(&node, &query, 80).await.expect_json();
+    assert_eq!(response["rows"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_response_that_exceeds_its_estimate_is_not_copied() {
+    let node = TestNode::start().await;
+    node.write(json!({"upsert_rows": [{"id": 1, "content": "\u{1}".repeat(1 << 20)}]})).await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true});
+    let query = json!({"queries": vec![query; 16]});
+    let (response, peak_mib) = measure_peak_memory(node.start_query(&query)).await;
+    assert!(peak_mib <= 130, "{peak_mib} MiB for a response of 96 MiB");
+    let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    let body: Value = serde_json::from_slice(&body).unwrap();
+    assert_eq!(body["results"][15]["rows"][0]["content"].as_str().unwrap().len(), 1 << 20);
+}
