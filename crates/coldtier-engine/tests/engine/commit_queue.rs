@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_engine::{EngineError, OwnershipError, Result, WriteGuard, WriteOptions};
+use coldtier_engine::{
+    EngineError, OwnershipError, Result, WriteArrival, WriteGuard, WriteOptions,
+};
 use coldtier_index::model::{Value, WriteRequest};
 use futures::future::{join, join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
@@ -142,4 +144,22 @@ async fn abandoned_write_does_not_follow_a_newer_one_of_its_group() {
     ];
     assert_eq!(join_all(writes).await, [true, true, false]);
     node.assert_ids(2..200).await;
+}
+
+/// A known issue: the owner cannot order a write that a busy entry node has not forwarded yet.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "WriteOvertaken")]
+async fn write_that_waited_in_its_entry_node_follows_an_overlapping_one() {
+    let node = start_with_rows().await;
+    let write = async |arrived_at| {
+        let arrival = WriteArrival { arrived_at, routed_at: node.runtime.now() };
+        let registration = node.engine.register_write(&node.name, arrival);
+        let position = Some(registration.get_position());
+        let options = WriteOptions { position, ..node.create_options() };
+        node.engine.write_rows(&node.name, create_upsert(0..1), options).await
+    };
+    let delayed_arrival = node.runtime.now();
+    sleep_seconds(1).await;
+    assert!(write(node.runtime.now()).await.is_ok());
+    write(delayed_arrival).await.unwrap();
 }

@@ -60,3 +60,11 @@ fn second_code_revision_finds_a_stop_word_between_two_symbols_by_a_prefix() {
     let query = TextQuery { last_as_prefix: true, ..create_text_query("th") };
     assert_text_is_found(options, "$the++", query);
 }
+
+/// A known issue: the index has `i` for `I`, which gives this misspelled suffix another stem.
+#[test]
+#[should_panic(expected = "the query misses")]
+fn first_turkish_revision_finds_capitals_that_break_vowel_harmony() {
+    let options = FullTextOptions { stemming: true, ..create_turkish_options() };
+    assert_text_is_found(options, "RENKLARI", create_text_query("renk"));
+}
