@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::branch_references::{BranchReference, REFERENCE_PREFIX, create_listing_error};
+use super::garbage::CollectionLimits;
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
@@ -37,6 +38,7 @@ const ROOT_LOST_SWAP_COUNT_MAX: u32 = 1;
 /// An update that loses this many swaps is left to the next collection or sweep.
 const UPDATE_ATTEMPTS_MAX: u32 = 8;
 const REFERENCE_READ_CONCURRENCY: usize = 16;
+const REFERENCE_WRITE_CONCURRENCY: usize = 16;
 
 /// Lets the concurrent branch operations of one source on this node share a swap of its index.
 #[derive(Default)]
@@ -287,8 +289,8 @@ impl Engine {
         Ok((&(&references - &absent) | &(&listed - &later_absent), index))
     }
 
-    /// Stores the references that the index of `source` has and the store lacks. Those in
-    /// `listed_keys` are skipped. The next sweep deletes one that is unused.
+    /// Stores the used references that the index of `source` has and the store lacks. Those in
+    /// `listed_keys` are skipped.
     pub(super) async fn restore_references(
         &self,
         source: &NamespaceName,
@@ -296,14 +298,23 @@ impl Engine {
     ) -> Result<()> {
         let index = self.read_index_objects(source, &self.create_sweep_context()).await?;
         let listed = listed_keys.iter().filter_map(|key| BranchReference::parse_key(key)).collect();
-        for reference in
-            self.select_absent_references(&collect_references(&index) - &listed).await?
-        {
+        let absent = self.select_absent_references(&collect_references(&index) - &listed).await?;
+        if absent.is_empty() {
+            return Ok(());
+        }
+        // A collection removes the entries of deleted references. If it fails, any may be used.
+        let grace_period = self.config.garbage_grace_period;
+        let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
+        let collection_result = self.delete_unshared_segments(source, Vec::new(), limits).await;
+        let index = self.read_index_objects(source, &self.create_sweep_context()).await?;
+        let store_reference = |reference: BranchReference| async move {
             let key = reference.get_key();
             tracing::warn!(key, "an indexed branch reference is missing, and is stored again");
-            self.storage.put(&key, Bytes::new(), &self.create_sweep_context()).await?;
-        }
-        Ok(())
+            self.storage.put(&key, Bytes::new(), &self.create_sweep_context()).await.map(drop)
+        };
+        let puts = stream::iter(&absent & &collect_references(&index)).map(store_reference);
+        puts.buffered(REFERENCE_WRITE_CONCURRENCY).try_collect::<()>().await?;
+        collection_result.map(drop)
     }
 
     async fn select_absent_references(

@@ -94,7 +94,10 @@ impl Engine {
             if let Ok(Err(error)) = catch_panic(self.sweep_namespace(&name, listed_keys)).await {
                 tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
             }
-            if permanent_keys.contains(&keys::get_branch_index_key(name.as_str()))
+            // The store may have lost the root, whose key is a prefix of those of the shards.
+            let root_key = keys::get_branch_index_key(name.as_str());
+            let next_key = permanent_keys.range(root_key.clone()..).next();
+            if next_key.is_some_and(|key| key.starts_with(&root_key))
                 && let Err(error) = self.restore_references(&name, listed_keys).await
             {
                 tracing::warn!(namespace = %name, %error, "cannot restore the branch references");

@@ -642,3 +642,47 @@ async fn sweep_restores_a_lost_reference() {
     sweep_namespaces(&[&source]).await;
     assert_stored_ids(&branch, 0..300).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn sweep_restores_lost_references_after_the_loss_of_the_index_root() {
+    let source = start_with_source().await;
+    let earlier_branches = create_branches(&source, 300).await;
+    let branch = create_branch(&source, "fork").await;
+    for result in join_all(earlier_branches.iter().map(TestNode::delete_namespace)).await {
+        result.unwrap();
+    }
+    source.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source]).await;
+    lose_objects(&source, |key| key == keys::get_branch_index_key(source.name.as_str()));
+    for lost_key_part in ["/branch!", "/!branches-"] {
+        sweep_namespaces(&[&source]).await;
+        lose_objects(&source, |key| key.contains(lost_key_part));
+    }
+    sweep_namespaces(&[&source]).await;
+    assert_stored_ids(&branch, 0..300).await;
+}
+
+/// Release 0.2, and a collection that is interrupted, delete a reference but not its index entry.
+#[tokio::test(start_paused = true)]
+async fn sweep_restores_no_unused_reference() {
+    let source = start_with_source().await;
+    create_branch(&source, "live").await;
+    create_branch(&source, "deleted").await.delete_namespace().await.unwrap();
+    lose_objects(&source, |key| key.contains("/branch!"));
+    sweep_namespaces(&[&source]).await;
+    let mut stored_keys = source.store.objects.list_keys();
+    stored_keys.retain(|key| key.contains("/branch!"));
+    assert!(matches!(&stored_keys[..], [key] if key.contains("!live!")), "{stored_keys:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has lost its segment")]
+async fn branch_keeps_its_rows_after_the_loss_of_its_reference_and_the_index() {
+    let source = start_with_source().await;
+    create_branch(&source, "fork").await;
+    lose_objects(&source, |key| key.contains("/branch!") || key.contains("/!branches-"));
+    source.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source]).await;
+    let branch = source.start_peer(create_config()).select_namespace("fork");
+    branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
+}
