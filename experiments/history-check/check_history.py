@@ -106,6 +106,8 @@ def report_incident(incident: Json, attempts: list[Attempt]) -> list[Violation]:
         problems += list(check_outage(incident, attempts))[:3]
     if incident["names"] == ["deploy"]:
         problems += [f"a deploy has failed {attempt}" for attempt in healthy if attempt.is_failure][:3]
+    if incident["unready"] and "+".join(incident["names"]) in ("deploy", *FAILOVER_FAULTS):
+        problems.append(f"the nodes {incident['unready']} were unready without a fault of their own")
     delayed = []
     if len(incident["names"]) == 1 and incident["names"][0] in FAILOVER_FAULTS:
         problems += [f"a failover has failed {read}" for read in reads if read.is_failure][:3]

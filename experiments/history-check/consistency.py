@@ -76,7 +76,7 @@ def build_operations(record: Json) -> Iterator[Operation]:
             yield Operation(record, *record["clone_times"])
     elif kind == "listing":
         if status == 200:
-            yield Operation(record, start, end, is_strong=False)
+            yield Operation(record, start, end, is_strong=not record["is_listed"] or record["is_final"])
     elif "version" in record:
         yield Operation(record, start, end, 2 * record["version"] + 1, is_strong)
     elif status == 404 and kind not in ("purge", "repeat"):
@@ -301,13 +301,14 @@ class OrderSearch:
 
 
 def remove_ambiguous_listings(records: list[Json]) -> list[Json]:
-    """A deleted name may be listed until the acknowledgement, or else until its marker is collected."""
-    deletions = [record["attempts"] for record in records if record["kind"] == "delete"]
+    """A deleted name may be listed until the acknowledgement, or else until its marker is collected. Final listings are exact."""
+    deletions = [r["attempts"] for r in records if r["kind"] == "delete" and any(map(may_have_applied, r["attempts"]))]
     periods = [(attempts[0][1], attempts[-1][2] + MARKER_SECONDS_MAX * (attempts[-1][3] != 200)) for attempts in deletions]
     return [
         record
         for record in records
         if not record.get("is_listed")
+        or record["is_final"]
         or not any(start < record["attempts"][0][2] and record["attempts"][0][1] < end for start, end in periods)
     ]
 

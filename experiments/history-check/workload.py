@@ -270,10 +270,12 @@ class NamespaceWorkload:
         id_filter = ["id", "Lt", FIRST_BALLAST_ID]
         queries: list[Json] = [
             {"filters": id_filter, "top_k": 20, "exclude_attributes": ["padding"] + ["vector"] * bool(self.dimensions)},
-            {"filters": ["And", [id_filter, ["group", "Eq", group]]], "top_k": 20},
-            {"rank_by": ["text", "BM25", word], "filters": id_filter, "top_k": 20},
+            {"filters": ["group", "Eq", group], "top_k": 20},
+            {"rank_by": ["text", "BM25", word], "top_k": 20},
             {"filters": ["group", "Gte", 0], "aggregate_by": {"count": ["Count"], "sum": ["Sum", "stamp"]}},
         ]
+        if self.kind == "wide" or generator.random() < 0.5:
+            queries[1]["filters"], queries[2]["filters"] = ["And", [id_filter, queries[1]["filters"]]], id_filter
         if self.dimensions:
             queries.append({"rank_by": ["vector", "ANN", self.vectors[0]], "filters": id_filter, "top_k": 20})
         if self.kind == "hot":
@@ -321,7 +323,7 @@ class NamespaceWorkload:
             "listing": ("GET", f"/v1/namespaces?prefix={self.name}"),
         }[kind]
         attempt, content, _ = await self.recorder.send_attempt(method, path, None, 15 if kind == "purge" else 8)
-        record: Json = {"namespace": self.name, "kind": kind, "attempts": [attempt]}
+        record: Json = {"namespace": self.name, "kind": kind, "attempts": [attempt], "is_final": self.recorder.is_stopping}
         if attempt[3] == 200 and kind == "listing":
             record["is_listed"] = any(entry["id"] == self.name for entry in content["namespaces"])
         elif attempt[3] == 200 and kind != "purge":
