@@ -107,12 +107,7 @@ impl ClientProbe {
     /// confirmation of its client.
     pub(crate) fn start_confirmation(self) -> io::Result<(Duration, ClientConfirmation)> {
         let tcp = self.read_state()?;
-        // A client sends its first request before the handshake has ended on this side.
-        let handshake_time =
-            if self.has_responded() { Duration::ZERO } else { tcp.round_trip_time };
-        let may_be_late = handshake_time + tcp.time_since_send >= UNPROBED_DELAY_MAX
-            || tcp.has_retransmitted
-            || tcp.has_unacknowledged_bytes;
+        let may_be_late = requires_probe(&tcp, !self.has_responded());
         let confirmation =
             async move { if may_be_late { self.send_probe().await } else { Ok(()) } };
         Ok((tcp.time_since_receive, confirmation.boxed()))
@@ -150,6 +145,16 @@ impl ClientProbe {
         }
         Ok(())
     }
+}
+
+/// Reports whether the request that was just read may be a retransmission.
+fn requires_probe(tcp: &TcpState, is_first_request: bool) -> bool {
+    // A client sends its first request before the handshake has ended on this side.
+    let handshake_time = if is_first_request { tcp.round_trip_time } else { Duration::ZERO };
+    handshake_time + tcp.time_since_send >= UNPROBED_DELAY_MAX
+        || is_first_request && tcp.round_trip_time.is_zero()
+        || tcp.has_retransmitted
+        || tcp.has_unacknowledged_bytes
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for ProbedStream<S> {
@@ -199,5 +204,17 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ProbedStream<S> {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.state.lock().stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_request_after_an_unmeasured_handshake_requires_a_probe() {
+        let measured = TcpState { round_trip_time: Duration::from_micros(1), ..Default::default() };
+        assert!(!requires_probe(&measured, true));
+        assert!(requires_probe(&TcpState::default(), true));
     }
 }

@@ -12,6 +12,7 @@ pub(super) struct TcpState {
     pub(super) time_since_send: Duration,
     pub(super) time_since_receive: Duration,
     /// On a new connection, the time for which the handshake waited for its last acknowledgement.
+    /// It is zero if unknown, as after a SYN cookie without TCP timestamps.
     pub(super) round_trip_time: Duration,
     pub(super) has_retransmitted: bool,
     /// The timeouts since the last acknowledgement of new data.
