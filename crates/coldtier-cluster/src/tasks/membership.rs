@@ -48,7 +48,6 @@ pub(super) async fn maintain_membership(context: Arc<Context>) {
 /// Returns the required change if it can be submitted now. Only active tenures can be released,
 /// so a drain waits for their activation. A node with a faulty bucket stays outside the map. It
 /// requests its own removal, since a coordinator of an older release does not evict it.
-/// An evicted node whose lease expires between two polls would be evicted again, so it stays outside too.
 fn select_change(state: &State, now: Instant) -> Option<Change> {
     let is_early = state.phase == Phase::Draining && !state.leases.is_fully_active(now);
     let is_unfit = state.phase == Phase::Serving && !state.write_check.bucket_faults.is_empty();
@@ -57,11 +56,15 @@ fn select_change(state: &State, now: Instant) -> Option<Change> {
             .then_some(Change::Remove(state.identity.incarnation)),
         false => state.get_required_change(),
     };
-    let leased_until = match change {
-        Some(Change::Join(_)) if state.was_evicted => now + POLL_INTERVAL,
-        _ => now,
-    };
-    change.filter(|_| state.leases.is_valid(leased_until) && !is_early)
+    change.filter(|_| state.leases.is_valid(now) && !is_early)
+}
+
+/// Returns false for an evicted node whose lease expires between two polls, since a healthy member
+/// would evict it again.
+async fn wait_for_stable_lease(context: &Context) -> bool {
+    let is_stable = context
+        .wait_until(|state, now| !state.was_evicted || state.leases.is_valid(now + POLL_INTERVAL));
+    context.runtime.run_until(context.runtime.now() + POLL_INTERVAL, is_stable).await.is_ok()
 }
 
 /// Returns false if this node found no way to join.
@@ -73,7 +76,7 @@ async fn attempt_join(context: &Context, map: &Arc<RoutingMap>, identity: Member
     let editor = identity.incarnation;
     let change = Change::Join(identity);
     if let Some(member) = context.peers.find_healthy(map, &candidates).await {
-        if !is_superseded {
+        if !is_superseded && wait_for_stable_lease(context).await {
             context.peers.send(map, member, &Message::Submit(change), PROBE_TIMEOUT * 2).await;
         }
         return true;

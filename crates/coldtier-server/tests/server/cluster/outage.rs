@@ -318,6 +318,35 @@ async fn evicted_node_does_not_rejoin_while_its_lease_expires_between_polls() {
     cluster.wait_until_converged().await;
 }
 
+/// Returns the members 30 s after all have stopped, if the lease of an evicted node expires between polls.
+async fn list_successors_on_a_slow_store(is_drained: bool) -> Vec<usize> {
+    let mut cluster = start_cluster(&[]).await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::Hang));
+    cluster.wait_for_members(vec![1, 2]).await;
+    cluster.set_storage_fault(0..1, Some(StorageFault::Delay(Duration::from_millis(1600))));
+    for index in 1..NODE_COUNT {
+        if is_drained {
+            cluster.get_cluster(index).drain().await;
+            cluster.get_cluster(index).leave().await;
+        }
+        cluster.kill_node(index);
+    }
+    cluster.run_for(Duration::from_secs(30)).await;
+    cluster.list_members()
+}
+
+#[tokio::test(start_paused = true)]
+async fn evicted_node_with_an_expiring_lease_joins_an_empty_map() {
+    assert_eq!(list_successors_on_a_slow_store(true).await, [0]);
+}
+
+/// A known issue: each expiry of the lease restarts the delay of the takeover.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the takeover has not completed")]
+async fn node_with_an_expiring_lease_replaces_dead_members() {
+    assert_eq!(list_successors_on_a_slow_store(false).await, [0], "the takeover has not completed");
+}
+
 /// Returns the failure count of sequential cold reads, if the bucket without the map is slow.
 async fn count_failed_reads_of_a_slow_bucket() -> usize {
     let (cluster, namespaces) = start_with_two_buckets().await;
