@@ -123,3 +123,11 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | d4acc7a: the test of throttled writes | Stricter: it accepts no 429, and has four more seeds. | |
 | 908dece: the recall of projected codes, the Turkish assertions and the simulation's check of markers | Stricter. | |
 | aa40b52, f3571c8, 6580956: extracted set-up functions, and a delay for DELETEs in the test store | The same workloads and assertions. The delay is zero by default. | |
+
+## The write order and the memory bound, up to b762283
+
+16cdc77, 6be55ec, 129fcd5, fa9a1c0 and 561c13e only added tests.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 813b908: three expected failures of `memory_bound_has_exceptions.py` got workloads that still exceed the bound | Less strict: the fixed workloads no longer ran on real processes. | Those three must pass, and the new ones have their own options |

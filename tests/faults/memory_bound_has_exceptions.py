@@ -8,13 +8,15 @@ import resource
 import socket
 import sys
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from harness import Cluster, Server, run_check, wait_until
 from memory_guard import MemoryGuard
 from storage_faults import COUNT_QUERY, DiskFaults, build_full_text_index, build_upsert, count_segments
 
-CACHE_MIB = 64 if sys.argv[2] in ("--small-cache", "--connections") else 256
+CACHE_MIB = 64 if sys.argv[2] in ("--small-cache", "--connections", "--short-uploads") else 256
 CONNECTION_COUNT = 12_000
 
 
@@ -24,22 +26,28 @@ def start_node(cluster: Cluster, environment: dict[str, str] | None = None) -> S
     return node
 
 
-def write_large_body(cluster: Cluster, is_control: bool) -> None:
+def write_large_body(cluster: Cluster, is_control: bool, has_condition: bool = False) -> None:
     write = build_upsert(0, 1000 if is_control else 12_500, payload_length=20_000)
-    write["upsert_condition"] = ["id", "Gte", 0]
+    if has_condition:
+        write["upsert_condition"] = ["id", "Gte", 0]
     assert start_node(cluster).send_write("a", write, timeout=120)[0] == 200
 
 
 def write_small_values(cluster: Cluster, is_control: bool) -> None:
+    rows = [{"id": index, "tags": ["a" * 8] * 1000} for index in range(100 if is_control else 7500)]
+    assert start_node(cluster).send_write("a", {"upsert_rows": rows}, timeout=120)[0] == 200
+
+
+def write_many_rows(cluster: Cluster, is_control: bool) -> None:
     columns = {"id": list(range(1000 if is_control else 8_000_000))}
     assert start_node(cluster).send_write("a", {"upsert_columns": columns}, timeout=120)[0] == 200
 
 
-def open_connections(cluster: Cluster, is_control: bool) -> None:
+def open_connections(cluster: Cluster, is_control: bool, chunk_bytes_max: int | None = None) -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     node, connections = start_node(cluster), []
-    chunk = json.dumps(build_upsert(0, 100)).encode()[:16_000]
+    chunk = json.dumps(build_upsert(0, 100)).encode()[:chunk_bytes_max]
     headers = b"POST /v2/namespaces/a HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n"
     for _ in range(100 if is_control else CONNECTION_COUNT):
         connections.append(socket.create_connection(("127.0.0.1", node.port), timeout=30))
@@ -79,10 +87,13 @@ def load_namespaces(cluster: Cluster, is_control: bool) -> None:
         list(pool.map(load_namespace, names))
 
 
-TRIGGERS = {
+TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
     "--large-body": write_large_body,
     "--small-values": write_small_values,
     "--connections": open_connections,
+    "--conditional-body": partial(write_large_body, has_condition=True),
+    "--many-rows": write_many_rows,
+    "--short-uploads": partial(open_connections, chunk_bytes_max=16_000),
     "--failed-scratch-disk": rebuild_without_scratch_disk,
     "--small-cache": load_namespaces,
 }

@@ -51,6 +51,12 @@ pub(crate) trait Mutation: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Reports whether the mutation may wait for earlier writes. Otherwise its commit fails with
+    /// [`CommitError::Blocked`], and its caller waits.
+    fn may_wait_for_turn(&self) -> bool {
+        true
+    }
+
     /// Reports whether `refusal` is the documented response to a repeat of the applied mutation.
     fn is_repeat_refusal(&self, _refusal: &EngineError) -> bool {
         false
@@ -177,12 +183,17 @@ impl Engine {
         options: Option<WriteOptions>,
     ) -> CommitResult<Committed> {
         loop {
+            let may_wait = mutation.may_wait_for_turn();
             if let Some(options) = &options {
-                self.run_until_moved(&namespace.name, options, self.wait_for_turn(options))
+                let name = &namespace.name;
+                self.run_until_moved(name, options, self.confirm_reordered_write(options))
                     .await??;
+                if may_wait {
+                    self.run_until_moved(name, options, self.wait_for_turn(options)).await??;
+                }
             }
             match self.submit_mutation(namespace, mutation.clone(), options.clone()).await {
-                Err(CommitError::Blocked) => {}
+                Err(CommitError::Blocked) if may_wait => {}
                 result => return result,
             }
         }

@@ -121,6 +121,24 @@ impl Engine {
         preparation: Preparation,
         reservation: impl Send + 'static,
     ) -> Result<Option<WriteOutcome>> {
+        let outcome = self.submit_write(name, request, options, preparation, reservation).await?;
+        if outcome.is_none() {
+            // The serial attempt must not wait, since an earlier write may need its reservation.
+            let mut options = options.clone();
+            options.refresh_deadline();
+            self.run_until_moved(name, &options, self.wait_for_turn(&options)).await??;
+        }
+        Ok(outcome)
+    }
+
+    async fn submit_write(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        request: WriteRequest,
+        options: &WriteOptions,
+        preparation: Preparation,
+        reservation: impl Send + 'static,
+    ) -> Result<Option<WriteOutcome>> {
         let namespace = self.registry.open_namespace(name);
         let _active_write =
             ActiveWrite::start(&namespace.write_activity, &self.runtime, self.config.settle_delay);

@@ -42,6 +42,11 @@ impl PreparedMutation for SerialWrite {
 
 #[async_trait]
 impl Mutation for SerialWrite {
+    /// An earlier write may need the memory of `input`, so only a write with prepared rows waits.
+    fn may_wait_for_turn(&self) -> bool {
+        self.prepared.lock().is_some()
+    }
+
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         let CommitScope { engine, namespace, context, .. } = *scope;
         if head.contents.is_none() {

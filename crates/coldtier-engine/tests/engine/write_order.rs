@@ -1,10 +1,11 @@
 //! Which writes wait for an earlier one that is still being prepared.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_engine::{
-    CloneMode, EngineError, OrderRegistration, Result, WriteArrival, WriteOptions,
+    CloneMode, EngineError, OrderRegistration, Preparation, Result, WriteArrival, WriteOptions,
 };
 use coldtier_index::model::{
     AttributeChange, Comparison, DeclaredType, Filter, Predicate, ScalarType, Value, WriteRequest,
@@ -12,6 +13,7 @@ use coldtier_index::model::{
 use coldtier_storage::BackendError;
 use coldtier_storage::backend::Operation;
 use futures::future::{join, join_all, try_join_all};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::harness::*;
@@ -361,4 +363,36 @@ async fn copies_that_wait_for_an_earlier_copy_leave_it_a_permit() {
     let mut results = join_all(copies).await.into_iter();
     results.next().unwrap().unwrap();
     assert!(results.all(|result| matches!(result, Err(EngineError::InvalidRequest(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stale_writes_leave_their_memory_to_earlier_ones() {
+    let node = &TestNode::start_owner().await;
+    write_in_order(node, create_tagged_upsert(1, Value::Int(0)), 0).await.unwrap();
+    let budget = Arc::new(Semaphore::new(1));
+    let write = async |index: u64, mut preparation| -> Result<u64> {
+        let registration = register_write(node, 0);
+        let position = Some(registration.get_position());
+        let options = &WriteOptions { position, ..node.create_options() };
+        loop {
+            // Writes that return together reach `budget` in reverse order.
+            node.runtime.sleep(Duration::from_millis(10 - index)).await;
+            let permit = budget.clone().acquire_owned().await.unwrap();
+            let upserts = vec![create_row(1, &format!("attribute{index}"), Value::Int(0))];
+            let request = WriteRequest { upserts, ..Default::default() };
+            match node
+                .engine
+                .attempt_write(&node.name, request, options, preparation, permit)
+                .await?
+            {
+                Some(outcome) => return Ok(outcome.snapshot_version),
+                None => preparation = Preparation::Serial,
+            }
+        }
+    };
+    // `Serial` stands for writes whose predecessor has become stale a second time.
+    for preparation in [Preparation::Concurrent, Preparation::Serial] {
+        let writes = (0..4).map(|index| write(index, preparation));
+        assert!(try_join_all(writes).await.unwrap().is_sorted());
+    }
 }

@@ -60,23 +60,19 @@ impl WritePosition {
 }
 
 impl Engine {
-    /// Completes when the write with `options` may enter the commit queue.
-    pub(in crate::commit) async fn wait_for_turn(&self, options: &WriteOptions) -> Result<()> {
-        let Some(position) = &options.position else { return Ok(()) };
-        let confirmation = self.confirm_reordered_write(position);
-        self.runtime.run_until(options.deadline, confirmation).await??;
-        self.wait_for_predecessors(position, options).await
-    }
-
     /// Later writes wait for this one now. So if its client is still connected, it is concurrent with
     /// every write that precedes it.
-    async fn confirm_reordered_write(&self, position: &WritePosition) -> Result<()> {
+    pub(in crate::commit) async fn confirm_reordered_write(
+        &self,
+        options: &WriteOptions,
+    ) -> Result<()> {
+        let Some(position) = &options.position else { return Ok(()) };
         let WritePosition { order, key } = position;
         let activated_at = self.ownership.get_activation_time(order.name.compute_slot());
         let activated_at = activated_at.unwrap_or_default();
         let needs_confirmation = order.state.lock().needs_confirmation(*key, activated_at);
         if needs_confirmation && let Some(origin) = position.get_origin() {
-            if !origin.confirm_client().await? {
+            if !self.runtime.run_until(options.deadline, origin.confirm_client()).await?? {
                 let state = order.state.lock();
                 return Err(match state.pending.get(key) {
                     Some(write) if write.requires_confirmation => OwnershipError::NotOwner.into(),
@@ -88,12 +84,9 @@ impl Engine {
         Ok(())
     }
 
-    /// Waits a bounded time for the earlier writes that may overlap the one at `position`.
-    async fn wait_for_predecessors(
-        &self,
-        position: &WritePosition,
-        options: &WriteOptions,
-    ) -> Result<()> {
+    /// Waits a bounded time for the earlier writes that may overlap the one with `options`.
+    pub(crate) async fn wait_for_turn(&self, options: &WriteOptions) -> Result<()> {
+        let Some(position) = &options.position else { return Ok(()) };
         let now = self.runtime.now();
         if options.attempt.is_none_or(|attempt| attempt.body_size <= SMALL_BODY_BYTES) {
             position.relax_wait_policy(WaitPolicy::PossibleOverlap, now);
