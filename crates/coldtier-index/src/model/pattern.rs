@@ -6,40 +6,119 @@ use globset::GlobBuilder;
 
 use super::{IndexError, Result, quote_text};
 
-/// Returns the regular expression for `glob`, in which `.` must also match a line end.
-pub(crate) fn translate_glob(glob: &str, case_insensitive: bool) -> Result<String> {
-    let parsed = GlobBuilder::new(&normalize_wildcards(glob))
-        .case_insensitive(case_insensitive)
-        .empty_alternates(true)
-        .build()
-        .map_err(|error| create_pattern_error(glob, error.kind()))?;
+/// Bounds the bytes of all expansions of one glob, whose number can grow exponentially.
+const EXPANDED_LENGTH_MAX: usize = 256 << 10;
+
+/// Returns the regular expression for `glob`, in which `.` must also match a line end, and the
+/// total length of `glob` and its expansions.
+pub(crate) fn translate_glob(glob: &str, case_insensitive: bool) -> Result<(String, usize)> {
     // A pattern of bytes compiles faster, and differs only for these globs.
     let needs_unicode = !glob.is_ascii() || glob.contains(['?', '[']);
-    Ok(if needs_unicode { convert_to_unicode(parsed.regex()) } else { parsed.regex().into() })
+    let (mut pending, mut sources, mut length) = (vec![glob.to_owned()], Vec::new(), glob.len());
+    while let Some(text) = pending.pop() {
+        match normalize_wildcards(&text) {
+            Ok(normalized) => {
+                let parsed = GlobBuilder::new(&normalized)
+                    .case_insensitive(case_insensitive)
+                    .empty_alternates(true)
+                    .build()
+                    .map_err(|error| create_pattern_error(glob, error.kind()))?;
+                let regex = parsed.regex();
+                sources.push(if needs_unicode { convert_to_unicode(regex) } else { regex.into() });
+            }
+            Err(offsets) => {
+                let (prefix, suffix) =
+                    (&text[..offsets[0]], &text[offsets[offsets.len() - 1] + 1..]);
+                for &[start, end] in offsets.array_windows() {
+                    let expansion = [prefix, &text[start + 1..end], suffix].concat();
+                    length += expansion.len();
+                    if length > EXPANDED_LENGTH_MAX {
+                        let cause =
+                            format!("its braces expand to over {EXPANDED_LENGTH_MAX} bytes");
+                        return Err(create_pattern_error(glob, cause));
+                    }
+                    pending.push(expansion);
+                }
+            }
+        }
+    }
+    Ok((sources.join("|"), length))
+}
+
+/// Whether an offset of a glob starts a path component.
+#[derive(Clone, Copy, PartialEq)]
+enum ComponentStart {
+    Known(bool),
+    /// It differs between the alternatives of the brace group with this index.
+    Ambiguous(usize),
 }
 
 /// Keeps `**` only as a whole path component before a `/`. Elsewhere it equals `*`, but `globset`
-/// mistranslates it at the end of an alternative.
-fn normalize_wildcards(glob: &str) -> String {
-    let (mut normalized, mut starts_component) = (String::new(), true);
-    let mut characters = glob.chars().peekable();
-    while let Some(character) = characters.next() {
-        normalized.push(character);
-        if character == '\\' {
-            normalized.extend(characters.next());
-        } else if character == '*' {
-            let star_count = 1 + std::iter::from_fn(|| characters.next_if_eq(&'*')).count();
-            if star_count == 2 && starts_component && characters.peek() == Some(&'/') {
-                normalized.push('*');
+/// mistranslates it at the end of an alternative, and does not look past a preceding brace.
+///
+/// Fails with the offsets of a group's braces and commas if that group must be expanded first.
+fn normalize_wildcards(glob: &str) -> std::result::Result<String, Vec<usize>> {
+    use ComponentStart::{Ambiguous, Known};
+    let (mut normalized, mut state, mut offset) = (String::new(), Known(true), 0);
+    let mut delimiter_offsets: Vec<Vec<usize>> = Vec::new();
+    // The index of each, the state before it, and the state after its alternatives so far.
+    let mut open_groups: Vec<(usize, ComponentStart, Option<ComponentStart>)> = Vec::new();
+    while offset < glob.len() {
+        let token = read_token(&glob[offset..]);
+        normalized.push_str(match (token, state) {
+            ("**/", Ambiguous(index)) => return Err(delimiter_offsets.swap_remove(index)),
+            ("**/", Known(true)) if normalized.ends_with('}') => "{**/}",
+            ("**/", Known(true)) => "**/",
+            ("**/", Known(false)) => "*/",
+            _ if token.starts_with('*') => "*",
+            _ => token,
+        });
+        match (token, open_groups.pop_if(|_| matches!(token, "," | "}"))) {
+            ("{", _) => {
+                open_groups.push((delimiter_offsets.len(), state, None));
+                delimiter_offsets.push(vec![offset]);
             }
+            (_, Some((index, before, after))) => {
+                delimiter_offsets[index].push(offset);
+                if after.is_some_and(|after| after != state) {
+                    state = Ambiguous(index);
+                }
+                if token == "," {
+                    open_groups.push((index, before, Some(state)));
+                    state = before;
+                }
+            }
+            _ => state = Known(token.ends_with('/')),
         }
-        starts_component = matches!(character, '{' | ',') || normalized.ends_with('/');
+        offset += token.len();
     }
     // `globset` takes a glob of only `**/` for `**`, unless an empty alternative follows.
     if normalized.ends_with("**/") {
         normalized.push_str("{}");
     }
-    normalized
+    Ok(normalized)
+}
+
+/// Returns the leading `**/`, run of stars, class, escape sequence or character of `glob`.
+fn read_token(glob: &str) -> &str {
+    let length = match glob.as_bytes() {
+        [b'*', b'*', b'/', ..] => 3,
+        [b'*', ..] => glob.len() - glob.trim_start_matches('*').len(),
+        [b'[', b'!' | b'^', ..] => 2 + find_class_end(&glob[2..]),
+        [b'[', ..] => 1 + find_class_end(&glob[1..]),
+        [b'\\', ..] => 2,
+        _ => 1,
+    };
+    &glob[..glob.ceil_char_boundary(length)]
+}
+
+/// Returns the offset after the first `]` that is neither the first of `members` nor in `[:name:]`.
+fn find_class_end(members: &str) -> usize {
+    let is_end = |&(offset, _): &(usize, &str)| {
+        let preceding = members[..offset].strip_suffix(':').unwrap_or_default();
+        offset > 0 && !preceding.trim_end_matches(|c: char| c.is_ascii_lowercase()).ends_with("[:")
+    };
+    members.match_indices(']').find(is_end).map_or(members.len(), |(offset, _)| offset + 1)
 }
 
 /// Converts a regular expression of `globset`, which matches bytes and has `\xNN` for each byte of a
@@ -61,4 +140,44 @@ fn convert_to_unicode(source: &str) -> String {
 
 pub(crate) fn create_pattern_error(pattern: &str, cause: impl Display) -> IndexError {
     IndexError::InvalidRequest(format!("invalid pattern {}: {cause}", quote_text(pattern)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_matches(globs: &[&str]) -> Vec<&'static str> {
+        let sources = globs.iter().map(|glob| translate_glob(glob, false).unwrap().0);
+        let expressions = regex::bytes::RegexSet::new(sources).unwrap();
+        let paths = ["x", "ax", "a/", "a/x", "b/x", "ab/x", "a/b/x", "}x", "}/x"];
+        paths.into_iter().filter(|path| expressions.is_match(path.as_bytes())).collect()
+    }
+
+    #[test]
+    fn a_directory_wildcard_beside_a_brace_matches_like_its_expansions() {
+        for (glob, expansions) in [
+            ("{a/,b/}**/x", &["a/**/x", "b/**/x"][..]),
+            ("{a/,}**/x", &["a/**/x", "**/x"]),
+            ("{a/{b/,},b/}**/**/x", &["a/**/x", "b/**/x"]),
+            ("{a/,b/}{**/x,y}", &["a/**/x", "b/**/x"]),
+            ("{a/,b/}**/", &["a/**/", "b/**/"]),
+            ("a{**/x,y}", &["a**/x"]),
+            ("{a,b}**/x", &["a**/x", "b**/x"]),
+            (r"\}**/x", &[r"\}*/x"]),
+            ("{a/,b}**/x", &["a/**/x", "b**/x"]),
+            ("{b/,a,é}{**/x,y}", &["b/**/x", "a**/x"]),
+            ("{a[}],**/x}", &["**/x"]),
+            ("{c[!]{],**/x}", &["**/x"]),
+            ("{a[[:digit:]{],**/x}", &["**/x"]),
+        ] {
+            assert_eq!(list_matches(&[glob]), list_matches(expansions), "{glob}");
+        }
+    }
+
+    #[test]
+    fn an_exponential_expansion_is_refused() {
+        assert!(translate_glob(&"{a/,b/}**/".repeat(100), false).is_ok());
+        let error = translate_glob(&"{a/,b}**/".repeat(100), false).unwrap_err();
+        assert!(error.to_string().contains("braces expand"), "{error}");
+    }
 }

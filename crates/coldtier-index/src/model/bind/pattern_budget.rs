@@ -31,12 +31,12 @@ pub(super) struct PatternBudget {
 impl PatternBudget {
     pub(super) fn charge_glob(&self, pattern: &str, case_insensitive: bool) -> Result<()> {
         check_length(pattern)?;
-        let source = translate_glob(pattern, case_insensitive)?;
+        let (source, expanded_length) = translate_glob(pattern, case_insensitive)?;
         // Only a class is slow to parse.
         if pattern.contains('[') {
             self.charge_parsing(&source)?;
         }
-        self.charge_bytes(pattern.len() * AUTOMATON_BYTES_PER_GLOB_BYTE)
+        self.charge_bytes(expanded_length * AUTOMATON_BYTES_PER_GLOB_BYTE)
     }
 
     pub(super) fn charge_regex(&self, pattern: &str) -> Result<()> {

@@ -78,7 +78,7 @@ impl Pattern {
             let expression = Arc::new(Expression::new(build_wildcard_syntax(prefix, suffix)));
             return Ok(Self { condition, expression });
         }
-        let source = &translate_glob(glob, case_insensitive)?;
+        let source = &translate_glob(glob, case_insensitive)?.0;
         let syntax =
             ParserBuilder::new().utf8(false).dot_matches_new_line(true).build().parse(source);
         Ok(Self::from_syntax(range, syntax.map_err(|e| create_pattern_error(glob, e))?))
