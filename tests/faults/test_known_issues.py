@@ -20,6 +20,7 @@ DETERMINISTIC_SCRIPTS: list[str] = []
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
+    "backlog_of_recreations_reaches_deadline.py",
     "row_of_many_elements_fails_export.py",
     "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
