@@ -18,7 +18,8 @@ Loading many namespaces with a cache of 64 MiB reached 394 MiB on a debug build,
 
 ## Open
 
-`tests/faults/memory_bound_has_exceptions.py` shows the first four.
+`tests/faults/memory_bound_has_exceptions.py` shows the first four, and the plain write of 250 MB. That one is not reliably fixed:
+a debug build peaked at 646 to 741 MiB in twelve runs, and once at 806 MiB on a busy machine. The cause of the spread was not isolated.
 
 | Workload | Before | After | Cause |
 |---|--:|--:|---|

@@ -97,6 +97,10 @@ impl Cluster {
         };
         let slot_index = state.map.get_slot_index(key_slot);
         let tenures = state.former_owners.tenures.iter();
-        tenures.filter(|tenure| tenure.slot_index == slot_index).map(convert_time).max()
+        let time =
+            tenures.filter(|tenure| tenure.slot_index == slot_index).map(convert_time).max()?;
+        // The commit may also stem from a tenure that ended before this process read its first map.
+        let ended_at = state.former_owners.first_map_at?;
+        Some(time.max(convert_time(&FormerTenure { slot_index, owner: None, ended_at })))
     }
 }

@@ -244,6 +244,34 @@ async fn delayed_write_does_not_follow_a_newer_one_after_two_moves() {
     assert_eq!(other.read_value().await, Ok(2));
 }
 
+#[tokio::test(start_paused = true)]
+async fn new_node_does_not_judge_an_earlier_commit_by_its_predecessors_clock() {
+    for late_index in [1, 2] {
+        let (mut cluster, _) = start_cluster_with_offset(late_index, Duration::from_secs(5)).await;
+        cluster.start_nodes(3..4);
+        cluster.wait_until_converged().await;
+        cluster.get_node(3).drain().await;
+        let namespace = cluster.find_namespace(0);
+        let [entry, other] = [3, 0].map(|index| cluster.create_client(index, &namespace));
+        other.write_value(0).await.unwrap();
+        *cluster.environment.forwarding_delay.lock() = Duration::from_secs(8);
+        let older = start_write(&entry, build_file_save(1, "a"));
+        sleep(Duration::from_millis(700)).await;
+        *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+        cluster.get_node(0).drain().await;
+        other.write_value(2).await.unwrap();
+        let slot = coldtier_storage::keys::compute_slot(&namespace);
+        let is_owner = |&i: &usize| cluster.get_cluster(i).get_activation_time(slot).is_some();
+        let owner_index = (1..3).find(is_owner).unwrap();
+        cluster.get_node(owner_index).drain().await;
+        cluster.start_nodes(4..5);
+        cluster.wait_until(|| cluster.list_members().contains(&4)).await;
+        cluster.get_node(3 - owner_index).drain().await;
+        assert_eq!(older.await.unwrap(), Err("overloaded".into()), "node {late_index} trails");
+        assert_eq!(other.read_value().await, Ok(2));
+    }
+}
+
 /// A node's wall clock counts from its start, so that of `late_index` trails the others by `lag`.
 async fn start_cluster_with_offset(late_index: usize, lag: Duration) -> (TestCluster, [Client; 3]) {
     let mut cluster = TestCluster::new(0);
