@@ -7,7 +7,7 @@ The bound is 768 MiB, or 576 MiB for the connections, whose node has a cache of 
 
 | Workload | Before | After | Cause | Fix |
 |---|--:|--:|---|---|
-| A write of 250 MB | 861 | 685 | It held its body, its parsed rows and their bound copies at once | Binding frees each parsed upsert |
+| A write of 250 MB, in most runs | 861 | 685 | It held its body, its parsed rows and their bound copies at once | Binding frees each parsed upsert |
 | A write of 7.5 million short strings | 832 | 605 | Likewise | Likewise |
 | 12,000 unfinished uploads of 100 kB | 725 | 439 | Each read that fills a connection's buffer doubles it, up to 64 KiB | Above 2,048 connections, a read has at most 4 KiB |
 

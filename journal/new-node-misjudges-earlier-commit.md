@@ -11,6 +11,8 @@ The new node knew only its direct predecessor, whose clock was 2 to 4 s ahead an
 **Fix.** The time before a node's first routing map counts as one more tenure with an unknown owner, like a map version that it has skipped.
 
 **Limit.** That tenure ends at the first map, and assumes no more lag than a known peer has. Adding the lease period or the 10 s of an unmeasured clock would
-refuse slow writes in ordinary deploys, so neither was built. The README lists the remainder with the other unmeasured clocks, whose expected failure it shares.
+refuse slow writes in ordinary deploys, so neither was built. A node that knows no tenure of the slot still uses its own clock.
+The remainder is a known issue without a test: in the test cluster, the clock of a new node always trails the others.
 
-**Test.** `new_node_does_not_judge_an_earlier_commit_by_its_predecessors_clock`.
+**Test.** `new_node_does_not_judge_an_earlier_commit_by_its_predecessors_clock`. Its first version drained the predecessor and passed without the fix,
+since an owner that is already active also considers its own clock.

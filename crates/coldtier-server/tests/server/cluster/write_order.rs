@@ -266,7 +266,9 @@ async fn new_node_does_not_judge_an_earlier_commit_by_its_predecessors_clock() {
         cluster.get_node(owner_index).drain().await;
         cluster.start_nodes(4..5);
         cluster.wait_until(|| cluster.list_members().contains(&4)).await;
-        cluster.get_node(3 - owner_index).drain().await;
+        // The write reaches node 4 while that waits for the lease of its predecessor.
+        sleep(Duration::from_secs(2)).await;
+        cluster.kill_node(3 - owner_index);
         assert_eq!(older.await.unwrap(), Err("overloaded".into()), "node {late_index} trails");
         assert_eq!(other.read_value().await, Ok(2));
     }
