@@ -73,6 +73,11 @@ impl PeerClocks {
         })
     }
 
+    /// Returns the time by which the wall clock of `peer` is ahead of this node's, or 0 if unknown.
+    pub(crate) fn estimate_offset_ms(&self, peer: Incarnation) -> i64 {
+        self.0.lock().get(&peer).map_or(0, |offset| offset.min_ms.midpoint(offset.max_ms))
+    }
+
     /// Returns the most by which the wall clock of `peer` trails this node's, if that was measured
     /// recently. It is negative for a clock that is ahead.
     pub(crate) fn get_lag_ms(&self, peer: Incarnation, now: Instant) -> Option<i64> {
@@ -101,8 +106,7 @@ impl Cluster {
     /// Returns the time on the wall clock of `member`, or on this node's if its offset is unknown.
     /// [`Self::is_available`] measures it.
     pub fn estimate_unix_time_ms(&self, member: &Member) -> i64 {
-        let offset = self.context.peers.clocks.0.lock().get(&member.incarnation).copied();
-        let offset_ms = offset.map_or(0, |offset| offset.min_ms.midpoint(offset.max_ms));
+        let offset_ms = self.context.peers.clocks.estimate_offset_ms(member.incarnation);
         self.context.runtime.get_unix_time_ms().saturating_add(offset_ms)
     }
 }

@@ -1,13 +1,15 @@
 //! Converts the time that a former owner has stored in a head to this node's monotonic clock.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
+use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
-use crate::clocks::ReportedClockOffset;
+use crate::clocks::{PeerClocks, ReportedClockOffset};
 use crate::map::{Incarnation, Member, RoutingMap};
+use crate::state::State;
 use crate::timing::LEASE_DURATION;
 
 /// Every write that has waited since a tenure ended has passed its deadline after this time.
@@ -20,8 +22,36 @@ struct FormerTenure {
     slot_index: usize,
     /// `None` for the tenures of a map version that this node has skipped.
     owner: Option<Incarnation>,
+    /// The tenure began at this epoch or later.
+    epoch: u64,
     /// No commit of the tenure began later.
     ended_at: Instant,
+}
+
+impl FormerTenure {
+    /// Returns the most by which the clock of the owner may trail this node's.
+    fn estimate_lag_ms(&self, state: &State, clocks: &PeerClocks, now: Instant) -> i64 {
+        let largest_lag_ms = clocks.get_largest_lag_ms(now);
+        let get_lag_ms = |owner| match owner == state.identity.incarnation {
+            true => 0,
+            false => (clocks.get_lag_ms(owner, now))
+                .unwrap_or(largest_lag_ms.max(UNMEASURED_LAG.as_millis() as i64)),
+        };
+        match self.owner {
+            Some(owner) => get_lag_ms(owner),
+            None => (state.map.get_members().iter())
+                .map(|member| get_lag_ms(member.incarnation))
+                .fold(largest_lag_ms, i64::max),
+        }
+    }
+}
+
+/// The tenures of a slot that have ended while a write waited in its forwarder.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportedTenures {
+    first_epoch: u64,
+    /// The most by which the clock of one of their owners may trail the receiver's.
+    lag_ms: i64,
 }
 
 /// The tenures that have ended recently, oldest first.
@@ -29,6 +59,8 @@ struct FormerTenure {
 pub(crate) struct FormerOwners {
     tenures: VecDeque<FormerTenure>,
     first_map_at: Option<Instant>,
+    /// By slot index, the largest reported lag of the tenures that precede the first map.
+    reported_lags_ms: BTreeMap<usize, i64>,
 }
 
 impl FormerOwners {
@@ -48,16 +80,25 @@ impl FormerOwners {
         let earlier_process = (old.get_members().iter())
             .find(|member| member.address == address && member.incarnation != incarnation)
             .map(|member| member.incarnation);
-        let ended_at = now + LEASE_DURATION;
+        let (ended_at, next_epoch) = (now + LEASE_DURATION, old.get_epoch() + 1);
         for (slot_index, (old, new)) in old.get_slots().iter().zip(new.get_slots()).enumerate() {
             if old.owner.is_some() && old != new {
                 let ended_at = if old.owner == earlier_process { first_map_at } else { ended_at };
-                self.tenures.push_back(FormerTenure { slot_index, owner: old.owner, ended_at });
+                let (owner, epoch) = (old.owner, old.epoch);
+                self.tenures.push_back(FormerTenure { slot_index, owner, epoch, ended_at });
             }
             if new.previous_epoch > old.epoch {
-                self.tenures.push_back(FormerTenure { slot_index, owner: None, ended_at });
+                let (owner, epoch) = (None, next_epoch);
+                self.tenures.push_back(FormerTenure { slot_index, owner, epoch, ended_at });
             }
         }
+    }
+
+    /// Returns the recent tenures of a slot, latest first.
+    fn list_tenures(&self, slot_index: usize, now: Instant) -> impl Iterator<Item = &FormerTenure> {
+        (self.tenures.iter().rev())
+            .take_while(move |tenure| now - tenure.ended_at < TENURE_RETENTION)
+            .filter(move |tenure| tenure.slot_index == slot_index)
     }
 }
 
@@ -71,11 +112,40 @@ impl Cluster {
     ) -> Option<ReportedClockOffset> {
         let (now, state) = (self.context.runtime.now(), self.context.state.read());
         let slot_index = state.map.get_slot_index(key_slot);
-        let tenures = state.former_owners.tenures.iter().rev();
-        let former_owner = (tenures.take_while(|tenure| now - tenure.ended_at < TENURE_RETENTION))
-            .filter(|tenure| tenure.slot_index == slot_index)
+        let former_owner = (state.former_owners.list_tenures(slot_index, now))
             .find_map(|tenure| tenure.owner.filter(|&peer| !state.map.has_member(peer)))?;
         self.context.peers.clocks.report_offset(former_owner, owner.incarnation, now)
+    }
+
+    /// Describes to `owner` the tenures of the slot that may have committed after `routed_at`.
+    pub fn report_tenures(
+        &self,
+        key_slot: u16,
+        routed_at: Instant,
+        owner: &Member,
+    ) -> Option<ReportedTenures> {
+        let (now, state) = (self.context.runtime.now(), self.context.state.read());
+        let clocks = &self.context.peers.clocks;
+        let list_tenures = || {
+            (state.former_owners.list_tenures(state.map.get_slot_index(key_slot), now))
+                .filter(|tenure| tenure.ended_at > routed_at)
+        };
+        let first_epoch = list_tenures().map(|tenure| tenure.epoch).min()?;
+        let lag_ms =
+            list_tenures().map(|tenure| tenure.estimate_lag_ms(&state, clocks, now)).max()?;
+        let owner_offset_ms = clocks.estimate_offset_ms(owner.incarnation);
+        Some(ReportedTenures { first_epoch, lag_ms: lag_ms.saturating_add(owner_offset_ms) })
+    }
+
+    /// Adopts `report` if it includes a tenure from before this node's first map.
+    pub fn record_tenures(&self, key_slot: u16, report: ReportedTenures) {
+        let (now, mut state) = (self.context.runtime.now(), self.context.state.write());
+        let slot_index = state.map.get_slot_index(key_slot);
+        let owners = &mut state.former_owners;
+        if owners.list_tenures(slot_index, now).all(|tenure| tenure.epoch > report.first_epoch) {
+            let lag_ms = owners.reported_lags_ms.entry(slot_index).or_default();
+            *lag_ms = report.lag_ms.max(*lag_ms);
+        }
     }
 
     /// Returns the latest time at which a recent former owner of the slot can have read
@@ -84,23 +154,39 @@ impl Cluster {
         let (runtime, clocks) = (&self.context.runtime, &self.context.peers.clocks);
         let (now, now_ms) = (runtime.now(), runtime.get_unix_time_ms());
         let state = self.context.state.read();
-        let largest_lag_ms = clocks.get_largest_lag_ms(now);
-        let convert_time = |tenure: &FormerTenure| {
-            let lag_ms = match tenure.owner {
-                Some(owner) if owner == state.identity.incarnation => 0,
-                Some(owner) => (clocks.get_lag_ms(owner, now))
-                    .unwrap_or(largest_lag_ms.max(UNMEASURED_LAG.as_millis() as i64)),
-                None => largest_lag_ms,
-            };
+        let convert_time = |lag_ms: i64, ended_at: Instant| {
             let age_ms = now_ms.saturating_sub(unix_time_ms).saturating_sub(lag_ms);
-            (now - Duration::from_millis(age_ms.max(0) as u64)).min(tenure.ended_at)
+            (now - Duration::from_millis(age_ms.max(0) as u64)).min(ended_at)
         };
-        let slot_index = state.map.get_slot_index(key_slot);
-        let tenures = state.former_owners.tenures.iter();
-        let time =
-            tenures.filter(|tenure| tenure.slot_index == slot_index).map(convert_time).max()?;
-        // The commit may also stem from a tenure that ended before this process read its first map.
-        let ended_at = state.former_owners.first_map_at?;
-        Some(time.max(convert_time(&FormerTenure { slot_index, owner: None, ended_at })))
+        let (owners, slot_index) = (&state.former_owners, state.map.get_slot_index(key_slot));
+        let first_map_at = owners.first_map_at?;
+        let reported_time = (owners.reported_lags_ms.get(&slot_index))
+            .map(|&lag_ms| convert_time(lag_ms, first_map_at + LEASE_DURATION));
+        let time = (owners.tenures.iter().filter(|tenure| tenure.slot_index == slot_index))
+            .map(|tenure| {
+                convert_time(tenure.estimate_lag_ms(&state, clocks, now), tenure.ended_at)
+            })
+            .chain(reported_time)
+            .max()?;
+        // The commit may also stem from an unreported tenure that precedes the first map.
+        Some(time.max(convert_time(clocks.get_largest_lag_ms(now), first_map_at)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::tests::create_map;
+
+    #[test]
+    fn skipped_tenure_may_belong_to_a_member_with_an_unmeasured_clock() {
+        let (map, now) = (create_map(8, 3), Instant::from_origin(Duration::ZERO));
+        let members = map.get_members().to_vec();
+        let (state, clocks) = (State::new(members[0].clone(), map, now), PeerClocks::default());
+        let tenure = FormerTenure { slot_index: 0, owner: None, epoch: 1, ended_at: now };
+        clocks.record_reading(members[1].incarnation, 0, (500, 500), now);
+        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now), 10_000);
+        clocks.record_reading(members[2].incarnation, 0, (700, 700), now);
+        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now), 700);
     }
 }

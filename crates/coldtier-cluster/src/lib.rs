@@ -37,6 +37,7 @@ mod wire;
 pub use authentication::{ControlToken, PeerRejection, PeerRequest, REJECTION_HEADER};
 pub use clocks::ReportedClockOffset;
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
+pub use former_owners::ReportedTenures;
 pub use forwarded_writes::WriteRegistration;
 pub use map::{
     Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer,

@@ -138,6 +138,8 @@ struct OrderState {
     untracked_write_at: Instant,
     /// The version up to which these three fields cover the writes.
     snapshot_version: u64,
+    /// The wall-clock time from which `untracked_write_at` was converted.
+    untracked_time_ms: Option<i64>,
     /// When this node, as the owner, last applied a write.
     applied_at: Instant,
     protected: Vec<ProtectedWrite>,
@@ -476,10 +478,17 @@ impl WritePosition {
     /// Fails unless the write may be the next one that a group applies to `base`.
     pub(super) fn check_order(&self, scope: &CommitScope<'_>, base: &Head) -> CommitResult<()> {
         let state = &mut *self.order.state.lock();
-        if base.log.snapshot_version > state.snapshot_version {
-            let written_at = self.order.estimate_write_time(scope, base);
-            state.untracked_write_at = state.untracked_write_at.max(written_at);
+        let is_untracked = base.log.snapshot_version > state.snapshot_version;
+        if is_untracked {
+            state.untracked_time_ms = Some(handover::get_write_time_ms(scope, base));
             state.snapshot_version = base.log.snapshot_version;
+        }
+        // The forwarder of a delayed write may have reported a clock since the last conversion.
+        if (is_untracked || self.order.created_at - self.key.0 > REORDERING_TOLERANCE)
+            && let Some(time_ms) = state.untracked_time_ms
+        {
+            let written_at = self.order.estimate_write_time(scope, time_ms);
+            state.untracked_write_at = state.untracked_write_at.max(written_at);
         }
         self.check_footprint(scope, state)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
-use coldtier_cluster::{Incarnation, Member, ReportedClockOffset, TransportError};
+use coldtier_cluster::{Incarnation, Member, ReportedClockOffset, ReportedTenures, TransportError};
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,9 @@ pub(super) struct ForwardedWrite {
     /// Lets the owner date the last commit of its predecessor.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) former_owner_clock: Option<ReportedClockOffset>,
+    /// Lets the owner date a commit from before its start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) former_tenures: Option<ReportedTenures>,
 }
 
 /// A client's connection, and whether a write arrived on it before the previous response.

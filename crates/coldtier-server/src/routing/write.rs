@@ -184,6 +184,7 @@ impl Routing {
             pipeline,
             requires_confirmation,
             former_owner_clock: self.cluster.report_former_owner_clock(request.key_slot, owner),
+            former_tenures: self.cluster.report_tenures(request.key_slot, arrival.routed_at, owner),
         };
         let header =
             ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
@@ -348,6 +349,9 @@ impl Routing {
         if slot.epoch != header.tenure_epoch || slot.owner != Some(self.cluster.get_incarnation()) {
             return Err(OwnershipError::NotOwner);
         }
+        write
+            .former_tenures
+            .inspect(|&report| self.cluster.record_tenures(request.key_slot, report));
         let (commit_id, guard) = (write.commit_id, Arc::new(guard));
         let options = WriteOptions {
             commit_id,

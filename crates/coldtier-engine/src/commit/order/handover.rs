@@ -17,16 +17,19 @@ use crate::{Engine, EngineError, Result, WriteArrival};
 /// newer writes wait this long for a returned one. The rest covers clocks and a group's application.
 const RETURNED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Returns the time of the last write of `head`, on the wall clock of the node that committed it.
+pub(super) fn get_write_time_ms(scope: &CommitScope<'_>, head: &Head) -> i64 {
+    match &head.contents {
+        Some(contents) => contents.updated_at_ms,
+        None => get_latest_write_time_ms(&head.log, scope.engine.runtime.get_unix_time_ms()),
+    }
+}
+
 impl NamespaceOrder {
-    /// Converts the time of the last write of `head`, which this order has not tracked, to this
-    /// node's monotonic clock.
-    pub(super) fn estimate_write_time(&self, scope: &CommitScope<'_>, head: &Head) -> Instant {
+    /// Converts the `time_ms` of a write that this order has not tracked to this node's monotonic clock.
+    pub(super) fn estimate_write_time(&self, scope: &CommitScope<'_>, time_ms: i64) -> Instant {
         let (Engine { runtime, ownership, .. }, slot) = (&**scope.engine, scope.namespace.slot);
         let (now, now_ms) = (runtime.now(), runtime.get_unix_time_ms());
-        let time_ms = match &head.contents {
-            Some(contents) => contents.updated_at_ms,
-            None => get_latest_write_time_ms(&head.log, now_ms),
-        };
         let activated_at = ownership.get_activation_time(slot).unwrap_or(now);
         let local_time = now - Duration::from_millis(now_ms.saturating_sub(time_ms).max(0) as u64);
         // This node may have committed the write itself, before this order was created.

@@ -36,6 +36,7 @@ pub(crate) struct TestCluster {
     pub(crate) configure_node: Box<dyn Fn(&mut NodeConfig)>,
     nodes: BTreeMap<usize, (Node, Arc<Process>)>,
     next_seed: u64,
+    started_clocks: BTreeMap<usize, VirtualPlatform>,
 }
 
 impl TestCluster {
@@ -44,6 +45,7 @@ impl TestCluster {
             environment: Arc::default(),
             configure_node: Box::new(|_| ()),
             slot_count: SLOT_COUNT,
+            started_clocks: BTreeMap::new(),
             nodes: BTreeMap::new(),
             next_seed: seed << 32,
         }
@@ -68,6 +70,14 @@ impl TestCluster {
         indexes.for_each(|index| self.start_named_node(index, &format_address(index)));
     }
 
+    /// Makes the clocks of these nodes count from now, instead of from their start.
+    pub(crate) fn start_clocks(&mut self, indexes: Range<usize>) {
+        for index in indexes {
+            self.next_seed += 1;
+            self.started_clocks.insert(index, VirtualPlatform::new(self.next_seed));
+        }
+    }
+
     pub(crate) fn start_named_node(&mut self, index: usize, name: &str) {
         self.next_seed += 1;
         let (address, process) = (format_address(index), Arc::<Process>::default());
@@ -75,7 +85,9 @@ impl TestCluster {
         config.cluster.name = name.to_owned();
         config.cluster.slot_count = NonZeroU16::new(self.slot_count).unwrap();
         (self.configure_node)(&mut config);
-        let platform = ProcessPlatform(VirtualPlatform::new(self.next_seed), process.clone());
+        let platform = (self.started_clocks.remove(&index))
+            .unwrap_or_else(|| VirtualPlatform::new(self.next_seed));
+        let platform = ProcessPlatform(platform, process.clone());
         let runtime = Runtime::new(platform);
         let endpoint = Arc::new(Endpoint {
             runtime: runtime.clone(),

@@ -244,9 +244,61 @@ async fn delayed_write_does_not_follow_a_newer_one_after_two_moves() {
     assert_eq!(other.read_value().await, Ok(2));
 }
 
-/// A known issue: the new node applies the older write.
+/// Returns the result of a write that waits in node 3 while its namespace moves from node 0 through
+/// nodes 1 and 2 to node 4, which starts only then. The second owner may commit a newer write.
+async fn delay_write_until_new_node(
+    cluster: &mut TestCluster,
+    has_newer_write: bool,
+) -> Result<(), String> {
+    cluster.get_node(3).drain().await;
+    let namespace = cluster.find_namespace(0);
+    let [entry, other] = [3, 0].map(|index| cluster.create_client(index, &namespace));
+    other.send_write(build_file_save(1, "a")).await.unwrap();
+    *cluster.environment.forwarding_delay.lock() = Duration::from_secs(8);
+    let older = start_write(&entry, build_file_save(1, "a"));
+    sleep(Duration::from_millis(700)).await;
+    *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+    cluster.get_node(0).drain().await;
+    let slot = coldtier_storage::keys::compute_slot(&namespace);
+    let is_owner = |&i: &usize| cluster.get_cluster(i).get_activation_time(slot).is_some();
+    cluster.wait_until(|| (1..3).any(|index| is_owner(&index))).await;
+    let owner_index = (1..3).find(is_owner).unwrap();
+    if has_newer_write {
+        other.write_value(2).await.unwrap();
+    }
+    cluster.get_node(owner_index).drain().await;
+    cluster.kill_node(owner_index);
+    cluster.start_nodes(4..5);
+    cluster.wait_until(|| cluster.list_members().contains(&4)).await;
+    cluster.get_node(3 - owner_index).drain().await;
+    cluster.kill_node(3 - owner_index);
+    // Node 4 reads the head for this write, before it learns of the older one.
+    let direct = cluster.create_client(4, &namespace);
+    direct.send_write(json!({"upsert_rows": [{"id": 2, "path": "b"}]})).await.unwrap();
+    assert!(!older.is_finished());
+    older.await.unwrap().map(drop)
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "node 2 trails")]
+async fn new_node_allows_for_the_trailing_clock_of_an_owner_from_before_its_start() {
+    for (late_index, lag_seconds, has_newer_write) in
+        [(1, 0, false), (1, 0, true), (1, 5, true), (2, 5, true)]
+    {
+        let mut cluster = TestCluster::new(0);
+        cluster.start_clocks(0..5);
+        sleep(Duration::from_secs(lag_seconds)).await;
+        cluster.start_clocks(late_index..late_index + 1);
+        cluster.start_nodes(0..4);
+        cluster.wait_until_converged().await;
+        sleep(Duration::from_secs(60)).await;
+        let result = delay_write_until_new_node(&mut cluster, has_newer_write).await;
+        let expected = if has_newer_write { Err("overloaded".into()) } else { Ok(()) };
+        assert_eq!(result, expected, "node {late_index} trails by {lag_seconds} s");
+    }
+}
+
+/// The write also arrives before the origin of the new node's monotonic clock.
+#[tokio::test(start_paused = true)]
 async fn new_node_does_not_judge_an_earlier_commit_by_its_predecessors_clock() {
     for late_index in [1, 2] {
         let (mut cluster, _) = start_cluster_with_offset(late_index, Duration::from_secs(5)).await;
