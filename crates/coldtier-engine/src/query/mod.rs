@@ -93,7 +93,7 @@ impl Engine {
                     if current.head.log.snapshot_version != version {
                         return Err(EngineError::SnapshotLacksIndex(version, attribute.clone()));
                     }
-                    self.snapshot_pins.insert_pin(name, current, self.runtime.now());
+                    self.renew_pin(name, version, current)?;
                     continue;
                 }
             }

@@ -29,6 +29,8 @@ pub(crate) struct SnapshotPins(Mutex<VecDeque<SnapshotPin>>);
 struct SnapshotPin {
     name: NamespaceName,
     stored: Arc<StoredHead>,
+    /// The activation of the pin's tenure. Before a later tenure, another owner may have purged.
+    activated_at: Instant,
     expires_at: Instant,
     /// The latest expiry that the erasure deadline allows, once a newer head has replaced `stored`.
     expires_at_max: Option<Instant>,
@@ -43,21 +45,29 @@ impl SnapshotPins {
         self.0.lock().retain(|pin| pin.name != *name);
     }
 
-    fn find_head(
+    /// Pins `current` if it has `version`, and otherwise renews the pin of that version from the tenure
+    /// with `activated_at`. Returns the pinned head.
+    fn insert_pin(
         &self,
         name: &NamespaceName,
         version: u64,
+        current: Arc<StoredHead>,
+        activated_at: Instant,
         now: Instant,
     ) -> Option<Arc<StoredHead>> {
-        let pins = self.0.lock();
-        let pin =
-            pins.iter().find(|pin| pin.has_snapshot(name, version) && pin.expires_at > now)?;
-        Some(pin.stored.clone())
-    }
-
-    pub(super) fn insert_pin(&self, name: &NamespaceName, stored: Arc<StoredHead>, now: Instant) {
-        let version = stored.head.log.snapshot_version;
         let mut pins = self.0.lock();
+        let is_valid = |pin: &&SnapshotPin| {
+            pin.has_snapshot(name, version)
+                && pin.expires_at > now
+                && pin.stored.head.log.incarnation == current.head.log.incarnation
+                // A release by the previous owner makes an activation earlier.
+                && pin.activated_at >= activated_at
+        };
+        // The heads of one version give the same answers, and the current one retains no garbage.
+        let stored = match current.head.log.snapshot_version == version {
+            true => current,
+            false => pins.iter().find(is_valid)?.stored.clone(),
+        };
         let is_same_head = |pin: &&SnapshotPin| {
             pin.name == *name && pin.stored.head.log.sequence == stored.head.log.sequence
         };
@@ -68,7 +78,9 @@ impl SnapshotPins {
         while let Some(evicted) = pins.pop_front_if(|_| byte_count >= PINNED_BYTES_MAX) {
             byte_count -= evicted.count_bytes();
         }
-        pins.push_back(SnapshotPin { name: name.clone(), stored, expires_at, expires_at_max });
+        let (name, pinned) = (name.clone(), stored.clone());
+        pins.push_back(SnapshotPin { name, stored, activated_at, expires_at, expires_at_max });
+        Some(pinned)
     }
 
     /// Returns the objects that pins on the given `incarnation` of namespace `name` protect.
@@ -136,11 +148,12 @@ impl Engine {
         Some(objects.iter().map(|object| object.get_key(name)).collect())
     }
 
-    /// Fails unless this node is the one that holds the pins of namespace `name`.
-    fn check_pin_ownership(&self, name: &NamespaceName) -> Result<()> {
+    /// Fails unless this node is the one that holds the pins of namespace `name`. Returns the
+    /// activation of its tenure.
+    fn check_pin_ownership(&self, name: &NamespaceName) -> Result<Instant> {
         let message = "the namespace's owner, which holds its pinned snapshots, does not answer";
         match self.ownership.get_confirmed_period(name.compute_slot()) {
-            Some(_) => Ok(()),
+            Some(period) => Ok(period.start),
             None => Err(OwnershipError::Unavailable(message.into()).into()),
         }
     }
@@ -154,17 +167,11 @@ impl Engine {
         current: Arc<StoredHead>,
     ) -> Result<Arc<StoredHead>> {
         current.head.get_contents(name)?;
-        let (now, incarnation) = (self.runtime.now(), current.head.log.incarnation);
-        // The heads of one version give the same answers, and the current one retains no garbage.
-        let stored = Some(current)
-            .filter(|current| current.head.log.snapshot_version == version)
-            .or_else(|| self.snapshot_pins.find_head(name, version, now))
-            .filter(|stored| stored.head.log.incarnation == incarnation);
-        let Some(stored) = stored else {
-            self.check_pin_ownership(name)?;
-            return Err(EngineError::SnapshotExpired(version));
+        let activated_at = match self.check_pin_ownership(name) {
+            Err(_) if current.head.log.snapshot_version == version => return Ok(current),
+            result => result?,
         };
-        self.snapshot_pins.insert_pin(name, stored.clone(), now);
-        Ok(stored)
+        (self.snapshot_pins.insert_pin(name, version, current, activated_at, self.runtime.now()))
+            .ok_or(EngineError::SnapshotExpired(version))
     }
 }

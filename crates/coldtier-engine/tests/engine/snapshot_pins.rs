@@ -42,13 +42,32 @@ async fn a_new_owner_serves_a_snapshot_only_if_it_was_current() {
     second.write_rows(create_upsert(0..400)).await.unwrap();
     assert_eq!(second.query_ids(pinned).await.unwrap().len(), 300);
 
-    let third = second.fail_over().await;
+    let third = second.start_peer(create_config()).activate().await;
     assert_expired(&third, pinned).await;
-    // The new owner collects the objects of the pin that the former owner still holds.
+    // The new owner collects the objects of the pin before the former owner has noticed the move.
     third.write_rows(create_upsert(0..1)).await.unwrap();
     sleep_seconds(200).await;
     second.engine.drop_caches().await;
     assert_expired(&second, pinned).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_of_a_former_owner_serves_no_purged_row() {
+    let first = TestNode::start_owner().await;
+    first.write_rows(create_upsert(0..2)).await.unwrap();
+    let version = first.engine.pin_snapshot(&first.name).await.unwrap().snapshot_version;
+    let pinned = Consistency { pinned_version: Some(version), ..Consistency::default() };
+    let reader = first.start_peer(create_config());
+    assert_eq!(reader.query_ids(pinned).await.unwrap(), [0, 1]);
+    let second = first.fail_over().await;
+    second.write_rows(create_delete(0..1)).await.unwrap();
+    second.engine.purge_namespace(&second.name).await.unwrap();
+    second.revoke_lease();
+    for node in [first, reader] {
+        let result = node.query_ids(pinned).await;
+        assert!(matches!(result, Err(EngineError::Ownership(_))), "{result:?}");
+        assert_expired(&node.activate().await, pinned).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
