@@ -238,6 +238,8 @@ pub struct ResultRow {
     pub attributes: NamedValues,
     /// In a result of very many values, this holds all of them but the vectors.
     pub packed_attributes: Option<crate::segment::PackedValues>,
+    /// Further attributes: the arrays that would take too much memory if they were decoded.
+    pub packed_arrays: Vec<crate::segment::PackedArray>,
     /// The result of each [`ComputedAttribute::Highlight`], with its label.
     pub highlights: Vec<(String, Vec<super::Fragment>)>,
 }

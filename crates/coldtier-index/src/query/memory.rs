@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::TryFutureExt;
 
-use super::context::Context;
+use super::context::{AttributeRef, Context};
 use super::score::SharedColumns;
 use crate::model::bind::ExpressionSize;
 use crate::model::limits::{RESULT_BYTES_MAX, RESULT_OVERHEAD_BYTES_MAX, WORKING_BYTES_MAX};
 use crate::model::{IndexError, NamedValues, Result, ResultRow, Value};
 use crate::plan::try_join_all;
-use crate::segment::{PackedValues, ValuePacker};
+use crate::segment::{PackedArray, PackedValues, Row, ValuePacker};
 
 /// Raises [`WORKING_BYTES_MAX`], so that a few columns or 256 row sets fit in any namespace.
 const WORKING_BYTES_PER_ROW: usize = 32;
@@ -26,6 +26,9 @@ const ROUND_ROW_BYTES_MAX: usize = 128 << 20;
 
 /// Beyond this overhead of a result, its further rows are packed.
 const UNPACKED_OVERHEAD_BYTES_MAX: usize = 32 << 20;
+
+/// Arrays up to this length are always decoded. Those of one row take at most 16 MiB.
+const DECODED_ARRAY_LENGTH: usize = 512;
 
 /// The state that all subqueries of a request share.
 #[derive(Default)]
@@ -49,7 +52,7 @@ impl Context<'_> {
     pub(super) fn count_result_overhead(self, name: &str, value: &Value) -> Result<()> {
         let size = value.get_overhead_size(name);
         let total = self.memory.result_overhead_bytes.fetch_add(size, Ordering::Relaxed) + size;
-        check_result_size(total, RESULT_OVERHEAD_BYTES_MAX, " of names and structure")
+        check_result_overhead(total)
     }
 
     pub(super) fn is_result_large(self) -> bool {
@@ -68,6 +71,32 @@ impl Context<'_> {
             .result_overhead_bytes
             .fetch_sub(others.iter().map(count_saving).sum(), Ordering::Relaxed);
         (row.attributes, row.packed_attributes) = (vectors, Some(packer.pack_values(others)));
+    }
+
+    /// Packs `attribute` of `row`, if it is an array whose decoded form would make the result large.
+    pub(super) fn pack_long_array(
+        self,
+        row: &Row<'_>,
+        attribute: AttributeRef<'_>,
+    ) -> Result<Option<PackedArray>> {
+        let overhead = self.memory.result_overhead_bytes.load(Ordering::Relaxed);
+        let free_length = UNPACKED_OVERHEAD_BYTES_MAX.saturating_sub(overhead) / size_of::<Value>();
+        PackedArray::pack_attribute(
+            row,
+            (attribute.name, attribute.get_definition()?.id),
+            free_length.max(DECODED_ARRAY_LENGTH),
+            |element| attribute.widen_value(element),
+        )
+    }
+
+    /// Counts the packed arrays of a complete `row`. They may take a result that is not large yet
+    /// beyond the limit of its structure, so that every stored row can be returned.
+    pub(super) fn count_packed_arrays(self, row: &ResultRow) -> Result<()> {
+        let size: usize = row.packed_arrays.iter().map(PackedArray::get_overhead_size).sum();
+        match self.memory.result_overhead_bytes.fetch_add(size, Ordering::Relaxed) {
+            ..=UNPACKED_OVERHEAD_BYTES_MAX => Ok(()),
+            previous => check_result_overhead(previous + size),
+        }
     }
 
     pub(super) fn count_result_bytes(self, size: usize) -> Result<()> {
@@ -169,6 +198,10 @@ pub(super) fn check_working_size(size: usize, size_max: usize) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+fn check_result_overhead(size: usize) -> Result<()> {
+    check_result_size(size, RESULT_OVERHEAD_BYTES_MAX, " of names and structure")
 }
 
 fn check_result_size(size: usize, size_max: usize, description: &str) -> Result<()> {

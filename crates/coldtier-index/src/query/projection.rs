@@ -10,7 +10,7 @@ use super::score::Scorer;
 use super::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
 use crate::model::{
     AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Ranking, Result, ResultRow,
-    RowQuery, Schema, Value, VectorType,
+    RowQuery, Schema, Value, ValueType, VectorType,
 };
 use crate::plan::try_join_all;
 use crate::segment::{Row, ValuePacker};
@@ -79,7 +79,7 @@ impl<'a> Projector<'a> {
     fn add_attributes(
         &self,
         context: Context<'_>,
-        (index, ResultRow { attributes, highlights, .. }): (usize, &mut ResultRow),
+        (index, ResultRow { attributes, packed_arrays, highlights, .. }): (usize, &mut ResultRow),
         rows: &[Row<'_>],
         columns: &[Vec<StoredValue<'_>>],
         computed: &[Vec<Option<f64>>],
@@ -87,15 +87,24 @@ impl<'a> Projector<'a> {
         let existing_count = attributes.len();
         let is_new = |attributes: &NamedValues, name: &str| {
             attributes[..existing_count].iter().all(|(existing, _)| existing != name)
+                && packed_arrays.iter().all(|existing| existing.name != name)
         };
+        let mut new_arrays = Vec::new();
         for (position, attribute) in self.stored.iter().enumerate() {
+            if !is_new(attributes, attribute.name) {
+                continue;
+            }
             let decode_value = || match columns.get(position) {
                 Some(column) => column[index].decode_value(),
                 None => rows[index].get_value(attribute.get_definition()?.id),
             };
-            if is_new(attributes, attribute.name)
-                && let Some(mut value) = decode_value()?
+            if matches!(attribute.value_type, ValueType::Array(_))
+                && let Some(row) = rows.get(index)
+                && let Some(array) = context.pack_long_array(row, *attribute)?
             {
+                context.count_result_bytes(array.logical_size)?;
+                new_arrays.push(array);
+            } else if let Some(mut value) = decode_value()? {
                 if let Value::Array(elements) = &mut value {
                     elements.shrink_to_fit();
                 }
@@ -119,6 +128,7 @@ impl<'a> Projector<'a> {
                 attributes.push((label.clone(), Value::Float(value)));
             }
         }
+        packed_arrays.extend(new_arrays);
         Ok(())
     }
 }
@@ -212,6 +222,7 @@ async fn read_result_batch(
         score: has_scores.then_some(hit.score),
         attributes: Vec::new(),
         packed_attributes: None,
+        packed_arrays: Vec::new(),
         highlights: Vec::new(),
     };
     let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
@@ -229,6 +240,7 @@ async fn read_result_batch(
         if context.is_result_large() {
             context.pack_attributes(result, &packer);
         }
+        context.count_packed_arrays(result)?;
     }
     Ok(results)
 }

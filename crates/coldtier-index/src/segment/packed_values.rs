@@ -7,8 +7,9 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::Row;
-use super::build::write_row;
-use crate::model::{AttributeId, Id, NamedValues, Value, measure_named_values};
+use super::build::{write_row, write_value};
+use super::row::iter_slices;
+use crate::model::{AttributeId, Id, NamedValues, Result, Value, measure_named_values};
 
 /// The header of a packed value, and its punctuation in JSON.
 const VALUE_OVERHEAD_BYTES: usize = 8;
@@ -41,6 +42,56 @@ impl PackedValues {
             .into_iter()
             .map(|(id, value)| (self.names[id.0 as usize].clone(), value))
             .collect()
+    }
+}
+
+/// A long array of a result row. Only one of its elements is decoded at a time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PackedArray {
+    /// The name of the attribute.
+    pub name: String,
+    elements: Box<[u8]>,
+    element_count: usize,
+    pub(crate) logical_size: usize,
+}
+
+impl PackedArray {
+    /// Returns `None` unless the attribute of `row` is an array with over `length_min` elements.
+    pub(crate) fn pack_attribute(
+        row: &Row<'_>,
+        (name, attribute_id): (&str, AttributeId),
+        length_min: usize,
+        convert_element: impl Fn(Value) -> Value,
+    ) -> Result<Option<Self>> {
+        let Some(payload) = row.find_long_array(attribute_id, length_min)? else { return Ok(None) };
+        let mut elements = Vec::with_capacity(payload.len());
+        let (mut element_count, mut logical_size) = (0, 0);
+        for bytes in iter_slices(payload) {
+            let element = convert_element(row.decode_element(bytes?)?);
+            element_count += 1;
+            logical_size += element.get_logical_size();
+            write_value(&mut elements, &element);
+        }
+        Ok(Some(Self { name: name.into(), elements: elements.into(), element_count, logical_size }))
+    }
+
+    /// Like [`PackedValues::get_overhead_size`].
+    pub(crate) fn get_overhead_size(&self) -> usize {
+        self.name.len() + VALUE_OVERHEAD_BYTES * self.element_count
+    }
+
+    /// Returns the result of [`measure_named_values`] for the array.
+    pub fn get_size(&self) -> usize {
+        self.name.len() + self.logical_size + self.element_count
+    }
+
+    /// Decodes the elements.
+    pub fn iter_elements(&self) -> impl Iterator<Item = Value> {
+        let row = Row::from_uncompressed(Bytes::new());
+        iter_slices(&self.elements).map(move |bytes| {
+            let element = bytes.and_then(|bytes| row.decode_element(bytes));
+            element.expect("this process has encoded the array")
+        })
     }
 }
 

@@ -103,6 +103,19 @@ impl Row<'_> {
         self.find_value(attribute_id)?.map(|bytes| self.decode_value(bytes)).transpose()
     }
 
+    /// Returns the encoded elements of `attribute_id`, if it is an array with over `length_min` of them.
+    pub(super) fn find_long_array(
+        &self,
+        attribute_id: AttributeId,
+        length_min: usize,
+    ) -> Result<Option<&[u8]>> {
+        let Some([tag::ARRAY, payload @ ..]) = self.find_value(attribute_id)? else {
+            return Ok(None);
+        };
+        let is_long = payload.len() > length_min && iter_slices(payload).nth(length_min).is_some();
+        Ok(is_long.then_some(payload))
+    }
+
     /// Returns the table with which the row's strings are compressed.
     pub(crate) fn get_symbols(&self) -> &SymbolTable {
         self.symbols
@@ -165,7 +178,7 @@ impl Row<'_> {
     }
 
     /// Decodes any value but an array, since arrays do not nest.
-    fn decode_element(&self, bytes: &[u8]) -> Result<Value> {
+    pub(super) fn decode_element(&self, bytes: &[u8]) -> Result<Value> {
         let mut decoder = Decoder::new(bytes);
         let [tag] = decoder.read_array()?;
         let payload = decoder.remaining;
@@ -189,6 +202,12 @@ impl Row<'_> {
             _ => return Err(create_corruption_error(format!("unexpected value tag {tag}"))),
         })
     }
+}
+
+/// Splits the `payload` of an array into its encoded elements.
+pub(super) fn iter_slices(payload: &[u8]) -> impl Iterator<Item = Result<&[u8]>> {
+    let mut decoder = Decoder::new(payload);
+    std::iter::from_fn(move || (!decoder.remaining.is_empty()).then(|| decoder.read_slice()))
 }
 
 /// Returns `None` if `value` is not a string.

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::format::{Cell, SourceRow};
 use super::json_lines::parse_cells;
@@ -30,6 +31,11 @@ pub(super) struct ColumnMapping {
     vector_columns: Vec<String>,
 }
 
+/// An element has at least 2 bytes, so the short lists of a row, or the lists of a patch, are within
+/// the values of one write.
+const SHORT_LIST_BYTES_MAX: usize = 1 << 10;
+const PATCH_BYTES_MAX: usize = 4 << 20;
+
 /// A row as the API takes it.
 #[derive(Default)]
 pub(super) struct MappedRow {
@@ -51,6 +57,28 @@ impl MappedRow {
         for (_, offset) in Vec::from_iter(quoted).into_iter().rev() {
             self.json.replace_range(offset..offset + "[]".len(), r#""[]""#);
         }
+    }
+
+    /// Returns the JSON objects of an upsert without the long lists, and of the patches that add them.
+    pub(super) fn split_long_lists(&self) -> Result<Vec<String>> {
+        let values: BTreeMap<String, &RawValue> = serde_json::from_str(&self.json)?;
+        let id = (ID_ATTRIBUTE.to_owned(), values[ID_ATTRIBUTE]);
+        let (mut parts, mut patch_bytes) = (vec![BTreeMap::new()], PATCH_BYTES_MAX);
+        for (name, value) in values {
+            let size = value.get().len();
+            // A vector is a string here, so it stays in the upsert.
+            if !value.get().starts_with('[') || size <= SHORT_LIST_BYTES_MAX {
+                parts[0].insert(name, value);
+                continue;
+            }
+            patch_bytes += size;
+            if patch_bytes > PATCH_BYTES_MAX {
+                parts.push(BTreeMap::from([id.clone()]));
+                patch_bytes = size;
+            }
+            parts.last_mut().expect("it starts with the upsert").insert(name, value);
+        }
+        parts.iter().map(|part| Ok(serde_json::to_string(part)?)).collect()
     }
 
     /// Returns the columns whose value is still `[]`.

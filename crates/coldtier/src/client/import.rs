@@ -121,11 +121,8 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         batch.rows.iter_mut().for_each(|row| row.quote_empty_lists(&text_columns));
         let mut parts = vec![batch];
         while let Some(mut batch) = parts.pop() {
-            let build_body = |options: &str| batch.build_body(options);
-            if let Err(error) = send_write(&client, &namespace, &options, build_body).await {
-                // A node also limits the number of values in a request.
-                let status = get_api_error(&error).map(|error| error.status);
-                if status == Some(StatusCode::PAYLOAD_TOO_LARGE) && batch.rows.len() > 1 {
+            if let Err(error) = send_batch(&client, &namespace, &options, &batch).await {
+                if is_too_large(&error) && batch.rows.len() > 1 {
                     parts.extend([batch.split_off_half(), batch]);
                     continue;
                 }
@@ -159,6 +156,35 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     progress_bar.finish_and_clear();
     print_notice(format_args!("Imported {row_count} rows into {namespace}."));
     Ok(())
+}
+
+/// Upserts the rows of `batch`. A single row that patches have grown beyond one write is restored
+/// with patches.
+async fn send_batch(
+    client: &ApiClient,
+    namespace: &str,
+    options: &Value,
+    batch: &Batch,
+) -> Result<()> {
+    let result = send_write(client, namespace, options, |options| batch.build_body(options)).await;
+    let ([row], true) = (&batch.rows[..], result.as_ref().is_err_and(is_too_large)) else {
+        return result;
+    };
+    let parts = row.split_long_lists()?;
+    let build_body = |options: &str| format!(r#"{{{options}"upsert_rows":[{}]}}"#, parts[0]);
+    send_write(client, namespace, options, build_body).await?;
+    for patch in &parts[1..] {
+        let result = client.send_write(namespace, format!(r#"{{"patch_rows":[{patch}]}}"#).into());
+        result
+            .await
+            .context("the row exceeds one write, and is stored without some of its lists")?;
+    }
+    Ok(())
+}
+
+/// A node limits both the bytes and the number of values of a request.
+fn is_too_large(error: &anyhow::Error) -> bool {
+    get_api_error(error).is_some_and(|error| error.status == StatusCode::PAYLOAD_TOO_LARGE)
 }
 
 /// Sends the body that `build_body` makes of the fields of `options`, each followed by a comma.

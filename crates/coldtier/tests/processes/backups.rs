@@ -226,6 +226,25 @@ async fn default_options_restore_rows_at_the_limits() {
 }
 
 #[tokio::test]
+async fn row_with_more_elements_than_one_write_is_restored() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let rows = json!([{"id": 1, "vector": [1, 2], "tags": ["a"]}, {"id": 2, "vector": [3, 4]}]);
+    let write = json!({"upsert_rows": rows, "distance_metric": "euclidean_squared"});
+    send_request(&shell, "source", &write).await;
+    for name in ["a", "b"] {
+        let schema = json!({name: {"type": "[]bool", "filterable": false}});
+        let patch = json!({"id": 1, name: vec![true; 4_400_000]});
+        send_request(&shell, "source", &json!({"schema": schema, "patch_rows": [patch]})).await;
+    }
+    let expected = shell.get_output("export source");
+    assert_eq!(expected.matches("true").count(), 8_800_000);
+    for name in restore_source(&shell) {
+        assert!(shell.get_output(&format!("export {name}")) == expected, "{name}");
+    }
+}
+
+#[tokio::test]
 async fn imported_empty_lists_do_not_depend_on_the_batch_size() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;

@@ -36,7 +36,7 @@ use self::invert::FieldSource;
 use self::optional_indexes::OPTIONAL_FIELD_SIZE_DIVISOR;
 use self::output::DataWriter;
 use self::patterns::DistinctValues;
-pub(super) use self::row_encoding::write_row;
+pub(super) use self::row_encoding::{write_row, write_value};
 use self::rows::RowWriter;
 use self::scratch_file::ScratchFile;
 use self::spill::SpillBuffer;

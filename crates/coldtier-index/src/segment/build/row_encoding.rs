@@ -23,7 +23,7 @@ pub(in crate::segment) fn write_row<'a>(
 }
 
 /// Appends the length of `value`, its tag and its payload.
-fn write_value(output: &mut Vec<u8>, value: &Value) {
+pub(in crate::segment) fn write_value(output: &mut Vec<u8>, value: &Value) {
     match value {
         Value::Null => write_bytes(output, tag::NULL, &[]),
         Value::Bool(value) => write_integer(output, tag::BOOL, u64::from(*value), &[]),

@@ -11,8 +11,8 @@ use coldtier_index::model::{
     Fragment, Id, NamedValues, QueryResult, ResultRow, Value, Vector, format_datetime, format_uuid,
     measure_named_values,
 };
-use coldtier_index::segment::PackedValues;
-use serde::ser::SerializeMap;
+use coldtier_index::segment::{PackedArray, PackedValues};
+use serde::ser::{SerializeMap, SerializeSeq};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
@@ -88,6 +88,18 @@ fn encode_stored_vector(vector: &Vector) -> String {
     BASE64_STANDARD.encode(bytes)
 }
 
+struct WireArray<'a>(&'a PackedArray);
+
+impl Serialize for WireArray<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sequence = serializer.serialize_seq(None)?;
+        for element in self.0.iter_elements() {
+            sequence.serialize_element(&WireValue(&element, VectorEncoding::Float))?;
+        }
+        sequence.end()
+    }
+}
+
 struct WireObject<'a>(&'a NamedValues);
 
 impl Serialize for WireObject<'_> {
@@ -111,6 +123,9 @@ impl Serialize for WireRow<'_> {
         let unpacked = row.packed_attributes.as_ref().map(PackedValues::unpack_values);
         for (name, value) in row.attributes.iter().chain(unpacked.iter().flatten()) {
             map.serialize_entry(name, &WireValue(value, encoding))?;
+        }
+        for array in &row.packed_arrays {
+            map.serialize_entry(&array.name, &WireArray(array))?;
         }
         for (label, fragments) in &row.highlights {
             map.serialize_entry(label, fragments)?;
@@ -188,6 +203,7 @@ pub(in crate::api) fn get_result_size(outcome: &QueryOutcome) -> usize {
         let packed_size = row.packed_attributes.as_ref().map_or(0, PackedValues::get_size);
         8 + measure_named_values(&row.attributes)
             + packed_size
+            + row.packed_arrays.iter().map(PackedArray::get_size).sum::<usize>()
             + fragments.map(Fragment::get_logical_size).sum::<usize>()
     };
     let sizes = outcome.response.results.iter().map(|result| match result {

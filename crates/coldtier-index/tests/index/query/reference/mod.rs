@@ -156,6 +156,7 @@ impl Reference<'_> {
             let attributes = values.filter(|(_, value)| *value != Value::Null).collect();
             ResultRow {
                 packed_attributes: None,
+                packed_arrays: Vec::new(),
                 id: self.documents[row].id.clone(),
                 score,
                 attributes,

@@ -167,6 +167,26 @@ async fn packed_rows_keep_their_values() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn long_arrays_are_returned_without_being_decoded() {
+    const LENGTH: usize = 1_000_000;
+    let node = TestNode::start().await;
+    let declare = |type_name| json!({"type": type_name, "filterable": false});
+    let words = Vec::from_iter((0..LENGTH).map(|index| format!("word{}", index % 7)));
+    let mut row = json!({"id": 1, "flags": vec![true; 3 * LENGTH], "numbers": vec![7; LENGTH]});
+    row["words"] = json!(words);
+    let schema = json!({"flags": declare("[]bool"), "words": declare("[]string")});
+    node.write(json!({"upsert_rows": [row], "schema": schema})).await;
+    // This widens the stored integers.
+    node.write(json!({"upsert_rows": [{"id": 0, "numbers": vec![0.5; LENGTH / 10]}]})).await;
+    row["numbers"] = json!(vec![7.0; LENGTH]);
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 2, "include_attributes": true});
+    let (response, peak_mib) = measure_peak_memory(node.start_query(&query)).await;
+    assert!(peak_mib <= 100, "{peak_mib} MiB");
+    let body = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    assert!(serde_json::from_slice::<Value>(&body).unwrap()["rows"][1] == row);
+}
+
+#[tokio::test(start_paused = true)]
 async fn unread_responses_stay_within_their_budget() {
     let node = TestNode::start().await;
     let columns = json!({"id": Vec::from_iter(0..100), "bytes": vec!["AAAA".repeat(50_000); 100]});
