@@ -6,5 +6,5 @@
 - **Fix.** A write waits for its turn before it is parsed again. If its group still finds it blocked, it releases the memory and waits again.
 - **Failed attempt.** The first wait alone. A deletion made an earlier write stale a second time, with the same deadlock.
 - **Cost.** A blocked serial write is parsed once more.
-- **What remains.** A serial write keeps its memory after backpressure or a prebuilt patch, so that its rows are not built again. No test has produced a deadlock from that.
+- **What remains.** A serial write keeps its memory after backpressure or a prebuilt patch, so that its rows are not built again. No test has produced a deadlock from that, nor did six trials of overlapping 28 MB patches between new attributes and slow swaps.
 - **Test.** `stale_writes_leave_their_memory_to_earlier_ones`.

@@ -11,7 +11,7 @@ use futures::future::{FutureExt, join, join_all, try_join};
 use parking_lot::Mutex;
 
 use super::clone::{PreparedClone, check_empty, replace_segments};
-use crate::commit::{CommitError, CommitResult};
+use crate::commit::{CommitError, CommitResult, Footprint};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
@@ -54,19 +54,30 @@ impl Engine {
         }
         let source = &source;
         options.deadline = options.deadline + source_head.head.compute_rewrite_timeout();
-        let context = &create_context(name, RequestClass::Foreground, options.deadline);
-        let position = options.position.as_ref();
-        let prepare = |stored: Arc<StoredHead>| async move {
-            let source_head = source.get_cached_head().stored;
-            let copy = self.copy_contents(source, &source_head, destination, &stored.head, context);
-            let contents = copy.await;
-            // The commit waits for earlier writes, which may be copies that wait for this permit.
-            if position.is_some_and(WritePosition::has_earlier_write) {
-                *permit.lock() = None;
+        options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
+        loop {
+            let context = &create_context(name, RequestClass::Foreground, options.deadline);
+            let position = options.position.as_ref();
+            let prepare = |stored: Arc<StoredHead>| async move {
+                let source_head = source.get_cached_head().stored;
+                let copy =
+                    self.copy_contents(source, &source_head, destination, &stored.head, context);
+                let contents = copy.await;
+                // The commit waits for earlier writes, which may be copies that wait for this permit.
+                if position.is_some_and(WritePosition::has_earlier_write) {
+                    *permit.lock() = None;
+                }
+                PreparedClone::new(contents, &stored.head, None)
+            };
+            let attempt = self.attempt_mutation(destination, &options, context, prepare);
+            if let Some(outcome) = attempt.await? {
+                return Ok(outcome);
             }
-            PreparedClone::new(contents, &stored.head, None)
-        };
-        self.commit_write(destination, &options, context, prepare).await
+            if byte_count > 0 && permit.lock().is_none() {
+                let acquired = self.admit_copy(byte_count, destination, &mut options).await?;
+                *permit.lock() = Some(acquired);
+            }
+        }
     }
 
     async fn copy_contents(

@@ -366,6 +366,34 @@ async fn copies_that_wait_for_an_earlier_copy_leave_it_a_permit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_behind_deletions_wait_for_bandwidth_and_succeed() {
+    let source = &TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    *source.store.copy_duration.lock() = Duration::from_millis(200);
+    let copies = (0..100).map(async |index| {
+        let node = &source.select_namespace(&format!("copy-{index}"));
+        node.write_rows(create_upsert(0..1)).await?;
+        let delete_row = {
+            let registration = register_write(node, 0);
+            async move {
+                sleep_seconds(1).await;
+                let position = Some(registration.get_position());
+                let options = WriteOptions { position, ..node.create_options() };
+                node.engine.write_rows(&node.name, create_delete(0..1), options).await
+            }
+        };
+        let registration = register_write(node, 0);
+        let position = Some(registration.get_position());
+        let options = WriteOptions { position, ..node.create_options() };
+        let copy = node.engine.clone_namespace(&source.name, &node.name, CloneMode::Copy, options);
+        tokio::try_join!(delete_row, copy)
+    });
+    for (_, copy) in try_join_all(copies).await.unwrap() {
+        assert_eq!(copy.row_counts.upserted, 300);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn stale_writes_leave_their_memory_to_earlier_ones() {
     let node = &TestNode::start_owner().await;
     write_in_order(node, create_tagged_upsert(1, Value::Int(0)), 0).await.unwrap();
