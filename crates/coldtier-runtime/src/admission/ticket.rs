@@ -378,7 +378,8 @@ impl Ticket {
         is_granted.then_some(permit).ok_or(Overloaded { resource_name: queue.resource_name })
     }
 
-    fn enqueue_started(&self, queue: &Arc<FairQueue>, amount: u64) -> Permit {
+    /// Like [`Self::acquire_in_order`], but returns at once. Later requests wait behind the permit.
+    pub fn enqueue_started(&self, queue: &Arc<FairQueue>, amount: u64) -> Permit {
         let phase = RequestPhase::Started { ticket_number: self.number };
         queue.enqueue_request(&self.admission.runtime, self.holder, amount, phase)
     }

@@ -38,6 +38,8 @@ pub(super) const SMALL_BODY_BYTES: usize = 512 << 10;
 /// namespace may hold half, which is 3,000 queries with a vector.
 const READ_BUDGET_BYTES: u64 = 48 << 20;
 const SMALL_WRITE_BUDGET_BYTES: u64 = 40 << 20;
+/// The large bodies that one namespace may hold at a stage before parsing.
+const LARGE_SHARE_BYTES: u64 = 96 << 20;
 /// The part of the budget for clients' large bodies that one namespace cannot hold.
 const SPARE_UPLOAD_BYTES: u64 = 32 << 20;
 /// A body reserves memory when more than this has arrived, at its start and after a stall. If others
@@ -90,7 +92,7 @@ impl BodyStage {
     /// second of bulk ingest, or half as many for the short last stage. A larger body takes the
     /// whole budget. See `journal/memory.md`.
     fn create_large_budget(self) -> Arc<FairQueue> {
-        let share_bytes = if matches!(self, Self::Parsed) { 48 << 20 } else { 96 << 20 };
+        let share_bytes = if matches!(self, Self::Parsed) { 48 << 20 } else { LARGE_SHARE_BYTES };
         let spare_bytes = if matches!(self, Self::FromClient) { SPARE_UPLOAD_BYTES } else { 0 };
         FairQueue::new(RESOURCE_NAME, share_bytes, share_bytes + spare_bytes)
     }
@@ -323,6 +325,17 @@ impl BodyReader {
             };
             let _ = runtime.run_until(runtime.now() + DISCARD_TIMEOUT, read_frames).await;
         });
+    }
+
+    /// Makes later uploads wait as if the large `body` of a client were not compressed. Otherwise
+    /// they would wait for their decompression instead, which counts toward their deadlines.
+    pub(super) fn charge_decompressed_size(&self, body: &[u8], ticket: &Ticket) -> Option<Permit> {
+        if body.len() <= SMALL_BODY_BYTES || !body.starts_with(&GZIP_MAGIC) {
+            return None;
+        }
+        let size = (get_declared_size(body) as u64).min(LARGE_SHARE_BYTES);
+        let budget = &self.budgets[BodyStage::FromClient as usize].large_bodies;
+        Some(ticket.enqueue_started(budget, size.checked_sub(body.len() as u64)?))
     }
 
     /// Undoes the `Content-Encoding` in `headers`.

@@ -68,7 +68,10 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     });
     let mut response = match result {
         Ok((BufferedBody { bytes, _reservation }, client_read)) => {
-            let ticket = parts.extensions.get::<Arc<Ticket>>().filter(|_| is_read).cloned();
+            let ticket = parts.extensions.get::<Arc<Ticket>>();
+            let _decompression_permit = (ticket.filter(|_| !is_read && !is_forwarded))
+                .and_then(|ticket| api.bodies.charge_decompressed_size(&bytes, ticket));
+            let ticket = ticket.filter(|_| is_read).cloned();
             let route = pin!(catch_panic(next(parts, bytes)));
             let result = match ticket.clone() {
                 Some(ticket) => api.bodies.responses.scope_read(ticket, route).await,

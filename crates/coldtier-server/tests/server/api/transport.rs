@@ -9,6 +9,8 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use futures::{StreamExt, stream};
+use rand::distr::{Alphanumeric, SampleString};
+use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode};
@@ -146,6 +148,30 @@ async fn a_large_body_that_would_time_out_is_refused_on_arrival() {
     for (reply, latency) in results {
         assert_eq!((&reply.headers["retry-after"], latency), (&30.into(), Duration::ZERO));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compressed_bulk_writes_are_paced_by_their_decompressed_size() {
+    let node = TestNode::start_with_documents().await;
+    node.delay_storage();
+    let mut generator = StdRng::seed_from_u64(0);
+    let text = Alphanumeric.sample_string(&mut generator, 1 << 20);
+    let mut json = json!({"patch_rows": [{"id": 9, "text": text}]}).to_string().into_bytes();
+    json.resize(80 << 20, b' ');
+    let body = Bytes::from(compress_bytes(&json));
+    let send_write =
+        || node.send_unchecked_request("POST", NAMESPACE_PATH, &GZIP_HEADERS, body.clone());
+    // This body fails as soon as it is read, before a write's deadline would start.
+    let measure_wait = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let (sent_at, body) = (tokio::time::Instant::now(), vec![b' '; 50 << 20]);
+        let reply = node.send_unchecked_request("POST", NAMESPACE_PATH, &GZIP_HEADERS, body).await;
+        reply.assert_error(400, "no gzip header");
+        sent_at.elapsed()
+    };
+    let (reply, wait) = futures::join!(send_write(), measure_wait);
+    assert_eq!(reply.status, 200);
+    assert!(wait >= Duration::from_millis(90), "the next body was read after {wait:?}");
 }
 
 #[tokio::test(start_paused = true)]
