@@ -8,4 +8,7 @@
 - **Failed attempt.** The longer wait behind any results of the namespace also delayed the refusals of a plain overload, which `only_large_results_wait_for_memory` detected.
 - **Rejected.** A longer wait behind other namespaces would keep large waiters in front of every cold query.
 - **Cost.** The namespace's other queries that need memory wait behind the large one.
+- **Still open.** The wait breaks the promise of a refusal after 750 ms; `large_result_starts_or_is_refused_within_750_ms` is the expected failure.
+  Such a page takes over 120 MB, and a namespace may hold 224 MiB of queries and responses. So a third page must wait for a client to read, be refused, or exceed the memory bound as on 0.2.0.
+  The wait fails no request. Counting the query as started would only rename it. A fix has to stream the JSON of a result.
 - **Tests.** `large_results_of_one_tenant_take_turns`, `large_results_wait_longer_only_for_their_own_tenant`.

@@ -257,6 +257,21 @@ async fn large_results_of_one_tenant_take_turns() {
     join_all(queries).await;
 }
 
+/// A known issue: such results fit the memory of their tenant only one at a time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a new query waited over 750 ms")]
+async fn large_result_starts_or_is_refused_within_750_ms() {
+    let admission = start_virtual_node();
+    let grown = issue_ticket(&admission, 0);
+    for byte_count in [64 * MIB, 150 * MIB] {
+        grown.reserve_result_memory(byte_count).await.unwrap();
+    }
+    let queued_at = admission.runtime.now();
+    issue_ticket(&admission, 0).reserve_result_memory(64 * MIB).await.ok();
+    let wait = admission.runtime.now() - queued_at;
+    assert!(wait <= 750 * MILLISECOND, "a new query waited over 750 ms: {wait:?}");
+}
+
 /// Returns the name of the thread that runs a foreground function of `tenant`.
 async fn find_thread(admission: &Arc<Admission>, tenant: u64) -> String {
     let get_name = || std::thread::current().name().unwrap_or_default().to_owned();
