@@ -8,6 +8,6 @@ lacked its vector.
 **Cause.** A batch was limited by bytes, but a node also limits the values. The line limit was half of the limit of a write.
 
 **Fix.** A batch is halved after a 413, and a line may be as long as a write. An export marks the vector columns that some
-rows lack. A document that patches have grown beyond 256 MiB of JSON still cannot be imported.
+rows lack. A document that patches have grown beyond one write [is imported with patches](row-of-many-elements-fails-export.md).
 
 **Test.** `default_options_restore_rows_at_the_limits`.

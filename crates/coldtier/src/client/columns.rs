@@ -36,6 +36,9 @@ pub(super) struct ColumnMapping {
 const SHORT_LIST_BYTES_MAX: usize = 1 << 10;
 const PATCH_BYTES_MAX: usize = 4 << 20;
 
+/// The base64 of any vector is shorter, so it stays in the upsert.
+const SHORT_STRING_BYTES_MAX: usize = 64 << 10;
+
 /// A row as the API takes it.
 #[derive(Default)]
 pub(super) struct MappedRow {
@@ -59,15 +62,15 @@ impl MappedRow {
         }
     }
 
-    /// Returns the JSON objects of an upsert without the long lists, and of the patches that add them.
-    pub(super) fn split_long_lists(&self) -> Result<Vec<String>> {
+    /// Returns the JSON objects of an upsert without the long values, and of the patches that add them.
+    pub(super) fn split_long_values(&self) -> Result<Vec<String>> {
         let values: BTreeMap<String, &RawValue> = serde_json::from_str(&self.json)?;
         let id = (ID_ATTRIBUTE.to_owned(), values[ID_ATTRIBUTE]);
         let (mut parts, mut patch_bytes) = (vec![BTreeMap::new()], PATCH_BYTES_MAX);
         for (name, value) in values {
             let size = value.get().len();
-            // A vector is a string here, so it stays in the upsert.
-            if !value.get().starts_with('[') || size <= SHORT_LIST_BYTES_MAX {
+            let is_list = value.get().starts_with('[');
+            if size <= if is_list { SHORT_LIST_BYTES_MAX } else { SHORT_STRING_BYTES_MAX } {
                 parts[0].insert(name, value);
                 continue;
             }

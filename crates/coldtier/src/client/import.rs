@@ -170,14 +170,14 @@ async fn send_batch(
     let ([row], true) = (&batch.rows[..], result.as_ref().is_err_and(is_too_large)) else {
         return result;
     };
-    let parts = row.split_long_lists()?;
+    let parts = row.split_long_values()?;
     let build_body = |options: &str| format!(r#"{{{options}"upsert_rows":[{}]}}"#, parts[0]);
     send_write(client, namespace, options, build_body).await?;
     for patch in &parts[1..] {
         let result = client.send_write(namespace, format!(r#"{{"patch_rows":[{patch}]}}"#).into());
         result
             .await
-            .context("the row exceeds one write, and is stored without some of its lists")?;
+            .context("the row exceeds one write, and is stored without some of its values")?;
     }
     Ok(())
 }
