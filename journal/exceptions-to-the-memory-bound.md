@@ -16,21 +16,38 @@ The bound is 768 MiB, or 576 MiB for the connections, whose node has a cache of 
 
 Loading many namespaces with a cache of 64 MiB reached 394 MiB on a debug build, and is a regression test.
 
+### Bodies near 250 MB
+
+These are single runs, before on a release build and after on a debug build.
+
+| Body of 238 to 253 MiB | Before | After |
+|---|--:|--:|
+| Incompressible strings | 840 | 601 |
+| Filterable strings | 1,360 | 589 |
+| Text with a full-text index | 813 | 597 |
+| Vectors in base64, and text | 713 | 582 |
+| With `upsert_condition` | 984 | 576 |
+| `patch_rows` | 863 | 665 |
+
+- **Causes.** A write held its body, its staged rows, their index and its whole output, and the upload added about 200 MiB. A condition kept a copy of each row, and binding one of each patch.
+- **Fixes.** Upserts above 96 MiB are staged in scratch files, and uploaded while they are built. If the disk fails, they are built in memory.
+  A condition keeps only the attributes of its `$ref_new`. Binding frees each parsed patch.
+- **Failed attempt.** Scratch files with the output in memory left 806 and 923 MiB for the first two.
+- **Cost.** Such a write uses the scratch disk, and holds a build thread while its upload is behind. A disk that starts to hang delays it by 10 s.
+- **Tests.** `patches_and_conditional_upserts_are_held_once`, `large_upsert_survives_scratch_fault.py`, and `memory_bound_has_exceptions.py` with `--large-body` and `--conditional-body`.
+
 ## Open
 
-`tests/faults/memory_bound_has_exceptions.py` shows the first four, and the plain write of 250 MB. That one is not reliably fixed:
-a debug build peaked at 646 to 741 MiB in twelve runs, and once at 806 MiB on a busy machine. The cause of the spread was not isolated.
+`tests/faults/memory_bound_has_exceptions.py` shows the first three.
 
 | Workload | Before | After | Cause |
 |---|--:|--:|---|
-| 253 MiB with `upsert_condition` | 1,231 | 999 | The commit keeps a copy of the rows for the condition |
-| 8 million rows in `upsert_columns` | 1,688 | 1,309 | Several lists have an element for each row |
+| 8 million rows in `upsert_columns` | 1,688 | 1,309 | Several lists have an element for each row. 3 million take 604 |
 | 12,000 unfinished uploads of 16 kB | 727 | 656 | A request takes 40 KiB, and a body's first 16 KiB have no reservation |
 | A rebuild of 480 MB of text with a full scratch disk, on a debug build | 902 | | It runs in memory |
-| 240 MiB with a full-text index | 935 | 875 | The body stays for retries, and the segment is built in memory |
-| 238 MiB of vectors with one digit for each element | 1,483 | 1,311 | Likewise |
-| 7.5 million distinct strings in 236 MiB | 1,436 | 1,431 | Likewise |
-| 253 MiB of `patch_rows`; 8 million `deletes` | 918; 1,955 | | The fix covers only upserts |
+| 8 million `deletes` | 1,955 | | As for rows. 3 million take 757 |
+| 238 MiB of vectors with one digit for each element | 1,483 | 987 | The parsed values are larger than their JSON, which stays for retries |
+| 7.5 million distinct strings in 236 MiB | 1,436 | 840 | Likewise |
 
-A write that is prepared again inside its commit also keeps its parsed rows. A bound for every body needs a streaming parser, a body on disk and a build that spills.
-A bound for connections needs a lower limit on their number, which would refuse requests that work today.
+The parser alone holds 590 to 840 MiB for 8 million rows, so no change of a later step suffices. A write that is prepared again inside its commit keeps its parsed rows, and is built in memory.
+A bound for every body needs a streaming parser. A bound for connections needs a lower limit on their number, which would refuse requests that work today.

@@ -28,6 +28,8 @@ def start_node(cluster: Cluster, environment: dict[str, str] | None = None) -> S
 
 def write_large_body(cluster: Cluster, is_control: bool, has_condition: bool = False) -> None:
     write = build_upsert(0, 1000 if is_control else 12_500, payload_length=20_000)
+    # The index of the values takes twice as much again in a build in memory.
+    write["schema"]["payload"]["filterable"] = not has_condition
     if has_condition:
         write["upsert_condition"] = ["id", "Gte", 0]
     assert start_node(cluster).send_write("a", write, timeout=120)[0] == 200

@@ -11,11 +11,12 @@ mod serial;
 mod staging;
 mod widen;
 
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use coldtier_index::model::bind::{bind_write, bind_write_and_free_upserts};
-use coldtier_index::model::{IndexError, Schema, WriteRequest};
+use coldtier_index::model::{Document, IndexError, Schema, WriteRequest};
 use coldtier_index::segment::{FormatVersion, SegmentBuilder, Snapshot};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestClass, RequestContext};
@@ -48,6 +49,9 @@ const FOREGROUND_ROW_COUNT_MAX: usize = 128;
 /// A write with a body up to this size never queues behind bulk writes.
 pub(crate) const SMALL_BODY_BYTES: usize = 512 << 10;
 
+/// Larger upserts are staged in scratch files, since a build in memory takes up to five times as much.
+const MEMORY_UPSERT_BYTES_MAX: usize = 96 << 20;
+
 /// A write before its preparation.
 #[derive(Clone)]
 struct WriteInput {
@@ -55,6 +59,7 @@ struct WriteInput {
     position: Option<WritePosition>,
     /// The pool that binds the request and builds its upserts.
     pool: BlockingClass,
+    scratch_directory: Option<PathBuf>,
 }
 
 impl WriteInput {
@@ -64,7 +69,12 @@ impl WriteInput {
             None => request.upserts.len() <= FOREGROUND_ROW_COUNT_MAX,
         };
         let pool = if is_small { BlockingClass::Foreground } else { BlockingClass::Bulk };
-        Self { request: Arc::new(request), position: options.position.clone(), pool }
+        Self {
+            request: Arc::new(request),
+            position: options.position.clone(),
+            pool,
+            scratch_directory: None,
+        }
     }
 }
 
@@ -74,6 +84,8 @@ enum StagedUpserts {
     Built(SegmentOutput),
     /// Their columns are larger than their rows, so the build needs more memory than the request.
     Sparse(Box<SegmentBuilder>),
+    /// They are in scratch files, and their segment is uploaded while it is built.
+    Spilled(Box<SegmentBuilder>),
 }
 
 /// A write that is bound to a schema and whose upserts are stored.
@@ -111,8 +123,8 @@ impl Engine {
 
     /// Like [`Self::write_rows`], but frees `request` and drops `reservation` as soon as possible.
     /// Returns `None` if the write was not applied and must be attempted with
-    /// [`Preparation::Serial`]: after a concurrent schema change, deletion or sweep, or to confirm
-    /// that it is invalid.
+    /// [`Preparation::Serial`]: after a concurrent schema change, deletion or sweep, after a failure
+    /// of the scratch disk, or to confirm that it is invalid.
     pub async fn attempt_write(
         self: &Arc<Self>,
         name: &NamespaceName,
@@ -148,6 +160,10 @@ impl Engine {
             let prepare = |_| ready(Ok(SerialWrite::new(input)));
             return self.attempt_mutation(namespace, options, context, prepare).await;
         }
+        let input =
+            WriteInput { scratch_directory: self.config.scratch_directory.clone(), ..input };
+        let mut has_scratch_failed = false;
+        let scratch_failure = &mut has_scratch_failed;
         let prepare = |stored: Arc<StoredHead>| async move {
             // The preparation would store a listing marker for a namespace that stays absent.
             if stored.head.contents.is_none() && self.is_ambiguous_retry(&stored.head.log, options)
@@ -155,11 +171,20 @@ impl Engine {
                 return Err(EngineError::AmbiguousRetry);
             }
             let prepare = self.prepare_write(namespace, &stored.head, input, reservation, context);
-            self.run_until_moved(name, options, prepare).await?
+            let result = self.run_until_moved(name, options, prepare).await?;
+            *scratch_failure = matches!(
+                result,
+                Err(EngineError::Index(IndexError::Io(_) | IndexError::Corrupt(_)))
+            );
+            result
         };
         match self.attempt_mutation(namespace, options, context, prepare).await {
             // Only a commit verifies the head that a refusal depends on.
             Err(error) if error.is_refusal() => Ok(None),
+            Err(error) if has_scratch_failed => {
+                tracing::warn!(namespace = %name, %error, "build of upserts failed, repeating it in memory");
+                Ok(None)
+            }
             result => result,
         }
     }
@@ -220,6 +245,10 @@ impl Engine {
         let segment = match upserts {
             StagedUpserts::Empty => return Ok(None),
             StagedUpserts::Built(output) => self.store_segment(namespace, output, context).await,
+            StagedUpserts::Spilled(builder) => {
+                let build = self.stream_segment(namespace, *builder, BlockingClass::Bulk, context);
+                self.runtime.run_until(context.deadline, build).await?
+            }
             StagedUpserts::Sparse(builder) => {
                 check_build_size(
                     builder.estimate_column_length(),
@@ -238,7 +267,7 @@ impl Engine {
 /// Returns the schema after the write, its operations and its upserts.
 fn build_write(
     base_schema: Option<&Schema>,
-    WriteInput { mut request, position, .. }: WriteInput,
+    WriteInput { mut request, position, scratch_directory, .. }: WriteInput,
     version: FormatVersion,
     uncompressed_bytes_max: u64,
     caller: Weak<()>,
@@ -252,21 +281,43 @@ fn build_write(
         position.set_footprint(Footprint::new(&request, &bound, base_schema, &schema));
     }
     let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
-    let operations = RowOperations::new(bound, &documents, &request);
+    let operations = RowOperations::new(bound, &documents, &request, &schema);
     drop(request);
     if documents.is_empty() {
         return Ok((schema, operations, StagedUpserts::Empty));
     }
-    let byte_count = documents.iter().map(estimate_staged_size).sum();
-    let mut builder = SegmentBuilder::with_capacity(schema.clone(), version, byte_count);
+    let (mut builder, is_spilled) = stage_upserts(&schema, version, documents, scratch_directory)?;
     builder.skip_compression_up_to(uncompressed_bytes_max);
-    documents.into_iter().try_for_each(|document| builder.add(&document))?;
     let upserts = if builder.estimate_column_length() > builder.estimate_data_length() as u64 {
         StagedUpserts::Sparse(Box::new(builder))
+    } else if is_spilled {
+        StagedUpserts::Spilled(Box::new(builder))
     } else {
         StagedUpserts::Built(SegmentOutput::finish(builder, caller)?)
     };
     Ok((schema, operations, upserts))
+}
+
+/// Returns a builder with `documents`, and whether it keeps them in `scratch_directory`.
+fn stage_upserts(
+    schema: &Arc<Schema>,
+    version: FormatVersion,
+    documents: Vec<Document>,
+    scratch_directory: Option<PathBuf>,
+) -> Result<(SegmentBuilder, bool), IndexError> {
+    let byte_count = documents.iter().map(estimate_staged_size).sum();
+    if byte_count > MEMORY_UPSERT_BYTES_MAX && scratch_directory.is_some() {
+        let mut builder = SegmentBuilder::new(schema.clone(), version, scratch_directory);
+        match documents.iter().try_for_each(|document| builder.add(document)) {
+            Err(error @ IndexError::Io(_)) => {
+                tracing::warn!(%error, "staging of upserts failed, repeating it in memory");
+            }
+            result => return result.map(|()| (builder, true)),
+        }
+    }
+    let mut builder = SegmentBuilder::with_capacity(schema.clone(), version, byte_count);
+    documents.into_iter().try_for_each(|document| builder.add(&document))?;
+    Ok((builder, false))
 }
 
 fn create_snapshot(schema: &Arc<Schema>, segments: &[HeadSegment]) -> Snapshot {
@@ -348,8 +399,19 @@ impl PreparedWrite {
         head: &mut Head,
     ) -> CommitResult<WriteOutcome> {
         let CommitScope { engine, namespace, now_ms, .. } = *scope;
-        let targets = self.locate_targets(scope, head.get_segments()).await?;
-        let (resolution, patched) = self.rewrite_rows(scope, head.get_segments(), &targets).await?;
+        let targets = match self.locate_targets(scope, head.get_segments()).await {
+            Err(CommitError::Failed(error)) if self.should_wait_for_memory(&error) => {
+                return Err(CommitError::Unprepared);
+            }
+            result => result?,
+        };
+        let (resolution, patched) =
+            match self.rewrite_rows(scope, head.get_segments(), &targets).await {
+                Err(error) if self.should_wait_for_memory(&error) => {
+                    return Err(self.defer_targets(scope, head.get_segments(), &targets));
+                }
+                result => result?,
+            };
         let mut rewritten = targets.prebuilt.select_segments(&targets.reused_rows);
         rewritten.extend(patched.clone());
         let check_result = async {

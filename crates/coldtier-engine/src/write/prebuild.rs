@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_runtime::{BlockingClass, Ticket};
+use coldtier_runtime::{BlockingClass, Instant, Ticket};
 use coldtier_storage::{RequestClass, StorageError};
 use roaring::RoaringBitmap;
 
@@ -107,6 +107,25 @@ impl PreparedWrite {
         if !is_large || !self.operations.has_patches() || self.operations.has_partial_patch() {
             return Ok(());
         }
+        Err(self.defer_targets(scope, segments, targets))
+    }
+
+    /// Reports whether `error` is a lack of memory that would waste prebuilt rows.
+    pub(super) fn should_wait_for_memory(&self, error: &EngineError) -> bool {
+        matches!(error, EngineError::Overloaded(_)) && self.has_prebuilt_rows()
+    }
+
+    fn has_prebuilt_rows(&self) -> bool {
+        !self.prebuild.lock().rows.effects.is_empty()
+    }
+
+    /// Leaves `targets` to [`Self::prebuild_rows`].
+    pub(super) fn defer_targets(
+        &self,
+        scope: &CommitScope<'_>,
+        segments: &[HeadSegment],
+        targets: &Arc<Targets>,
+    ) -> CommitError {
         let state = &mut *self.prebuild.lock();
         let token = state.purge_token.get_or_insert_default();
         scope.engine.maintenance_timers.prebuilds.register_token(&scope.namespace.name, token);
@@ -115,7 +134,7 @@ impl PreparedWrite {
             targets: targets.clone(),
             is_ambiguous_retry: scope.is_ambiguous_retry,
         });
-        Err(CommitError::Unprepared)
+        CommitError::Unprepared
     }
 
     pub(super) async fn prebuild_rows(
@@ -135,7 +154,14 @@ impl PreparedWrite {
             is_ambiguous_retry: backlog.is_ambiguous_retry,
             position: None,
         };
-        scopeguard::defer!(Ticket::get_current().iter().for_each(|ticket| ticket.release_memory()));
+        scopeguard::defer!(if let Some(ticket) = Ticket::get_current() {
+            ticket.release_memory();
+            // A wait inside the commit blocks the other writes of the namespace.
+            ticket.extend_memory_wait(Instant::default());
+        });
+        if let Some(ticket) = Ticket::get_current().filter(|_| self.has_prebuilt_rows()) {
+            ticket.extend_memory_wait(options.deadline);
+        }
         let mut batch_index = 0;
         while batch_index < backlog.targets.count_batches() {
             let build = run_with_scratch_fallback(scope, |directory| {

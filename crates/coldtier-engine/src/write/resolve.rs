@@ -7,8 +7,8 @@ pub(super) mod unchanged_rows;
 use std::collections::{BTreeMap, BTreeSet};
 
 use coldtier_index::model::{
-    AttributeId, BoundWrite, Document, Filter, Id, Patch, Result, Value, WriteConditions,
-    WriteRequest,
+    AttributeId, BoundWrite, Document, Filter, Id, Patch, Predicate, Result, Schema, Value,
+    WriteConditions, WriteRequest,
 };
 use coldtier_index::plan::Reader;
 use coldtier_index::query::Condition;
@@ -40,7 +40,7 @@ const REPORTED_ID_BYTES: u64 = 128;
 
 /// The operations of a write.
 pub(super) struct RowOperations {
-    /// Without a condition, these have only their ids.
+    /// These have only their ids, and the attributes that their condition reads with `$ref_new`.
     upserts: Vec<Document>,
     /// Everything but the upserts.
     bound: BoundWrite,
@@ -51,10 +51,21 @@ pub(super) struct RowOperations {
 }
 
 impl RowOperations {
-    pub(super) fn new(bound: BoundWrite, upserts: &[Document], request: &WriteRequest) -> Self {
-        let copy_upsert = |document: &Document| match bound.conditions.upsert {
-            Some(_) => document.clone(),
-            None => Document { id: document.id.clone(), attributes: Vec::new() },
+    pub(super) fn new(
+        bound: BoundWrite,
+        upserts: &[Document],
+        request: &WriteRequest,
+        schema: &Schema,
+    ) -> Self {
+        let mut compared_ids = BTreeSet::new();
+        if let Some(condition) = &bound.conditions.upsert {
+            collect_compared_attributes(condition, schema, &mut compared_ids);
+        }
+        let copy_upsert = |document: &Document| {
+            let attributes = document.attributes.iter().filter(|(id, _)| compared_ids.contains(id));
+            let mut attributes = Vec::from_iter(attributes.cloned());
+            attributes.shrink_to_fit();
+            Document { id: document.id.clone(), attributes }
         };
         Self {
             upserts: upserts.iter().map(copy_upsert).collect(),
@@ -149,6 +160,24 @@ impl RowOperations {
             Some((id, patch)) => Operation::Patch(id, patch),
             None => Operation::Delete(&self.bound.deletes[index - self.bound.patches.len()]),
         }
+    }
+}
+
+/// Adds the attributes of the incoming row that `condition` reads to `ids`.
+fn collect_compared_attributes(
+    condition: &Filter,
+    schema: &Schema,
+    ids: &mut BTreeSet<AttributeId>,
+) {
+    match condition {
+        Filter::And(filters) | Filter::Or(filters) => {
+            filters.iter().for_each(|filter| collect_compared_attributes(filter, schema, ids));
+        }
+        Filter::Not(filter) => collect_compared_attributes(filter, schema, ids),
+        Filter::Attribute(_, Predicate::CompareWithNew(_, name)) => {
+            ids.extend(schema.attributes.get(name).map(|attribute| attribute.id));
+        }
+        Filter::Attribute(..) => {}
     }
 }
 

@@ -166,6 +166,37 @@ async fn large_patch_that_has_read_rows_waits_for_memory_until_its_deadline() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn large_patch_does_not_block_its_namespace_until_it_gets_memory() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    node.write_rows(create_large_rows(0..1000, 80_000)).await.unwrap();
+    sleep_seconds(10).await;
+    let mut is_first = true;
+    fixture.select_slow_functions(move |class| {
+        class == BlockingClass::Bulk && std::mem::take(&mut is_first)
+    });
+    let write_others = async {
+        // The commit of the patch must rewrite these rows, and other tenants hold the memory for that.
+        sleep_seconds(5).await;
+        node.write_rows(create_large_rows(1000..1020, 80_000)).await.unwrap();
+        let issue_ticket = |tenant: u64| {
+            fixture.admission.issue_ticket(tenant, RequestKind::Write, Duration::ZERO)
+        };
+        let tickets = Vec::from_iter((1..=12).map(issue_ticket));
+        for ticket in &tickets {
+            ticket.reserve_result_memory(8 << 20).await.unwrap();
+        }
+        tokio::time::sleep(SLOW_FUNCTION_DURATION).await;
+        fixture.write_rows(node, create_delete(0..1)).await.unwrap();
+        sleep_seconds(10).await;
+    };
+    let ticket = fixture.admission.issue_ticket(0, RequestKind::Write, Duration::ZERO);
+    let patch = ticket.run_handler(write_in_order(node, create_tag_patch()));
+    tokio::join!(patch, write_others).0.unwrap().unwrap();
+    assert_eq!(count_patched_rows(node).await, 1019);
+}
+
 async fn write_in_order(node: &TestNode, request: WriteRequest) -> Result<WriteOutcome> {
     let now = node.runtime.now();
     let arrival = WriteArrival { arrived_at: now, routed_at: now };

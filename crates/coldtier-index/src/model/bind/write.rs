@@ -1,6 +1,7 @@
 //! Binds the operations of a write.
 
 use std::borrow::Borrow;
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashSet;
 
@@ -24,10 +25,17 @@ pub fn bind_write(
     version: FormatVersion,
 ) -> Result<(Schema, BoundWrite)> {
     let schema = evolve_schema(current, request, version)?;
-    bind_to_schema(current, schema, request, request.upserts.iter(), version)
+    bind_to_schema(
+        current,
+        schema,
+        request,
+        [request.upserts.iter(), request.patches.iter()],
+        version,
+    )
 }
 
 /// Like [`bind_write`], but removes the upserts from `request`, and frees each once it is bound.
+/// Likewise, it replaces the patches by one that has only the names of their attributes.
 pub fn bind_write_and_free_upserts(
     current: Option<&Schema>,
     request: &mut WriteRequest,
@@ -35,20 +43,24 @@ pub fn bind_write_and_free_upserts(
 ) -> Result<(Schema, BoundWrite)> {
     let schema = evolve_schema(current, request, version)?;
     let upserts = std::mem::take(&mut request.upserts);
-    bind_to_schema(current, schema, request, upserts.into_iter(), version)
+    let names = request.patches.iter().flat_map(|row| &row.attributes).map(|(name, _)| name);
+    let mut distinct_names = BTreeSet::new();
+    distinct_names.extend(names);
+    let attributes = distinct_names.into_iter().map(|name| (name.clone(), Value::Null)).collect();
+    let summary = UntypedRow { id: Value::Null, attributes };
+    let patches = std::mem::replace(&mut request.patches, vec![summary]);
+    bind_to_schema(current, schema, request, [upserts, patches].map(Vec::into_iter), version)
 }
 
 fn bind_to_schema(
     current: Option<&Schema>,
     schema: Schema,
     request: &WriteRequest,
-    upserts: impl Iterator<Item: Borrow<UntypedRow>>,
+    rows: [impl Iterator<Item: Borrow<UntypedRow>>; 2],
     version: FormatVersion,
 ) -> Result<(Schema, BoundWrite)> {
     let write = match schema.id_type {
-        Some(id_type) => {
-            WriteBinder { schema: &schema, id_type }.bind_operations(request, upserts)?
-        }
+        Some(id_type) => WriteBinder { schema: &schema, id_type }.bind_operations(request, rows)?,
         // No document has ever existed, so patches and deletes match nothing.
         None => BoundWrite::default(),
     };
@@ -108,7 +120,7 @@ impl WriteBinder<'_> {
     fn bind_operations(
         &self,
         request: &WriteRequest,
-        upserts: impl Iterator<Item: Borrow<UntypedRow>>,
+        [upserts, patches]: [impl Iterator<Item: Borrow<UntypedRow>>; 2],
     ) -> Result<BoundWrite> {
         let vector_columns: Vec<_> = self.schema.iter_vector_columns().collect();
         let bind_upsert = |row: &UntypedRow| {
@@ -129,13 +141,14 @@ impl WriteBinder<'_> {
                 }
             })
         };
-        let bind_patch =
-            |row| self.bind_row("patch", row, |id, patch| Ok((id, self.check_patch(patch)?)));
+        let bind_patch = |row: &UntypedRow| {
+            self.bind_row("patch", row, |id, patch| Ok((id, self.check_patch(patch)?)))
+        };
         let bind_delete =
             |id| coerce_id(id, self.id_type).map_err(|error| add_context(error, "deletes"));
         Ok(BoundWrite {
             upserts: upserts.map(|row| bind_upsert(row.borrow())).collect::<Result<_>>()?,
-            patches: request.patches.iter().map(bind_patch).collect::<Result<_>>()?,
+            patches: patches.map(|row| bind_patch(row.borrow())).collect::<Result<_>>()?,
             deletes: request.deletes.iter().map(bind_delete).collect::<Result<_>>()?,
             delete_by_filter: (request.delete_by_filter.as_ref())
                 .map(|filter| self.bind_filter(filter))

@@ -16,3 +16,22 @@ async fn write_holds_one_copy_of_its_parsed_upserts() {
     assert_eq!(reply.status, 200);
     assert!(peak_mib < 72, "the write took {peak_mib} MiB");
 }
+
+#[tokio::test(start_paused = true)]
+async fn patches_and_conditional_upserts_are_held_once() {
+    let node = TestNode::start().await;
+    node.write(json!({"upsert_rows": [{"id": 0, "version": 0}, {"id": 1, "version": 2}]})).await;
+    // The parsed values take 32 MiB.
+    let create_row = |id| json!({"id": id, "version": 1, "lines": vec![0; 1024]});
+    let rows = Vec::from_iter((0..1024).map(create_row));
+    let condition = json!(["Or", [["Not", ["version", "Gte", {"$ref_new": "version"}]]]]);
+    for (write, row_count, peak_mib_max) in [
+        (json!({"patch_rows": rows[2..]}), 0, 40),
+        (json!({"upsert_rows": rows, "upsert_condition": condition}), 1023, 72),
+    ] {
+        let request = node.send_unchecked_request("POST", NAMESPACE_PATH, &[], write.to_string());
+        let (reply, peak_mib) = measure_peak_memory(request).await;
+        assert_eq!(reply.expect_json()["rows_affected"], row_count);
+        assert!(peak_mib < peak_mib_max, "the write of {row_count} rows took {peak_mib} MiB");
+    }
+}
