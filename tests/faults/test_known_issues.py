@@ -21,7 +21,6 @@ DETERMINISTIC_SCRIPTS: list[str] = []
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "backlog_of_recreations_reaches_deadline.py",
-    "row_of_many_elements_fails_export.py",
     "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
@@ -31,8 +30,6 @@ TIMED_SCRIPTS = [
     "whole_scan_exceeds_latency_limits.py",
     "whole_scan_exceeds_latency_limits.py --subqueries",
     "minio_paused_upload_blocks_failover.py",
-    "memory_bound_has_exceptions.py --large-body",
-    "memory_bound_has_exceptions.py --conditional-body",
     "memory_bound_has_exceptions.py --many-rows",
     "memory_bound_has_exceptions.py --short-uploads",
     "memory_bound_has_exceptions.py --failed-scratch-disk",
@@ -40,6 +37,10 @@ TIMED_SCRIPTS = [
 FIXED_SCRIPTS = [
     "restored_namespace_retains_itself.py",
     "partial_patch_repeats_never_end.py",
+    "large_upsert_survives_scratch_fault.py",
+    "large_upsert_survives_scratch_fault.py --late",
+    "memory_bound_has_exceptions.py --large-body",
+    "memory_bound_has_exceptions.py --conditional-body",
     "memory_bound_has_exceptions.py --small-cache",
     "memory_bound_has_exceptions.py --small-values",
     "memory_bound_has_exceptions.py --connections",
