@@ -38,13 +38,14 @@ These are single runs, before on a release build and after on a debug build.
 
 ## Open
 
-`tests/faults/memory_bound_has_exceptions.py` shows the first three.
+`tests/faults/memory_bound_has_exceptions.py` shows the first four.
 
 | Workload | Before | After | Cause |
 |---|--:|--:|---|
 | 8 million rows in `upsert_columns` | 1,688 | 1,309 | Several lists have an element for each row. 3 million take 604 |
 | 12,000 unfinished uploads of 16 kB | 727 | 656 | A request takes 40 KiB, and a body's first 16 KiB have no reservation |
 | A rebuild of 480 MB of text with a full scratch disk, on a debug build | 902 | | It runs in memory |
+| Patches that give one row 36 million array elements | | 1,653 | A patch decodes its whole row. A query of it takes 528 |
 | 8 million `deletes` | 1,955 | | As for rows. 3 million take 757 |
 | 238 MiB of vectors with one digit for each element | 1,483 | 987 | The parsed values are larger than their JSON, which stays for retries |
 | 7.5 million distinct strings in 236 MiB | 1,436 | 840 | Likewise |

@@ -45,6 +45,15 @@ def write_many_rows(cluster: Cluster, is_control: bool) -> None:
     assert start_node(cluster).send_write("a", {"upsert_columns": columns}, timeout=120)[0] == 200
 
 
+def patch_long_arrays(cluster: Cluster, is_control: bool) -> None:
+    node = start_node(cluster)
+    assert node.send_write("a", {"upsert_rows": [{"id": 1}]})[0] == 200
+    for name in "abcdef":
+        patch = {"id": 1, name: [True] * (1000 if is_control else 4_000_000)}
+        schema = {name: {"type": "[]bool", "filterable": False}}
+        assert node.send_write("a", {"patch_rows": [patch], "schema": schema})[0] == 200
+
+
 def open_connections(cluster: Cluster, is_control: bool, chunk_bytes_max: int | None = None) -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
@@ -95,6 +104,7 @@ TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
     "--connections": open_connections,
     "--conditional-body": partial(write_large_body, has_condition=True),
     "--many-rows": write_many_rows,
+    "--long-arrays": patch_long_arrays,
     "--short-uploads": partial(open_connections, chunk_bytes_max=16_000),
     "--failed-scratch-disk": rebuild_without_scratch_disk,
     "--small-cache": load_namespaces,

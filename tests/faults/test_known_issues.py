@@ -31,6 +31,7 @@ TIMED_SCRIPTS = [
     "whole_scan_exceeds_latency_limits.py --subqueries",
     "minio_paused_upload_blocks_failover.py",
     "memory_bound_has_exceptions.py --many-rows",
+    "memory_bound_has_exceptions.py --long-arrays",
     "memory_bound_has_exceptions.py --short-uploads",
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
