@@ -15,11 +15,12 @@ use crate::commit::{CommitError, CommitResult, Footprint};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::{
-    Engine, NamespaceName, OwnershipError, Result, WriteOptions, WriteOutcome, WritePosition,
-};
+use crate::{Engine, NamespaceName, Result, WriteGuard, WriteOptions, WriteOutcome, WritePosition};
 
 const SHORT_COPY_DURATION_MAX: Duration = Duration::from_secs(1);
+
+/// The time in which the store may still complete a cancelled copy of an object.
+const LATE_COPY_DELAY: Duration = Duration::from_secs(120);
 
 impl Engine {
     pub(super) async fn copy_namespace(
@@ -42,11 +43,13 @@ impl Engine {
         .await?;
         let objects = source_head.head.get_segments().iter().filter(|segment| !segment.is_inline());
         let byte_count: u64 = objects.map(HeadSegment::get_stored_bytes).sum();
+        let has_stripes = source_head.head.get_segments().iter().any(is_striped);
         let permit = &Mutex::new(None);
         if byte_count > 0 {
             // A waiting copy pins no source, and the queue bounds the heads of the running ones.
             drop((source, source_head, head_memory));
-            let acquired = self.admit_copy(byte_count, destination, &mut options).await?;
+            let acquired =
+                self.admit_copy(byte_count, has_stripes, destination, &mut options).await?;
             *permit.lock() = Some(acquired);
             source = self.registry.open_namespace(source_name);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
@@ -57,12 +60,10 @@ impl Engine {
         options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
         loop {
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
-            let position = options.position.as_ref();
+            let (position, guard) = (options.position.as_ref(), &*options.guard);
             let prepare = |stored: Arc<StoredHead>| async move {
-                let source_head = source.get_cached_head().stored;
-                let copy =
-                    self.copy_contents(source, &source_head, destination, &stored.head, context);
-                let contents = copy.await;
+                let contents =
+                    self.copy_contents(source, destination, &stored.head, guard, context).await;
                 // The commit waits for earlier writes, which may be copies that wait for this permit.
                 if position.is_some_and(WritePosition::has_earlier_write) {
                     *permit.lock() = None;
@@ -74,7 +75,8 @@ impl Engine {
                 return Ok(outcome);
             }
             if byte_count > 0 && permit.lock().is_none() {
-                let acquired = self.admit_copy(byte_count, destination, &mut options).await?;
+                let acquired =
+                    self.admit_copy(byte_count, has_stripes, destination, &mut options).await?;
                 *permit.lock() = Some(acquired);
             }
         }
@@ -83,31 +85,44 @@ impl Engine {
     async fn copy_contents(
         self: &Arc<Self>,
         source: &Namespace,
-        source_head: &StoredHead,
         destination: &Arc<Namespace>,
         destination_head: &Head,
+        guard: &dyn WriteGuard,
         context: &RequestContext,
     ) -> CommitResult<Contents> {
         check_empty(&destination.name, destination_head).map_err(|_| CommitError::Stale)?;
+        let source_head = &source.get_cached_head().stored;
         let contents = source_head.head.get_contents(&source.name)?;
         let rename = |segment| rename_segment(segment, self.create_segment_name(destination));
         let segments = contents.segments.iter().map(rename).collect::<Result<Vec<_>>>()?;
         let bulk_context = &create_context(&destination.name, RequestClass::Bulk, context.deadline);
-        let mut copies = Vec::new();
+        let (mut copies, mut striped_copies) = (Vec::new(), Vec::new());
         for (original, copy) in contents.segments.iter().zip(&segments) {
             let Some((from, to)) = original.get_object().zip(copy.get_object()) else { continue };
             let (from, to) = (from.get_key(&source.name), to.get_key(&destination.name));
             let length = original.live.segment.get_data_length();
-            copies
-                .push(async move { self.block_cache.copy(&from, &to, length, bulk_context).await });
+            let copy = async move { self.block_cache.copy(&from, &to, length, bulk_context).await };
+            match is_striped(original) {
+                true => striped_copies.push((length, copy)),
+                false => copies.push(copy),
+            }
         }
-        // Every request ends before the cleanup, which a cancelled one could otherwise outlast. Only
-        // a move, after which the next owner starts again, leaves such objects to the sweep.
+        // These run one at a time, and the source's merges replace the smallest first.
+        striped_copies.sort_by_key(|&(length, _)| length);
+        let copy_striped_objects = async {
+            for (_, copy) in striped_copies {
+                copy.await?;
+            }
+            Ok(())
+        };
+        // After a failure, the other requests end before the cleanup.
         let copy_objects = async {
             tokio::select! {
                 biased;
-                results = join_all(copies) => results.into_iter().find_map(Result::err).map(Into::into),
-                () = self.wait_until_moved(destination) => Some(OwnershipError::NotOwner.into()),
+                (results, striped_result) = join(join_all(copies), copy_striped_objects) => {
+                    results.into_iter().chain([striped_result]).find_map(Result::err).map(Into::into)
+                }
+                error = self.wait_for_copy_cancellation(destination, guard) => Some(error.into()),
             }
         };
         let copy_objects = copy_objects.shared();
@@ -123,10 +138,29 @@ impl Engine {
         let Some(error) = copy_error.or(marker_result.err()) else {
             return Ok(replace_segments(contents, segments));
         };
-        self.discard_segments(&destination.name, &segments);
+        self.discard_copies(&destination.name, &segments);
         let was_collected = self.reload_if_collected(source, source_head, &error, context).await?;
         Err(if was_collected { CommitError::Stale } else { error.into() })
     }
+
+    /// Deletes the objects of `segments` now, and again after [`LATE_COPY_DELAY`].
+    fn discard_copies(self: &Arc<Self>, name: &NamespaceName, segments: &[HeadSegment]) {
+        self.discard_segments(name, segments);
+        let objects = segments.iter().filter_map(HeadSegment::get_object);
+        let keys = Vec::from_iter(objects.map(|object| object.get_key(name)));
+        let (engine, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
+        // A purge would wait for the delay of a cleanup.
+        self.runtime.spawn(async move {
+            runtime.sleep(LATE_COPY_DELAY).await;
+            if let Some(engine) = engine.upgrade() {
+                engine.start_cleanup(&name, keys, Duration::ZERO, Arc::new(()));
+            }
+        });
+    }
+}
+
+fn is_striped(segment: &HeadSegment) -> bool {
+    segment.get_name().is_some_and(|name| name.get_stripe_length().is_some())
 }
 
 fn rename_segment(original: &HeadSegment, name: SegmentName) -> Result<HeadSegment> {

@@ -113,6 +113,27 @@ async fn failed_or_abandoned_copy_leaves_only_a_tombstone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn abandoned_copy_stops_and_deletes_what_the_store_completes_later() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    let copy = source.select_namespace("copy");
+    let run_copy = || {
+        tokio::time::timeout(Duration::from_secs(3), copy.clone_namespace(&source, CloneMode::Copy))
+    };
+    *copy.store.copy_duration.lock() = Duration::from_secs(9);
+    run_copy().await.unwrap_err();
+    let is_copy = |request: &Request| matches!(request.operation, Operation::Copy { .. });
+    let cancelled = copy.store.take_requests().into_iter().find(is_copy).unwrap();
+    *copy.store.copy_duration.lock() = Duration::ZERO;
+    run_copy().await.expect("the abandoned copy delays the next one").unwrap();
+
+    copy.store.objects.apply_request(cancelled.clone()).unwrap();
+    sleep_seconds(130).await;
+    assert!(!copy.store.objects.list_keys().contains(&cancelled.key));
+    copy.fail_over().await.select_namespace("copy").assert_ids(0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_only_namespace_refuses_writes() {
     let node = TestNode::start_owner().await;
     node.write_rows(create_upsert(0..1)).await.unwrap();

@@ -3,6 +3,8 @@
 use coldtier_engine::{CloneMode, EngineConfig};
 use coldtier_index::plan::SegmentName;
 use coldtier_index::segment::FormatVersion;
+use coldtier_storage::BackendError;
+use coldtier_storage::backend::Operation;
 use coldtier_storage::keys::{self, MEMBER_COUNT};
 
 use crate::harness::*;
@@ -51,6 +53,45 @@ async fn clone_of_a_striped_segment_outlives_its_source_and_is_collected() {
         sleep_seconds(200).await;
         assert_eq!(count_members(&source), 0);
     }
+}
+
+/// Starts an owner with striped segments of descending size, whose copies pass through it.
+async fn start_owner_without_store_copies() -> TestNode {
+    let node = start_striping_owner(0).await;
+    for ids in [0..900, 900..1500, 1500..1800] {
+        node.write_rows(create_upsert(ids)).await.unwrap();
+    }
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Copy { .. } => Err(BackendError::Refused("another bucket".into())),
+        _ => objects.apply_request(request),
+    });
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_other_striped_copies_does_not_count_toward_the_deadline() {
+    let source = start_owner_without_store_copies().await;
+    let copy_source = async |index| {
+        let copy = source.select_namespace(&format!("copy-{index}"));
+        copy.clone_namespace(&source, CloneMode::Copy).await.unwrap();
+    };
+    futures::future::join_all((0..32).map(copy_source)).await;
+    source.select_namespace("copy-31").assert_ids(0..1800).await;
+}
+
+/// A small segment that waited for a large one would be collected meanwhile, and restart the copy.
+#[tokio::test(start_paused = true)]
+async fn copy_reads_the_smallest_striped_segment_first() {
+    let source = start_owner_without_store_copies().await;
+    let segments = source.get_metadata().await.segments;
+    source.engine.drop_caches().await;
+    source.store.take_requests();
+    source.select_namespace("copy").clone_namespace(&source, CloneMode::Copy).await.unwrap();
+    let mut indexes = Vec::from_iter(source.store.take_requests().iter().filter_map(|request| {
+        segments.iter().position(|segment| request.key.contains(segment.name.as_ref().unwrap()))
+    }));
+    indexes.dedup();
+    assert_eq!(indexes, [2, 1, 0]);
 }
 
 /// A node can fail after it has completed, or deleted, any subset of the members.
