@@ -37,6 +37,7 @@ TIMED_SCRIPTS = [
 ]
 FIXED_SCRIPTS = [
     "restored_namespace_retains_itself.py",
+    "row_of_control_characters_fails_import.py",
     "partial_patch_repeats_never_end.py",
     "large_upsert_survives_scratch_fault.py",
     "large_upsert_survives_scratch_fault.py --late",

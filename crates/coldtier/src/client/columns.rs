@@ -1,6 +1,7 @@
 //! Maps the columns of a file to the id, the vectors and the other attributes of a row.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -49,16 +50,17 @@ pub(super) struct MappedRow {
     pub(super) json: String,
     /// The columns whose value is a list of objects.
     pub(super) object_list_names: Vec<String>,
-    /// The columns whose value is `[]`, with its offset in `json`.
-    empty_lists: Vec<(String, usize)>,
+    /// The columns whose value is `[]` or a list of nulls, with its range in `json`.
+    empty_lists: Vec<(String, Range<usize>)>,
 }
 
 impl MappedRow {
     /// Turns the empty lists of `text_columns` into JSON text, like their lists of objects.
     pub(super) fn quote_empty_lists(&mut self, text_columns: &BTreeSet<String>) {
         let quoted = self.empty_lists.extract_if(.., |(name, _)| text_columns.contains(name));
-        for (_, offset) in Vec::from_iter(quoted).into_iter().rev() {
-            self.json.replace_range(offset..offset + "[]".len(), r#""[]""#);
+        for (_, range) in Vec::from_iter(quoted).into_iter().rev() {
+            let text = Value::from(&self.json[range.clone()]).to_string();
+            self.json.replace_range(range, &text);
         }
     }
 
@@ -86,7 +88,8 @@ impl MappedRow {
 
     /// Returns the columns whose value is still `[]`.
     pub(super) fn list_empty_lists(&self) -> impl Iterator<Item = &str> {
-        self.empty_lists.iter().map(|(name, _)| name.as_str())
+        let lists = self.empty_lists.iter().filter(|(_, range)| range.len() == "[]".len());
+        lists.map(|(name, _)| name.as_str())
     }
 }
 
@@ -184,8 +187,8 @@ impl ColumnMapping {
         }
         let key = serde_json::to_string(if is_id { ID_ATTRIBUTE } else { name })?;
         row.json.extend([if row.json.is_empty() { "{" } else { "," }, &key, ":"]);
-        if json == "[]" {
-            row.empty_lists.push((name.to_owned(), row.json.len()));
+        if json == "[]" || is_null_list(&json) {
+            row.empty_lists.push((name.to_owned(), row.json.len()..row.json.len() + json.len()));
         }
         row.json.push_str(&json);
         Ok(())
@@ -213,6 +216,11 @@ fn is_object_list(json: &str) -> bool {
     })
 }
 
+fn is_null_list(json: &str) -> bool {
+    let elements = json.strip_prefix('[').and_then(|json| json.strip_suffix(']'));
+    elements.is_some_and(|elements| elements.split(',').all(|element| element.trim() == "null"))
+}
+
 /// Returns a JSON string in base64, which is a quarter as long as the decimal form.
 fn encode_vector(vector: &[f32]) -> String {
     let bytes = Vec::from_iter(vector.iter().map(|element| element.to_le_bytes()));
@@ -224,13 +232,25 @@ mod tests {
     use super::*;
 
     fn map_line(line: &str) -> Result<String> {
+        Ok(parse_row(line)?.json)
+    }
+
+    fn parse_row(line: &str) -> Result<MappedRow> {
         let mapping = ColumnMapping {
             id_column: ID_ATTRIBUTE.into(),
             skipped_columns: Vec::new(),
             vector_columns: vec![VECTOR_ATTRIBUTE.into()],
         };
         let row = SourceRow { number: 1, progress: 0, cells: parse_cells(line.as_bytes())? };
-        Ok(mapping.map_row(row)?.json)
+        mapping.map_row(row)
+    }
+
+    #[test]
+    fn a_list_of_nulls_is_text_in_a_column_of_object_lists() {
+        let mut row = parse_row(r#"{"id":1,"a":[null, null],"b":[],"c":[null],"d":[]}"#).unwrap();
+        row.quote_empty_lists(&["a".into(), "b".into()].into());
+        assert_eq!(row.json, r#"{"id":1,"a":"[null, null]","b":"[]","c":[null],"d":[]}"#);
+        assert_eq!(Vec::from_iter(row.list_empty_lists()), ["d"]);
     }
 
     #[test]

@@ -14,8 +14,9 @@ use serde_json::value::RawValue;
 use super::compression::Compression;
 use super::format::{Cell, RowSource, STANDARD_STREAM, SourceRow};
 
-/// The largest write, so that a file without line breaks is not read into memory.
-const LINE_LENGTH_MAX: u64 = BODY_BYTES_MAX as u64;
+/// Exceeds a document of 64 MiB whose every byte is escaped. A file without line breaks is not read
+/// into memory.
+const LINE_LENGTH_MAX: u64 = 2 * BODY_BYTES_MAX as u64;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 pub(super) fn open_source(path: &Path) -> Result<RowSource> {
