@@ -45,6 +45,12 @@ pub trait Ownership: Send + Sync {
         None
     }
 
+    /// Returns `now_ms`, which was just read from this node's wall clock, or the time of its peers if
+    /// most clocks disagree with it.
+    fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
+        now_ms
+    }
+
     /// Returns the newest format version that every member of the cluster reads.
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::LATEST

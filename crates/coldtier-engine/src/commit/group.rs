@@ -145,12 +145,20 @@ impl Engine {
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
         let (mut head, write_version) = (base.head.clone(), self.ownership.get_write_version());
-        receipt::remove_expired_writes(&mut head.log, scope.now_ms);
+        let receipt_time_ms = self.ownership.correct_unix_time_ms(scope.now_ms);
+        self.remove_expired_writes(&mut head, receipt_time_ms);
         let mut outcomes = Vec::with_capacity(group.len());
         let mut earliest_deadline = None::<Instant>;
         for pending in group.iter_mut() {
             let deadline = pending.deadline;
-            let apply = apply_within_limits(scope, pending, &base, &mut head, earliest_deadline);
+            let apply = apply_within_limits(
+                scope,
+                pending,
+                &base,
+                &mut head,
+                receipt_time_ms,
+                earliest_deadline,
+            );
             let Some(outcome) = apply.await else { break };
             if outcome.is_ok() {
                 earliest_deadline = Some(earliest_deadline.map_or(deadline, |d| d.min(deadline)));
@@ -229,6 +237,7 @@ async fn apply_within_limits(
     pending: &mut PendingCommit,
     base: &StoredHead,
     head: &mut Head,
+    receipt_time_ms: i64,
     earliest_deadline: Option<Instant>,
 ) -> Option<CommitResult<WriteOutcome>> {
     let CommitScope { engine, namespace, .. } = *scope;
@@ -239,8 +248,10 @@ async fn apply_within_limits(
     }
     let context = &create_context(&namespace.name, RequestClass::Foreground, *deadline);
     let scope = &CommitScope { context, ..*scope };
-    let apply =
-        run_with_ticket(ticket.as_ref(), apply_pending(scope, &**mutation, options, base, head));
+    let apply = run_with_ticket(
+        ticket.as_ref(),
+        apply_pending(scope, &**mutation, options, base, head, receipt_time_ms),
+    );
     let apply = engine.runtime.run_until(*deadline, apply);
     let wait_until_swap_is_due = async {
         let remaining = earliest_deadline? - engine.runtime.now();
@@ -266,8 +277,9 @@ async fn apply_pending(
     options: &WriteOptions,
     base: &StoredHead,
     head: &mut Head,
+    receipt_time_ms: i64,
 ) -> CommitResult<WriteOutcome> {
-    let mut outcome = match receipt::find_receipt(&head.log, options, scope.now_ms) {
+    let mut outcome = match receipt::find_receipt(&head.log, options, receipt_time_ms) {
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
@@ -297,7 +309,7 @@ async fn apply_pending(
             if let Some(position) = &options.position {
                 scope.engine.record_applied_write(position, outcome.snapshot_version);
             }
-            scope.engine.record_write(&mut head.log, options, &outcome, scope.now_ms);
+            scope.engine.record_write(&mut head.log, options, &outcome, receipt_time_ms);
             if let Some(contents) = &mut head.contents {
                 contents.updated_at_ms = scope.now_ms;
                 contents.has_only_inherited_rows =

@@ -290,7 +290,7 @@ impl Engine {
         // Only the owner prepares. The permit is acquired again for the swap.
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
         let (stored, _head_memory) = self.load_head_for_commit(namespace, context).await?;
-        let now_ms = self.runtime.get_unix_time_ms();
+        let now_ms = self.get_receipt_time_ms();
         let result = if receipt::find_receipt(&stored.head.log, options, now_ms).is_some() {
             options.position.iter().for_each(|p| p.set_footprint(Footprint::default()));
             let result =

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use coldtier_index::segment::FormatVersion;
 
 use super::{CommitError, CommitResult, CommitScope, Mutation};
-use crate::head::{Head, Log, Receipt, RequestHistory};
+use crate::head::{Head, Log, ObjectName, Receipt, RequestHistory};
 use crate::{Engine, EngineError, Idempotency, RequestAttempt, Result, WriteOptions, WriteOutcome};
 
 /// Covers the SDKs' five attempts of 60 s each, and their backoff.
@@ -19,6 +19,12 @@ const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
 /// Separates the commits of consecutive attempts: the SDKs' timeouts of 5 s and 60 s, their backoff
 /// of up to 8 s, and a write's deadline.
 const ATTEMPT_INTERVAL_MAX_MS: i64 = 120 * 1000;
+
+/// Before format version 3, the request hash of a write without a key has this tag, then the seconds
+/// for which the history had been complete, and then the 32 bits of the fingerprint.
+const HISTORY_TAG: u64 = 0x2d_6b39;
+const COMPLETE_SECONDS_BITS: u32 = 10;
+const COMPLETE_SECONDS_MAX: u64 = (1 << COMPLETE_SECONDS_BITS) - 1;
 
 /// Stands in for a write that already has a receipt, and so needs no preparation.
 pub(super) struct Repeat;
@@ -48,14 +54,59 @@ pub(crate) fn get_history_expiry_ms(history: &RequestHistory) -> Option<i64> {
     history.get_latest_time_ms().map(|time_ms| time_ms + IDEMPOTENCY_WINDOW_MS)
 }
 
-pub(super) fn remove_expired_writes(log: &mut Log, now_ms: i64) {
-    log.remove_expired_receipts(now_ms);
-    if let Some(history) = &mut log.request_history {
-        history.remove_requests_before(now_ms - IDEMPOTENCY_WINDOW_MS);
-    }
+fn encode_request_hash(request_hash: u64, history: &RequestHistory, now_ms: i64) -> u64 {
+    let seconds = history.get_incomplete_until_ms().map(|ms| (now_ms - ms).max(0) as u64 / 1000);
+    let seconds = seconds.unwrap_or(u64::MAX).min(COMPLETE_SECONDS_MAX);
+    (HISTORY_TAG << COMPLETE_SECONDS_BITS | seconds) << u32::BITS | u64::from(request_hash as u32)
+}
+
+/// Returns `None` unless the request hash of `receipt` has [`HISTORY_TAG`].
+fn decode_complete_seconds(receipt: &Receipt) -> Option<u64> {
+    let high_bits = receipt.request_hash >> u32::BITS;
+    (high_bits >> COMPLETE_SECONDS_BITS == HISTORY_TAG).then_some(high_bits & COMPLETE_SECONDS_MAX)
+}
+
+/// Returns the time of the last write of `head`, if a release without request hashes may have made it.
+fn find_untracked_write_time_ms(head: &Head) -> Option<i64> {
+    let log = &head.log;
+    let time_ms = match &head.contents {
+        Some(contents) => contents.updated_at_ms,
+        None => log.list_receipts().map(get_time_ms).max().max(find_deletion_time_ms(log))?,
+    };
+    // A merge raises the version, but not the time.
+    let is_last =
+        |r: &Receipt| r.snapshot_version == log.snapshot_version || get_time_ms(r) == time_ms;
+    let is_tracked =
+        log.list_receipts().any(|r| is_last(r) && decode_complete_seconds(r).is_some());
+    (log.snapshot_version > 0 && !is_tracked).then_some(time_ms)
+}
+
+/// Returns the owner's wall-clock time of the latest deletion whose marker is not collected yet.
+fn find_deletion_time_ms(log: &Log) -> Option<i64> {
+    let markers = log.garbage.iter().filter(|g| matches!(g.object, ObjectName::Marker(_)));
+    markers.map(|garbage| garbage.replaced_at_ms).max()
 }
 
 impl Engine {
+    /// Returns the time by which receipts and fingerprints are dated and expire.
+    pub(crate) fn get_receipt_time_ms(&self) -> i64 {
+        self.ownership.correct_unix_time_ms(self.runtime.get_unix_time_ms())
+    }
+
+    pub(super) fn remove_expired_writes(&self, head: &mut Head, now_ms: i64) {
+        if head.log.request_history.is_none()
+            && let Some(time_ms) = find_untracked_write_time_ms(head)
+            && time_ms >= now_ms - IDEMPOTENCY_WINDOW_MS
+        {
+            let history = self.derive_history(&head.log);
+            head.log.request_history.insert(history).mark_incomplete(time_ms.min(now_ms));
+        }
+        head.log.remove_expired_receipts(now_ms);
+        if let Some(history) = &mut head.log.request_history {
+            history.remove_requests_before(now_ms - IDEMPOTENCY_WINDOW_MS);
+        }
+    }
+
     /// Adds the receipt and the request hash of an applied write to `log`.
     pub(crate) fn record_write(
         &self,
@@ -69,12 +120,12 @@ impl Engine {
             let mut history =
                 log.request_history.take().unwrap_or_else(|| self.derive_history(log));
             history.add_request(identify_call(options, attempt), now_ms);
-            log.request_history = Some(history);
             if options.idempotency.is_none()
                 && self.ownership.get_write_version() < FormatVersion::V3
             {
-                request_hash = attempt.request_hash;
+                request_hash = encode_request_hash(attempt.request_hash, &history, now_ms);
             }
+            log.request_history = Some(history);
         }
         let receipt = Receipt {
             key: key_hash,
@@ -93,7 +144,7 @@ impl Engine {
         };
         let history = log.request_history.as_ref();
         let history = history.map_or_else(|| Cow::Owned(self.derive_history(log)), Cow::Borrowed);
-        let now_ms = self.runtime.get_unix_time_ms();
+        let now_ms = self.get_receipt_time_ms();
         let call_duration_ms = i64::from(attempt.retry_count) * ATTEMPT_INTERVAL_MAX_MS;
         let called_at_ms = now_ms - call_duration_ms.min(IDEMPOTENCY_WINDOW_MS);
         history.contains_request(identify_call(options, attempt), now_ms - IDEMPOTENCY_WINDOW_MS)
@@ -107,6 +158,9 @@ impl Engine {
             match receipt.request_hash {
                 0 => history.mark_incomplete(get_time_ms(receipt)),
                 request_hash => history.add_request(request_hash, get_time_ms(receipt)),
+            }
+            if let Some(seconds @ ..COMPLETE_SECONDS_MAX) = decode_complete_seconds(receipt) {
+                history.mark_incomplete(get_time_ms(receipt) - seconds as i64 * 1000);
             }
         }
         if log.count_receipts() >= self.config.receipt_count_max
@@ -122,6 +176,8 @@ impl Engine {
 pub(super) fn get_latest_write_time_ms(log: &Log, now_ms: i64) -> i64 {
     let history_time_ms = log.request_history.as_ref().and_then(RequestHistory::get_latest_time_ms);
     let time_ms = log.list_receipts().map(get_time_ms).max().max(history_time_ms);
+    // Those times trail the wall clock of an owner that has corrected it.
+    let time_ms = time_ms.and(time_ms.max(find_deletion_time_ms(log)));
     time_ms.unwrap_or(now_ms - COMMIT_ID_WINDOW_MS)
 }
 

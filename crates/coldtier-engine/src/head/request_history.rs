@@ -61,6 +61,10 @@ impl RequestHistory {
         self.incomplete_until_ms = self.incomplete_until_ms.max(Some(time_ms));
     }
 
+    pub(crate) fn get_incomplete_until_ms(&self) -> Option<i64> {
+        self.incomplete_until_ms
+    }
+
     pub(crate) fn is_complete_since(&self, time_ms: i64) -> bool {
         self.incomplete_until_ms < Some(time_ms)
     }

@@ -87,7 +87,7 @@ impl Engine {
             log,
             options,
             &WriteOutcome { snapshot_version, ..Default::default() },
-            now_ms,
+            self.get_receipt_time_ms(),
         );
         log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
         let body = head.encode(name, self.ownership.get_write_version());

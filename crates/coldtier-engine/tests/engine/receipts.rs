@@ -196,3 +196,73 @@ async fn receipts_of_a_group_keep_their_order_when_the_format_version_rises() {
         assert!(commit_ids.is_sorted(), "{delay_ms} ms: {commit_ids:?}");
     }
 }
+
+async fn fail_over_in_version_2(node: TestNode) -> TestNode {
+    let node = node.fail_over().await;
+    node.set_write_version(FormatVersion::V2);
+    node
+}
+
+/// Upserts and deletes row 1 with the receipts of release 0.2.0, which expire.
+async fn start_with_untracked_writes() -> TestNode {
+    let node = fail_over_in_version_2(TestNode::start_owner().await).await;
+    node.write_rows(create_upsert(1..2)).await.unwrap();
+    node.write_rows(create_delete(1..2)).await.unwrap();
+    sleep_seconds(15).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_of_an_untracked_write_stays_ambiguous_across_moves() {
+    for (has_keyed_write, move_count) in [(false, 0), (true, 0), (false, 2)] {
+        let mut node = start_with_untracked_writes().await;
+        if has_keyed_write {
+            upsert_with_key(&node, "key", 2).await;
+        }
+        for _ in 0..move_count {
+            node = fail_over_in_version_2(node).await;
+            assert!(upsert_without_key(&node, 2, 0).await);
+        }
+        let node = node.fail_over().await;
+        assert!(!upsert_without_key(&node, 1, 1).await, "{has_keyed_write} {move_count}");
+        sleep_seconds(122).await;
+        assert!(upsert_without_key(&node, 3, 1).await, "{has_keyed_write} {move_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unapplied_retry_commits_after_a_failover_in_version_2() {
+    let node = fail_over_in_version_2(TestNode::start_owner().await).await;
+    assert!(upsert_without_key(&node, 1, 0).await);
+    assert!(upsert_without_key(&node, 2, 0).await);
+    sleep_seconds(15).await;
+    assert!(upsert_without_key(&fail_over_in_version_2(node).await, 3, 1).await);
+}
+
+async fn check_retry_after_an_untracked_deletion(delay_seconds: u64) {
+    let node = start_with_untracked_writes().await;
+    node.delete_namespace().await.unwrap();
+    sleep_seconds(delay_seconds).await;
+    assert!(!upsert_without_key(&node.fail_over().await, 1, 1).await, "the call applied twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_does_not_undo_an_untracked_deletion() {
+    check_retry_after_an_untracked_deletion(60).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the call applied twice")]
+async fn retry_after_three_minutes_does_not_undo_an_untracked_deletion() {
+    check_retry_after_an_untracked_deletion(180).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the call applied twice")]
+async fn retry_is_recognized_after_a_clock_step_of_the_only_node() {
+    let node = TestNode::start_owner().await;
+    assert!(upsert_without_key(&node, 1, 0).await);
+    node.write_rows(create_delete(1..2)).await.unwrap();
+    let node = replace_owner(node, 660).await;
+    assert!(!upsert_without_key(&node, 1, 1).await, "the call applied twice");
+}

@@ -50,6 +50,10 @@ impl Ownership for ClusterOwnership {
         self.cluster.convert_commit_time(slot, unix_time_ms)
     }
 
+    fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
+        self.cluster.correct_unix_time_ms(now_ms)
+    }
+
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::from_number(self.cluster.get_map().get_format_version())
             .expect("a node accepts no map beyond its `format_version_max`")

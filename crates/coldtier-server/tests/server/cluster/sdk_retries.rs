@@ -219,3 +219,33 @@ async fn retry_of_an_unapplied_write_gets_its_refusal() {
     let body = json!({"delete_by_filter": ["misspelled", "Eq", 1]});
     assert_eq!(send_attempt(&client, "POST /v2/namespaces/retried", &body, 1).await, 400);
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_is_recognized_after_a_move_from_or_to_a_node_with_a_wrong_clock() {
+    // The wall clock of node 3 is ahead of the others, and then behind them.
+    for is_ahead in [true, false] {
+        let mut cluster = TestCluster::new(0);
+        let (ahead, behind) = if is_ahead { (3..4, 0..3) } else { (0..3, 3..4) };
+        cluster.start_clocks(ahead);
+        sleep(Duration::from_secs(660)).await;
+        cluster.start_clocks(behind);
+        cluster.start_nodes(0..if is_ahead { 3 } else { 4 });
+        cluster.wait_until_converged().await;
+        let clients = Vec::from_iter((0..20).map(|i| cluster.create_client(0, &format!("n{i}"))));
+        for client in &clients {
+            client.send_write(build_upsert(1)).await.unwrap();
+            client.write_value(2).await.unwrap();
+        }
+        if is_ahead {
+            cluster.start_nodes(3..4);
+            cluster.wait_until_converged().await;
+        } else {
+            cluster.get_node(3).drain().await;
+        }
+        for client in &clients {
+            let retry = client.send_unkeyed_retry(build_upsert(1)).await;
+            assert_eq!(retry, Err("unknown_outcome".into()), "is_ahead: {is_ahead}");
+            assert_eq!(client.read_value().await, Ok(2));
+        }
+    }
+}
