@@ -181,6 +181,20 @@ async fn a_write_refuses_unknown_attributes_beyond_the_limit_of_untyped_names() 
     node.assert_matches(json!([[["id", "Gt", 0], [1, 3]], [["size", "Eq", 1], [1]]])).await;
 }
 
+/// A known issue: the head cannot tell such a name from a misspelled one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "not in the schema")]
+async fn a_write_filter_accepts_an_untyped_attribute_beyond_the_first_1024() {
+    let node = TestNode::start().await;
+    let mut row = Value::from_iter((0..1024).map(|index| (format!("name{index}"), Value::Null)));
+    row["id"] = json!(1);
+    for row in [row, json!({"id": 2, "last": null})] {
+        node.write(json!({"upsert_rows": [row]})).await;
+    }
+    node.write(json!({"delete_by_filter": ["last", "Eq", null]})).await;
+    assert_eq!(node.export_rows().await, json!([]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_datetime_accepts_epoch_milliseconds_but_no_other_unit() {
     let node = TestNode::start().await;

@@ -147,6 +147,18 @@ async fn a_result_beyond_the_limit_of_its_structure_is_refused() {
     reply.assert_error(400, RESULT_MESSAGE);
 }
 
+/// A known issue: a response is not streamed, so this one would exceed the memory bound.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a result within 64 MiB of values was refused")]
+async fn a_result_of_many_empty_values_is_returned() {
+    let node = TestNode::start().await;
+    let rows = Vec::from_iter((0..24).map(|id| json!({"id": id, "lines": vec![""; 100_000]})));
+    node.write(json!({"upsert_rows": rows})).await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 100, "include_attributes": true});
+    let reply = send_bounded_query(&node, &json!({"queries": vec![query; 16]}), 300).await;
+    assert_eq!(reply.status, 200, "a result within 64 MiB of values was refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn packed_rows_keep_their_values() {
     let node = TestNode::start().await;
