@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{BranchPath, Contents, Head, HeadSegment, Log, ObjectName, RequestHistory};
 use crate::NamespaceName;
+use crate::maintenance::index_loss::IndexRecord;
 
 pub(super) const MAGIC: &[u8] = b"CTHD";
 
@@ -55,7 +56,7 @@ struct ExtensionRecord {
     inference: InferenceState,
 }
 
-/// Follows the [`ExtensionRecord`] since version 3.
+/// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, unless that is empty.
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
@@ -143,7 +144,11 @@ impl Head {
             branch_paths: contents.map(|c| c.branch_paths.clone()).unwrap_or_default(),
             has_only_inherited_rows: contents.is_some_and(|c| c.has_only_inherited_rows),
         };
-        postcard::to_stdvec(&record).expect("a Vec accepts any record")
+        let bytes = match &self.log.index_record {
+            index_record if *index_record == IndexRecord::default() => postcard::to_stdvec(&record),
+            index_record => postcard::to_stdvec(&(record, index_record)),
+        };
+        bytes.expect("a Vec accepts any record")
     }
 
     /// Decodes the head of namespace `name`, sharing the opened segments of an earlier head.
@@ -161,13 +166,20 @@ impl Head {
             .and_then(<[u8]>::split_first_chunk)
             .ok_or("the object is not a head")?;
         let number = u32::from_le_bytes(*version);
+        let mut index_record = IndexRecord::default();
         let ((record, extension), log_extension): ((HeadRecord, _), LogExtensionRecord) =
             match u8::try_from(number).ok().and_then(FormatVersion::from_number) {
                 Some(FormatVersion::V1) => {
                     ((postcard::from_bytes(body)?, ExtensionRecord::default()), Default::default())
                 }
                 Some(FormatVersion::V2) => (postcard::from_bytes(body)?, Default::default()),
-                Some(FormatVersion::V3) => postcard::from_bytes(body)?,
+                Some(FormatVersion::V3) => {
+                    let (records, remainder) = postcard::take_from_bytes(body)?;
+                    if !remainder.is_empty() {
+                        index_record = postcard::from_bytes(remainder)?;
+                    }
+                    records
+                }
                 None => {
                     let latest = FormatVersion::LATEST;
                     return Err(
@@ -199,7 +211,7 @@ impl Head {
             contents.has_only_inherited_rows = has_only_inherited_rows || is_backup;
             contents.branch_paths = branch_paths;
         }
-        Ok(Self { log: Log { request_history, ..record.log.into_owned() }, contents })
+        Ok(Self { log: Log { request_history, index_record, ..record.log.into_owned() }, contents })
     }
 }
 

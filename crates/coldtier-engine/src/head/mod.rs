@@ -19,6 +19,7 @@ pub(crate) use contents::{BranchPath, Contents, HeadSegment};
 pub(crate) use request_history::RequestHistory;
 pub use summary::HeadSummary;
 
+use crate::maintenance::index_loss::IndexRecord;
 use crate::query::executor::SegmentObjects;
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
@@ -51,6 +52,9 @@ pub(crate) struct Log {
     /// Stored since version 3. Without it, the next write derives it from the receipts.
     #[serde(skip)]
     pub(crate) request_history: Option<RequestHistory>,
+    /// Stored since version 3.
+    #[serde(skip)]
+    pub(crate) index_record: IndexRecord,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.

@@ -87,7 +87,9 @@ impl Engine {
                 self.share_contents(source, destination, reference, &stored.head, context);
             let (contents, index_result) =
                 join(contents, self.add_to_branch_index(source, reference, index, context)).await;
-            index_result?;
+            if let Some(object) = index_result? {
+                self.start_index_recording(source, &object);
+            }
             PreparedClone::new(contents, &stored.head, Some(reference.clone()))
         };
         self.attempt_mutation(destination, options, context, prepare).await

@@ -25,12 +25,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::branch_references::{BranchReference, REFERENCE_PREFIX, create_listing_error};
 use super::garbage::CollectionLimits;
+use super::index_loss::IndexRecord;
 use crate::namespace::Namespace;
 use crate::{Engine, EngineError, NamespaceName, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The first line of a root with shards.
 const SHARDED_LINE: &str = "sharded\n";
+/// Starts the last line of an object.
+const ID_PREFIX: &str = "id ";
 const SHARD_COUNT: u64 = 64;
 /// An operation that exceeds either limit gives the root its flag.
 const ROOT_REFERENCE_COUNT_MAX: usize = 256;
@@ -55,7 +58,9 @@ pub(crate) struct BranchIndexQueue {
 pub(crate) struct BranchIndex {
     references: BTreeSet<BranchReference>,
     /// `None` for the root.
-    shard: Option<u64>,
+    pub(super) shard: Option<u64>,
+    /// Tells the object from a lost one with its key. `None` if it is absent or corrupt.
+    pub(super) id: Option<u64>,
     has_shards: bool,
     /// `None` if there is no index object.
     etag: Option<ETag>,
@@ -66,19 +71,32 @@ fn get_index_key(source: &NamespaceName, shard: Option<u64>) -> String {
     keys::get_branch_index_key(source.as_str()) + &suffix
 }
 
-/// Returns the references in `bytes`, and whether they follow [`SHARDED_LINE`].
-fn decode_references(bytes: &[u8]) -> Option<(BTreeSet<BranchReference>, bool)> {
+/// Returns the references in `bytes`, whether they follow [`SHARDED_LINE`], and the id of the object
+/// `key`.
+fn decode_references(
+    key: &str,
+    bytes: &[u8],
+) -> Option<(BTreeSet<BranchReference>, bool, Option<u64>)> {
     let (lines, checksum) = bytes.split_last_chunk()?;
     let text = str::from_utf8(lines).ok().filter(|_| xxh3_64(lines).to_le_bytes() == *checksum)?;
+    let (text, id) = match text.split_once(ID_PREFIX) {
+        Some((text, id)) => (text, u64::from_str_radix(id.trim_end(), 16).ok()?),
+        None => (text, xxh3_64(key.as_bytes())),
+    };
     let keys = text.trim_start_matches(SHARDED_LINE).lines();
     Some((
         keys.map(BranchReference::parse_key).collect::<Option<_>>()?,
         text.starts_with(SHARDED_LINE),
+        Some(id),
     ))
 }
 
 pub(super) fn collect_references(objects: &[BranchIndex]) -> BTreeSet<BranchReference> {
     objects.iter().flat_map(|index| index.references.iter().cloned()).collect()
+}
+
+pub(super) fn collect_object_ids(objects: &[BranchIndex]) -> BTreeSet<u64> {
+    objects.iter().filter_map(|index| index.id).collect()
 }
 
 impl Engine {
@@ -92,13 +110,13 @@ impl Engine {
     ) -> Result<BranchIndex> {
         let (key, mut corrupt_bytes) = (get_index_key(source, shard), None);
         while let GetOutcome::Found { bytes, etag } = self.storage.get(&key, None, context).await? {
-            let decoded = decode_references(&bytes);
+            let decoded = decode_references(&key, &bytes);
             if decoded.is_some()
                 || (corrupt_bytes.replace(bytes.clone()).as_ref() == Some(&bytes)
                     && self.is_stored_corrupt(&key, &bytes, &etag, context).await?)
             {
-                let (references, has_shards) = decoded.unwrap_or_default();
-                return Ok(BranchIndex { references, shard, has_shards, etag: Some(etag) });
+                let (references, has_shards, id) = decoded.unwrap_or_default();
+                return Ok(BranchIndex { references, shard, id, has_shards, etag: Some(etag) });
             }
         }
         Ok(BranchIndex { shard, ..BranchIndex::default() })
@@ -144,11 +162,13 @@ impl Engine {
     async fn swap_branch_index(
         &self,
         source: &NamespaceName,
-        index: &BranchIndex,
+        index: &mut BranchIndex,
         context: &RequestContext,
     ) -> SwapOutcome {
         let mut text = String::from(if index.has_shards { SHARDED_LINE } else { "" });
         text.extend(index.references.iter().map(|reference| reference.get_key() + "\n"));
+        let id = index.id.get_or_insert_with(|| self.runtime.generate_u64());
+        text += &format!("{ID_PREFIX}{id:016x}\n");
         let mut bytes = text.into_bytes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         let key = get_index_key(source, index.shard);
@@ -168,13 +188,14 @@ impl Engine {
     }
 
     /// Adds the stored `reference` to the index of `source`, which may still equal `prefetched_index`.
+    /// Returns the object with the entry, unless a concurrent call has stored it.
     pub(crate) async fn add_to_branch_index(
         &self,
         source: &Namespace,
         reference: &BranchReference,
         mut prefetched_index: Option<BranchIndex>,
         context: &RequestContext,
-    ) -> Result<()> {
+    ) -> Result<Option<BranchIndex>> {
         let BranchIndexQueue { pending_references, swap_lock, .. } = &source.branch_index_queue;
         prefetched_index.take_if(|_| !pending_references.lock().is_empty());
         pending_references.lock().insert(reference.clone());
@@ -196,21 +217,21 @@ impl Engine {
                     && (index.references.len() > ROOT_REFERENCE_COUNT_MAX
                         || lost_swap_count > ROOT_LOST_SWAP_COUNT_MAX);
             }
-            if was_indexed || self.try_swap_branch_index(&source.name, &index, context).await? {
+            if was_indexed || self.try_swap_branch_index(&source.name, &mut index, context).await? {
                 pending_references.lock().retain(|pending| !index.references.contains(pending));
-                break;
+                return Ok(Some(index));
             }
             lost_swap_count += 1;
             self.runtime.sleep(self.runtime.add_jitter(RETRY_DELAY)).await;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns false if another attempt may succeed.
     async fn try_swap_branch_index(
         &self,
         source: &NamespaceName,
-        index: &BranchIndex,
+        index: &mut BranchIndex,
         context: &RequestContext,
     ) -> Result<bool> {
         match self.swap_branch_index(source, index, context).await {
@@ -241,7 +262,7 @@ impl Engine {
                     updated.extend(missing.iter().cloned());
                 }
                 if std::mem::replace(&mut index.references, updated) == index.references
-                    || self.try_swap_branch_index(source, &index, context).await?
+                    || self.try_swap_branch_index(source, &mut index, context).await?
                 {
                     break;
                 }
@@ -289,6 +310,14 @@ impl Engine {
         Ok((&(&references - &absent) | &(&listed - &later_absent), index))
     }
 
+    /// Adds the stored references of `source` to its index, without reading any head.
+    pub(super) async fn index_stored_references(&self, source: &NamespaceName) -> Result<()> {
+        let (references, index) = self.find_references(source, usize::MAX).await?;
+        let missing = &references - &collect_references(&index);
+        let context = self.create_sweep_context();
+        self.update_branch_index(source, index, &BTreeSet::new(), &missing, &context).await
+    }
+
     /// Stores the used references that the index of `source` has and the store lacks. Those in
     /// `listed_keys` are skipped.
     pub(super) async fn restore_references(
@@ -305,7 +334,9 @@ impl Engine {
         // A collection removes the entries of deleted references. If it fails, any may be used.
         let grace_period = self.config.garbage_grace_period;
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
-        let collection_result = self.delete_unshared_segments(source, Vec::new(), limits).await;
+        let collection_result = self
+            .delete_unshared_segments(source, &IndexRecord::default(), Vec::new(), limits)
+            .await;
         let index = self.read_index_objects(source, &self.create_sweep_context()).await?;
         let store_reference = |reference: BranchReference| async move {
             let key = reference.get_key();

@@ -12,6 +12,7 @@ use coldtier_storage::{BackendError, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::branch_index::BranchIndex;
+use super::index_loss::IndexRecord;
 use crate::head::{BranchPath, Head, ObjectName};
 use crate::{Engine, EngineError, NamespaceName, Result};
 
@@ -72,6 +73,8 @@ struct BranchState {
     segments: Result<Vec<SharedSegment>>,
     /// Listed after `segments` was read.
     references: BTreeSet<BranchReference>,
+    /// If not, an unknown branch of this one may use any segment.
+    is_index_complete: bool,
 }
 
 /// All references that are reachable from one namespace. A restore from a branch makes a cycle.
@@ -94,8 +97,10 @@ impl BranchGraph {
         name: SegmentName,
     ) -> Vec<NamespaceName> {
         let is_segment = |used: &SharedSegment| used.origin == *origin && used.name == name;
-        let users = (self.states.iter())
-            .filter(|(_, state)| state.segments.iter().all(|used| used.iter().any(is_segment)));
+        let users = (self.states.iter()).filter(|(_, state)| {
+            !state.is_index_complete
+                || state.segments.iter().all(|used| used.iter().any(is_segment))
+        });
         users.map(|(reference, _)| reference.branch.clone()).collect()
     }
 
@@ -117,8 +122,10 @@ impl BranchGraph {
             None => has_cycle || !branches.contains(origin),
         };
         reachable.iter().any(|&reference| match &self.states[reference].segments {
-            Ok(used) => used.iter().any(may_have_passed),
-            Err(_) => true,
+            Ok(used) if self.states[reference].is_index_complete => {
+                used.iter().any(may_have_passed)
+            }
+            _ => true,
         })
     }
 }
@@ -160,12 +167,14 @@ impl Engine {
         grace_period: Duration,
         branch_count_max: usize,
     ) -> Result<(BranchReference, BranchState)> {
-        let segments = match self.read_shared_segments(&reference, grace_period).await {
+        let (segments, record) = match self.read_shared_segments(&reference, grace_period).await {
             Err(error) if !is_damaged_head(&error) => return Err(error),
-            result => result,
+            Err(error) => (Err(error), IndexRecord::default()),
+            Ok((segments, record)) => (Ok(segments), record),
         };
-        let (references, _) = self.find_references(&reference.branch, branch_count_max).await?;
-        Ok((reference, BranchState { segments, references }))
+        let (references, index) = self.find_references(&reference.branch, branch_count_max).await?;
+        let is_index_complete = record.is_index_complete(&index);
+        Ok((reference, BranchState { segments, references, is_index_complete }))
     }
 
     /// Fences an attempt that has not committed, which makes it start again if it still runs.
@@ -173,7 +182,7 @@ impl Engine {
         &self,
         reference: &BranchReference,
         grace_period: Duration,
-    ) -> Result<Vec<SharedSegment>> {
+    ) -> Result<(Vec<SharedSegment>, IndexRecord)> {
         let (name, context) = (&reference.branch, self.create_sweep_context());
         let mut stored = self.read_uncached_head(name, &context).await?;
         while !reference.is_fenced(&stored.head) {
@@ -193,12 +202,13 @@ impl Engine {
             let segment = contents.segments.iter().find(|s| s.get_name() == Some(name))?;
             contents.branch_paths.get(&segment.id).cloned()
         };
-        Ok(Vec::from_iter(objects.filter_map(|object| match object {
+        let segments = Vec::from_iter(objects.filter_map(|object| match object {
             ObjectName::Shared(origin, name) => {
                 Some(SharedSegment { origin, name, path: find_path(name) })
             }
             _ => None,
-        })))
+        }));
+        Ok((segments, stored.head.log.index_record.clone()))
     }
 }
 

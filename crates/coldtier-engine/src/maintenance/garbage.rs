@@ -11,6 +11,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::branch_index::collect_references;
 use super::branch_references::is_damaged_head;
+use super::index_loss::IndexRecord;
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::head::{Garbage, Head, HeadSegment, Log, ObjectName};
 use crate::namespace::Namespace;
@@ -36,7 +37,7 @@ impl CollectionLimits {
     }
 }
 
-/// The segments that a collection has kept, each with the branches that use it.
+/// The segments that a collection has kept, each with the known branches that use it.
 pub(super) type RetainedSegments = BTreeMap<SegmentName, Vec<NamespaceName>>;
 
 impl Engine {
@@ -98,7 +99,8 @@ impl Engine {
             errors.push(error);
         }
         if !own_segments.is_empty()
-            && let Err(error) = self.delete_unshared_segments(name, own_segments, limits).await
+            && let Err(error) =
+                self.delete_unshared_segments(name, &log.index_record, own_segments, limits).await
         {
             collected.retain(|garbage| !matches!(garbage.object, ObjectName::Segment(_)));
             errors.push(error);
@@ -132,7 +134,8 @@ impl Engine {
         let used = self.list_used_objects(origin, &stored.head, limits.grace_period).await;
         segments.retain(|&segment| !used.contains(&ObjectName::Segment(segment)));
         if !segments.is_empty() {
-            self.delete_unshared_segments(origin, segments, limits).await?;
+            self.delete_unshared_segments(origin, &stored.head.log.index_record, segments, limits)
+                .await?;
         }
         Ok(())
     }
@@ -179,10 +182,12 @@ impl Engine {
     }
 
     /// Deletes those `segments` of namespace `name` that no branch uses, and its unused branch
-    /// references. The caller has read a head of `name` that has replaced or fenced `segments`.
+    /// references. The caller has read a head of `name` that has replaced or fenced `segments`,
+    /// and one with `record`.
     pub(super) async fn delete_unshared_segments(
         &self,
         name: &NamespaceName,
+        record: &IndexRecord,
         segments: Vec<SegmentName>,
         limits @ CollectionLimits { grace_period, branch_count_max }: CollectionLimits,
     ) -> Result<RetainedSegments> {
@@ -193,9 +198,10 @@ impl Engine {
         if !limits.tolerates_damage() {
             graph.check_heads()?;
         }
+        let is_index_complete = record.is_index_complete(&graph.index);
         let (unused, retained): (RetainedSegments, _) = (segments.into_iter())
             .map(|segment| (segment, graph.list_users(name, segment)))
-            .partition(|(_, users)| users.is_empty());
+            .partition(|(_, users)| is_index_complete && users.is_empty());
         let deleted = BTreeSet::from_iter(graph.list_unused_references().cloned());
         let mut keys = Vec::from_iter(deleted.iter().map(|reference| reference.get_key()));
         keys.extend(unused.into_keys().map(|segment| ObjectName::Segment(segment).get_key(name)));

@@ -6,6 +6,7 @@ pub(crate) mod branch_references;
 mod cleanup;
 mod erasure;
 mod garbage;
+pub(crate) mod index_loss;
 mod marker_sweep;
 mod purge_records;
 pub(crate) mod sweep;

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::branch_references::BranchReference;
 use super::garbage::{CollectionLimits, RetainedSegments};
+use super::index_loss::IndexRecord;
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::compaction::policy;
 use crate::head::{Head, ObjectName};
@@ -91,15 +92,20 @@ impl Engine {
         permanent_keys: &BTreeSet<String>,
     ) {
         for (name, listed_keys) in group_by_namespace(listed_keys) {
-            if let Ok(Err(error)) = catch_panic(self.sweep_namespace(&name, listed_keys)).await {
-                tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
-            }
             // The store may have lost the root, whose key is a prefix of those of the shards.
             let root_key = keys::get_branch_index_key(name.as_str());
             let next_key = permanent_keys.range(root_key.clone()..).next();
-            if next_key.is_some_and(|key| key.starts_with(&root_key))
-                && let Err(error) = self.restore_references(&name, listed_keys).await
-            {
+            let has_index = next_key.is_some_and(|key| key.starts_with(&root_key));
+            let sweep = self.sweep_namespace(&name, listed_keys, has_index);
+            if let Ok(Err(error)) = catch_panic(sweep).await {
+                tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
+                if contains_reference(listed_keys)
+                    && let Err(error) = self.index_stored_references(&name).await
+                {
+                    tracing::warn!(namespace = %name, %error, "cannot index the branch references");
+                }
+            }
+            if has_index && let Err(error) = self.restore_references(&name, listed_keys).await {
                 tracing::warn!(namespace = %name, %error, "cannot restore the branch references");
             }
         }
@@ -110,6 +116,7 @@ impl Engine {
         self: &Arc<Self>,
         name: &NamespaceName,
         listed_keys: &[String],
+        has_index: bool,
     ) -> CommitResult<()> {
         let context = self.create_sweep_context();
         let stored = self.read_uncached_head(name, &context).await?;
@@ -148,7 +155,18 @@ impl Engine {
         let marker_result = marker_result.and(restore_result.map_err(Into::into));
         let segment_result =
             self.delete_orphaned_segments(name, head, listed_keys, grace_period).await;
-        marker_result.and(segment_result).and(self.erase_overdue_rows(name, head).await)
+        let erasure_result = self.erase_overdue_rows(name, head).await;
+        let record = &head.log.index_record;
+        let is_source =
+            has_index || contains_reference(listed_keys) || *record != IndexRecord::default();
+        let record_result =
+            if is_source { self.sweep_index_record(name, record).await } else { Ok(()) };
+        let reference_result = self.restore_origin_references(name, head).await.map_err(Into::into);
+        marker_result
+            .and(segment_result)
+            .and(erasure_result)
+            .and(record_result)
+            .and(reference_result)
     }
 
     /// Deletes the segments and branch references among `listed_keys` that no namespace uses.
@@ -161,12 +179,11 @@ impl Engine {
     ) -> CommitResult<RetainedSegments> {
         let segments = parse_segment_names(listed_keys);
         let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
-        let is_reference = |key: &String| BranchReference::parse_key(key).is_some();
-        if orphans.is_empty() && !listed_keys.iter().any(is_reference) {
+        if orphans.is_empty() && !contains_reference(listed_keys) {
             return Ok(RetainedSegments::new());
         }
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
-        Ok(self.delete_unshared_segments(name, orphans, limits).await?)
+        Ok(self.delete_unshared_segments(name, &head.log.index_record, orphans, limits).await?)
     }
 
     pub(crate) async fn delete_orphaned_markers(
@@ -210,6 +227,10 @@ fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])>
     let groups = listed_keys
         .chunk_by(|left, right| parse_namespace_name(left) == parse_namespace_name(right));
     groups.filter_map(|group| Some((parse_namespace_name(&group[0])?, group))).collect()
+}
+
+fn contains_reference(listed_keys: &[String]) -> bool {
+    listed_keys.iter().any(|key| BranchReference::parse_key(key).is_some())
 }
 
 fn parse_namespace_name(key: &str) -> Option<NamespaceName> {

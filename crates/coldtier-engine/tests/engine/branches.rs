@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
 
-async fn start_with_source() -> TestNode {
+pub(crate) async fn start_with_source() -> TestNode {
     let source = TestNode::start_owner().await;
     source.write_rows(create_upsert(0..300)).await.unwrap();
     source
@@ -24,20 +24,20 @@ async fn start_collector(node: &TestNode) -> TestNode {
     node.start_peer(config).activate().await
 }
 
-async fn create_branch(source: &TestNode, name: &str) -> TestNode {
+pub(crate) async fn create_branch(source: &TestNode, name: &str) -> TestNode {
     let branch = source.select_namespace(name);
     branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
     branch
 }
 
-async fn sweep_namespaces(nodes: &[&TestNode]) {
+pub(crate) async fn sweep_namespaces(nodes: &[&TestNode]) {
     sleep_seconds(200).await;
     for node in nodes {
         node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
     }
 }
 
-async fn assert_stored_ids(node: &TestNode, expected: Range<u64>) {
+pub(crate) async fn assert_stored_ids(node: &TestNode, expected: Range<u64>) {
     node.start_peer(create_config())
         .select_namespace(node.name.as_str())
         .assert_ids(expected)
@@ -229,7 +229,7 @@ async fn applied_swap_with_an_error_response_keeps_its_segment_and_its_reference
 }
 
 /// Makes every listing omit the keys that contain `pattern`, as MinIO does without file descriptors.
-fn omit_listed_keys(node: &TestNode, pattern: &'static str) {
+pub(crate) fn omit_listed_keys(node: &TestNode, pattern: &'static str) {
     node.store.set_handler(move |objects, request| {
         let mut response = objects.apply_request(request)?;
         if let Response::Listing { entries, .. } = &mut response {
@@ -399,7 +399,7 @@ async fn read_only_flag_does_not_end_the_sharing_of_a_branch() {
 }
 
 /// Deletes each stored object whose key satisfies `is_lost`, of which there must be one.
-fn lose_objects(node: &TestNode, is_lost: impl Fn(&str) -> bool) {
+pub(crate) fn lose_objects(node: &TestNode, is_lost: impl Fn(&str) -> bool) {
     let objects = &node.store.objects;
     let lost_keys = Vec::from_iter(objects.list_keys().into_iter().filter(|key| is_lost(key)));
     assert!(!lost_keys.is_empty());
@@ -425,7 +425,7 @@ async fn lost_references_delete_no_shared_segment() {
     sweep_namespaces(&[&source, &parent]).await;
     assert_eq!(source.store.list_segment_keys(), [""; 0]);
     let index = source.store.objects.get_object(&keys::get_branch_index_key(source.name.as_str()));
-    assert_eq!(index.unwrap().len(), 8, "the index has more than its checksum");
+    assert_eq!(index.unwrap().len(), 20 + 8, "the index has more than its id and checksum");
 }
 
 #[tokio::test(start_paused = true)]
@@ -547,7 +547,7 @@ async fn purge_deletes_more_references_than_fit_in_one_request_timeout() {
     assert_eq!(source.store.list_segment_keys(), [""; 0]);
 }
 
-async fn create_branches(source: &TestNode, branch_count: usize) -> Vec<TestNode> {
+pub(crate) async fn create_branches(source: &TestNode, branch_count: usize) -> Vec<TestNode> {
     let names = Vec::from_iter((0..branch_count).map(|index| format!("{}-{index}", source.name)));
     join_all(names.iter().map(|name| create_branch(source, name))).await
 }
@@ -559,8 +559,11 @@ async fn record_collection_requests(source: &TestNode, branch: &TestNode) -> Vec
     branch.delete_namespace().await.unwrap();
     source.store.take_requests();
     sleep_seconds(200).await;
-    // The sweep lists other slots meanwhile.
+    // The sweep lists other slots meanwhile, and the references of their branches by a prefix that
+    // no collection lists.
     let mut requests = source.store.take_requests();
+    requests
+        .retain(|r| !(matches!(r.operation, Operation::List { .. }) && r.key.contains("/branch!")));
     requests.retain(|Request { key, .. }| {
         key.contains(source.name.as_str()) || key.contains("/!branches-")
     });
@@ -673,16 +676,4 @@ async fn sweep_restores_no_unused_reference() {
     let mut stored_keys = source.store.objects.list_keys();
     stored_keys.retain(|key| key.contains("/branch!"));
     assert!(matches!(&stored_keys[..], [key] if key.contains("!live!")), "{stored_keys:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the branch has lost its segment")]
-async fn branch_keeps_its_rows_after_the_loss_of_its_reference_and_the_index() {
-    let source = start_with_source().await;
-    create_branch(&source, "fork").await;
-    lose_objects(&source, |key| key.contains("/branch!") || key.contains("/!branches-"));
-    source.delete_namespace().await.unwrap();
-    sweep_namespaces(&[&source]).await;
-    let branch = source.start_peer(create_config()).select_namespace("fork");
-    branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
 }

@@ -11,6 +11,7 @@ mod freshness;
 mod garbage;
 mod harness;
 mod lifecycle;
+mod lost_branch_index;
 mod markers;
 mod oracle;
 mod receipts;

@@ -385,6 +385,7 @@ async fn late_deletions_do_not_hide_a_later_branch() {
 #[should_panic(expected = "the branch has lost its segment")]
 async fn unlisted_branch_of_an_earlier_release_keeps_its_rows() {
     let branch = purge_source_of_unlisted_branch(async |source, branch| {
+        source.set_write_version(FormatVersion::V2);
         branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
         delete_object(source, keys::get_branch_index_key(source.name.as_str()));
     });

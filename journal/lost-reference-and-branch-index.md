@@ -1,0 +1,17 @@
+# Collection deleted a branch's segments after the loss of its reference and the index
+
+- **Found by** a review of the fix for a [lost reference](lost-branch-reference.md).
+- **Symptom.** After both objects were lost, the source's next collection deleted the shared segment, and the branch's queries failed.
+- **Cause.** An absent index counted as proof that a namespace has no branch.
+- **Fix.** Each index object has a random id, which the source's head records. While a recorded id is missing, and for two more sweeps, collection retains
+  every segment. The sweep of a branch stores a reference under each origin from which no stored references lead to it. A sweep that fails,
+  as it does with a damaged head, still indexes the stored references.
+- **Rejected.** A flag in the head: the next branch stores a new root, which hides the loss. An empty index for every namespace: it adds a PUT to each creation.
+  A record before the branch's acknowledgement: another node's swap can keep losing to the source's writes.
+- **Cost.** A background swap of the source's head for a new index object, 20 bytes in that object, and in each sweep another read of the index and a LIST
+  for each branch and ancestor. After the loss of an index object, even a purge retains the segments for up to three sweeps.
+- **Tests.** The module `lost_branch_index`.
+- **What remains.** A loss before the record, which format version 2 cannot store: `branch_keeps_its_rows_after_the_loss_of_an_unrecorded_index`.
+  The tombstone that replaces a damaged head also lacks it until a sweep. A branch whose sweep fails during the whole wait stays unknown.
+- **Branches of 0.2.0.** Their sweep now indexes them even if no listing shows the reference. Collection cannot wait for that: nothing tells their source from
+  any other namespace of 0.2.0, so every purge would retain its objects for two days after each upgrade.
