@@ -3,9 +3,8 @@
 - **Found by** the independent test of answers and clients.
 - **Symptom.** On 50,000 synthetic vectors, recall@10 was 0.26 for such queries, and 0.08 in 0.2.0.
 - **Cause.** Each row with the rare topic is in the cluster of its common one. The search widened only if the last neighbor's cosine was below [0.45](recall-of-scattered-rows.md), and the query's common topic supplied ten rows above that.
-- **Fix.** A search scans all codes of a segment up to 128 MB, which is 1M rows of 768 dimensions. The threshold is gone.
-  In a larger segment it scans at least the nearest 64 MB, and doubles that while a neighbor is in the farther half.
-- **Tests.** The script that showed it, `recall_holds_for_a_rare_and_a_common_topic` with its variants, and `scattered_neighbors_double_the_scanned_length`.
+- **Fix.** A search scans all codes of a segment. The threshold is gone. Above 128 MB, which is 1.2M rows of 768 dimensions, it [scans in batches](#above-128-mb).
+- **Tests.** The script that showed it, `recall_holds_for_a_rare_and_a_common_topic` with its variants, `scattered_neighbors_are_found_in_a_segment_of_any_size` and `no_round_reads_more_than_one_batch_of_codes`.
 
 ## Why no rule stops earlier
 
@@ -17,10 +16,13 @@ So any rule on those distances has a counterexample. These options were rejected
 | The triangle inequality on a cluster's radius | Stored segments have only a variance. On embeddings, the tenth distance plus the radius exceeds the distance of almost every centroid |
 | The plane between two centroids | It excludes a cluster only if the tenth cosine is above about 0.8, and rows are not always in their nearest cluster |
 | A random sample of the unread clusters, and all of them after a hit | An expected recall of 0.95 needs half of the codes, and each hit adds a round |
-| All codes at any size | 1 GB for each query at 10M rows |
 
-**Still open** above 128 MB. In a scaled test with ten such rows for each query, recall is 0.95 at 1.5 times that size and 0.88 at twice that size. Fewer such rows are found less often.
-The expected failure is `scattered_neighbors_are_found_in_a_segment_of_any_size`.
+## Above 128 MB
+
+**Failed attempt:** scanning the nearest 64 MB, and doubling that while a neighbor is in the farther half. In a scaled test, recall was 0.88 at 256 MB.
+
+A search now completes on the nearest 64 MB and releases them. It then scans the other clusters, 128 MB in each round, and scores the rows that may be nearer than its last neighbor.
+A new segment has no replicas and no projection at any size, since neither helps a whole scan.
 
 ## Projected codes
 

@@ -18,8 +18,7 @@ Above 500,000 rows, a neighbor in another segment takes a further round instead.
 **Segments of versions 1 and 2** have no digests. But a code determines its row's exact distance from its centroid. A search reads up to 32 MB of the nearest codes in the round of the rows,
 and scores each row within six standard errors that is as far from its centroid as a neighbor. Until the segment's upgrade, each query pays for that read and scan.
 
-A search now [scans all codes](recall-is-low-for-query-with-rare-and-common-topic.md) up to 128 MB anyway, which replaces the lengths of 8 and 32 MB.
-
-**Still open** for a copy in a larger segment: `copies_are_found_beyond_the_scanned_codes_in_version_2`. No stored bound excludes a cluster, so an exact answer would read all codes in each query: about 1 GB at 10M rows.
+A search now [scans all codes](recall-is-low-for-query-with-rare-and-common-topic.md) anyway, which replaces the lengths of 8 and 32 MB.
+Above 128 MB, the comparison reads each batch of codes a second time, until the segment's upgrade. `copies_are_found_beyond_the_scanned_codes_in_version_2` tests that.
 
 **Tests.** `equal_vectors_in_any_cluster_or_segment_are_ordered_by_id`, and `isolated_pairs_of_equal_vectors_are_ordered_by_id` with its variants for versions 1 and 2.

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::segment::FormatVersion;
 use crate::size_threshold::resolve_threshold;
 
-/// A search scans all codes of a segment up to this length, and otherwise the nearest half as many.
-/// With the gaps between their clusters, those cost as much to read.
+/// A search reads up to this many bytes of a segment's codes at once. In a larger segment, it starts
+/// with the nearest half as many. With the gaps between their clusters, those cost as much to read.
 const WHOLE_SCAN_LENGTH_MAX: usize = 128_000_000;
 
 /// The neighbor counts for which the depth is measured.
@@ -30,17 +30,16 @@ pub(super) fn get_whole_scan_length_max() -> u64 {
     resolve_threshold(WHOLE_SCAN_LENGTH_MAX) as u64
 }
 
-/// Returns the length of the nearest clusters that every search scans, out of `clusters_length`.
+/// Returns the length of the nearest clusters that every search scans first, out of `clusters_length`.
 pub(super) fn compute_scanned_length(clusters_length: u64) -> u64 {
     let length_max = get_whole_scan_length_max();
     if clusters_length <= length_max { clusters_length } else { length_max.div_ceil(2) }
 }
 
-/// Reports whether a new column with `codes_length` bytes of signs gets no replicas and no projection.
-/// A whole scan needs no replicas, and a projected code has no error bound for a query outside the
-/// main directions.
-pub(super) fn has_plain_codes(version: FormatVersion, codes_length: usize) -> bool {
-    version >= FormatVersion::V3 && codes_length as u64 <= get_whole_scan_length_max()
+/// Reports whether a new column gets no replicas and no projection. A scan of all codes needs no
+/// replicas, and a projected code has no error bound for a query outside the main directions.
+pub(super) fn has_plain_codes(version: FormatVersion) -> bool {
+    version >= FormatVersion::V3
 }
 
 /// For each of [`NEIGHBOR_COUNTS`], the number of rows, in order of cluster rank, among which a

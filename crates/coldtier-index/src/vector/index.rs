@@ -191,7 +191,7 @@ impl VectorIndex {
         )
     }
 
-    /// Returns the length of the nearest clusters that every search scans.
+    /// Returns the length of the nearest clusters that every search scans first.
     pub(super) fn get_scanned_length(&self) -> u64 {
         compute_scanned_length(self.get_clusters_length())
     }

@@ -74,7 +74,7 @@ impl Encoder {
         {
             Quantizer::Signs
         } else if codes_length >= resolve_threshold(projected_length_min)
-            && !has_plain_codes(version, codes_length)
+            && !has_plain_codes(version)
             && dimension_count >= resolve_threshold(PROJECTED_DIMENSION_COUNT_MIN)
             && let Some(encoder) = SubspaceEncoder::train(loader, indexes, center, has_packed_axes)?
         {

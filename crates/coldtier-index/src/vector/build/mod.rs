@@ -118,7 +118,7 @@ impl VectorLayout {
         let codes_length = clustered.len() * loader.bit_count / 8;
         let has_replicas = version >= FormatVersion::V2
             && codes_length >= resolve_threshold(REPLICATED_CODES_LENGTH_MIN)
-            && !has_plain_codes(version, codes_length);
+            && !has_plain_codes(version);
         let (clusters, replicas): (Vec<_>, _) =
             clustering::cluster_vectors(&loader, clustered, has_replicas)?.into_iter().unzip();
         Ok(Self {

@@ -3,7 +3,8 @@
 //! The first probe and the first candidates are predictions. A search ends only when the exact
 //! distance of its last neighbor confirms both: no unscored estimate is near that distance, and the
 //! [unread clusters](super::miss_estimate) are expected to hold almost no row within it. Until then,
-//! each round reads more clusters and rows.
+//! each round reads more clusters and rows. That distance then selects the candidates of any
+//! [remaining clusters](super::scan_depth).
 
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
@@ -13,7 +14,7 @@ use super::column::{Column, MatchingRows};
 use super::equal_codes::{CopySearch, read_neighbor_vectors};
 use super::match_counts::MatchCounts;
 use super::probe::Probe;
-use super::scan_depth::compute_required_length;
+use super::scan_depth::{list_cluster_batches, scan_batches};
 use super::ties::SURPLUS_TIE_COUNT_MAX;
 use super::unusual_queries::{bound_omitted_error, is_query_outlier};
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
@@ -53,6 +54,9 @@ const TIED_SHARE_MIN: f32 = 0.4;
 const TIED_COUNT_MIN: f32 = 32.0;
 const TIED_EXTRA_ERROR_COUNT: f32 = 2.2;
 const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
+
+/// The candidates of the remaining clusters that are scored first, to exclude most of any others.
+const LEADING_CANDIDATE_COUNT: usize = 512;
 
 /// The rounding error of an estimated distance, relative to it.
 const ROUNDING_ERROR_RATIO: f32 = 2e-5;
@@ -151,7 +155,7 @@ impl<'a> ApproximateSearch<'a> {
                 threshold.is_infinite() && unscanned.iter().any(|positions| !positions.is_empty());
             let clusters = match is_threshold_pending {
                 true => vec![Vec::new(); rows.len()],
-                false => self.select_unread_clusters(&probes, &progress, &candidates, threshold)?,
+                false => self.select_unread_clusters(&probes, &progress, threshold)?,
             };
             let is_extended = clusters.iter().any(|clusters| !clusters.is_empty());
             let is_extension_free = (rows.iter().zip(&clusters))
@@ -196,6 +200,7 @@ impl<'a> ApproximateSearch<'a> {
                 && !progress.detect_ties(distances)
                 && !self.detect_large_errors(&mut progress)
             {
+                self.search_remaining_clusters(&mut probes, &mut progress).await?;
                 let lacks_digests = self.iterate_probes_without_digests(&probes).next().is_some();
                 let vectors = match lacks_digests {
                     true => read_neighbor_vectors(rows, &progress.neighbors, search).await?,
@@ -302,13 +307,9 @@ impl<'a> ApproximateSearch<'a> {
 
     /// Returns the unscored rows to score next, and the squared distance up to which they suffice.
     fn select_candidates(&self, probes: &Probes<'a>, progress: &Progress) -> (Vec<Candidate>, f32) {
-        let widen_bound = |error_count: f32| {
-            let extra_count = if progress.is_strict() { TIED_EXTRA_ERROR_COUNT } else { 0.0 };
-            progress.error_factor * (error_count + extra_count)
-        };
         let is_first = progress.scored.iter().all(RoaringBitmap::is_empty);
         let mut limits = if is_first { CollectorLimits::FIRST } else { CollectorLimits::FURTHER };
-        limits.lower_error_count = widen_bound(limits.lower_error_count);
+        limits.lower_error_count = progress.widen_bound(limits.lower_error_count);
         let bound = self.compute_distance_bound(progress);
         let scan_probes = |limits| {
             let mut collector =
@@ -326,8 +327,8 @@ impl<'a> ApproximateSearch<'a> {
         }
         let median = self.iterate_squared_distances(progress).nth(progress.neighbor_count / 2 - 1);
         let is_excluded = |&Candidate { estimate, error, .. }: &Candidate| {
-            estimate - widen_bound(LAST_ERROR_COUNT) * error > bound
-                && Some(estimate - widen_bound(MEDIAN_ERROR_COUNT) * error) > median
+            estimate - progress.widen_bound(LAST_ERROR_COUNT) * error > bound
+                && Some(estimate - progress.widen_bound(MEDIAN_ERROR_COUNT) * error) > median
         };
         if threshold == bound && candidates.iter().all(is_excluded) {
             candidates.clear();
@@ -354,27 +355,67 @@ impl<'a> ApproximateSearch<'a> {
         candidates
     }
 
-    /// Returns the row count and the [required length](compute_required_length) of each segment whose
-    /// known neighbors within the squared `distance` require more than its scanned length.
-    fn list_required_lengths(
+    /// Adds the neighbors in the clusters that `probes` have not read, and releases their codes.
+    async fn search_remaining_clusters(
         &self,
-        probes: &Probes<'a>,
-        progress: &Progress,
-        candidates: &[Candidate],
-        distance: f32,
-    ) -> Result<Vec<(u32, u64)>> {
-        let scored = progress.estimates.iter().map(|(_, candidate)| candidate);
-        let found = scored.chain(candidates.iter().filter(|c| c.estimate + c.error <= distance));
-        let mut lengths = Vec::new();
-        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
-            let Some(probe) = probe else { continue };
-            let own = found.clone().filter(|c| c.column_index == column_index);
-            let length = compute_required_length(rows, &probe.query, own.map(|c| c.position))?;
-            if length > rows.column.index.get_scanned_length() {
-                lengths.push((rows.column.index.header.clustered_count, length));
+        probes: &mut Probes<'a>,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let probed =
+            Vec::from_iter(probes.iter_mut().map(|probe| probe.as_mut()?.release_clusters()));
+        for (column_index, (rows, probe)) in self.rows.iter().zip(&*probes).enumerate() {
+            let (Some(Probe { query, .. }), Some(probed)) = (probe, &probed[column_index]) else {
+                continue;
+            };
+            let batches = list_cluster_batches(query, rows, probed)?;
+            if batches.is_empty() {
+                continue;
+            }
+            let mut limits = CollectorLimits::FURTHER;
+            limits.lower_error_count = progress.widen_bound(limits.lower_error_count);
+            let mut projection_limits =
+                bound_omitted_error(query).map(CollectorLimits::create_one_sided);
+            loop {
+                // A row and its replica count separately if their batches differ.
+                let (count, bound) =
+                    (2 * progress.neighbor_count, self.compute_distance_bound(progress));
+                let mut collectors =
+                    Vec::from_iter(std::iter::once(limits).chain(projection_limits.take()).map(
+                        |limits| CandidateCollector::new(count, limits, bound, &progress.scored),
+                    ));
+                scan_batches(query, &batches, rows, column_index as u32, &mut collectors).await?;
+                let (candidate_lists, thresholds): (Vec<_>, Vec<_>) =
+                    collectors.into_iter().map(CandidateCollector::finish).unzip();
+                for candidates in candidate_lists {
+                    self.score_leading_candidates_first(progress, candidates).await?;
+                }
+                if self.compute_distance_bound(progress) <= thresholds[0] {
+                    break;
+                }
+                self.add_equal_vectors(probes, progress, None).await?;
             }
         }
-        Ok(lengths)
+        Ok(())
+    }
+
+    /// Scores the `candidates` with the least lower bounds, then those that can still be neighbors.
+    async fn score_leading_candidates_first(
+        &self,
+        progress: &mut Progress,
+        mut candidates: Vec<Candidate>,
+    ) -> Result<()> {
+        candidates.sort_by(|a, b| a.lower_bound.total_cmp(&b.lower_bound));
+        let trailing = candidates.split_off(candidates.len().min(LEADING_CANDIDATE_COUNT));
+        for mut part in [candidates, trailing] {
+            let bound = self.compute_distance_bound(progress);
+            part.retain(|c| {
+                c.lower_bound <= bound
+                    && !progress.scored[c.column_index as usize].contains(c.position)
+            });
+            part.sort_unstable_by_key(|candidate| candidate.position);
+            self.score_candidates(progress, part, vec![Vec::new(); self.rows.len()]).await?;
+        }
+        Ok(())
     }
 
     /// Returns the clusters of each column that are needed for the matches within the squared `distance`.
@@ -382,10 +423,8 @@ impl<'a> ApproximateSearch<'a> {
         &self,
         probes: &Probes<'a>,
         progress: &Progress,
-        candidates: &[Candidate],
         distance: f32,
     ) -> Result<Vec<Vec<u32>>> {
-        let lengths = self.list_required_lengths(probes, progress, candidates, distance)?;
         let (mut selected, mut unread) = (vec![Vec::new(); probes.len()], Vec::new());
         for (column_index, (rows, probe)) in self.rows.iter().zip(probes).enumerate() {
             let Some(probe) = probe else { continue };
@@ -393,12 +432,6 @@ impl<'a> ApproximateSearch<'a> {
                 selected[column_index] =
                     probe.list_next_clusters(rows, 2 * probe.get_clusters_length() + 1)?;
                 continue;
-            }
-            // A much smaller segment has coarser clusters, so it is no evidence for this one.
-            let size_min = rows.column.index.header.clustered_count / 2;
-            let evidence = lengths.iter().filter(|(size, _)| *size > size_min);
-            if let Some(length) = evidence.map(|&(_, length)| length).max() {
-                selected[column_index] = probe.list_next_clusters(rows, length)?;
             }
             let clusters = probe.list_unread_clusters(rows, distance.max(0.0))?;
             unread.extend(clusters.into_iter().map(|cluster| (column_index, cluster)));
@@ -478,6 +511,12 @@ impl Progress {
     /// Reports whether the search must exclude almost any miss.
     fn is_strict(&self) -> bool {
         self.has_many_ties || self.is_query_outlier == Some(true)
+    }
+
+    /// Adapts a bound of `error_count` standard errors to the observed errors and ties.
+    fn widen_bound(&self, error_count: f32) -> f32 {
+        let extra_count = if self.is_strict() { TIED_EXTRA_ERROR_COUNT } else { 0.0 };
+        self.error_factor * (error_count + extra_count)
     }
 
     /// Reports whether the nearest of the exact or estimated `distances` are the first to show many ties.

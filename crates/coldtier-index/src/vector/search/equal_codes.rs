@@ -3,6 +3,7 @@
 //! A code determines the exact distance of its row from its centroid. So a row can be a copy only if
 //! its estimate may be that of a neighbor, and a neighbor has that distance from the same centroid.
 
+use fixedbitset::FixedBitSet;
 use roaring::RoaringBitmap;
 
 use super::candidates::{CandidateCollector, CollectorLimits};
@@ -10,6 +11,7 @@ use super::cluster_scan::{ProbedCluster, scan_clusters};
 use super::column::MatchingRows;
 use super::prepared::PreparedQuery;
 use super::probe::{list_nearest_clusters, read_clusters};
+use super::scan_depth::list_cluster_batches;
 use super::{Neighbor, VectorSearch};
 use crate::model::Result;
 use crate::segment::request_uncached_range;
@@ -67,7 +69,7 @@ pub(super) struct CopySearch<'a> {
 }
 
 impl MatchingRows<'_> {
-    /// Adds to the next round what [`Self::find_equal_codes`] reads.
+    /// Adds to the next round the nearest of the codes that [`Self::find_equal_codes`] reads.
     pub(super) fn request_compared_codes(&self, query: &PreparedQuery<'_>) -> Result<()> {
         let (directory, data_offset) = (query.get_directory(), self.column.index.data_offset);
         for cluster_index in
@@ -86,14 +88,30 @@ impl MatchingRows<'_> {
         scored: &RoaringBitmap,
         search: CopySearch<'_>,
     ) -> Result<Vec<u32>> {
-        let indexes = list_nearest_clusters(query, self, self.column.index.get_scanned_length())?;
-        let mut clusters = read_clusters(self.column, query, indexes).await?;
+        let mut copies = Vec::new();
+        for batch in list_cluster_batches(query, self, &FixedBitSet::new())? {
+            let clusters = read_clusters(self.column, query, batch).await?;
+            copies.extend(self.find_equal_codes_in_batch(query, clusters, scored, search));
+        }
+        // A row and its replica may be in different batches.
+        copies.sort_unstable();
+        copies.dedup();
+        Ok(copies)
+    }
+
+    fn find_equal_codes_in_batch(
+        &self,
+        query: &PreparedQuery<'_>,
+        mut clusters: Vec<ProbedCluster>,
+        scored: &RoaringBitmap,
+        search: CopySearch<'_>,
+    ) -> Vec<u32> {
         let limits = CollectorLimits::create_unlimited(search.error_factor * COPY_ERROR_COUNT);
         let mut collector =
             CandidateCollector::new(0, limits, search.distance_max, std::slice::from_ref(scored));
         scan_clusters(query, &clusters, self, 0, &mut collector);
         let positions = Vec::from_iter(collector.finish().0.iter().map(|c| c.position));
-        let Some(vectors) = search.vectors else { return Ok(positions) };
+        let Some(vectors) = search.vectors else { return positions };
 
         let (index, directory) = (self.column.index, query.get_directory());
         let vectors = Vec::from_iter(vectors.iter().map(|vector| index.rotate_vector(vector)));
@@ -103,15 +121,11 @@ impl MatchingRows<'_> {
             positions.chunk_by(|&a, &b| directory.find_cluster(a) == directory.find_cluster(b))
         {
             let cluster_index = directory.find_cluster(members[0]) as u32;
-            match clusters.binary_search_by_key(&cluster_index, |cluster| cluster.cluster_index) {
-                Ok(found) => {
-                    copies.extend(self.select_copies(query, &clusters[found], members, &vectors))
-                }
-                // Only their replicas were read.
-                Err(_) => copies.extend(members),
+            if let Ok(found) = clusters.binary_search_by_key(&cluster_index, |c| c.cluster_index) {
+                copies.extend(self.select_copies(query, &clusters[found], members, &vectors));
             }
         }
-        Ok(copies)
+        copies
     }
 
     /// Returns the `members` of `cluster` that are as far from its centroid as one of the rotated `vectors`.

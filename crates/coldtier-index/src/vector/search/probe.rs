@@ -69,6 +69,12 @@ impl<'a> Probe<'a> {
         Ok(())
     }
 
+    /// Drops the clusters that were read, and returns their indexes. An ordered copy has none.
+    pub(super) fn release_clusters(&mut self) -> Option<FixedBitSet> {
+        let Source::Clusters(clusters) = &mut self.source else { return None };
+        Some(clusters.drain(..).map(|cluster| cluster.cluster_index as usize).collect())
+    }
+
     /// Returns the length of the clusters that were read.
     pub(super) fn get_clusters_length(&self) -> u64 {
         let Source::Clusters(clusters) = &self.source else { return 0 };

@@ -1,32 +1,65 @@
-//! How many of a segment's nearest codes a search scans, whatever its models predict.
+//! Scans the codes that the probe of a very large segment omits.
 //!
 //! A row that shares only its second subject with the query is in an unrelated cluster. Neither a score
 //! nor a distance in another cluster reveals it, so no rule can safely skip a cluster. A search therefore
-//! scans all codes of any but a [very large](crate::vector::depth::compute_scanned_length) segment.
+//! scans all codes, in batches that bound its memory.
 //! See `journal/recall-is-low-for-query-with-rare-and-common-topic.md`.
 
+use fixedbitset::FixedBitSet;
+
+use super::candidates::CandidateCollector;
+use super::cluster_scan::scan_clusters;
 use super::column::MatchingRows;
 use super::prepared::PreparedQuery;
-use super::probe::list_nearest_clusters;
+use super::probe::read_clusters;
 use crate::model::Result;
+use crate::vector::depth::get_whole_scan_length_max;
 
-/// Returns the least doubling of the scanned length whose nearer half has the neighbors at `positions`.
-///
-/// The farther half is a sample of the unread clusters: a neighbor in it shows that they may have more.
-pub(super) fn compute_required_length(
-    rows: &MatchingRows<'_>,
+/// Divides the clusters with matches, except `excluded`, into batches that each fit one round.
+/// A batch starts with its nearest cluster, from which a scan derives its errors.
+pub(super) fn list_cluster_batches(
     query: &PreparedQuery<'_>,
-    positions: impl Iterator<Item = u32>,
-) -> Result<u64> {
-    let (directory, scores) = (query.get_directory(), &query.cluster_scores);
-    let score_max = positions.map(|p| scores[directory.find_cluster(p)]).fold(f32::MIN, f32::max);
-    let mut length = rows.column.index.get_scanned_length();
-    while length < rows.column.index.get_clusters_length() {
-        let nearer_half = list_nearest_clusters(query, rows, length / 2)?;
-        if nearer_half.last().is_none_or(|&last| score_max <= scores[last as usize]) {
-            break;
+    rows: &MatchingRows<'_>,
+    excluded: &FixedBitSet,
+) -> Result<Vec<Vec<u32>>> {
+    let (header, directory) = (&rows.column.index.header, query.get_directory());
+    let (mut batches, mut batch_end) = (Vec::<Vec<u32>>::new(), 0);
+    for index in (0..header.cluster_count).filter(|&index| !excluded.contains(index as usize)) {
+        let positions =
+            directory.get_positions(index, header.clustered_count, header.block_count)?;
+        if rows.count_matches(positions) == 0 {
+            continue;
         }
-        length *= 2;
+        // The limit includes the gaps, since a storage request may cover them.
+        let bytes = directory.get_byte_range(index, 0);
+        match batches.last_mut() {
+            Some(batch) if bytes.end <= batch_end => batch.push(index),
+            _ => {
+                batch_end = bytes.start + get_whole_scan_length_max();
+                batches.push(vec![index]);
+            }
+        }
     }
-    Ok(length)
+    let get_score = |&index: &u32| query.cluster_scores[index as usize];
+    for batch in &mut batches {
+        batch.sort_by(|a, b| get_score(a).total_cmp(&get_score(b)));
+    }
+    Ok(batches)
+}
+
+/// Offers the near matches in `batches` to each of `collectors`. It holds one batch at a time.
+pub(super) async fn scan_batches(
+    query: &PreparedQuery<'_>,
+    batches: &[Vec<u32>],
+    rows: &MatchingRows<'_>,
+    column_index: u32,
+    collectors: &mut [CandidateCollector<'_>],
+) -> Result<()> {
+    for batch in batches {
+        let clusters = read_clusters(rows.column, query, batch.clone()).await?;
+        for collector in &mut *collectors {
+            scan_clusters(query, &clusters, rows, column_index, collector);
+        }
+    }
+    Ok(())
 }

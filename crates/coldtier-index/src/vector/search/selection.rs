@@ -1,6 +1,6 @@
 //! Chooses the clusters of one segment that a query needs.
 //!
-//! The models add clusters only where the codes exceed the [scanned length](super::scan_depth).
+//! The models add clusters only where the codes exceed the [scanned length](crate::vector::depth::compute_scanned_length).
 //! The choice does not depend on the cache: a query has the same result cold and warm.
 
 use std::ops::Range;

@@ -69,15 +69,35 @@ fn assert_recall_of_mixed_topics(length_ratios: &[f64]) {
 }
 
 #[test]
-fn scattered_neighbors_double_the_scanned_length() {
+fn scattered_neighbors_are_found_near_the_length_of_one_batch() {
     assert_recall_of_mixed_topics(&[1.0, 1.1, 1.5]);
 }
 
-/// A known issue: the scanned codes are too small a sample.
 #[test]
-#[should_panic(expected = "recall is below 0.9")]
 fn scattered_neighbors_are_found_in_a_segment_of_any_size() {
     assert_recall_of_mixed_topics(&[8.0]);
+}
+
+#[test]
+fn no_round_reads_more_than_one_batch_of_codes() {
+    let (vectors, queries) = generate_mixed_topics();
+    let fixture = Fixture::build(CosineDistance, widen_vectors(&vectors));
+    let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
+    let (codes, batch_length) = (index.get_clusters_range(), index.get_clusters_length() / 4);
+    run_with_divided_thresholds(
+        get_whole_scan_length_max().div_ceil(batch_length) as usize,
+        || {
+            let query = &widen_vectors(&queries)[0];
+            let (_, rounds) = fixture.try_search(&fixture.create_search(query, 10), None);
+            let count_code_bytes = |round: &Round| -> u64 {
+                let ranges = round.values().flatten().filter(|range| codes.contains(&range.start));
+                ranges.map(|range| range.end - range.start).sum()
+            };
+            let lengths = Vec::from_iter(rounds.iter().map(count_code_bytes));
+            assert_eq!(lengths.iter().sum::<u64>(), index.get_clusters_length(), "{lengths:?}");
+            assert!(lengths.iter().all(|&length| length <= batch_length), "{lengths:?}");
+        },
+    );
 }
 
 /// Asserts that no result has a copy of a rare row, from a second segment, without that row.
@@ -101,9 +121,7 @@ fn copies_are_found_by_their_digests_or_in_the_scanned_codes() {
     assert_copies_are_ordered(FormatVersion::V2, 1.0);
 }
 
-/// A known issue: only the scanned codes are compared.
 #[test]
-#[should_panic(expected = "a lower id is missing")]
 fn copies_are_found_beyond_the_scanned_codes_in_version_2() {
     assert_copies_are_ordered(FormatVersion::V2, 8.0);
 }
