@@ -5,4 +5,5 @@
 - **Cause.** Format version 3 stores a marker in the bucket of its head, under a prefix that 0.2.0 does not list. A listing of 0.2.0 needs no routing map, so the unreadable map does not fail it.
 - **Not fixed.** The released program cannot change. A second marker in the shard's bucket would make each creation depend on that bucket again, which version 3 removed.
   Stored in the background, it would leave the listing incomplete during an outage.
+  No current node takes part in the older node's listing, so only stored markers could change its answer.
 - **Test.** `namespace_of_format_version_3_is_listed_by_an_earlier_release`, an expected failure on the stored keys.

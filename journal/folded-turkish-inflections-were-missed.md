@@ -6,8 +6,16 @@
 - **Fix.** In a folded index, every token with the stem's start and an `i` is a candidate. The rows' text then decides.
 - **Test.** `first_turkish_revision_finds_a_folded_inflection_in_capitals`.
 
-**Still open** until the index is [rebuilt](wrong-14-case-conversion.md#existing-indexes). The first two have expected failures in `earlier_indexes.rs`.
+Three more misses are fixed at query time, since a rewrite keeps the revision of an index. Their tests are in `earlier_indexes.rs`.
 
-- `turkish_v1` stores `İ` in three bytes, so it drops a long word in capitals. Only a scan of all text would find it.
-- `code_v2` has no token for the bare word between two symbols if it is a stop word, so the prefix `th` misses `$the++`.
+| Miss | Fix | Cost on such an index |
+|---|---|---|
+| `renk` missed `RENKLARI`, whose key is no inflection by the stemmer's rules | Every key with the stem's start is a candidate, with or without folding | A short stem reads more rows |
+| The prefix `th` missed the stop word in `$the++` | With `remove_stopwords`, a prefix also scans the keys with a leading symbol | Three more key ranges, and their rows |
+| `turkish_v1` stores `İ` in three bytes, so it dropped a long word in capitals | A query word that would exceed `max_token_length` in capitals reads all rows | A scan of the text for such a word |
+
+**Still open** until the index is [rebuilt](wrong-14-case-conversion.md#existing-indexes):
+
+- A shorter prefix or inflection does not find a dropped word. The index has no trace of it, so every such query would have to scan all text.
+  The expected failure is `first_turkish_revision_finds_a_long_word_in_capitals_by_a_short_prefix`.
 - The same test showed rarer misses, which were not analyzed: with stop words, BM25 of `@if#` missed `if#`; and `#kitaplar#` missed `#KiTaPlar#`.

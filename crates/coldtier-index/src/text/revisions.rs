@@ -5,17 +5,11 @@ use std::collections::BTreeSet;
 use super::{Prefix, Tokenizer, code::LEADING_SYMBOLS};
 use crate::model::{FullTextOptions, Language, TokenizerKind};
 
-/// What `turkish_v1` makes of `İ`.
-const DOTTED_I: &str = "i\u{307}";
-
 /// The last letters of a Turkish stem that change before a suffix.
 const ALTERNATING_CONSONANTS: [char; 4] = ['p', 'ç', 't', 'k'];
 
 /// The spellings of a word vary the case of this many `i` and `ı`. A scan finds those of further ones.
 const VARIED_LETTER_COUNT: usize = 3;
-
-/// The rows of a key with more `i` than this are read without a check of its spellings.
-const AMBIGUOUS_LETTER_COUNT_MAX: usize = 6;
 
 /// The tokenizer of an index, and the revision that corrects its omissions.
 pub(crate) struct Revision {
@@ -29,10 +23,12 @@ pub(crate) struct WordVariants {
     /// The revised token of the word.
     pub(crate) token: String,
     pub(crate) keys: BTreeSet<String>,
-    /// The starts of further keys. Beyond `open_prefixes`, only the word's inflections count.
+    /// The starts of further keys.
     pub(crate) prefixes: BTreeSet<String>,
     /// Those of `prefixes` that are spellings of a word that is itself a prefix.
     open_prefixes: BTreeSet<String>,
+    /// Whether the word exceeds `max_token_length` in capitals, so that any row may have it without a key.
+    pub(crate) may_lack_key: bool,
 }
 
 impl Revision {
@@ -66,7 +62,10 @@ impl Revision {
     pub(crate) fn list_variants(&self, word: &str, is_prefix: bool) -> Option<WordVariants> {
         let Self { stored, revised, .. } = self;
         let has_symbol = stored.kind == TokenizerKind::Code && word.ends_with(['+', '#']);
-        if !has_symbol && !self.changes_case() {
+        // A stop word between two symbols has only the token with the leading one.
+        let has_hidden_completions =
+            is_prefix && stored.kind == TokenizerKind::Code && self.options.remove_stopwords;
+        if !has_symbol && !has_hidden_completions && !self.changes_case() {
             return None;
         }
         let token = revised.convert_token(word)?;
@@ -86,6 +85,11 @@ impl Revision {
                 let stems = prefix.list_stem_candidates(stored).unwrap_or_default();
                 short_stems.extend(stems.tokens);
                 open_prefixes.extend(stems.prefixes);
+            }
+        }
+        if has_hidden_completions {
+            for start in list_prefixes(lowercase.trim_end_matches(['+', '#'])) {
+                open_prefixes.extend(LEADING_SYMBOLS.map(|symbol| [symbol, &start].concat()));
             }
         }
         let mut prefixes = open_prefixes.clone();
@@ -110,11 +114,15 @@ impl Revision {
         let keys = spellings.iter().filter_map(|spelling| stored.convert_token(spelling));
         let keys = keys.chain(short_stems);
         let keys = BTreeSet::from_iter(keys.filter(|key| Some(key) != own_key.as_ref()));
-        (keys.len() + prefixes.len() > 0).then_some(WordVariants {
+        let capitals = lowercase.replace('i', "İ");
+        let may_lack_key =
+            self.changes_case() && stored.normalize_word(&capitals).len() > stored.max_token_length;
+        (keys.len() + prefixes.len() > 0 || may_lack_key).then_some(WordVariants {
             token,
             keys,
             prefixes,
             open_prefixes,
+            may_lack_key,
         })
     }
 
@@ -132,30 +140,14 @@ impl Revision {
         combine_replacements(word, &[('i', 'İ'), ('ı', 'I')], VARIED_LETTER_COUNT)
     }
 
-    /// Reports whether the index may have `word` under `key`, besides its own token.
+    /// Reports whether the index may have `word` under `key`, besides its own token. Capitals can
+    /// mislead the stemmer at any suffix, so only the text can exclude a key with the stem's start.
     pub(crate) fn is_variant(&self, word: &WordVariants, key: &str) -> bool {
         let starts_with_any =
             |prefixes: &BTreeSet<String>| prefixes.iter().any(|p| key.starts_with(p));
         word.keys.contains(key)
             || starts_with_any(&word.open_prefixes)
-            || starts_with_any(&word.prefixes) && self.is_inflection(key, &word.token)
-    }
-
-    /// Reports whether `key` may be a word with the stem `token`, whose capitals misled the stemmer.
-    fn is_inflection(&self, key: &str, token: &str) -> bool {
-        let word = key.replace(DOTTED_I, "İ");
-        let has_token = |spelling: &String| {
-            self.revised.normalize_word(spelling) == token
-                || self.revised.convert_token(spelling).is_some_and(|t| t == token)
-        };
-        // The stemmer needs the diacritics that folding has removed from the key.
-        let is_folded = self.options.ascii_folding && key.contains('i');
-        key != token
-            && (is_folded
-                || word.matches('i').count() > AMBIGUOUS_LETTER_COUNT_MAX
-                || combine_replacements(&word, &[('i', 'I')], AMBIGUOUS_LETTER_COUNT_MAX)
-                    .iter()
-                    .any(has_token))
+            || starts_with_any(&word.prefixes) && key != word.token
     }
 }
 

@@ -91,7 +91,7 @@ pub(super) fn compile_with_revision<'a>(
 
 impl RevisedCondition {
     pub(super) fn matches_value(&self, reader: &Reader, value: &Value) -> Result<bool> {
-        let mut has_variant = false;
+        let mut has_variant = self.variants.iter().any(|word| word.may_lack_key);
         self.revision.stored.for_each_value_token(value, |key| {
             has_variant =
                 has_variant || self.variants.iter().any(|word| self.revision.is_variant(word, key));
@@ -123,7 +123,7 @@ impl RevisedCondition {
     }
 }
 
-/// Returns the rows that have one of `variants`, in at most one round.
+/// Returns the rows that may have one of `variants`, in at most one round.
 pub(in crate::query) async fn read_variant_rows(
     field: Field<'_>,
     revision: &Revision,
@@ -131,6 +131,9 @@ pub(in crate::query) async fn read_variant_rows(
     segment: &Segment,
 ) -> Result<RowSet> {
     segment.request_row_index(field.get_reader());
+    if variants.iter().any(|word| word.may_lack_key) {
+        return Ok(RowSet::create_full(segment.get_row_count()));
+    }
     let scanned_rows = &parking_lot::Mutex::new(RowSet::create_empty(segment.get_row_count()));
     let (mut keys, mut scans) = (Vec::new(), Vec::new());
     for word in variants {

@@ -60,7 +60,8 @@ pub(super) async fn read_terms(
 
     let totals = segments.iter().map(|segment| segment.live_totals);
     let document_count: f64 = totals.clone().map(|t| f64::from(t.document_count)).sum();
-    let mean_length = totals.map(|t| t.token_count).sum::<u64>() as f64 / document_count;
+    // An index without tokens can still have missed words.
+    let mean_length = totals.map(|t| t.token_count).sum::<u64>().max(1) as f64 / document_count;
     let (k1, b, k3) = (options.k1, options.b, options.k3);
 
     let create_clause =

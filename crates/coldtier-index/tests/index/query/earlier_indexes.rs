@@ -43,28 +43,35 @@ fn first_turkish_revision_finds_an_inflection_whose_stored_stem_is_one_letter() 
     }
 }
 
-/// A known issue: each `İ` has three bytes in the token, which exceeds `max_token_length`.
+/// Each `İ` has three bytes in the token, which exceeds `max_token_length`.
 #[test]
-#[should_panic(expected = "the query misses")]
 fn first_turkish_revision_finds_a_long_word_in_capitals() {
     let query = create_text_query("ilişkilendirilebilirliğini");
     assert_text_is_found(create_turkish_options(), "İLİŞKİLENDİRİLEBİLİRLİĞİNİ", query);
 }
 
-/// A known issue: the index has only `$the`, and a prefix has no variants with a leading symbol.
+/// The index has only `$the`.
 #[test]
-#[should_panic(expected = "the query misses")]
 fn second_code_revision_finds_a_stop_word_between_two_symbols_by_a_prefix() {
     let options =
         FullTextOptions { remove_stopwords: true, ..FullTextOptions::new(TokenizerKind::Code) };
-    let query = TextQuery { last_as_prefix: true, ..create_text_query("th") };
-    assert_text_is_found(options, "$the++", query);
+    for (prefix, text) in [("th", "$the++"), ("whi", "@which#"), ("Th", "#This++")] {
+        let query = TextQuery { last_as_prefix: true, ..create_text_query(prefix) };
+        assert_text_is_found(options.clone(), text, query);
+    }
 }
 
-/// A known issue: the index has `i` for `I`, which gives this misspelled suffix another stem.
+/// The index has `i` for `I`, which gives this misspelled suffix another stem.
 #[test]
-#[should_panic(expected = "the query misses")]
 fn first_turkish_revision_finds_capitals_that_break_vowel_harmony() {
     let options = FullTextOptions { stemming: true, ..create_turkish_options() };
     assert_text_is_found(options, "RENKLARI", create_text_query("renk"));
+}
+
+/// A known issue: the word has no key, and only a query word of its length reads all rows.
+#[test]
+#[should_panic(expected = "the query misses")]
+fn first_turkish_revision_finds_a_long_word_in_capitals_by_a_short_prefix() {
+    let query = TextQuery { last_as_prefix: true, ..create_text_query("ilişki") };
+    assert_text_is_found(create_turkish_options(), "İLİŞKİLENDİRİLEBİLİRLİĞİNİ", query);
 }
