@@ -24,6 +24,17 @@ So any rule on those distances has a counterexample. These options were rejected
 A search now completes on the nearest 64 MB and releases them. It then scans the other clusters, 128 MB in each round, and scores the rows that may be nearer than its last neighbor.
 A new segment has no replicas and no projection at any size, since neither helps a whole scan.
 
+At 2.2M rows of 768 dimensions on a busy machine, with a release build before and a debug build after:
+
+| | Nearest codes | All codes |
+|---|---|---|
+| Recall for an isotropic rare topic; for one like the rows | 0.895; 0.97 | 1.0; 0.985 |
+| Cold query | 364 to 539 ms, 84 MB | 772 ms, 269 MB |
+| Warm median | 27 to 37 ms | 54 ms |
+| 16 clients, with a cache of 192 MiB | 9.1 queries a second | 1.2, and 42 of 48 refused |
+
+The fix stays, since a wrong answer ranks above a slow or refused one.
+
 ## Projected codes
 
 **Wrong guess:** that scanning all codes suffices. At 150,000 rows, recall was still 0.89 for an isotropic rare topic, and 0.76 for one in the directions of least variance.

@@ -8,6 +8,6 @@
   A head without a history has a gap up to its last write, unless that write has the tag. A separate receipt for the gap was rejected, since it would displace a key.
 - **Cost.** A keyed receipt does not show its release. So before version 3, an unapplied retry without a key also gets `unknown_outcome` after a move or a cache loss,
   if the last write was keyed and is younger than 120 s times the retry count.
-- **What remains.** A gap counts only for that time, so an SDK with a longer timeout can still apply twice. Counting it for 10 minutes would refuse every retry
+- **What remains.** A gap counts only for that time, or for a [stated timeout](retry-with-long-timeout-applies-twice.md), so an SDK with a longer unstated one can still apply twice. Counting it for 10 minutes would refuse every retry
   for as long after the failover of a busy namespace. It would not suffice either: after 150 s, a tombstone of 0.2.0 has no time at all.
 - **Tests.** `retry_of_an_untracked_write_stays_ambiguous_across_moves`. `retry_after_three_minutes_does_not_undo_an_untracked_deletion` is an expected failure.

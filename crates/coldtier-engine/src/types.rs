@@ -94,13 +94,25 @@ pub struct RequestAttempt {
     pub(crate) request_hash: u64,
     pub(crate) retry_count: u32,
     pub(crate) body_size: usize,
+    /// The client's timeout for each attempt, or zero if it states none.
+    pub(crate) client_timeout: Duration,
 }
 
 impl RequestAttempt {
     /// Describes the attempt with the decompressed `request_body` that follows `retry_count` others.
     pub fn new(request_body: &[u8], retry_count: u32) -> Self {
         let request_hash = xxhash_rust::xxh3::xxh3_64(request_body);
-        Self { request_hash, retry_count, body_size: request_body.len() }
+        Self {
+            request_hash,
+            retry_count,
+            body_size: request_body.len(),
+            client_timeout: Duration::ZERO,
+        }
+    }
+
+    /// States that the client waits `client_timeout` for each attempt.
+    pub fn with_client_timeout(self, client_timeout: Duration) -> Self {
+        Self { client_timeout, ..self }
     }
 }
 

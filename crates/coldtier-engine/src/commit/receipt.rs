@@ -19,6 +19,8 @@ const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
 /// Separates the commits of consecutive attempts: the SDKs' timeouts of 5 s and 60 s, their backoff
 /// of up to 8 s, and a write's deadline.
 const ATTEMPT_INTERVAL_MAX_MS: i64 = 120 * 1000;
+/// A longer timeout of the client extends that interval.
+const SDK_TIMEOUT_MS: i64 = 60 * 1000;
 
 /// Before format version 3, the request hash of a write without a key has this tag, then the seconds
 /// for which the history had been complete, and then the 32 bits of the fingerprint.
@@ -145,7 +147,10 @@ impl Engine {
         let history = log.request_history.as_ref();
         let history = history.map_or_else(|| Cow::Owned(self.derive_history(log)), Cow::Borrowed);
         let now_ms = self.get_receipt_time_ms();
-        let call_duration_ms = i64::from(attempt.retry_count) * ATTEMPT_INTERVAL_MAX_MS;
+        let timeout_ms =
+            attempt.client_timeout.as_millis().min(IDEMPOTENCY_WINDOW_MS as u128) as i64;
+        let interval_ms = ATTEMPT_INTERVAL_MAX_MS + (timeout_ms - SDK_TIMEOUT_MS).max(0);
+        let call_duration_ms = i64::from(attempt.retry_count) * interval_ms;
         let called_at_ms = now_ms - call_duration_ms.min(IDEMPOTENCY_WINDOW_MS);
         history.contains_request(identify_call(options, attempt), now_ms - IDEMPOTENCY_WINDOW_MS)
             || (options.idempotency.is_none() && !history.is_complete_since(called_at_ms))

@@ -200,11 +200,15 @@ async fn damaged_key_in_a_listing_of_references_deletes_no_shared_segment() {
 /// A 412 follows an applied swap if a proxy has sent it twice.
 #[tokio::test(start_paused = true)]
 async fn applied_swap_with_an_error_response_keeps_its_segment_and_its_reference() {
-    use BackendError::{Conflict, PreconditionFailed, Throttled, Unknown};
-    for error in [Throttled, Conflict, PreconditionFailed] {
+    use BackendError::{Conflict, PreconditionFailed, Refused, Throttled, Unknown};
+    let errors =
+        [Throttled, Conflict, PreconditionFailed].map(|e| (e, Unknown("status 500".into())));
+    let denied_read = (PreconditionFailed, Refused("status 403".into()));
+    for (error, read_error) in errors.into_iter().chain([denied_read]) {
         let source = TestNode::start_owner().await;
         let fail_next_swap = || {
             let (error, mut swapped_at) = (error.clone(), None::<Instant>);
+            let read_error = read_error.clone();
             source.store.set_handler(move |objects, request| match request.operation {
                 _ if !request.key.ends_with("/head") => objects.apply_request(request),
                 // A tombstone is shorter.
@@ -213,7 +217,7 @@ async fn applied_swap_with_an_error_response_keeps_its_segment_and_its_reference
                     objects.apply_request(request).and(Err(error.clone()))
                 }
                 Operation::Get { .. } if swapped_at.is_some_and(|t| t.elapsed().as_secs() < 3) => {
-                    Err(Unknown("status 500".into()))
+                    Err(read_error.clone())
                 }
                 _ => objects.apply_request(request),
             });

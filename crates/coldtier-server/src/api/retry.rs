@@ -4,11 +4,13 @@
 //! `Idempotency-Key`. They only count their retries, so a node knows that there was an earlier
 //! attempt, but not its outcome. See `journal/write-retries.md`.
 
+use std::time::Duration;
+
 use axum::response::{IntoResponse, Response};
 use http::{HeaderMap, HeaderValue};
 
 use super::error::{ApiError, ErrorKind};
-use super::{IDEMPOTENCY_KEY_HEADER, RETRY_COUNT_HEADER};
+use super::{IDEMPOTENCY_KEY_HEADER, READ_TIMEOUT_HEADER, RETRY_COUNT_HEADER, TIMEOUT_HEADER};
 
 /// What a write's headers say about its earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,4 +55,12 @@ fn describe_unknown_outcome(cause: &ApiError) -> ApiError {
 pub(super) fn parse_retry_count(headers: &HeaderMap) -> u32 {
     let parse_count = |count: &HeaderValue| count.to_str().ok()?.parse().ok();
     headers.get(RETRY_COUNT_HEADER).map_or(0, |count| parse_count(count).unwrap_or(u32::MAX))
+}
+
+/// Returns the timeout that an SDK states, or zero. A malformed one counts as unlimited.
+pub(super) fn parse_client_timeout(headers: &HeaderMap) -> Duration {
+    let parse_seconds =
+        |value: &HeaderValue| Duration::try_from_secs_f64(value.to_str().ok()?.parse().ok()?).ok();
+    (headers.get(READ_TIMEOUT_HEADER).or(headers.get(TIMEOUT_HEADER)))
+        .map_or(Duration::ZERO, |value| parse_seconds(value).unwrap_or(Duration::MAX))
 }
