@@ -75,13 +75,38 @@ fn compute_score(fusion: &RankFusion, weight: f64, hit_index: usize) -> f64 {
 }
 
 fn fuse_pages<'a>(pages: impl Iterator<Item = &'a Vec<Hit>>, fusion: &RankFusion) -> Vec<Hit> {
-    let mut scores = FxHashMap::default();
+    let mut terms = Vec::new();
     for (page, weight) in pages.zip(&fusion.weights) {
         for (hit_index, hit) in page.iter().enumerate() {
-            *scores.entry((hit.segment_index, hit.ordinal)).or_insert(0.0) +=
-                compute_score(fusion, *weight, hit_index);
+            terms.push(Hit { score: compute_score(fusion, *weight, hit_index), ..*hit });
         }
+    }
+    // The rounding of a sum depends on its order, and rows with the same terms must tie.
+    terms.sort_by(|left, right| right.score.total_cmp(&left.score));
+    let mut scores = FxHashMap::default();
+    for term in terms {
+        *scores.entry((term.segment_index, term.ordinal)).or_insert(0.0) += term.score;
     }
     let create_hit = |((segment_index, ordinal), score)| Hit { segment_index, ordinal, score };
     scores.into_iter().map(create_hit).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_with_the_same_ranks_have_equal_scores() {
+        for page_count in 2..=16 {
+            let create_hit = |ordinal| Hit { segment_index: 0, ordinal, score: 0.0 };
+            let pages = Vec::from_iter((0..page_count).map(|first_ordinal| {
+                Vec::from_iter((first_ordinal..page_count).chain(0..first_ordinal).map(create_hit))
+            }));
+            let weights = vec![1.0; pages.len()];
+            let fusion = RankFusion { rank_constant: 60.0, weights, limit: None, offset: 0 };
+            let hits = fuse_pages(pages.iter(), &fusion);
+            assert_eq!(hits.len(), pages.len());
+            assert!(hits.iter().all(|hit| hit.score == hits[0].score), "page_count {page_count}");
+        }
+    }
 }
