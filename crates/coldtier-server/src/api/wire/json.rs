@@ -78,6 +78,10 @@ pub(super) fn parse_nested_json<'a, T: Deserialize<'a>, E: de::Error>(
 /// Appends `item` and counts it against [`STRUCTURE_BYTES_MAX`].
 pub(super) fn push_counted<T, E: de::Error>(items: &mut Vec<T>, item: T) -> Result<(), E> {
     let previous_capacity = items.capacity();
+    // Doubling could exceed the limit, although the elements fit.
+    if items.len() == previous_capacity && size_of_val(&items[..]) > STRUCTURE_BYTES.get() {
+        items.reserve_exact((STRUCTURE_BYTES.get() / size_of::<T>()).max(1));
+    }
     items.push(item);
     let size = (items.capacity() - previous_capacity) * size_of::<T>();
     let Some(remaining) = STRUCTURE_BYTES.get().checked_sub(size) else {
