@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use coldtier_server::DOCUMENT_BYTES_MAX;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -39,6 +40,9 @@ const PATCH_BYTES_MAX: usize = 4 << 20;
 
 /// The base64 of any vector is shorter, so it stays in the upsert.
 const SHORT_STRING_BYTES_MAX: usize = 64 << 10;
+
+/// No UUID or datetime has a longer text.
+const PARSED_TEXT_BYTES_MAX: usize = 64;
 
 /// A row as the API takes it.
 #[derive(Default)]
@@ -206,6 +210,36 @@ impl Cell {
             }
         };
         (!vector.is_empty() && vector.iter().all(|element| element.is_finite())).then_some(vector)
+    }
+}
+
+/// Fails if the `parts` from [`MappedRow::split_long_values`] cannot fit one document.
+pub(super) fn check_document_size(parts: &[String]) -> Result<()> {
+    // Invalid JSON is left to the node.
+    let parts = parts.iter().filter_map(|part| parse_json(part).ok());
+    let size: usize = parts.map(|part| compute_minimum_size(&part)).sum();
+    ensure!(
+        size <= DOCUMENT_BYTES_MAX,
+        "the document has at least {size} bytes, expected at most {DOCUMENT_BYTES_MAX}"
+    );
+    Ok(())
+}
+
+/// Returns a lower bound of the size of `value` in a document, for any type of its attribute.
+fn compute_minimum_size(value: &Value) -> usize {
+    match value {
+        Value::Null => 0,
+        Value::Bool(_) => 1,
+        Value::Number(_) => 8,
+        Value::String(text) => {
+            let decoded_size = text.trim_end_matches('=').len() * 3 / 4;
+            if text.len() <= PARSED_TEXT_BYTES_MAX { decoded_size.min(8) } else { decoded_size }
+        }
+        Value::Array(elements) => elements.iter().map(compute_minimum_size).sum(),
+        Value::Object(row) => (row.iter())
+            .filter(|(name, _)| *name != ID_ATTRIBUTE)
+            .map(|(_, value)| compute_minimum_size(value))
+            .sum(),
     }
 }
 

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::sync::mpsc;
 
 use super::api::{ApiClient, ApiError, ConnectionArgs};
-use super::columns::{ColumnMapping, MappedRow};
+use super::columns::{ColumnMapping, MappedRow, check_document_size};
 use super::empty_lists::UntypedEmptyLists;
 use super::format::{FileFormat, SourceRow};
 use super::import_schema::{
@@ -171,6 +171,11 @@ async fn send_batch(
         return result;
     };
     let parts = row.split_long_values()?;
+    // The upsert erases the stored values, so an invalid patch must fail before it.
+    for patch in &parts[1..] {
+        validate_patch(client, namespace, options, patch).await?;
+    }
+    check_document_size(&parts)?;
     let build_body = |options: &str| format!(r#"{{{options}"upsert_rows":[{}]}}"#, parts[0]);
     send_write(client, namespace, options, build_body).await?;
     for patch in &parts[1..] {
@@ -180,6 +185,26 @@ async fn send_batch(
             .context("the row exceeds one write, and is stored without some of its values")?;
     }
     Ok(())
+}
+
+/// Sends `patch` with a condition that no row satisfies. An absent namespace accepts it.
+async fn validate_patch(
+    client: &ApiClient,
+    namespace: &str,
+    options: &Value,
+    patch: &str,
+) -> Result<()> {
+    let build_body = |options: &str| {
+        format!(r#"{{{options}"patch_condition":["Or",[]],"patch_rows":[{patch}]}}"#)
+    };
+    match send_write(client, namespace, options, build_body).await {
+        Err(error) if is_not_found(&error) => Ok(()),
+        result => result,
+    }
+}
+
+fn is_not_found(error: &anyhow::Error) -> bool {
+    get_api_error(error).is_some_and(|error| error.status == StatusCode::NOT_FOUND)
 }
 
 /// A node limits both the bytes and the number of values of a request.
@@ -253,11 +278,7 @@ fn read_schema(path: &Path) -> Result<Value> {
 async fn fetch_schema(client: &ApiClient, namespace: &str) -> Result<Value> {
     match client.get_metadata(namespace).await {
         Ok(mut metadata) => Ok(metadata["schema"].take()),
-        Err(error)
-            if get_api_error(&error).is_some_and(|error| error.status == StatusCode::NOT_FOUND) =>
-        {
-            Ok(Value::Null)
-        }
+        Err(error) if is_not_found(&error) => Ok(Value::Null),
         Err(error) => Err(error),
     }
 }

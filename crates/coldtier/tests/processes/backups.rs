@@ -245,6 +245,31 @@ async fn row_with_more_elements_than_one_write_is_restored() {
 }
 
 #[tokio::test]
+async fn row_beyond_one_write_replaces_the_stored_row_only_if_it_is_valid() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let schema = json!({"type": "[]bool", "filterable": false});
+    let write =
+        json!({"upsert_rows": [{"id": 1, "a": [false]}], "schema": {"a": schema, "b": schema}});
+    send_request(&shell, "rows", &write).await;
+    let stored = shell.get_output("export rows");
+    let write_lists = |names: &str, element: &str| {
+        let list = vec![element; 8_800_000 / names.len()].join(",");
+        let lists = String::from_iter(names.chars().map(|name| format!(r#","{name}":[{list}]"#)));
+        shell.write_file("row.jsonl", format!(r#"{{"id":1{lists}}}"#));
+    };
+    for (names, message) in [("ab", "status 400"), ("cdefghijk", "the document has at least")] {
+        write_lists(names, "1");
+        let error = shell.get_error("import rows row.jsonl");
+        assert!(shell.get_output("export rows") == stored, "the stored row has changed: {error}");
+        assert_contains(&error, message);
+    }
+    write_lists("ab", "true");
+    shell.get_output("import rows row.jsonl");
+    assert_eq!(shell.get_output("export rows").matches("true").count(), 8_800_000);
+}
+
+#[tokio::test]
 async fn imported_empty_lists_do_not_depend_on_the_batch_size() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
