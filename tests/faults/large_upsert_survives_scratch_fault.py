@@ -1,10 +1,12 @@
 """Promise: a failed cache disk fails no write.
 
 Trigger: the disk is full before a write that is staged in scratch files, or with --late once its rows are staged.
+With --slow, it is not full, but works for only 25 ms in every 2 s.
 """
 
 import os
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -35,7 +37,13 @@ def check_write(cluster: Cluster, is_control: bool) -> str | None:
         response = pool.submit(node.send_write, "a", write)
         if "--late" in sys.argv:
             wait_until(lambda: response.done() or get_scratch_bytes(node) > 1.02 * ROW_COUNT * PAYLOAD_LENGTH)
-        if not is_control:
+        if "--slow" in sys.argv:
+            while not (is_control or response.done()):
+                disk.set_fault(disk.HANGING, "coldtier-scratch")
+                time.sleep(2)
+                disk.clear_fault()
+                time.sleep(0.025)
+        elif not is_control:
             disk.set_fault(disk.FULL, "coldtier-scratch")
     status, body = response.result()
     if status != 200:

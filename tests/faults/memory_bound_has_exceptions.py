@@ -40,6 +40,26 @@ def write_small_values(cluster: Cluster, is_control: bool) -> None:
     assert start_node(cluster).send_write("a", {"upsert_rows": rows}, timeout=120)[0] == 200
 
 
+def write_short_elements(cluster: Cluster, is_control: bool) -> None:
+    vector = b",".join([b"1"] * 4096)
+    rows = b",".join(b'{"id":%d,"vector":[%b]}' % (index, vector) for index in range(100 if is_control else 32_000))
+    write = b'{"distance_metric":"cosine_distance","upsert_rows":[%b]}' % rows
+    assert start_node(cluster).send_write("a", write, timeout=120)[0] == 200
+
+
+def write_during_schema_change(cluster: Cluster, is_control: bool) -> None:
+    node, write = start_node(cluster), build_upsert(0, 12_500, payload_length=20_000)
+    write["schema"]["payload"]["filterable"] = True
+    assert node.send_write("a", {"upsert_rows": [{"id": 0}]})[0] == 200
+    with ThreadPoolExecutor() as pool:
+        response, index = pool.submit(node.send_write, "a", write, timeout=120), 0
+        while not (is_control or response.done()):
+            node.send_write("a", {"schema": {f"attribute{index}": "int"}})
+            index += 1
+            time.sleep(0.1)
+    assert response.result()[0] == 200
+
+
 def write_many_rows(cluster: Cluster, is_control: bool) -> None:
     columns = {"id": list(range(1000 if is_control else 8_000_000))}
     assert start_node(cluster).send_write("a", {"upsert_columns": columns}, timeout=120)[0] == 200
@@ -103,6 +123,8 @@ TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
     "--small-values": write_small_values,
     "--connections": open_connections,
     "--conditional-body": partial(write_large_body, has_condition=True),
+    "--short-elements": write_short_elements,
+    "--schema-change": write_during_schema_change,
     "--many-rows": write_many_rows,
     "--long-arrays": patch_long_arrays,
     "--short-uploads": partial(open_connections, chunk_bytes_max=16_000),

@@ -11,14 +11,16 @@ mod serial;
 mod staging;
 mod widen;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::model::bind::{bind_write, bind_write_and_free_upserts};
 use coldtier_index::model::{Document, IndexError, Schema, WriteRequest};
 use coldtier_index::segment::{FormatVersion, SegmentBuilder, Snapshot};
-use coldtier_runtime::BlockingClass;
+use coldtier_runtime::{BlockingClass, Runtime};
 use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{ready, try_join};
 use parking_lot::Mutex;
@@ -51,6 +53,10 @@ pub(crate) const SMALL_BODY_BYTES: usize = 512 << 10;
 
 /// Larger upserts are staged in scratch files, since a build in memory takes up to five times as much.
 const MEMORY_UPSERT_BYTES_MAX: usize = 96 << 20;
+
+/// On a slower scratch disk, the build would miss the deadline of its write, and later bodies would
+/// time out while they wait for its memory.
+const STAGING_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A write before its preparation.
 #[derive(Clone)]
@@ -208,10 +214,17 @@ impl Engine {
             let base_schema = base_schema.clone();
             let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
             let version = self.ownership.get_write_version();
+            let runtime = self.runtime.clone();
             move |caller| {
                 let base_schema = base_schema.as_deref();
-                let (schema, operations, upserts) =
-                    build_write(base_schema, input, version, uncompressed_bytes_max, caller)?;
+                let (schema, operations, upserts) = build_write(
+                    &runtime,
+                    base_schema,
+                    input,
+                    version,
+                    uncompressed_bytes_max,
+                    caller,
+                )?;
                 // The rows of a build that waits for memory still count against the reservation.
                 let reservation =
                     matches!(upserts, StagedUpserts::Sparse(_)).then_some(reservation);
@@ -266,6 +279,7 @@ impl Engine {
 
 /// Returns the schema after the write, its operations and its upserts.
 fn build_write(
+    runtime: &Runtime,
     base_schema: Option<&Schema>,
     WriteInput { mut request, position, scratch_directory, .. }: WriteInput,
     version: FormatVersion,
@@ -286,7 +300,8 @@ fn build_write(
     if documents.is_empty() {
         return Ok((schema, operations, StagedUpserts::Empty));
     }
-    let (mut builder, is_spilled) = stage_upserts(&schema, version, documents, scratch_directory)?;
+    let (mut builder, is_spilled) =
+        stage_upserts(runtime, &schema, version, documents, scratch_directory)?;
     builder.skip_compression_up_to(uncompressed_bytes_max);
     let upserts = if builder.estimate_column_length() > builder.estimate_data_length() as u64 {
         StagedUpserts::Sparse(Box::new(builder))
@@ -300,6 +315,7 @@ fn build_write(
 
 /// Returns a builder with `documents`, and whether it keeps them in `scratch_directory`.
 fn stage_upserts(
+    runtime: &Runtime,
     schema: &Arc<Schema>,
     version: FormatVersion,
     documents: Vec<Document>,
@@ -308,7 +324,12 @@ fn stage_upserts(
     let byte_count = documents.iter().map(estimate_staged_size).sum();
     if byte_count > MEMORY_UPSERT_BYTES_MAX && scratch_directory.is_some() {
         let mut builder = SegmentBuilder::new(schema.clone(), version, scratch_directory);
-        match documents.iter().try_for_each(|document| builder.add(document)) {
+        let deadline = runtime.now() + STAGING_TIMEOUT;
+        let add_document = |document| match runtime.now() < deadline {
+            true => builder.add(document),
+            false => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
+        };
+        match documents.iter().try_for_each(add_document) {
             Err(error @ IndexError::Io(_)) => {
                 tracing::warn!(%error, "staging of upserts failed, repeating it in memory");
             }
