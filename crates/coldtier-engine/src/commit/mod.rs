@@ -121,7 +121,7 @@ impl<E: Into<EngineError>> From<E> for CommitError {
 impl CommitError {
     /// Reports whether the mutation is certain never to be committed.
     pub(crate) fn is_definite(&self) -> bool {
-        !matches!(self, Self::Failed(EngineError::UnknownOutcome(_)))
+        !matches!(self, Self::Failed(error) if error.may_follow_commit())
     }
 }
 

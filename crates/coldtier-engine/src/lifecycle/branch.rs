@@ -31,7 +31,7 @@ impl Engine {
             let reference = self.create_reference(source, destination);
             let result = self.attempt_branch(source, destination, &reference, &options).await;
             let context = self.create_cleanup_context(&destination.name);
-            if !matches!(result, Ok(Some(_)) | Err(EngineError::UnknownOutcome(_)))
+            if !result.as_ref().map_or_else(EngineError::may_follow_commit, Option::is_some)
                 && let Err(error) = self.delete_reference(&reference, &context).await
             {
                 tracing::debug!(namespace = %source.name, %error, "cannot delete a branch reference");

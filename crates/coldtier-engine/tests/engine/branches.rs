@@ -197,6 +197,46 @@ async fn damaged_key_in_a_listing_of_references_deletes_no_shared_segment() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn repeated_swap_with_unreadable_head_keeps_its_segment_and_its_reference() {
+    let source = TestNode::start_owner().await;
+    let fail_next_swap = || {
+        let mut is_swapped = false;
+        source.store.set_handler(move |objects, request| match request.operation {
+            _ if !request.key.ends_with("/head") => objects.apply_request(request),
+            Operation::Put { ref body, .. } if !is_swapped && body.len() > 100 => {
+                is_swapped = true;
+                objects.apply_request(request).and(Err(BackendError::PreconditionFailed))
+            }
+            Operation::Get { .. } if is_swapped => {
+                let corrupt_store = coldtier_storage::MemoryBackend::default();
+                corrupt_store.put_object(&request.key, vec![0; 100].into());
+                corrupt_store.apply_request(request)
+            }
+            _ => objects.apply_request(request),
+        });
+    };
+    let repair_store = async || {
+        sleep_seconds(1).await;
+        source.store.set_handler(|objects, request| objects.apply_request(request));
+    };
+    source.write_rows(create_upsert(0..1)).await.unwrap();
+    create_branch(&source, "first").await;
+    sleep_seconds(60).await;
+    fail_next_swap();
+    source.write_rows(create_upsert(0..300)).await.unwrap_err();
+    repair_store().await;
+    assert_stored_ids(&source, 0..300).await;
+
+    let branch = source.select_namespace("fork");
+    fail_next_swap();
+    branch.clone_namespace(&source, CloneMode::Branch).await.unwrap_err();
+    repair_store().await;
+    source.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source]).await;
+    assert_stored_ids(&branch, 0..300).await;
+}
+
 /// A 412 follows an applied swap if a proxy has sent it twice.
 #[tokio::test(start_paused = true)]
 async fn applied_swap_with_an_error_response_keeps_its_segment_and_its_reference() {
