@@ -131,3 +131,13 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | Change | Verdict | Now |
 |---|---|---|
 | 813b908: three expected failures of `memory_bound_has_exceptions.py` got workloads that still exceed the bound | Less strict: the fixed workloads no longer ran on real processes. | Those three must pass, and the new ones have their own options |
+
+## A direct comparison of 97124eb and 7898aa7
+
+| Change | Verdict |
+|---|---|
+| The share of codes in `ordered_copy.rs`, head reads in a burst, and requests of a creation | Looser. Their earlier bounds have no expected failure |
+| `processes/handover.rs` accepts a higher version; `stripes.rs` permits GETs in a copy; `transport.rs` uses slow uploads for stalled ones | Follow from fixes, without an expected failure |
+| `cold_queries.rs` counts a cancelled read after a response as a hedge | Wider, but still bounded by the node's count of hedges |
+| `test_operators.py` permits four rounds for `ANN` | Three is an expected failure |
+| 319681c: the history checker | Restores the checks of final listings, unfiltered keyword queries and readiness |
