@@ -5,6 +5,7 @@ mod monotonic_reads;
 use std::time::Duration;
 
 use coldtier_engine::{Consistency, EngineConfig, EngineError};
+use coldtier_storage::backend::Operation;
 use futures::future::{join, join_all};
 
 use crate::harness::*;
@@ -29,7 +30,21 @@ async fn burst_of_cold_queries_shares_head_reads() {
     node.store.take_requests();
     join_all((0..20).map(|_| node.assert_ids(0..10))).await;
     // The first read precedes the other queries, and a late swap could follow it.
-    assert_eq!(node.store.take_requests().len(), 2);
+    let requests = node.store.take_requests();
+    assert_eq!(requests.len(), 2);
+    assert!(requests.iter().all(|request| matches!(request.operation, Operation::Get { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_cold_eventual_queries_shares_one_head_read() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..10)).await.unwrap();
+    let node = node.fail_over().await;
+    node.store.take_requests();
+    for ids in join_all((0..20).map(|_| node.query_ids(EVENTUAL))).await {
+        assert_eq!(ids.unwrap(), Vec::from_iter(0..10));
+    }
+    assert_eq!(node.store.take_requests().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

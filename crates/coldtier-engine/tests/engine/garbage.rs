@@ -12,6 +12,12 @@ async fn sweep_namespace(node: &TestNode) {
     node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
 }
 
+fn assert_only_tombstone_and_head_record_remain(node: &TestNode) {
+    let expected = [keys::get_head_record_key, keys::get_head_key].map(|f| f(node.name.as_str()));
+    assert_eq!(node.store.objects.list_keys(), expected);
+    assert_eq!(node.store.objects.get_object(&expected[0]).unwrap().len(), 16);
+}
+
 #[tokio::test(start_paused = true)]
 async fn replaced_segments_are_deleted_after_the_grace_period() {
     let node = TestNode::start_owner().await;
@@ -32,8 +38,7 @@ async fn sweep_finishes_the_deletion_of_a_dead_owner() {
     node.delete_namespace().await.unwrap();
     let node = node.fail_over().await;
     sleep_seconds(25 * 60 * 60).await;
-    let expected = [keys::get_head_record_key, keys::get_head_key].map(|f| f(node.name.as_str()));
-    assert_eq!(node.store.objects.list_keys(), expected);
+    assert_only_tombstone_and_head_record_remain(&node);
 }
 
 #[tokio::test(start_paused = true)]
@@ -119,8 +124,7 @@ async fn sweep_deletes_the_markers_of_failed_and_delayed_writes() {
         node.store.objects.put_object(&key, Default::default());
     }
     sweep_namespace(&node).await;
-    let expected = [keys::get_head_record_key, keys::get_head_key].map(|f| f(node.name.as_str()));
-    assert_eq!(node.store.objects.list_keys(), expected);
+    assert_only_tombstone_and_head_record_remain(&node);
 
     node.write_rows(create_upsert(0..1)).await.unwrap();
     sweep_namespace(&node).await;

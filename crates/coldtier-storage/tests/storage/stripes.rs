@@ -1,6 +1,6 @@
 //! Objects that are spread over throttle partitions and buckets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
 
@@ -50,6 +50,17 @@ impl StripedStore {
     fn list_member_keys(&self) -> Vec<String> {
         let stored_keys = self.buckets.iter().flat_map(|bucket| bucket.memory.list_keys());
         stored_keys.filter(|key| keys::parse_member_key(key).is_some()).collect()
+    }
+
+    fn get_member_lengths(&self, key: &str) -> BTreeMap<String, u64> {
+        let get_length = |member_key: String| {
+            let object = self.buckets.iter().find_map(|b| b.memory.get_object(&member_key))?;
+            Some((member_key, object.len() as u64))
+        };
+        (0..MEMBER_COUNT)
+            .map(|index| keys::get_member_key(key, index))
+            .filter_map(get_length)
+            .collect()
     }
 
     fn count_operations(&self, is_counted: fn(&Operation) -> bool) -> usize {
@@ -103,8 +114,26 @@ async fn copy_uploads_nothing_if_the_home_bucket_is_the_same() {
         store.client.create_cache(0, None).copy(&source, &key, length, &context).await.unwrap();
         let is_same_bucket =
             store.router.select_bucket(&source) == store.router.select_bucket(&key);
-        let part_count = store.count_operations(|o| matches!(o, Operation::UploadPart { .. }));
-        assert_eq!(part_count == 0, is_same_bucket);
+        let requests =
+            Vec::from_iter(store.buckets.iter().flat_map(|bucket| bucket.take_requests()));
+        let has_parts =
+            requests.iter().any(|r| matches!(r.operation, Operation::UploadPart { .. }));
+        assert_eq!(!has_parts, is_same_bucket);
+        // The node reads each stored byte once: of the copy to verify it, or else of the source.
+        let read_key = if is_same_bucket { &key } else { &source };
+        let mut read_lengths = BTreeMap::<String, u64>::new();
+        for request in requests {
+            match request.operation {
+                Operation::Get { range, .. } => {
+                    let range = range.unwrap();
+                    *read_lengths.entry(request.key).or_default() += range.end - range.start;
+                }
+                Operation::Copy { .. } => {}
+                Operation::Put { body, .. } if body.is_empty() => {}
+                operation => assert!(!is_same_bucket, "{operation:?}"),
+            }
+        }
+        assert_eq!(read_lengths, store.get_member_lengths(read_key));
         store.check_contents(&key, length).await;
         cases.insert(is_same_bucket);
     }

@@ -47,7 +47,10 @@ const BUDGETS: [Budget; 3] = [
 ];
 
 /// What a vector query on the largest namespace takes instead, since it scans all codes.
-const VERIFIED_SEARCH_BUDGET: Budget = Budget { request_count: 22, megabytes: 4.0, ..BUDGETS[2] };
+const VERIFIED_SEARCH_BUDGET: Budget = Budget { megabytes: 3.2, ..BUDGETS[2] };
+
+/// With a filter, that query also takes more requests.
+const FILTERED_SEARCH_BUDGET: Budget = Budget { request_count: 20, ..VERIFIED_SEARCH_BUDGET };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Search {
@@ -70,9 +73,12 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
     for search in [Search::Vector, Search::Keyword, Search::Filtered, Search::Hybrid] {
         cluster.restart_all_nodes(Disk::Empty).await.unwrap();
         for (node_index, namespace) in namespaces.iter().enumerate() {
-            let is_verified = namespace.budget.row_count == VERIFIED_SEARCH_BUDGET.row_count
-                && search != Search::Keyword;
-            let budget = if is_verified { &VERIFIED_SEARCH_BUDGET } else { namespace.budget };
+            let is_largest = namespace.budget.row_count == VERIFIED_SEARCH_BUDGET.row_count;
+            let budget = match search {
+                Search::Vector | Search::Hybrid if is_largest => &VERIFIED_SEARCH_BUDGET,
+                Search::Filtered if is_largest => &FILTERED_SEARCH_BUDGET,
+                _ => namespace.budget,
+            };
             let first_recall = namespace
                 .check_cold_query(&cluster, &client, node_index, &store, search, budget)
                 .await;
@@ -99,6 +105,17 @@ async fn first_queries_are_correct_and_within_their_storage_budget() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the bytes exceed the budget")]
 async fn first_vector_query_is_within_the_budget_of_other_queries() {
+    check_first_query_of_largest_namespace(Search::Vector, &BUDGETS[2]).await;
+}
+
+/// A known issue: see [`FILTERED_SEARCH_BUDGET`].
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the requests exceed the budget")]
+async fn first_filtered_vector_query_is_within_the_request_budget_of_other_queries() {
+    check_first_query_of_largest_namespace(Search::Filtered, &VERIFIED_SEARCH_BUDGET).await;
+}
+
+async fn check_first_query_of_largest_namespace(search: Search, budget: &Budget) {
     let _reservation = reserve_cluster_cores().await;
     let mut cluster = start_cluster(1, "instant").await;
     let client = Client::new(&cluster.get_node_urls(), None).unwrap();
@@ -106,7 +123,7 @@ async fn first_vector_query_is_within_the_budget_of_other_queries() {
     let namespace = Namespace::load_rows(&client, &BUDGETS[2]).await;
     delay_data_requests(&store).await;
     cluster.restart_all_nodes(Disk::Empty).await.unwrap();
-    namespace.check_cold_query(&cluster, &client, 0, &store, Search::Vector, &BUDGETS[2]).await;
+    namespace.check_cold_query(&cluster, &client, 0, &store, search, budget).await;
 }
 
 /// The delay is long enough that the requests of one round overlap even on a busy machine.
@@ -238,7 +255,7 @@ impl Namespace {
             if search == Search::Hybrid { hybrid_request_count } else { request_count };
         let byte_count: u64 = requests.iter().map(|request| request.response_bytes).sum();
         assert!(byte_count as f64 <= megabytes * 1e6, "the bytes exceed the budget: {context}");
-        assert!(requests.len() <= request_limit, "{context}");
+        assert!(requests.len() <= request_limit, "the requests exceed the budget: {context}");
         assert_eq!(response.performance.storage_round_trips, round_trip_count as u64, "{context}");
         self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap()).unwrap()
     }

@@ -23,27 +23,53 @@ enum Interruption {
     Drain,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum RowKind {
+    /// A merge raises the version too.
+    WithVectors,
+    /// Only a write raises the version.
+    WithoutVectors,
+}
+
 #[tokio::test]
 async fn paused_owner_never_answers_from_its_old_head() {
     let _reservation = reserve_core().await;
-    move_namespace_and_back(Interruption::Pause).await;
+    move_namespace_and_back(Interruption::Pause, RowKind::WithVectors).await;
 }
 
 #[tokio::test]
 async fn killed_owner_never_answers_from_its_old_disk() {
     let _reservation = reserve_core().await;
-    move_namespace_and_back(Interruption::Kill).await;
+    move_namespace_and_back(Interruption::Kill, RowKind::WithVectors).await;
 }
 
 #[tokio::test]
 async fn drained_owner_never_answers_from_its_old_disk() {
     let _reservation = reserve_core().await;
-    move_namespace_and_back(Interruption::Drain).await;
+    move_namespace_and_back(Interruption::Drain, RowKind::WithVectors).await;
 }
 
-async fn move_namespace_and_back(interruption: Interruption) {
+#[tokio::test]
+async fn pause_of_the_owner_keeps_the_version_of_rows_without_vectors() {
+    let _reservation = reserve_core().await;
+    move_namespace_and_back(Interruption::Pause, RowKind::WithoutVectors).await;
+}
+
+#[tokio::test]
+async fn kill_of_the_owner_keeps_the_version_of_rows_without_vectors() {
+    let _reservation = reserve_core().await;
+    move_namespace_and_back(Interruption::Kill, RowKind::WithoutVectors).await;
+}
+
+#[tokio::test]
+async fn drain_of_the_owner_keeps_the_version_of_rows_without_vectors() {
+    let _reservation = reserve_core().await;
+    move_namespace_and_back(Interruption::Drain, RowKind::WithoutVectors).await;
+}
+
+async fn move_namespace_and_back(interruption: Interruption, row_kind: RowKind) {
     let mut cluster = start_cluster(NODE_COUNT, "brief").await;
-    let mut namespace = Namespace::new(&cluster);
+    let mut namespace = Namespace::new(&cluster, row_kind);
     wait_until("all nodes own their share", async || {
         let map = read_map(&cluster).await;
         map.get_members().len() == NODE_COUNT && map.is_balanced()
@@ -87,21 +113,33 @@ async fn move_namespace_and_back(interruption: Interruption) {
     namespace.verify_all_nodes().await;
 }
 
+fn remove_vectors(write_body: &[u8]) -> String {
+    let mut write: serde_json::Value = serde_json::from_slice(write_body).unwrap();
+    write.as_object_mut().unwrap().remove("distance_metric");
+    write["schema"].as_object_mut().unwrap().remove("vector");
+    for row in write["upsert_rows"].as_array_mut().unwrap() {
+        row.as_object_mut().unwrap().remove("vector");
+    }
+    write.to_string()
+}
+
 /// The namespace under test and its expected state.
 struct Namespace {
     client: Client,
     source: SyntheticSource,
     oracle: Oracle,
-    /// The highest version of any response. A merge raises it too, since the rows have vectors.
+    row_kind: RowKind,
+    /// The highest version of any response.
     snapshot_version: AtomicU64,
 }
 
 impl Namespace {
-    fn new(cluster: &LocalCluster) -> Self {
+    fn new(cluster: &LocalCluster, row_kind: RowKind) -> Self {
         Self {
             client: Client::new(&cluster.get_node_urls(), None).unwrap(),
             source: SyntheticSource::new(1, ROW_COUNT),
             oracle: Oracle::new(Vec::new()),
+            row_kind,
             snapshot_version: AtomicU64::new(0),
         }
     }
@@ -114,7 +152,10 @@ impl Namespace {
             }
             _ => self.source.generate_edit(self.source.get_file_rows(0), revision),
         };
-        let body = encode_write(&write).unwrap();
+        let mut body = encode_write(&write).unwrap();
+        if self.row_kind == RowKind::WithoutVectors {
+            body = remove_vectors(&body).into();
+        }
         let previous_version = *self.snapshot_version.get_mut();
         wait_until("the write is acknowledged", async || {
             let result = self.client.send_write(node_index, NAMESPACE, body.clone()).await;
@@ -132,6 +173,9 @@ impl Namespace {
         let known_version = self.snapshot_version.load(Ordering::Relaxed);
         let response = self.client.send_query(node_index, NAMESPACE, &query).await.unwrap();
         assert!(response.snapshot_version >= known_version, "through node {node_index}");
+        if self.row_kind == RowKind::WithoutVectors {
+            assert_eq!(response.snapshot_version, known_version, "through node {node_index}");
+        }
         self.snapshot_version.fetch_max(response.snapshot_version, Ordering::Relaxed);
         self.oracle.verify_response(&query, &decode_rows(&response.body).unwrap()).unwrap();
         response.performance.storage_requests

@@ -53,9 +53,9 @@ fn create_namespace(size_max: u64) -> Namespace {
 }
 
 /// Asserts the recall and the rounds behind `filter`, and the share of all codes that it reads.
-/// Returns the rounds of all queries.
-fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64) -> u64 {
-    let (mut found_count, mut byte_count, mut round_count) = (0, 0, 0);
+/// Returns that share.
+fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64) -> f64 {
+    let (mut found_count, mut byte_count) = (0, 0);
     for seed in 0..QUERY_COUNT {
         let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
         let vector = VectorQuery { attribute: "vector".into(), vector };
@@ -66,24 +66,38 @@ fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64)
         assert!(rows.is_sorted_by(|a, b| a.score < b.score), "{filter:?}");
         found_count += expected.iter().filter(|row| rows.contains(row)).count();
         let rounds = namespace.run_request(&create_request(vec![query])).1;
-        assert!((2..=3).contains(&rounds.len()), "{filter:?}: {} rounds", rounds.len());
-        round_count += rounds.len() as u64;
+        assert_eq!(rounds.len(), 2, "{filter:?}");
         byte_count +=
             rounds[0].values().flatten().map(|range| range.end - range.start).sum::<u64>();
     }
-    // The verification adds a round to at most a tenth of the queries.
-    assert!(round_count <= 2 * QUERY_COUNT + QUERY_COUNT / 10, "{filter:?}: {round_count} rounds");
     let recall = found_count as f64 / (10 * QUERY_COUNT) as f64;
     let share = byte_count as f64 / (QUERY_COUNT * ROW_COUNT * 120) as f64;
     assert!(recall >= 0.95 && share <= share_max, "{filter:?}: recall {recall}, share {share}");
-    round_count
+    share
 }
 
 #[test]
 fn filter_on_an_attribute_with_one_value_reads_each_code_once_in_two_rounds() {
     let filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
-    let round_count = assert_filtered_reads(&create_namespace(0), &filter, 1.0);
-    assert_eq!(round_count, 2 * QUERY_COUNT, "a query took a third round after the head");
+    assert_filtered_reads(&create_namespace(0), &filter, 0.95);
+}
+
+/// A known issue: a search scans the codes of all matches.
+#[test]
+#[should_panic(expected = "4 filters read over 0.4 of the codes")]
+fn filters_with_many_matches_read_few_codes() {
+    let [one_size, several_sizes] = [0, 3].map(create_namespace);
+    let size_filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
+    let path_range = Predicate::Compare(Comparison::Lt, Value::String("5".into()));
+    let cases = [
+        (&one_size, size_filter.clone()),
+        (&several_sizes, create_filter("path", path_range)),
+        (&several_sizes, Filter::Not(create_glob("0/**").into())),
+        (&several_sizes, size_filter),
+    ];
+    let shares = cases.map(|(namespace, filter)| assert_filtered_reads(namespace, &filter, 1.0));
+    let failure_count = shares.iter().filter(|&&share| share > 0.4).count();
+    assert_eq!(failure_count, 0, "{failure_count} filters read over 0.4 of the codes: {shares:?}");
 }
 
 #[test]

@@ -127,6 +127,20 @@ async fn a_flood_of_small_writes_is_told_not_to_retry() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_without_body_bytes_time_out_and_none_is_refused() {
+    let node = TestNode::start().await;
+    let stall_upload = |_| {
+        let body = Body::from_stream(stream::pending::<Result<Bytes, Infallible>>());
+        node.send_unchecked_request("POST", NAMESPACE_PATH, &[], body)
+    };
+    let started_at = tokio::time::Instant::now();
+    for reply in futures::future::join_all((0..4040).map(stall_upload)).await {
+        reply.assert_error(408, "did not arrive");
+    }
+    assert_eq!(started_at.elapsed().as_secs(), 60);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_body_that_would_time_out_is_refused_on_arrival() {
     let node = TestNode::start().await;
     // Each holds most of the budget for 1 s, and 8 arrive in that time.
@@ -172,6 +186,23 @@ async fn compressed_bulk_writes_are_paced_by_their_decompressed_size() {
     let (reply, wait) = futures::join!(send_write(), measure_wait);
     assert_eq!(reply.status, 200);
     assert!(wait >= Duration::from_millis(90), "the next body was read after {wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_upload_times_out_and_fails_no_query_or_large_body() {
+    let node = TestNode::start_with_documents().await;
+    let padding = Bytes::from(vec![b' '; 1 << 20]);
+    let chunks = stream::iter([Ok::<_, Infallible>(padding.clone())]).chain(stream::pending());
+    let stalled = node.send_request("POST", NAMESPACE_PATH, &[], Body::from_stream(chunks));
+    let others = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.export_rows().await.as_array().unwrap().len(), 4);
+        let write = [&padding[..], br#"{"deletes": [1]}"#].concat();
+        node.send_request("POST", NAMESPACE_PATH, &[], write).await
+    };
+    let (stalled, large) = futures::join!(stalled, others);
+    stalled.assert_error(408, "did not arrive");
+    assert_eq!(large.expect_json()["rows_deleted"], 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -115,6 +115,41 @@ async fn second_query_after_a_restart_sends_no_storage_request() {
     assert_eq!(cluster.take_requested_keys(), [""; 0], "a warm query sent storage requests");
 }
 
+/// Returns the key of each storage request of a first write, including those after its response.
+async fn list_requested_keys_of_a_creation() -> Vec<String> {
+    let cluster = TestCluster::start(NODE_COUNT).await;
+    cluster.take_requested_keys();
+    cluster.create_client(0, NAMESPACE).write_value(1).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    cluster.take_requested_keys()
+}
+
+fn count_marker_keys(keys: &[String]) -> usize {
+    keys.iter().filter(|key| key.starts_with('x')).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_sends_six_requests_and_three_of_them_for_markers() {
+    let keys = list_requested_keys_of_a_creation().await;
+    assert_eq!((keys.len(), count_marker_keys(&keys)), (6, 3), "{keys:?}");
+}
+
+/// A known issue: a creation checks that no head was lost, and confirms its marker.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a creation sent over three requests")]
+async fn creation_sends_three_requests() {
+    let keys = list_requested_keys_of_a_creation().await;
+    assert!(keys.len() <= 3, "a creation sent over three requests: {keys:?}");
+}
+
+/// A known issue: the 16 prefixes of the markers limit the rate of creations.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a creation sent several marker requests")]
+async fn creation_sends_one_marker_request() {
+    let keys = list_requested_keys_of_a_creation().await;
+    assert!(count_marker_keys(&keys) <= 1, "a creation sent several marker requests: {keys:?}");
+}
+
 /// <https://github.com/quickwit-oss/quickwit/issues/5448>,
 /// <https://github.com/quickwit-oss/quickwit/issues/4824>
 #[tokio::test(start_paused = true)]
