@@ -1,12 +1,13 @@
 # Review of the tests that the fixes changed
 
 Four independent reviews read the changes to existing tests: from 97124eb to f61c254, [from there to 3304f09](#from-f61c254-to-3304f09), [from there to b189448](#from-3304f09-to-b189448), and [from there to 93d0c81](#from-b189448-to-93d0c81).
+A [direct comparison](#a-direct-comparison-of-97124eb-and-7898aa7) with 97124eb followed.
 
 ## Weakened, and tightened again
 
 | Test | Change | Now |
 |---|---|---|
-| The processes' `handover` | Any version from the last write on passed, since merges raise it. | A version never falls below one that any response had. |
+| The processes' `handover` | Any version from the last write on passed, since merges raise it. | A version never falls below one that any response had. Without vectors, it equals that of the last write. |
 | `many_segments_share_their_candidates` | Reads of digests were not counted. | At most one for each segment |
 | The rounds of vector queries | Only queries without ties remained. | `vector_queries_with_tied_distances_take_three_rounds` has the earlier queries. |
 | The error of the instance credentials | Any text without the cause passed. | The exact text |
@@ -17,13 +18,14 @@ The fixes stay, so the earlier bound runs as an expected failure unless it was w
 
 | Test | Before | After | Fix | The earlier bound |
 |---|---|---|---|---|
-| Cold queries of 20,000 rows | 16 GETs, 2 MB | 22 GETs, 4 MB | Verified vector search | Back for keyword queries. Hybrid ones met it until searches scanned all codes. `first_vector_query_is_within_the_budget_of_other_queries` |
-| Rounds behind an ordered copy | 2 | 3 in a tenth of the queries | The same | Back for one filter, since searches scan all codes. That fix raised four bounds on the share of codes read, from 0.4 to between 0.5 and 1.0 |
+| Cold queries of 20,000 rows | 16 GETs, 2 MB | 22 GETs, 4 MB | Verified vector search | Back for keyword queries, and for the GETs without a filter. Bytes: `first_vector_query_is_within_the_budget_of_other_queries`. GETs: `first_filtered_vector_query_is_within_the_request_budget_of_other_queries` |
+| Rounds behind an ordered copy | 2 | 3 in a tenth of the queries | The same | Back for every filter, since searches scan all codes |
+| The share of codes read behind four filters | 0.4 | 0.5 to 0.95 | The scan of all codes | `filters_with_many_matches_read_few_codes` |
 | Head reads in a burst of cold queries | 1 | 2 | Monotonic strong reads | Wrong: a read that precedes a query can miss a late swap. The count is still exact |
 | Warm queries without storage requests | After one query | After two, and 1 s | The same | `second_query_after_a_restart_sends_no_storage_request` |
 | A replica with a slow owner | 300 ms | 525 ms | The same | `replica_reads_storage_while_its_owner_answers_checks_slowly` |
 | The wait in `joining_node_answers_without_storage` | 200 ms | 320 ms | The same | Cannot return: 200 ms gives two requests. `joining_node_answers_without_storage_after_200_ms` |
-| Requests of a creation | 3 | 6, with the same share of retries | Head records and confirmed markers | None: it bounds the retries, and no document promised three |
+| Requests of a creation | 3 | 6, with the same share of retries | Head records and confirmed markers | `creation_sends_three_requests`, `creation_sends_one_marker_request` |
 
 ## The old test was wrong, or the new one is as strict
 
@@ -89,7 +91,7 @@ after its swap and so had no effect. All three are repaired, and the simulation 
 | 97f9f74: two recall tests are pinned to format version 2 | Needed for replicated and projected codes, but the current format lost those workloads. | `recall_holds_with_shaped_codes` and `recall_holds_at_production_size` run them in it |
 | 97f9f74: `recall_holds_with_projected_codes` checks only the bit count of the current format | Weaker without need. | It checks the recall of both versions |
 | 97f9f74: `probes_only_part_of_structured_data` divides the thresholds | Needed: only a segment above 128 MB of codes is probed in part. The bound is the same. | |
-| 97f9f74, 826ed77: four bounds of `ordered_copy.rs` rose from 0.4 to between 0.5 and 1.0 | Looser, as the cost of scanning the codes of all matches. The earlier bounds required the skipping that lost recall. Two other assertions are stricter. | |
+| 97f9f74, 826ed77: four bounds of `ordered_copy.rs` rose from 0.4 to between 0.5 and 1.0 | Looser, as the cost of scanning the codes of all matches. The earlier bounds required the skipping that lost recall. Two other assertions are stricter. | The earlier bounds are an expected failure |
 | 97f9f74: the budgets of `cold_queries.rs` | Equal to 3304f09 for vector and hybrid queries, and stricter for keyword queries. | The lower budget is an expected failure |
 | 6cff010, 082b11a: the exact Turkish assertions | Those of `sık` only moved. That of `id` was lost for `word_v2` with `ascii_folding`. | Restored |
 | 8228dfb: the engine's expected failure for an unmeasured clock | Replaced by two cluster tests: a lag of 8 s passes, and one of 20 s is the expected failure. | |
@@ -131,13 +133,21 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | Change | Verdict | Now |
 |---|---|---|
 | 813b908: three expected failures of `memory_bound_has_exceptions.py` got workloads that still exceed the bound | Less strict: the fixed workloads no longer ran on real processes. | Those three must pass, and the new ones have their own options |
+| 950b96d: `--large-body` became an expected failure again | Less strict: it still exceeded the bound at times. | Since 4002aa9 it must pass, and so must `--conditional-body` |
 
 ## A direct comparison of 97124eb and 7898aa7
 
-| Change | Verdict |
-|---|---|
-| The share of codes in `ordered_copy.rs`, head reads in a burst, and requests of a creation | Looser. Their earlier bounds have no expected failure |
-| `processes/handover.rs` accepts a higher version; `stripes.rs` permits GETs in a copy; `transport.rs` uses slow uploads for stalled ones | Follow from fixes, without an expected failure |
-| `cold_queries.rs` counts a cancelled read after a response as a hedge | Wider, but still bounded by the node's count of hedges |
-| `test_operators.py` permits four rounds for `ANN` | Three is an expected failure |
-| 319681c: the history checker | Restores the checks of final listings, unfiltered keyword queries and readiness |
+| Change | Verdict | Now |
+|---|---|---|
+| `query/ordered_copy.rs`: four shares of codes rose from 0.4 | A lost bound: the shares are 0.48, 0.80, 0.86 and 0.93. No document promised a share. | `filters_with_many_matches_read_few_codes` expects exactly four failures. The bound of 1.0 is 0.95 |
+| The same file permitted a third round in a tenth of the queries | No longer needed. | The earlier assertion: two rounds in every query |
+| `engine/freshness.rs`: a burst reads the head twice | One read contradicts monotonic strong reads, since it starts before the other 19 queries arrive. | Exactly two requests, both GETs. A burst of eventual queries has the earlier assertion |
+| `peer_bugs/resources.rs`: under 8 requests for each throttled creation, instead of 4 | A lost bound, although the share of retries is equal. `docs/capacity.md` derived the rate of creations from one marker write. | Without throttling, exactly six requests, three of them for markers. Three and one are expected failures, and a known issue |
+| `processes/handover.rs` accepts a higher version | Equality contradicts [the fix of pages across a merge](wrong-7-pages-across-a-merge.md), but only with vectors. | The three interruptions also run without vectors, with the earlier assertion |
+| `storage/stripes.rs` permits GETs in a copy | A copy without GETs contradicts [its verification](loss-16-unverified-copy.md). But any number of GETs or PUTs passed. | The GETs of each member add up to its length. Within a bucket they read only the destination, and nothing is uploaded |
+| `api/transport.rs`: two tests use slow uploads for stalled ones | Their 429s required [the bug](security-4-stalled-bodies.md). But the 408 at the timeout of a stalled body went unchecked. | Both stalled workloads run again. They require that 408, and no 429 |
+| `engine/garbage.rs` permits a head record | `docs/cluster.md` said that only a tombstone stays. Without a second object, versions restart after the loss of that tombstone. | Exactly those two keys, and a record of 16 bytes |
+| `processes/cold_queries.rs` counts a cancelled read after a response as a hedge | [The old test was wrong](late-hedge-in-cold-query-test.md), and failed now and then. The exemption covers no answered read, and the node must have counted as many hedges. | Unchanged |
+| The same file permitted 22 GETs and 4 MB for vector queries | Wider than needed. They take 10 GETs, or 18 with a filter, and up to 2.9 MB. The expected failure had no filter, and ended at the bytes. | 16 GETs again, 20 with a filter, and 3.2 MB. The filtered query has its own expected failure for 16 |
+| `test_operators.py` permits four rounds for `ANN` | A lost bound. | Three is an expected failure |
+| The history checker had lost its checks of final listings, unfiltered keyword queries and readiness | Less strict. | 319681c restored all three |
