@@ -23,7 +23,7 @@ impl Engine {
         self: &Arc<Self>,
         name: &NamespaceName,
         request: QueryRequest,
-        consistency: Consistency,
+        mut consistency: Consistency,
     ) -> Result<QueryOutcome> {
         let minimum = consistency.min_snapshot_version;
         if let Some(version) = consistency.pinned_version.filter(|&version| version < minimum) {
@@ -39,6 +39,13 @@ impl Engine {
         {
             // A query that is refused must not have read a head.
             ticket.reserve_miss_memory(0).await?;
+        }
+        if consistency.pinned_version.is_some()
+            && let Some(period) = self.ownership.get_confirmed_period(namespace.slot)
+        {
+            // A head from before this tenure may have purged rows, so it must not be pinned.
+            let tenure_age = self.runtime.now() - period.start;
+            consistency.max_staleness = consistency.max_staleness.map(|age| age.min(tenure_age));
         }
         let request = Arc::new(request);
         let mut storage_round_trips = 0;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{CloneMode, Consistency, EngineError};
+use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError};
 use coldtier_storage::backend::{Operation, Request};
 use coldtier_storage::{BackendError, keys};
 
@@ -131,6 +131,38 @@ async fn abandoned_copy_stops_and_deletes_what_the_store_completes_later() {
     sleep_seconds(130).await;
     assert!(!copy.store.objects.list_keys().contains(&cancelled.key));
     copy.fail_over().await.select_namespace("copy").assert_ids(0..300).await;
+}
+
+/// Copies a segment in 6 s with a grace period of 1 s, while its rows are replaced once a second.
+async fn copy_source_during_rewrites(rewrite_count: usize) {
+    let config = EngineConfig { garbage_grace_period: Duration::from_secs(1), ..create_config() };
+    let first = TestNode::start_owner().await;
+    first.revoke_lease();
+    let source = first.start_peer(config).activate().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    *source.store.copy_duration.lock() = Duration::from_secs(6);
+    let rewrite_source = async {
+        for _ in 0..rewrite_count {
+            sleep_seconds(1).await;
+            source.write_rows(create_upsert(0..300)).await.unwrap();
+        }
+    };
+    let copy = source.select_namespace("copy");
+    let (result, ()) = tokio::join!(copy.clone_namespace(&source, CloneMode::Copy), rewrite_source);
+    result.expect("the copy missed its deadline");
+    copy.assert_ids(0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_an_idle_source_outlasts_the_grace_period() {
+    copy_source_during_rewrites(0).await;
+}
+
+/// A known issue: a copy does not protect its source's segments from collection.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy missed its deadline")]
+async fn copy_of_a_rewritten_source_outlasts_the_grace_period() {
+    copy_source_during_rewrites(20).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! Queries of a pinned snapshot.
 
+use std::time::Duration;
+
 use coldtier_engine::{Consistency, EngineError};
 use coldtier_index::model::*;
 
@@ -68,6 +70,22 @@ async fn pin_of_a_former_owner_serves_no_purged_row() {
         assert!(matches!(result, Err(EngineError::Ownership(_))), "{result:?}");
         assert_expired(&node.activate().await, pinned).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn eventual_query_does_not_pin_the_head_of_a_former_tenure() {
+    let first = TestNode::start_owner().await;
+    first.write_rows(create_upsert(0..2)).await.unwrap();
+    let version = first.engine.pin_snapshot(&first.name).await.unwrap().snapshot_version;
+    let pinned = Consistency { pinned_version: Some(version), ..Consistency::default() };
+    let second = first.fail_over().await;
+    second.write_rows(create_delete(0..1)).await.unwrap();
+    second.engine.purge_namespace(&second.name).await.unwrap();
+    second.revoke_lease();
+    let first = first.activate().await;
+    let max_staleness = Some(Duration::from_secs(60));
+    assert_expired(&first, Consistency { max_staleness, ..pinned }).await;
+    assert_expired(&first, pinned).await;
 }
 
 #[tokio::test(start_paused = true)]
