@@ -56,9 +56,31 @@ pub(super) struct MappedRow {
     pub(super) object_list_names: Vec<String>,
     /// The columns whose value is `[]` or a list of nulls, with its range in `json`.
     empty_lists: Vec<(String, Range<usize>)>,
+    /// The columns whose list of nulls was left out of `json`, with its text.
+    pub(super) deferred_null_lists: Vec<(String, String)>,
 }
 
 impl MappedRow {
+    /// Returns the columns whose value is still a list of nulls.
+    pub(super) fn list_null_lists(&self) -> impl Iterator<Item = &String> {
+        let lists = self.empty_lists.iter().filter(|(_, range)| range.len() > "[]".len());
+        lists.map(|(name, _)| name)
+    }
+
+    /// Replaces the lists of nulls of `columns` with `null`. It must precede [`Self::quote_empty_lists`].
+    pub(super) fn defer_null_lists(&mut self, columns: &BTreeSet<String>) {
+        let deferred = (self.empty_lists)
+            .extract_if(.., |(name, range)| range.len() > "[]".len() && columns.contains(name));
+        for (name, range) in deferred {
+            self.deferred_null_lists.push((name, self.json[range.clone()].to_owned()));
+            // The padding keeps the other ranges valid.
+            self.json.replace_range(
+                range.clone(),
+                &("null".to_owned() + &" ".repeat(range.len() - "null".len())),
+            );
+        }
+    }
+
     /// Turns the empty lists of `text_columns` into JSON text, like their lists of objects.
     pub(super) fn quote_empty_lists(&mut self, text_columns: &BTreeSet<String>) {
         let quoted = self.empty_lists.extract_if(.., |(name, _)| text_columns.contains(name));
@@ -250,7 +272,7 @@ fn is_object_list(json: &str) -> bool {
     })
 }
 
-fn is_null_list(json: &str) -> bool {
+pub(super) fn is_null_list(json: &str) -> bool {
     let elements = json.strip_prefix('[').and_then(|json| json.strip_suffix(']'));
     elements.is_some_and(|elements| elements.split(',').all(|element| element.trim() == "null"))
 }

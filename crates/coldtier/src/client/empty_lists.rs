@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde_json::{Value, json};
 
-const PATCH_ROW_COUNT_MAX: usize = 1000;
+pub(super) const PATCH_ROW_COUNT_MAX: usize = 1000;
 
 #[derive(Default)]
 pub(super) struct UntypedEmptyLists {

@@ -17,6 +17,7 @@ use super::format::{FileFormat, SourceRow};
 use super::import_schema::{
     merge_schemas, remove_refused_settings, replace_metric, take_missing_vector_marks,
 };
+use super::null_lists::{DeferredNullLists, defer_null_lists};
 use super::{create_progress_bar, json_lines, parquet_reader, parse_json, print_notice};
 
 /// The number of rows from which vector columns are detected.
@@ -113,11 +114,23 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     let progress_bar = create_progress_bar(source.progress_length)?;
     let mut row_count = 0;
     let mut empty_lists = UntypedEmptyLists::default();
+    let mut null_lists = DeferredNullLists::default();
+    let describe_progress =
+        |row_count| format!("import of {} stopped after {row_count} rows", file.display());
     while let Some(batch) = batches.recv().await {
-        let describe_progress =
-            |row_count| format!("import of {} stopped after {row_count} rows", file.display());
         let mut batch = batch.with_context(|| describe_progress(row_count))?;
         text_columns.extend(batch.rows.iter_mut().flat_map(|row| row.object_list_names.drain(..)));
+        let null_list_columns = batch.rows.iter().flat_map(MappedRow::list_null_lists);
+        let mut untyped_columns = &BTreeSet::from_iter(null_list_columns.cloned()) - &text_columns;
+        if !untyped_columns.is_empty() {
+            let stored_schema = fetch_schema(&client, &namespace)
+                .await
+                .with_context(|| describe_progress(row_count))?;
+            let declared_schema = options.get("schema").cloned();
+            let types = list_declared_types(&declared_schema, &stored_schema);
+            untyped_columns.retain(|column| !types.contains_key(column.as_str()));
+            defer_null_lists(&mut batch.rows, untyped_columns)?;
+        }
         batch.rows.iter_mut().for_each(|row| row.quote_empty_lists(&text_columns));
         let mut parts = vec![batch];
         while let Some(mut batch) = parts.pop() {
@@ -140,8 +153,15 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
                 &mut empty_lists,
             );
             restore.await.with_context(|| describe_progress(row_count))?;
+            for row in &mut batch.rows {
+                null_lists.record_row(&normalize_id(&row.id, has_uuids), row);
+            }
             progress_bar.set_position(batch.progress);
             progress_bar.set_message(format!("{row_count} rows"));
+        }
+        for patch in null_lists.take_patches(&text_columns) {
+            let result = client.send_write(&namespace, patch.to_string().into()).await;
+            result.with_context(|| describe_progress(row_count))?;
         }
     }
     ensure!(
@@ -149,6 +169,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         "the reader of {} panicked after {row_count} rows",
         file.display()
     );
+    null_lists.check_empty(format.get_row_noun()).with_context(|| describe_progress(row_count))?;
     if row_count == 0 && has_id_type {
         let build_body = |options: &str| format!(r#"{{{options}"create_namespace":true}}"#);
         send_write(&client, &namespace, &options, build_body).await?;

@@ -9,6 +9,7 @@ mod format;
 mod import;
 mod import_schema;
 mod json_lines;
+mod null_lists;
 mod output_file;
 mod parquet_checksum;
 mod parquet_reader;

@@ -294,6 +294,40 @@ async fn imported_empty_lists_do_not_depend_on_the_batch_size() {
 }
 
 #[tokio::test]
+async fn imported_lists_of_nulls_do_not_depend_on_the_batch_size() {
+    let _reservation = reserve_core().await;
+    let shell = Shell::start_node().await;
+    let write_rows = |last_value: Value| {
+        let rows = [
+            json!({"id": 1, "links": [{}], "symbols": [null, null]}),
+            json!({"id": 2, "symbols": [null]}),
+            json!({"id": 2}),
+            json!({"id": 3, "symbols": [null], "links": []}),
+            json!({"id": 4, "symbols": last_value}),
+        ];
+        shell.write_file("rows.jsonl", String::from_iter(rows.map(|row| format!("{row}\n"))));
+    };
+    let expected = [
+        json!({"id": 1, "links": "[{}]", "symbols": "[null,null]"}),
+        json!({"id": 2}),
+        json!({"id": 3, "symbols": "[null]", "links": "[]"}),
+        json!({"id": 4, "symbols": r#"[{"line":3}]"#}),
+    ];
+    for batch_size in ["1MiB", "1"] {
+        let build_command =
+            |name| format!("import {name}{batch_size} rows.jsonl --batch-size {batch_size}");
+        write_rows(json!([{"line": 3}]));
+        shell.get_output(&build_command("objects"));
+        assert_eq!(shell.export_rows(&format!("objects{batch_size}")), expected, "{batch_size}");
+        for (name, last_value) in [("numbers", json!([1])), ("untyped", Value::Null)] {
+            write_rows(last_value);
+            let error = shell.get_error(&build_command(name));
+            assert!(error.contains("line 1:") && error.contains("symbols"), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn import_refuses_an_empty_list_among_scalars_at_any_batch_size() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
