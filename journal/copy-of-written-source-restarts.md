@@ -5,4 +5,6 @@
 - **Cause.** The striped segments passed through the node in any order. A small one that waited for the base was merged and collected meanwhile, which restarts the whole copy.
 - **Fix.** They are copied in ascending order of size, and the first failure skips the rest. The same copy takes 12 s.
 - **Remains.** A copy still starts again if a segment is collected before its own turn ends. The first script had a grace period shorter than one request, and fails either way.
-- **Test.** `copy_reads_the_smallest_striped_segment_first`.
+  With a grace period of 2 s and a slow destination, a copy of 20 MB that were continuously rewritten got a 503 after five attempts.
+  A fix must keep the source's owner, which may be another node, from collecting the segments. None was tried.
+- **Test.** `copy_reads_the_smallest_striped_segment_first`. `copy_of_a_rewritten_source_outlasts_the_grace_period` is an expected failure.

@@ -151,3 +151,9 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | The same file permitted 22 GETs and 4 MB for vector queries | Wider than needed. They take 10 GETs, or 18 with a filter, and up to 2.9 MB. The expected failure had no filter, and ended at the bytes. | 16 GETs again, 20 with a filter, and 3.2 MB. The filtered query has its own expected failure for 16 |
 | `test_operators.py` permits four rounds for `ANN` | A lost bound. | Three is an expected failure |
 | The history checker had lost its checks of final listings, unfiltered keyword queries and readiness | Less strict. | 319681c restored all three |
+
+## Pins of a former owner, in e2e02dc
+
+| Change | Verdict | Now |
+|---|---|---|
+| `a_new_owner_serves_a_snapshot_only_if_it_was_current`: the former owner keeps its lease | As strict. The assertions are equal, and the last query still meets a collected object. `pin_of_a_former_owner_serves_no_purged_row` requires an error from a former owner without a lease. | Unchanged |
