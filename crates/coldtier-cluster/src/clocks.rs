@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
+use crate::context::Context;
 use crate::map::{Incarnation, Member};
 
 /// The offset of a failed peer is needed until the writes that waited for its successor have ended.
@@ -16,14 +17,43 @@ const OFFSET_RETENTION: Duration = Duration::from_secs(120);
 /// A wall clock that is this close to the median needs no correction.
 const DEVIATION_MAX_MS: u64 = 10_000;
 
+/// A smaller step of a peer's clock is within the tolerance of the order of writes.
+const STEP_MIN_MS: i64 = 100;
+
 /// Bounds on the time by which a peer's clock is ahead of this node's.
 #[derive(Clone, Copy)]
 struct ClockOffset {
     min_ms: i64,
     max_ms: i64,
     measured_at: Instant,
+    /// This node's wall clock at `measured_at`.
+    local_time_ms: i64,
     /// The peer's reading, which stays valid if this node's clock is set. `None` in a report.
     peer_time_ms: Option<i64>,
+    /// The sum of the peer's recent forward steps, and when the last one was measured.
+    peer_step: Option<(i64, Instant)>,
+}
+
+impl ClockOffset {
+    /// Returns the time by which this node's wall clock has stepped forward since `measured_at`.
+    fn compute_local_step_ms(&self, now: Instant, now_ms: i64) -> i64 {
+        now_ms - self.local_time_ms - (now - self.measured_at).as_millis() as i64
+    }
+
+    fn get_peer_step_ms(&self, now: Instant) -> i64 {
+        let step = self.peer_step.filter(|&(_, stepped_at)| now - stepped_at < OFFSET_RETENTION);
+        step.map_or(0, |(step_ms, _)| step_ms)
+    }
+
+    /// Returns the lag that forward steps of either clock have added to a recent time of the peer.
+    fn sum_steps_ms(&self, now: Instant, now_ms: i64) -> i64 {
+        (self.compute_local_step_ms(now, now_ms).max(0)).saturating_add(self.get_peer_step_ms(now))
+    }
+
+    /// Returns the most by which a recent time of the peer trails this node's current wall clock.
+    fn compute_lag_ms(&self, now: Instant, now_ms: i64) -> i64 {
+        self.sum_steps_ms(now, now_ms).saturating_sub(self.min_ms)
+    }
 }
 
 /// Bounds on the time by which the clock of `peer` is ahead of the receiver's, from a third node.
@@ -36,7 +66,11 @@ pub struct ReportedClockOffset {
 }
 
 #[derive(Default)]
-pub(crate) struct PeerClocks(Mutex<BTreeMap<Incarnation, ClockOffset>>);
+pub(crate) struct PeerClocks {
+    offsets: Mutex<BTreeMap<Incarnation, ClockOffset>>,
+    /// The time by which the latest median was ahead of this node's monotonic clock.
+    median_offset_ms: Mutex<Option<i64>>,
+}
 
 impl PeerClocks {
     /// Records that `peer` read `peer_time_ms` between `sent_at_ms` and `received_at_ms`. The new
@@ -50,13 +84,28 @@ impl PeerClocks {
     ) {
         let mut min_ms = peer_time_ms.saturating_sub(received_at_ms);
         let mut max_ms = peer_time_ms.saturating_sub(sent_at_ms);
-        let mut offsets = self.0.lock();
+        let mut offsets = self.offsets.lock();
+        let peer_step = offsets.get(&peer).and_then(|old| {
+            let local_step_ms = old.compute_local_step_ms(measured_at, received_at_ms);
+            let step_ms = min_ms.saturating_sub(old.max_ms).saturating_add(local_step_ms);
+            // The rate of the monotonic clock may be off by 10%.
+            let drift_ms = (measured_at - old.measured_at).as_millis() as i64 / 8;
+            let total_ms = step_ms.saturating_add(old.get_peer_step_ms(measured_at));
+            (step_ms > STEP_MIN_MS + drift_ms).then_some((total_ms, measured_at)).or(old.peer_step)
+        });
         if let Some(old) =
             offsets.get(&peer).filter(|old| old.min_ms <= max_ms && min_ms <= old.max_ms)
         {
             (min_ms, max_ms) = (min_ms.max(old.min_ms), max_ms.min(old.max_ms));
         }
-        let offset = ClockOffset { min_ms, max_ms, measured_at, peer_time_ms: Some(peer_time_ms) };
+        let offset = ClockOffset {
+            min_ms,
+            max_ms,
+            measured_at,
+            local_time_ms: received_at_ms,
+            peer_time_ms: Some(peer_time_ms),
+            peer_step,
+        };
         if offsets.insert(peer, offset).is_none() {
             offsets.retain(|_, offset| measured_at - offset.measured_at < OFFSET_RETENTION);
         }
@@ -69,11 +118,12 @@ impl PeerClocks {
         receiver: Incarnation,
         now: Instant,
     ) -> Option<ReportedClockOffset> {
-        let offsets = self.0.lock();
+        let offsets = self.offsets.lock();
         let (offset, base) = (offsets.get(&peer)?, offsets.get(&receiver)?);
+        let lag_ms = offset.compute_lag_ms(base.measured_at, base.local_time_ms);
         Some(ReportedClockOffset {
             peer,
-            min_ms: offset.min_ms.saturating_sub(base.max_ms),
+            min_ms: lag_ms.saturating_neg().saturating_sub(base.max_ms),
             max_ms: offset.max_ms.saturating_sub(base.min_ms),
             age: now - offset.measured_at.min(base.measured_at),
         })
@@ -81,25 +131,25 @@ impl PeerClocks {
 
     /// Returns the time by which the wall clock of `peer` is ahead of this node's, or 0 if unknown.
     pub(crate) fn estimate_offset_ms(&self, peer: Incarnation) -> i64 {
-        self.0.lock().get(&peer).map_or(0, |offset| offset.min_ms.midpoint(offset.max_ms))
+        self.offsets.lock().get(&peer).map_or(0, |offset| offset.min_ms.midpoint(offset.max_ms))
     }
 
     /// Returns the most by which the wall clock of `peer` trails this node's, if that was measured
     /// recently. It is negative for a clock that is ahead.
-    pub(crate) fn get_lag_ms(&self, peer: Incarnation, now: Instant) -> Option<i64> {
-        let offset = *self.0.lock().get(&peer)?;
-        (now - offset.measured_at < OFFSET_RETENTION).then_some(offset.min_ms.saturating_neg())
+    pub(crate) fn get_lag_ms(&self, peer: Incarnation, now: Instant, now_ms: i64) -> Option<i64> {
+        let offset = *self.offsets.lock().get(&peer)?;
+        (now - offset.measured_at < OFFSET_RETENTION).then(|| offset.compute_lag_ms(now, now_ms))
     }
 
     /// Returns the median of `now_ms` and the clocks of `peers`, unless `now_ms` is close to it. Of two
-    /// middle values, the nearer one counts.
+    /// middle values, neither has a majority, so the previous median continues between them.
     fn correct_time_ms(
         &self,
         peers: impl Iterator<Item = Incarnation>,
         now: Instant,
         now_ms: i64,
     ) -> i64 {
-        let offsets = self.0.lock();
+        let offsets = self.offsets.lock();
         let estimate_time_ms = |peer| {
             let offset =
                 offsets.get(&peer).filter(|offset| now - offset.measured_at < OFFSET_RETENTION)?;
@@ -107,16 +157,30 @@ impl PeerClocks {
         };
         let mut times_ms = Vec::from_iter(peers.filter_map(estimate_time_ms).chain([now_ms]));
         times_ms.sort_unstable();
-        let median_ms =
-            now_ms.clamp(times_ms[(times_ms.len() - 1) / 2], times_ms[times_ms.len() / 2]);
+        let monotonic_ms = (now - Instant::default()).as_millis() as i64;
+        let mut median_offset_ms = self.median_offset_ms.lock();
+        let median_ms = (median_offset_ms.map_or(now_ms, |ms| ms.saturating_add(monotonic_ms)))
+            .clamp(times_ms[(times_ms.len() - 1) / 2], times_ms[times_ms.len() / 2]);
+        *median_offset_ms = Some(median_ms.saturating_sub(monotonic_ms));
         if median_ms.abs_diff(now_ms) > DEVIATION_MAX_MS { median_ms } else { now_ms }
     }
 
     /// Returns the largest time by which the wall clock of a recent peer is known to trail this node's.
-    pub(crate) fn get_largest_lag_ms(&self, now: Instant) -> i64 {
-        let offsets = self.0.lock();
+    pub(crate) fn get_largest_lag_ms(&self, now: Instant, now_ms: i64) -> i64 {
+        let offsets = self.offsets.lock();
         let recent = offsets.values().filter(|offset| now - offset.measured_at < OFFSET_RETENTION);
-        recent.map(|offset| offset.max_ms.saturating_neg()).fold(0, i64::max)
+        recent
+            .map(|offset| offset.sum_steps_ms(now, now_ms).saturating_sub(offset.max_ms))
+            .fold(0, i64::max)
+    }
+}
+
+impl Context {
+    /// Updates the median for [`Cluster::correct_unix_time_ms`], and returns its result.
+    pub(crate) fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
+        let map = self.get_map();
+        let peers = map.get_observed_members(self.get_incarnation()).map(|peer| peer.incarnation);
+        self.peers.clocks.correct_time_ms(peers, self.runtime.now(), now_ms)
     }
 }
 
@@ -124,18 +188,24 @@ impl Cluster {
     /// Returns `now_ms`, which was just read from this node's wall clock, or the time of the members
     /// that it observes if most clocks disagree with it.
     pub fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
-        let map = self.get_map();
-        let peers = map.get_observed_members(self.get_incarnation()).map(|peer| peer.incarnation);
-        self.context.peers.clocks.correct_time_ms(peers, self.context.runtime.now(), now_ms)
+        self.context.correct_unix_time_ms(now_ms)
     }
 
     /// Adopts `report`, unless this node has a recent offset of its peer.
     pub fn record_clock_offset(&self, report: ReportedClockOffset) {
         let ReportedClockOffset { peer, min_ms, max_ms, age } = report;
-        let (now, mut offsets) = (self.context.runtime.now(), self.context.peers.clocks.0.lock());
+        let (now, mut offsets) =
+            (self.context.runtime.now(), self.context.peers.clocks.offsets.lock());
         if offsets.get(&peer).is_none_or(|offset| now - offset.measured_at >= OFFSET_RETENTION) {
-            let measured_at = now - age;
-            offsets.insert(peer, ClockOffset { min_ms, max_ms, measured_at, peer_time_ms: None });
+            let offset = ClockOffset {
+                min_ms,
+                max_ms,
+                measured_at: now - age,
+                local_time_ms: self.context.runtime.get_unix_time_ms() - age.as_millis() as i64,
+                peer_time_ms: None,
+                peer_step: None,
+            };
+            offsets.insert(peer, offset);
         }
     }
 
@@ -154,13 +224,14 @@ mod tests {
 
     #[test]
     fn majority_corrects_a_clock_step_before_the_next_reading() {
-        let (clocks, measured_at) = (PeerClocks::default(), Instant::default());
+        let measured_at = Instant::default();
         let peers = [0, 1].map(|index| create_member(index, 0).incarnation);
-        peers.iter().for_each(|&peer| clocks.record_reading(peer, 0, (0, 0), measured_at));
         let now = measured_at + Duration::from_millis(100);
         for (peer_count, now_ms, expected) in
             [(2, 660_000, 100), (2, -660_000, 100), (2, 5000, 5000), (1, 660_000, 660_000)]
         {
+            let clocks = PeerClocks::default();
+            peers.iter().for_each(|&peer| clocks.record_reading(peer, 0, (0, 0), measured_at));
             let peers = peers.into_iter().take(peer_count);
             assert_eq!(clocks.correct_time_ms(peers, now, now_ms), expected);
         }

@@ -30,11 +30,17 @@ struct FormerTenure {
 
 impl FormerTenure {
     /// Returns the most by which the clock of the owner may trail this node's.
-    fn estimate_lag_ms(&self, state: &State, clocks: &PeerClocks, now: Instant) -> i64 {
-        let largest_lag_ms = clocks.get_largest_lag_ms(now);
+    fn estimate_lag_ms(
+        &self,
+        state: &State,
+        clocks: &PeerClocks,
+        now: Instant,
+        now_ms: i64,
+    ) -> i64 {
+        let largest_lag_ms = clocks.get_largest_lag_ms(now, now_ms);
         let get_lag_ms = |owner| match owner == state.identity.incarnation {
             true => 0,
-            false => (clocks.get_lag_ms(owner, now))
+            false => (clocks.get_lag_ms(owner, now, now_ms))
                 .unwrap_or(largest_lag_ms.max(UNMEASURED_LAG.as_millis() as i64)),
         };
         match self.owner {
@@ -125,14 +131,16 @@ impl Cluster {
         owner: &Member,
     ) -> Option<ReportedTenures> {
         let (now, state) = (self.context.runtime.now(), self.context.state.read());
-        let clocks = &self.context.peers.clocks;
+        let (clocks, now_ms) =
+            (&self.context.peers.clocks, self.context.runtime.get_unix_time_ms());
         let list_tenures = || {
             (state.former_owners.list_tenures(state.map.get_slot_index(key_slot), now))
                 .filter(|tenure| tenure.ended_at > routed_at)
         };
         let first_epoch = list_tenures().map(|tenure| tenure.epoch).min()?;
-        let lag_ms =
-            list_tenures().map(|tenure| tenure.estimate_lag_ms(&state, clocks, now)).max()?;
+        let lag_ms = list_tenures()
+            .map(|tenure| tenure.estimate_lag_ms(&state, clocks, now, now_ms))
+            .max()?;
         let owner_offset_ms = clocks.estimate_offset_ms(owner.incarnation);
         Some(ReportedTenures { first_epoch, lag_ms: lag_ms.saturating_add(owner_offset_ms) })
     }
@@ -164,12 +172,12 @@ impl Cluster {
             .map(|&lag_ms| convert_time(lag_ms, first_map_at + LEASE_DURATION));
         let time = (owners.tenures.iter().filter(|tenure| tenure.slot_index == slot_index))
             .map(|tenure| {
-                convert_time(tenure.estimate_lag_ms(&state, clocks, now), tenure.ended_at)
+                convert_time(tenure.estimate_lag_ms(&state, clocks, now, now_ms), tenure.ended_at)
             })
             .chain(reported_time)
             .max()?;
         // The commit may also stem from an unreported tenure that precedes the first map.
-        Some(time.max(convert_time(clocks.get_largest_lag_ms(now), first_map_at)))
+        Some(time.max(convert_time(clocks.get_largest_lag_ms(now, now_ms), first_map_at)))
     }
 }
 
@@ -185,8 +193,8 @@ mod tests {
         let (state, clocks) = (State::new(members[0].clone(), map, now), PeerClocks::default());
         let tenure = FormerTenure { slot_index: 0, owner: None, epoch: 1, ended_at: now };
         clocks.record_reading(members[1].incarnation, 0, (500, 500), now);
-        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now), 10_000);
+        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now, 500), 10_000);
         clocks.record_reading(members[2].incarnation, 0, (700, 700), now);
-        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now), 700);
+        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now, 500), 700);
     }
 }

@@ -79,6 +79,7 @@ pub(crate) struct Process {
     state: Mutex<ProcessState>,
     state_changed: Notify,
     pub(crate) storage_fault: Mutex<Option<StorageFault>>,
+    pub(crate) wall_clock_offset: Mutex<Duration>,
 }
 
 impl Process {
@@ -117,7 +118,7 @@ impl Platform for ProcessPlatform {
     }
 
     fn get_unix_time(&self) -> Duration {
-        self.0.get_unix_time()
+        self.0.get_unix_time() + *self.1.wall_clock_offset.lock()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -115,6 +115,11 @@ impl TestCluster {
         self.nodes[&index].1.set_state(state);
     }
 
+    /// Sets the wall clock of a node ahead by `offset`, without changing its monotonic clock.
+    pub(crate) fn set_wall_clock_offset(&self, index: usize, offset: Duration) {
+        *self.nodes[&index].1.wall_clock_offset.lock() = offset;
+    }
+
     /// Kills all nodes and starts them again with empty memory.
     pub(crate) async fn restart_all_nodes(&mut self) {
         let indexes = Vec::from_iter(self.nodes.keys().copied());

@@ -19,4 +19,5 @@ mod scratch;
 mod sdk_retries;
 mod snapshot_pins;
 mod upgrade;
+mod wall_clocks;
 mod write_order;
