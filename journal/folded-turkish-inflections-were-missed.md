@@ -18,4 +18,4 @@ Three more misses are fixed at query time, since a rewrite keeps the revision of
 
 - A shorter prefix or inflection does not find a dropped word. The index has no trace of it, so every such query would have to scan all text.
   The expected failure is `first_turkish_revision_finds_a_long_word_in_capitals_by_a_short_prefix`.
-- The same test showed rarer misses, which were not analyzed: with stop words, BM25 of `@if#` missed `if#`; and `#kitaplar#` missed `#KiTaPlar#`.
+- With stop words, BM25 of `@if#` [misses](earlier-code-index-missed-another-case.md) `if#`.

@@ -22,6 +22,8 @@ const SENTENCE_GAP_BYTES_MAX: usize = 64;
 /// A [`Highlight`] with tokenized queries.
 pub(super) struct Highlighter<'a> {
     highlight: &'a Highlight,
+    /// Keeps the tokens above `max_token_length`, whose revised ones may be shorter.
+    text_tokenizer: Tokenizer,
     stored: TokenMatcher,
     /// The words that a query of a `turkish_v1` index finds in addition.
     revised: Option<TokenMatcher>,
@@ -56,6 +58,7 @@ impl<'a> Highlighter<'a> {
         let revision = revision.filter(Revision::changes_case);
         Self {
             highlight,
+            text_tokenizer: Tokenizer::new(options).without_length_limit(),
             stored: TokenMatcher::new(Tokenizer::new(options), queries),
             revised: revision.map(|revision| TokenMatcher::new(revision.revised, queries)),
         }
@@ -109,8 +112,8 @@ impl<'a> Highlighter<'a> {
             fragment.cloned().unwrap_or(offset..offset + 1)
         };
         let mut current: Option<Candidate> = None;
-        for chunk in self.stored.tokenizer.split_chunks(text) {
-            self.stored.tokenizer.for_each_token_with_source(chunk, |token, source| {
+        for chunk in self.text_tokenizer.split_chunks(text) {
+            self.text_tokenizer.for_each_token_with_source(chunk, |token, source| {
                 let Some(matched_token) = self.find_query_token(token, source) else { return };
                 let range = locate_slice(text, source);
                 current.take_if(|c| c.range.end <= range.start).into_iter().for_each(&mut emit);
@@ -141,7 +144,8 @@ impl<'a> Highlighter<'a> {
         let revised = self.revised.as_ref().and_then(|matcher| {
             matcher.find_query_token(&matcher.tokenizer.convert_token(source)?, source)
         });
-        revised.or_else(|| self.stored.find_query_token(token, source))
+        let is_indexed = self.stored.tokenizer.has_valid_length(token);
+        revised.or_else(|| self.stored.find_query_token(token, source).filter(|_| is_indexed))
     }
 }
 

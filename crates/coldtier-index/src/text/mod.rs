@@ -215,7 +215,7 @@ impl Tokenizer {
         self.has_valid_length(&token).then_some(token)
     }
 
-    fn has_valid_length(&self, token: &str) -> bool {
+    pub(crate) fn has_valid_length(&self, token: &str) -> bool {
         (1..=self.max_token_length).contains(&token.len())
     }
 }

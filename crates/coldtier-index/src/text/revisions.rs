@@ -52,12 +52,6 @@ impl Revision {
         self.stored.language != self.revised.language
     }
 
-    /// Reports whether a token filter can miss rows. It finds `i++` in `$i++` by the token `i`, unless
-    /// that is a stop word.
-    pub(crate) fn affects_filters(&self) -> bool {
-        self.changes_case() || self.options.remove_stopwords
-    }
-
     /// Returns `None` if the index has every occurrence of `word` under its token.
     pub(crate) fn list_variants(&self, word: &str, is_prefix: bool) -> Option<WordVariants> {
         let Self { stored, revised, .. } = self;

@@ -63,7 +63,7 @@ pub(super) fn compile_with_revision<'a>(
 ) -> Result<CompiledFilter<'a>> {
     let options = attribute.get_text_options()?;
     let stored = compile(options);
-    let Some(revision) = Revision::find(options).filter(Revision::affects_filters) else {
+    let Some(revision) = Revision::find(options) else {
         return Ok(stored);
     };
     let mut words = BTreeSet::from_iter(prefix.map(|word| (word.to_owned(), true)));

@@ -61,6 +61,15 @@ fn second_code_revision_finds_a_stop_word_between_two_symbols_by_a_prefix() {
     }
 }
 
+/// The query and the text have different parts, and the index has only `$rowcount`.
+#[test]
+fn second_code_revision_finds_an_identifier_between_two_symbols_in_any_case() {
+    for word in ["$rowcount++", "rowcount++", "ROWCOUNT++"] {
+        let options = FullTextOptions::new(TokenizerKind::Code);
+        assert_text_is_found(options, "$rowCount++", create_text_query(word));
+    }
+}
+
 /// The index has `i` for `I`, which gives this misspelled suffix another stem.
 #[test]
 fn first_turkish_revision_finds_capitals_that_break_vowel_harmony() {

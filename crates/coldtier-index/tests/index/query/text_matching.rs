@@ -526,6 +526,26 @@ fn second_code_revision_finds_a_stop_word_between_two_symbols() {
     assert_eq!(corpus.highlight_words(query), ["a++"]);
 }
 
+/// A known issue: the query has only the token `@if`.
+#[test]
+#[should_panic(expected = "the query misses")]
+fn second_code_revision_ranks_by_both_symbols_of_a_stop_word() {
+    let options = FullTextOptions::new(TokenizerKind::Code);
+    let corpus = Corpus::new(FullTextOptions { remove_stopwords: true, ..options }, ["if#"]);
+    assert_eq!(corpus.rank_texts(create_text_query("@if#")), ["if#"], "the query misses");
+}
+
+#[test]
+fn first_turkish_revision_highlights_a_long_word_in_capitals() {
+    let options = FullTextOptions::new(TokenizerKind::WordV4);
+    let texts = ["İLİŞKİLENDİRİLEBİLİRLİĞİNİ", "ilişkilendirilebilirliğiniabcdefghijklmnop"];
+    let corpus = Corpus::new(FullTextOptions { language: Language::TurkishV1, ..options }, texts);
+    let word = "ilişkilendirilebilirliğini";
+    for query in [create_text_query(word), create_prefix_query(word)] {
+        assert_eq!(corpus.highlight_words(query), texts[..1]);
+    }
+}
+
 #[test]
 fn first_turkish_revision_ignores_mixed_case() {
     let words = Vec::from_iter(
