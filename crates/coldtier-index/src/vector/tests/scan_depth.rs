@@ -78,26 +78,85 @@ fn scattered_neighbors_are_found_in_a_segment_of_any_size() {
     assert_recall_of_mixed_topics(&[8.0]);
 }
 
-#[test]
-fn no_round_reads_more_than_one_batch_of_codes() {
+fn count_code_bytes(round: &Round, codes: &Range<u64>) -> u64 {
+    let ranges = round.values().flatten().filter(|range| codes.contains(&range.start));
+    ranges.map(|range| range.end - range.start).sum()
+}
+
+/// Returns the bytes of codes in each round of a search that reads all of them, and those of one batch.
+fn measure_code_rounds() -> (Vec<u64>, u64) {
     let (vectors, queries) = generate_mixed_topics();
     let fixture = Fixture::build(CosineDistance, widen_vectors(&vectors));
     let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
     let (codes, batch_length) = (index.get_clusters_range(), index.get_clusters_length() / 4);
-    run_with_divided_thresholds(
-        get_whole_scan_length_max().div_ceil(batch_length) as usize,
-        || {
-            let query = &widen_vectors(&queries)[0];
-            let (_, rounds) = fixture.try_search(&fixture.create_search(query, 10), None);
-            let count_code_bytes = |round: &Round| -> u64 {
-                let ranges = round.values().flatten().filter(|range| codes.contains(&range.start));
-                ranges.map(|range| range.end - range.start).sum()
-            };
-            let lengths = Vec::from_iter(rounds.iter().map(count_code_bytes));
-            assert_eq!(lengths.iter().sum::<u64>(), index.get_clusters_length(), "{lengths:?}");
-            assert!(lengths.iter().all(|&length| length <= batch_length), "{lengths:?}");
-        },
-    );
+    run_with_divided_thresholds(get_whole_scan_length_max().div_ceil(batch_length) as usize, || {
+        let query = &widen_vectors(&queries)[0];
+        let (_, rounds) = fixture.try_search(&fixture.create_search(query, 10), None);
+        let lengths = Vec::from_iter(rounds.iter().map(|round| count_code_bytes(round, &codes)));
+        assert_eq!(lengths.iter().sum::<u64>(), index.get_clusters_length(), "{lengths:?}");
+        (lengths, batch_length)
+    })
+}
+
+#[test]
+fn no_round_reads_more_than_one_batch_of_codes() {
+    let (lengths, batch_length) = measure_code_rounds();
+    assert!(lengths.iter().all(|&length| length <= batch_length), "{lengths:?}");
+}
+
+/// A known issue: a namespace's share of the query memory is about one batch. Its uncached searches
+/// therefore run in turn, each for a round per batch, and those that wait too long get a 429.
+#[test]
+#[should_panic(expected = "two searches exceed one batch")]
+fn two_uncached_searches_fit_in_the_memory_of_one_batch() {
+    let (lengths, batch_length) = measure_code_rounds();
+    let length_max = lengths.iter().max().unwrap();
+    assert!(2 * length_max <= batch_length, "two searches exceed one batch: {lengths:?}");
+}
+
+/// A known issue: the subqueries of a request hold their codes at once, even after the cache evicts them.
+#[test]
+#[should_panic(expected = "16 joined searches exceed one batch")]
+fn joined_searches_hold_at_most_one_batch_of_codes() {
+    let (vectors, queries) = generate_mixed_topics();
+    let fixture = &Fixture::build(CosineDistance, widen_vectors(&vectors));
+    let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
+    let (codes, batch_length) = (index.get_clusters_range(), index.get_clusters_length() / 4);
+    for query_count in [1, 16] {
+        let queries = &widen_vectors(&queries[..query_count]);
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            let searches = Vec::from_iter(queries.iter().map(|q| fixture.create_search(q, 10)));
+            let run_search =
+                |search| search_filtered_vectors(&fixture.snapshot, &reader, search, None);
+            futures::future::try_join_all(Vec::from_iter(searches.iter().map(run_search)))
+                .await
+                .unwrap()
+        });
+        let divisor = get_whole_scan_length_max().div_ceil(batch_length) as usize;
+        let (_, rounds) = run_with_divided_thresholds(divisor, || {
+            plan.run(|_, range| fixture.data[0].slice(range.start as usize..range.end as usize))
+        });
+        let length = rounds.iter().map(|round| count_code_bytes(round, &codes)).max().unwrap();
+        assert!(length <= batch_length, "{query_count} joined searches exceed one batch: {length}");
+    }
+}
+
+/// A known issue: the distances differ by less than the error of a code, so the search scores almost every row.
+#[test]
+#[should_panic(expected = "the search reads most vectors")]
+fn query_that_is_nearly_orthogonal_to_all_rows_reads_few_vectors() {
+    let mut vectors = generate_anisotropic(1, ROW_COUNT);
+    vectors.iter_mut().for_each(|vector| vector[0] /= 1000.0);
+    let fixture = Fixture::build(CosineDistance, vectors);
+    let reads_few_vectors = |query: &[f32]| {
+        let (_, rounds) = fixture.try_search(&fixture.create_search(query, 10), None);
+        let ranges = rounds.iter().flat_map(|round| round.values().flatten());
+        let byte_count: u64 = ranges.map(|range| range.end - range.start).sum();
+        byte_count < (ROW_COUNT * DIMENSION_COUNT * size_of::<f32>() / 2) as u64
+    };
+    assert!(reads_few_vectors(&fixture.vectors[0]));
+    let query = Vec::from_iter((0..DIMENSION_COUNT).map(|index| f32::from(index == 0)));
+    assert!(reads_few_vectors(&query), "the search reads most vectors");
 }
 
 /// Asserts that no result has a copy of a rare row, from a second segment, without that row.
