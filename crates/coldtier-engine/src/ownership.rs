@@ -1,6 +1,7 @@
 //! What the engine needs from the cluster. Durability never depends on these traits: only the
 //! freshness of cached heads does.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use async_trait::async_trait;
@@ -63,6 +64,12 @@ pub trait Ownership: Send + Sync {
         _incarnation: u64,
     ) -> Option<Vec<String>> {
         None
+    }
+
+    /// Returns the result of [`crate::Engine::record_index_ids`] on the owner, or false if that does
+    /// not answer.
+    async fn request_index_recording(&self, _: &NamespaceName, _ids: &BTreeSet<u64>) -> bool {
+        false
     }
 
     /// Gives the read replicas of a namespace a bounded time to load an object before its commit.

@@ -26,7 +26,7 @@ use crate::{Engine, NamespaceName, Result, WriteOutcome};
 const RECOVERY_SWEEP_COUNT: u8 = 2;
 const RECORD_ATTEMPTS_MAX: u32 = 32;
 const RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Shards appear in bursts, and each swap of another node makes the source's owner repeat a commit.
+/// Shards appear in bursts, which one swap of the source's head then records.
 const SHARD_RECORD_DELAY: Duration = Duration::from_secs(5);
 
 /// What a head knows of the branch index of its namespace.
@@ -80,7 +80,7 @@ impl Engine {
         });
     }
 
-    /// Returns false if the swap was lost. With `reads_index`, all stored ids are added to `ids`.
+    /// Returns false if the head may lack `ids`. With `reads_index`, all stored ids are added to `ids`.
     async fn try_record_ids(
         self: &Arc<Self>,
         name: &NamespaceName,
@@ -97,11 +97,26 @@ impl Engine {
             ids.extend(collect_object_ids(&self.read_index_objects(name, &context).await?));
         }
         if self.ownership.get_activation_time(namespace.slot).is_none() {
+            // A swap of this node loses to every write of a busy owner, so it is the second choice.
             let add_ids = |head: &mut Head| head.log.index_record.object_ids.extend(&*ids);
-            return Ok(self.swap_foreign_head(name, &stored, add_ids, &context).await);
+            return Ok(self.ownership.request_index_recording(name, ids).await
+                || self.swap_foreign_head(name, &stored, add_ids, &context).await);
         }
-        let update = IndexRecordUpdate { stored_ids: ids.clone(), ..IndexRecordUpdate::default() };
-        self.commit(&namespace, Arc::new(update), None).await.map(|_| true)
+        Ok(self.record_index_ids(name, ids.clone()).await)
+    }
+
+    /// Commits the `stored_ids` of branch index objects to the head of the owned namespace `name`, and
+    /// reports whether the head is known to have them.
+    pub async fn record_index_ids(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        stored_ids: BTreeSet<u64>,
+    ) -> bool {
+        let namespace = self.registry.open_namespace(name);
+        let is_recorded = stored_ids
+            .is_subset(&namespace.get_cached_head().stored.head.log.index_record.object_ids);
+        let update = IndexRecordUpdate { stored_ids, ..IndexRecordUpdate::default() };
+        is_recorded || self.commit(&namespace, Arc::new(update), None).await.is_ok()
     }
 
     /// Compares the index of namespace `name` with the `record` in its head, and updates that.

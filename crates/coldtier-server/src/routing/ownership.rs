@@ -1,5 +1,6 @@
 //! Gives the engine access to the cluster's leases and replicas.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,16 +10,33 @@ use coldtier_cluster::{Cluster, PermitError, WriteRefusal, create_peer_request, 
 use coldtier_engine::{CommitPermit, NamespaceName, Ownership, OwnershipError, SegmentObject};
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
+use serde::de::DeserializeOwned;
 
 use super::peer::{PEER_PATH, PeerMessage};
 use crate::replication::Replicas;
 
-const PIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const OWNER_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct ClusterOwnership {
     pub(crate) runtime: Runtime,
     pub(crate) cluster: Cluster,
     pub(crate) replicas: Arc<Replicas>,
+}
+
+impl ClusterOwnership {
+    /// Returns the reply of the owner of `name` to `message`, if it arrives in time.
+    async fn send_to_owner<T: DeserializeOwned>(
+        &self,
+        name: &NamespaceName,
+        message: &PeerMessage,
+    ) -> Option<T> {
+        let map = self.cluster.get_map();
+        let owner = map.find_member(map.get_slot(name.compute_slot()).owner?)?;
+        let exchange = self.cluster.send_request(owner, create_peer_request(PEER_PATH, message));
+        let deadline = self.runtime.now() + OWNER_REQUEST_TIMEOUT;
+        let response = self.runtime.run_until(deadline, exchange).await.ok()?.ok()?;
+        postcard::from_bytes(&extract_reply(&owner.address, response)?).ok()
+    }
 }
 
 #[async_trait]
@@ -64,13 +82,13 @@ impl Ownership for ClusterOwnership {
         name: &NamespaceName,
         incarnation: u64,
     ) -> Option<Vec<String>> {
-        let map = self.cluster.get_map();
-        let owner = map.find_member(map.get_slot(name.compute_slot()).owner?)?;
         let message = PeerMessage::ListPinnedKeys { name: name.clone(), incarnation };
-        let exchange = self.cluster.send_request(owner, create_peer_request(PEER_PATH, &message));
-        let deadline = self.runtime.now() + PIN_REQUEST_TIMEOUT;
-        let response = self.runtime.run_until(deadline, exchange).await.ok()?.ok()?;
-        postcard::from_bytes(&extract_reply(&owner.address, response)?).ok()?
+        self.send_to_owner(name, &message).await?
+    }
+
+    async fn request_index_recording(&self, name: &NamespaceName, ids: &BTreeSet<u64>) -> bool {
+        let message = PeerMessage::RecordIndexIds { name: name.clone(), ids: ids.clone() };
+        self.send_to_owner(name, &message).await == Some(true)
     }
 
     async fn stage_object(&self, name: &NamespaceName, object: SegmentObject) {

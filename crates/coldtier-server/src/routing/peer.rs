@@ -51,6 +51,8 @@ pub(crate) enum PeerMessage {
     /// Asks for the next request about a write that the draining sender has forwarded. The reply is
     /// an `Option<(u64, OwnerRequest)>`.
     PollOwner { commit_id: u128, reply: Option<PolledReply> },
+    /// Asks the owner to record branch index objects in its head. The reply is `true` if it has.
+    RecordIndexIds { name: NamespaceName, ids: BTreeSet<u64> },
 }
 
 pub(super) async fn handle_peer_message(
@@ -106,6 +108,9 @@ async fn answer_message(
         }
         PeerMessage::ListPinnedKeys { name, incarnation } => {
             encode_message(&routing.engine.list_pinned_keys(&name, incarnation))
+        }
+        PeerMessage::RecordIndexIds { name, ids } => {
+            encode_message(&routing.engine.record_index_ids(&name, ids).await)
         }
         PeerMessage::GetLoad => encode_message(&routing.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.start_follower(name)),

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_storage::DiskCacheConfig;
+use coldtier_storage::backend::{self, Operation};
 use coldtier_storage::keys::get_head_key;
+use coldtier_storage::{DiskCacheConfig, RequestClass};
+use futures::future::{join, join_all};
 use http::{Request, StatusCode};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
@@ -184,6 +186,36 @@ async fn purge_asks_the_owner_of_a_branch_for_its_pins() {
         let (_, outcome) = send_post(&source, &names[0], "purge").await;
         assert_eq!(outcome["retaining_branches"], json!(names[1..][..usize::from(is_pinned)]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_of_a_busy_source_keeps_its_rows_after_the_loss_of_its_reference_and_the_index() {
+    let mut cluster = TestCluster::start_configured(2, |config| config.engine.tail_bytes = 1).await;
+    let names = [0, 1].map(|index| cluster.find_namespace(index));
+    let [source, branch] = [0, 1].map(|index| cluster.create_client(0, &names[index]));
+    source.write_value(1).await.unwrap();
+    // The source's head changes between each read and swap of the branch's owner.
+    cluster.set_storage_fault(1..2, Some(StorageFault::DelayData(Duration::from_millis(300))));
+    let write_deadline = tokio::time::Instant::now() + Duration::from_secs(90);
+    let send_writes = async |id: u64| {
+        while tokio::time::Instant::now() < write_deadline {
+            source.send_write(json!({"deletes": [id]})).await.unwrap();
+        }
+    };
+    let creation = branch.send_write(json!({"branch_from_namespace": names[0]}));
+    join(join_all((100..103).map(&send_writes)), creation).await.1.unwrap();
+
+    for key in cluster.list_data_keys() {
+        if key.contains("/branch!") || key.contains("/!branches-") {
+            let (operation, class) = (Operation::Delete, RequestClass::Bulk);
+            let request = backend::Request { key, operation, class, sink: None };
+            cluster.environment.store.apply_request(request).unwrap();
+        }
+    }
+    source.delete_namespace().await.unwrap();
+    assert_eq!(send_post(&source, &names[0], "purge").await.0, StatusCode::OK);
+    cluster.restart_all_nodes().await;
+    assert_eq!(cluster.create_client(1, &names[1]).read_value().await, Ok(1));
 }
 
 #[tokio::test(start_paused = true)]
