@@ -67,6 +67,9 @@ struct SharedSegment {
     path: Option<BranchPath>,
 }
 
+/// The origins of segments, each with a path from there to one namespace. An empty path is unknown.
+pub(super) type OriginPaths = BTreeSet<(NamespaceName, BranchPath)>;
+
 /// The state of a branch after its reference was fenced.
 struct BranchState {
     /// The shared segments that are in use. With a damaged head, any may be.
@@ -107,6 +110,19 @@ impl BranchGraph {
     /// Returns the direct references through which no branch has received a segment that it uses.
     pub(super) fn list_unused_references(&self) -> impl Iterator<Item = &BranchReference> {
         self.direct_references.iter().filter(|reference| !self.is_used(reference))
+    }
+
+    /// Returns the known paths on which the namespace received the segments that its branches use.
+    pub(super) fn list_origin_paths(&self) -> OriginPaths {
+        let entries =
+            BTreeSet::from_iter(self.direct_references.iter().map(|r| r.get_path_entry()));
+        let truncate_path = |SharedSegment { origin, path, .. }: &SharedSegment| {
+            let path = path.as_ref()?;
+            let length = path.iter().position(|entry| entries.contains(entry))?;
+            (length > 0).then(|| (origin.clone(), path[..length].to_vec()))
+        };
+        let segments = self.states.values().flat_map(|state| &state.segments).flatten();
+        segments.filter_map(truncate_path).collect()
     }
 
     fn is_used(&self, first: &BranchReference) -> bool {

@@ -10,7 +10,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, keys};
 use tokio::sync::oneshot;
 
-use super::garbage::CollectionLimits;
+use super::garbage::{BranchUsage, CollectionLimits};
 use super::{MAINTENANCE_TIMEOUT, RETRY_DELAY};
 use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite, Mutation};
 use crate::engine::create_context;
@@ -64,7 +64,7 @@ impl Engine {
 
         let listed_keys = self.list_stored_keys(name).await?;
         let stored = namespace.get_cached_head().stored;
-        let retained =
+        let BranchUsage { retained, .. } =
             self.delete_orphaned_segments(name, &stored.head, &listed_keys, grace_period).await?;
         Ok(PurgeOutcome {
             retained_object_count: retained.len(),

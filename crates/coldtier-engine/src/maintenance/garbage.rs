@@ -10,7 +10,7 @@ use coldtier_storage::{RequestContext, StorageError, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::branch_index::collect_references;
-use super::branch_references::is_damaged_head;
+use super::branch_references::{OriginPaths, is_damaged_head};
 use super::index_loss::IndexRecord;
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::head::{Garbage, Head, HeadSegment, Log, ObjectName};
@@ -38,7 +38,15 @@ impl CollectionLimits {
 }
 
 /// The segments that a collection has kept, each with the known branches that use it.
-pub(super) type RetainedSegments = BTreeMap<SegmentName, Vec<NamespaceName>>;
+type RetainedSegments = BTreeMap<SegmentName, Vec<NamespaceName>>;
+
+/// What a collection has found in use by the branches of a namespace.
+#[derive(Default)]
+pub(super) struct BranchUsage {
+    pub(super) retained: RetainedSegments,
+    /// Those of the segments that the namespace has passed on from other ones.
+    pub(super) origin_paths: OriginPaths,
+}
 
 impl Engine {
     /// Returns the time until the next collection, if there is garbage. It waits a quarter longer
@@ -190,10 +198,10 @@ impl Engine {
         record: &IndexRecord,
         segments: Vec<SegmentName>,
         limits @ CollectionLimits { grace_period, branch_count_max }: CollectionLimits,
-    ) -> Result<RetainedSegments> {
+    ) -> Result<BranchUsage> {
         let Some(graph) = self.read_branch_graph(name, grace_period, branch_count_max).await?
         else {
-            return Ok(RetainedSegments::new());
+            return Ok(BranchUsage::default());
         };
         if !limits.tolerates_damage() {
             graph.check_heads()?;
@@ -208,9 +216,9 @@ impl Engine {
         // Each DELETE has its own deadline, since a repeat would start with the same indexed references.
         self.delete_objects(keys, || self.create_sweep_context()).await?;
         let missing = &(&graph.direct_references - &deleted) - &collect_references(&graph.index);
-        let context = self.create_sweep_context();
+        let (origin_paths, context) = (graph.list_origin_paths(), self.create_sweep_context());
         self.update_branch_index(name, graph.index, &deleted, &missing, &context).await?;
-        Ok(retained)
+        Ok(BranchUsage { retained, origin_paths })
     }
 
     /// Deletes the objects of `segments` in the background. Their commit must have definitely

@@ -2,7 +2,8 @@
 //!
 //! A source's head records the ids of its [index](super::branch_index) objects. While one is missing,
 //! and for some sweeps afterwards, collection keeps every segment that an unknown branch may use.
-//! Meanwhile the sweep of each such branch stores a new reference, from the branch's own head.
+//! Meanwhile the sweep of each such branch stores a new reference, even if only its own branches
+//! still use the segments.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use coldtier_storage::keys;
 use serde::{Deserialize, Serialize};
 
 use super::branch_index::{BranchIndex, collect_object_ids};
-use super::branch_references::{BranchReference, REFERENCE_PREFIX};
+use super::branch_references::{BranchReference, OriginPaths, REFERENCE_PREFIX};
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::head::Head;
 use crate::namespace::Namespace;
@@ -149,20 +150,22 @@ impl Engine {
     }
 
     /// Stores a reference to branch `name` under each origin of a segment in its `head`, unless
-    /// stored references already lead from there to the branch.
+    /// stored references already lead from there to the branch. `paths` adds the segments of its own
+    /// branches, which may pass them on and be deleted before their sweep.
     pub(super) async fn restore_origin_references(
         &self,
         name: &NamespaceName,
         head: &Head,
+        mut paths: OriginPaths,
     ) -> Result<()> {
-        let Some(contents) = &head.contents else { return Ok(()) };
-        let paths = BTreeSet::from_iter(contents.segments.iter().filter_map(|segment| {
-            let path = contents.branch_paths.get(&segment.id).map_or(&[][..], Vec::as_slice);
-            Some((segment.origin.as_ref().filter(|&origin| origin != name)?, path))
+        paths.extend(head.get_segments().iter().filter_map(|segment| {
+            let path = head.contents.as_ref()?.branch_paths.get(&segment.id);
+            Some((segment.origin.clone()?, path.cloned().unwrap_or_default()))
         }));
+        paths.retain(|(origin, _)| origin != name);
         let mut result = Ok(());
         for (origin, path) in paths {
-            result = result.and(self.restore_origin_reference(origin, path, name).await);
+            result = result.and(self.restore_origin_reference(&origin, &path, name).await);
         }
         result
     }

@@ -17,7 +17,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use super::branch_references::BranchReference;
-use super::garbage::{CollectionLimits, RetainedSegments};
+use super::garbage::{BranchUsage, CollectionLimits};
 use super::index_loss::IndexRecord;
 use crate::commit::{CommitResult, CommitScope, Mutation};
 use crate::compaction::policy;
@@ -161,7 +161,9 @@ impl Engine {
             has_index || contains_reference(listed_keys) || *record != IndexRecord::default();
         let record_result =
             if is_source { self.sweep_index_record(name, record).await } else { Ok(()) };
-        let reference_result = self.restore_origin_references(name, head).await.map_err(Into::into);
+        let paths = segment_result.iter().flat_map(|usage| &usage.origin_paths).cloned().collect();
+        let reference_result =
+            self.restore_origin_references(name, head, paths).await.map_err(Into::into);
         marker_result
             .and(segment_result)
             .and(erasure_result)
@@ -176,11 +178,11 @@ impl Engine {
         head: &Head,
         listed_keys: &[String],
         grace_period: Duration,
-    ) -> CommitResult<RetainedSegments> {
+    ) -> CommitResult<BranchUsage> {
         let segments = parse_segment_names(listed_keys);
         let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
         if orphans.is_empty() && !contains_reference(listed_keys) {
-            return Ok(RetainedSegments::new());
+            return Ok(BranchUsage::default());
         }
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
         Ok(self.delete_unshared_segments(name, &head.log.index_record, orphans, limits).await?)

@@ -56,6 +56,51 @@ async fn indirect_branch_keeps_its_rows_after_the_loss_of_the_records_of_its_par
     assert_recovery(&source, &branch).await;
 }
 
+/// Loses the records of `source`, deletes it, and replaces `branch` by its own branch for five days.
+async fn rotate_branches_after_loss(source: &TestNode, mut branch: TestNode) -> TestNode {
+    // A new node first sweeps all slots out of turn.
+    sleep_seconds(DAY_SECONDS / 8).await;
+    lose_branch_records(source);
+    source.delete_namespace().await.unwrap();
+    // Each branch is deleted before the sweep's step for its slot.
+    let step_ms = create_config().sweep_interval.as_millis() as i64 / 64;
+    let mut names = (0..100_000).map(|index| format!("fork-{index}"));
+    for _ in 0..15 {
+        let previous_step = (source.runtime.get_unix_time_ms() / step_ms - 1).rem_euclid(64);
+        let get_step = |name: &str| i64::from(keys::compute_slot(name)) % 64;
+        let name = names.find(|name| get_step(name) == previous_step).unwrap();
+        let successor = create_branch(&branch, &name).await;
+        std::mem::replace(&mut branch, successor).delete_namespace().await.unwrap();
+        sleep_seconds(DAY_SECONDS / 3).await;
+    }
+    branch
+}
+
+#[tokio::test(start_paused = true)]
+async fn chain_of_short_lived_branches_keeps_its_rows_after_the_loss_of_the_first_reference() {
+    let source = start_with_source().await;
+    let branch = rotate_branches_after_loss(&source, create_branch(&source, "fork").await).await;
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_stored_ids(&branch, 0..300).await;
+    assert_eq!(Vec::from_iter(&outcome.retaining_branches), [&branch.name]);
+}
+
+/// A head of format version 2 has no branch paths.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has lost its segment")]
+async fn chain_of_short_lived_branches_from_before_format_version_3_keeps_its_rows() {
+    let old_node = TestNode::start_owner().await;
+    old_node.set_write_version(FormatVersion::V2);
+    old_node.write_rows(create_upsert(0..300)).await.unwrap();
+    create_branch(&old_node, "fork").await;
+    let source = old_node.start_peer(create_config()).activate().await;
+    drop(old_node);
+    sweep_namespaces(&[&source]).await;
+    let branch = rotate_branches_after_loss(&source, source.select_namespace("fork")).await;
+    let branch = source.start_peer(create_config()).select_namespace(branch.name.as_str());
+    branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
+}
+
 #[tokio::test(start_paused = true)]
 async fn new_index_does_not_hide_the_loss_of_an_earlier_one() {
     let source = start_with_source().await;
