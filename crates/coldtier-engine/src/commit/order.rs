@@ -142,6 +142,9 @@ struct OrderState {
     untracked_time_ms: Option<i64>,
     /// When this node, as the owner, last applied a write.
     applied_at: Instant,
+    /// Whether this node has swapped the head since the last untracked write. Until then, a former
+    /// owner's late swap can still commit a write from before `applied_at`.
+    has_swapped_head: bool,
     protected: Vec<ProtectedWrite>,
     /// The footprint of the latest applied write of a pipeline, which its unread ones may share.
     pipelined_footprint: Weak<Footprint>,
@@ -480,6 +483,7 @@ impl WritePosition {
         let state = &mut *self.order.state.lock();
         let is_untracked = base.log.snapshot_version > state.snapshot_version;
         if is_untracked {
+            state.has_swapped_head = false;
             state.untracked_time_ms = Some(handover::get_write_time_ms(scope, base));
             state.snapshot_version = base.log.snapshot_version;
         }
@@ -574,9 +578,9 @@ impl Engine {
     /// not count as an untracked write.
     pub(super) fn record_committed_version(&self, name: &NamespaceName, base: &Head, head: &Head) {
         let order = self.write_order.namespaces.lock().get(name).and_then(Weak::upgrade);
-        if let Some(mut state) = order.as_ref().map(|order| order.state.lock())
-            && state.snapshot_version == base.log.snapshot_version
-        {
+        let Some(mut state) = order.as_ref().map(|order| order.state.lock()) else { return };
+        state.has_swapped_head = true;
+        if state.snapshot_version == base.log.snapshot_version {
             state.snapshot_version = head.log.snapshot_version;
         }
     }

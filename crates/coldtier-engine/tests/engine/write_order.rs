@@ -266,6 +266,40 @@ async fn returned_write_does_not_follow_a_newer_one_that_its_former_owner_commit
     assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecessor() {
+    let node = TestNode::start_owner().await;
+    let create_write = |id| create_tagged_upsert(id, Value::Null);
+    write_in_order(&node, create_write(0), 0).await.unwrap();
+    let (now, key) = (node.runtime.now(), coldtier_storage::keys::get_head_key(node.name.as_str()));
+    let mut arrival = WriteArrival { arrived_at: now, routed_at: now };
+    sleep_seconds(1).await;
+    let base_head = node.store.objects.get_object(&key).unwrap();
+    write_in_order(&node, create_write(1), 0).await.unwrap();
+    let late_head = node.store.objects.get_object(&key).unwrap();
+    node.store.objects.put_object(&key, base_head);
+
+    let send_older_write = async |node: &TestNode, arrival| {
+        let older = node.engine.register_write(&node.name, arrival);
+        let options =
+            WriteOptions { position: Some(older.get_position()), ..node.create_options() };
+        (node.engine.write_rows(&node.name, create_write(1), options).await, older)
+    };
+    let node = node.fail_over().await;
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } => Err(BackendError::Refused("status 403".into())),
+        _ => objects.apply_request(request),
+    });
+    let (result, older) = send_older_write(&node, arrival).await;
+    result.unwrap_err();
+    arrival.routed_at = node.engine.check_handover(&older).unwrap();
+    node.store.set_handler(|objects, request| objects.apply_request(request));
+    node.store.objects.put_object(&key, late_head);
+
+    let (result, _) = send_older_write(&node.fail_over().await, arrival).await;
+    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+}
+
 /// The rows of an unread request are unknown.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the disjoint write waited")]

@@ -68,7 +68,10 @@ impl Engine {
         if state.is_overtaken(*key, write) {
             return Err(EngineError::WriteOvertaken(order.name.clone()));
         }
-        if state.applied_at <= write.routed_at || state.is_being_overtaken(*key) {
+        if !state.has_swapped_head
+            || state.applied_at <= write.routed_at
+            || state.is_being_overtaken(*key)
+        {
             return Ok(write.routed_at);
         }
         let (footprint, routed_at) = (write.footprint.clone(), state.applied_at);
