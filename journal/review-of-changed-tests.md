@@ -157,3 +157,11 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | Change | Verdict | Now |
 |---|---|---|
 | `a_new_owner_serves_a_snapshot_only_if_it_was_current`: the former owner keeps its lease | As strict. The assertions are equal, and the last query still meets a collected object. `pin_of_a_former_owner_serves_no_purged_row` requires an error from a former owner without a lease. | Unchanged |
+
+## The record of the branch index, in 3ebafc0
+
+| Change | Verdict |
+|---|---|
+| `lost_references_delete_no_shared_segment` expects 28 bytes of index instead of 8 | As strict |
+| `unlisted_branch_of_an_earlier_release_keeps_its_rows` writes format version 2 | As strict, and closer to 0.2.0 |
+| `record_collection_requests` omits the sweep's listings of references | As strict, while collection itself sends no such listing |

@@ -52,6 +52,14 @@ impl Revision {
         self.stored.language != self.revised.language
     }
 
+    /// Reports whether a token filter finds `word` by its identifier, as it finds `i++` in `$i++` by `i`.
+    /// The parts of a longer identifier depend on its case.
+    pub(crate) fn is_found_by_identifier(&self, word: &str) -> bool {
+        word.trim_end_matches(['+', '#']).len() == 1
+            && !self.changes_case()
+            && !self.options.remove_stopwords
+    }
+
     /// Returns `None` if the index has every occurrence of `word` under its token.
     pub(crate) fn list_variants(&self, word: &str, is_prefix: bool) -> Option<WordVariants> {
         let Self { stored, revised, .. } = self;

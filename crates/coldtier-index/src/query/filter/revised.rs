@@ -72,6 +72,7 @@ pub(super) fn compile_with_revision<'a>(
             .revised
             .for_each_token_with_source(text, |_, word| _ = words.insert((word.to_owned(), false)));
     }
+    words.retain(|(word, _)| !revision.is_found_by_identifier(word));
     let variants =
         words.iter().filter_map(|(word, is_prefix)| revision.list_variants(word, *is_prefix));
     let variants = Vec::from_iter(variants);

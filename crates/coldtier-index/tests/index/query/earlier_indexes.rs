@@ -84,3 +84,39 @@ fn first_turkish_revision_finds_a_long_word_in_capitals_by_a_short_prefix() {
     let query = TextQuery { last_as_prefix: true, ..create_text_query("ilişki") };
     assert_text_is_found(create_turkish_options(), "İLİŞKİLENDİRİLEBİLİRLİĞİNİ", query);
 }
+
+fn assert_selective_filter_reads_few_rows(identifier: &str) {
+    let mut schema = create_schema(ScalarType::Uint);
+    let options = FullTextOptions::new(TokenizerKind::Code);
+    schema.attributes.get_mut("text").unwrap().full_text = Some(options);
+    let documents = Vec::from_iter((0..10_000u64).map(|id| {
+        let mut text = format!("${identifier}++ {}", if id == 0 { "rare" } else { "common" });
+        text.extend(
+            (0..20).map(|index| format!(" {}", (20 * id + index).wrapping_mul(u64::MAX / 97_531))),
+        );
+        create_document(&schema, Id::Uint(id), vec![("text", Value::String(text))])
+    }));
+    let mut namespace = Namespace::new(schema);
+    namespace.add_segment(&documents, &[], false);
+    let measure_read_share = |operand: String| {
+        let filter =
+            create_filter("text", Predicate::ContainsAllTokens(create_text_query(&operand)));
+        let query = create_query(create_ordering("id"), Some(filter));
+        assert_eq!(namespace.query_rows(query.clone()).unwrap().len(), 1);
+        namespace.compute_read_share(&namespace.run_request(&create_request(vec![query])).1)
+    };
+    let shares = ["++", ""].map(|symbol| measure_read_share(format!("{identifier}{symbol} rare")));
+    assert!(shares[0] <= 1.1 * shares[1], "the filter reads other rows: {shares:?}");
+}
+
+#[test]
+fn second_code_revision_reads_no_other_rows_for_a_letter_with_a_symbol() {
+    assert_selective_filter_reads_few_rows("i");
+}
+
+/// A known issue: the other words of the filter do not narrow the candidates.
+#[test]
+#[should_panic(expected = "the filter reads other rows")]
+fn second_code_revision_reads_no_other_rows_for_an_identifier_with_a_symbol() {
+    assert_selective_filter_reads_few_rows("count");
+}
