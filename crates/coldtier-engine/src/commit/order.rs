@@ -142,9 +142,11 @@ struct OrderState {
     untracked_time_ms: Option<i64>,
     /// When this node, as the owner, last applied a write.
     applied_at: Instant,
-    /// Whether this node has swapped the head since the last untracked write. Until then, a former
-    /// owner's late swap can still commit a write from before `applied_at`.
+    /// Whether this node has swapped the head since `activated_at` and the last untracked write. Until
+    /// then, a former owner's late swap can still commit a write from before `applied_at`.
     has_swapped_head: bool,
+    /// The start of the latest tenure in which this node has checked a write.
+    activated_at: Option<Instant>,
     protected: Vec<ProtectedWrite>,
     /// The footprint of the latest applied write of a pipeline, which its unread ones may share.
     pipelined_footprint: Weak<Footprint>,
@@ -481,6 +483,10 @@ impl WritePosition {
     /// Fails unless the write may be the next one that a group applies to `base`.
     pub(super) fn check_order(&self, scope: &CommitScope<'_>, base: &Head) -> CommitResult<()> {
         let state = &mut *self.order.state.lock();
+        let activated_at = scope.engine.ownership.get_activation_time(scope.namespace.slot);
+        if activated_at > state.activated_at {
+            (state.activated_at, state.has_swapped_head) = (activated_at, false);
+        }
         let is_untracked = base.log.snapshot_version > state.snapshot_version;
         if is_untracked {
             state.has_swapped_head = false;

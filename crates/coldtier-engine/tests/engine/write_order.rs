@@ -268,6 +268,15 @@ async fn returned_write_does_not_follow_a_newer_one_that_its_former_owner_commit
 
 #[tokio::test(start_paused = true)]
 async fn owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecessor() {
+    assert_late_swap_overtakes_a_returned_write(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn swap_of_an_earlier_tenure_does_not_exclude_a_late_swap() {
+    assert_late_swap_overtakes_a_returned_write(true).await;
+}
+
+async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool) {
     let node = TestNode::start_owner().await;
     let create_write = |id| create_tagged_upsert(id, Value::Null);
     write_in_order(&node, create_write(0), 0).await.unwrap();
@@ -275,7 +284,8 @@ async fn owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecesso
     let mut arrival = WriteArrival { arrived_at: now, routed_at: now };
     sleep_seconds(1).await;
     let base_head = node.store.objects.get_object(&key).unwrap();
-    write_in_order(&node, create_write(1), 0).await.unwrap();
+    let predecessor = node.start_peer(create_config()).activate().await;
+    write_in_order(&predecessor, create_write(1), 0).await.unwrap();
     let late_head = node.store.objects.get_object(&key).unwrap();
     node.store.objects.put_object(&key, base_head);
 
@@ -285,7 +295,7 @@ async fn owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecesso
             WriteOptions { position: Some(older.get_position()), ..node.create_options() };
         (node.engine.write_rows(&node.name, create_write(1), options).await, older)
     };
-    let node = node.fail_over().await;
+    let node = if has_earlier_tenure { node.activate().await } else { node.fail_over().await };
     node.store.set_handler(|objects, request| match request.operation {
         Operation::Put { .. } => Err(BackendError::Refused("status 403".into())),
         _ => objects.apply_request(request),
