@@ -1,7 +1,7 @@
 """Promise: a failed cache disk fails no write.
 
 Trigger: the disk is full before a write that is staged in scratch files, or with --late once its rows are staged.
-With --slow, it is not full, but works for only 25 ms in every 2 s.
+With --slow, it is not full, but works for only 25 ms in every 2 s. The options can be combined.
 """
 
 import os

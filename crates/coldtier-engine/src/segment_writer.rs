@@ -66,7 +66,8 @@ impl SegmentOutput {
     /// Finishes `builder` in memory. `caller` is from [`Engine::run_build`].
     pub(crate) fn finish(builder: SegmentBuilder, caller: Weak<()>) -> Result<Self, IndexError> {
         let inner = Vec::with_capacity(builder.estimate_data_length());
-        let (built, writer) = builder.finish_with_timeout(CancellableWriter { inner, caller })?;
+        let (built, writer) =
+            builder.finish_with_timeout(CancellableWriter { inner, caller }, false)?;
         Ok(Self { built, data: writer.inner.into() })
     }
 }
@@ -134,12 +135,13 @@ impl Engine {
     }
 
     /// Finishes `builder` on `pool`, and uploads its data meanwhile. The commit must check the
-    /// generation of the segment.
+    /// generation of the segment. A write that can repeat its build in memory sets `requires_fast_disk`.
     pub(crate) async fn stream_segment(
         &self,
         namespace: &Namespace,
         builder: SegmentBuilder,
         pool: BlockingClass,
+        requires_fast_disk: bool,
         context: &RequestContext,
     ) -> Result<NewSegment> {
         let estimated_length = builder.estimate_data_length() as u64;
@@ -150,8 +152,8 @@ impl Engine {
         let build = move |caller| {
             // A cancelled build keeps its scratch files until it returns.
             let _token = build_token;
-            let (built, writer) =
-                builder.finish_with_timeout(CancellableWriter { inner, caller })?;
+            let (built, writer) = builder
+                .finish_with_timeout(CancellableWriter { inner, caller }, requires_fast_disk)?;
             writer.inner.finish()?;
             Ok::<_, IndexError>(built)
         };

@@ -139,7 +139,7 @@ impl Engine {
         let is_streamed =
             scratch_directory.is_some() || self.should_stream(builder.estimate_column_length());
         let output = if is_streamed {
-            self.stream_segment(namespace, builder, pool, context).await?
+            self.stream_segment(namespace, builder, pool, false, context).await?
         } else {
             self.build_segment_in_memory(namespace, builder, pool, context).await?
         };

@@ -88,7 +88,8 @@ impl Engine {
             _ => BlockingClass::Bulk,
         };
         if self.should_stream(length) {
-            self.stream_segment(namespace, builder, pool, context).await
+            self.stream_segment(namespace, builder, pool, length <= MEMORY_BUILD_BYTES_MAX, context)
+                .await
         } else {
             self.build_segment_in_memory(namespace, builder, pool, context).await
         }

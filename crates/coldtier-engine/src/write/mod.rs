@@ -259,7 +259,8 @@ impl Engine {
             StagedUpserts::Empty => return Ok(None),
             StagedUpserts::Built(output) => self.store_segment(namespace, output, context).await,
             StagedUpserts::Spilled(builder) => {
-                let build = self.stream_segment(namespace, *builder, BlockingClass::Bulk, context);
+                let build =
+                    self.stream_segment(namespace, *builder, BlockingClass::Bulk, true, context);
                 self.runtime.run_until(context.deadline, build).await?
             }
             StagedUpserts::Sparse(builder) => {

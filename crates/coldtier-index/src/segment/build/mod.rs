@@ -17,6 +17,7 @@ mod row_encoding;
 mod rows;
 mod run;
 mod scratch_file;
+mod scratch_throughput;
 mod scratch_timeout;
 mod spill;
 mod staging;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
 
+use super::scratch_throughput::DiskActivity;
 use super::scratch_timeout::ReadCounters;
 
 /// A chunk is still in the processor's cache when it is hashed.
@@ -21,6 +22,7 @@ pub(super) struct ScratchFile {
     /// `None` only during the drop.
     file: Option<File>,
     pub(super) reads: Arc<ReadCounters>,
+    pub(super) activity: Arc<DiskActivity>,
     /// The checksum of each complete page.
     checksums: Vec<u64>,
     /// A copy of the bytes after the complete pages.
@@ -33,6 +35,7 @@ impl ScratchFile {
         Self {
             file: Some(file),
             reads: Arc::default(),
+            activity: Arc::default(),
             checksums: Vec::new(),
             partial_page: Vec::new(),
         }
@@ -49,8 +52,10 @@ impl ScratchFile {
         let mut chunk = Vec::new();
         for chunk_start in (start - start % PAGE_BYTES..end).step_by(CHUNK_BYTES_MAX) {
             chunk.resize(CHUNK_BYTES_MAX.min(end - chunk_start), 0);
-            self.reads
-                .count_read(|| self.get_file().read_exact_at(&mut chunk, chunk_start as u64))?;
+            self.activity.record_operation(chunk.len(), || {
+                self.reads
+                    .count_read(|| self.get_file().read_exact_at(&mut chunk, chunk_start as u64))
+            })?;
             let mut pages = (chunk_start / PAGE_BYTES..).zip(chunk.chunks(PAGE_BYTES));
             if let Some((index, _)) = pages.find(|&(index, page)| !self.is_valid_page(index, page))
             {
@@ -88,7 +93,9 @@ impl Write for ScratchFile {
         // Aligned writes let the page cache use large folios.
         let start = self.get_length();
         let length_max = CHUNK_BYTES_MAX - (start % CHUNK_BYTES_MAX as u64) as usize;
-        let length = self.get_file().write(&bytes[..bytes.len().min(length_max)])?;
+        let chunk = &bytes[..bytes.len().min(length_max)];
+        let length =
+            self.activity.record_operation(chunk.len(), || self.get_file().write(chunk))?;
         let (prefix, rest) =
             bytes[..length].split_at(length.min(PAGE_BYTES - self.partial_page.len()));
         self.partial_page.extend_from_slice(prefix);

@@ -1,7 +1,7 @@
 //! Keeps a hanging scratch disk from blocking the threads that build segments.
 //!
 //! Each write runs on a thread of its own. Reads are too many for that, so a whole build does, and
-//! is abandoned if one of its reads stalls.
+//! is abandoned if one of its reads stalls, or if the disk is too slow for its deadline.
 
 use std::io::{self, Write};
 use std::panic::resume_unwind;
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::scratch_throughput::ThroughputMonitor;
 use super::spill::MEMORY_LIMIT;
 use super::threads::run_on_private_pool;
 use super::{BuiltSegment, SegmentBuilder};
@@ -93,10 +94,12 @@ fn list_running_reads(directory: &Path) -> Vec<(*const ReadCounters, u64)> {
     }))
 }
 
-/// Runs `build` on threads of its own. Fails if a read in `directory` stalls for `timeout`.
+/// Runs `build` on threads of its own. Fails if a read in `directory` stalls for `timeout`,
+/// or if `monitor` fails.
 fn run_with_read_timeout<T: Send + 'static>(
     directory: &Path,
     timeout: Duration,
+    mut monitor: Option<ThroughputMonitor>,
     build: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let ((sender, receiver), thread_count) = (mpsc::channel(), rayon::current_num_threads());
@@ -110,6 +113,9 @@ fn run_with_read_timeout<T: Send + 'static>(
                 resume_unwind(thread.join().expect_err("a build ends with a result or a panic"))
             }
             Err(RecvTimeoutError::Timeout) => {}
+        }
+        if let Some(monitor) = &mut monitor {
+            monitor.check_throughput()?;
         }
         let running_reads = list_running_reads(directory);
         stalled_reads.retain(|read| running_reads.contains(read));
@@ -137,9 +143,11 @@ impl<W: Write> Write for RevocableWriter<W> {
 
 impl SegmentBuilder {
     /// Like [`Self::finish`], but fails if a read of a scratch file stalls. Also returns `output`.
+    /// With `requires_fast_disk`, it also fails if the disk is busy for 6 s with fewer bytes than are staged.
     pub fn finish_with_timeout<W: Write + Send + 'static>(
         self,
         mut output: W,
+        requires_fast_disk: bool,
     ) -> Result<(BuiltSegment, W)> {
         let has_spilled = self.get_staged_size() > MEMORY_LIMIT as u64;
         let Some(directory) = self.scratch_directory.clone().filter(|_| has_spilled) else {
@@ -147,8 +155,11 @@ impl SegmentBuilder {
         };
         let shared_output = Arc::new(Mutex::new(Some(output)));
         let mut writer = RevocableWriter(shared_output.clone());
-        let result =
-            run_with_read_timeout(&directory, OPERATION_TIMEOUT, move || self.finish(&mut writer));
+        let monitor =
+            requires_fast_disk.then(|| ThroughputMonitor::new(&directory, self.get_staged_size()));
+        let result = run_with_read_timeout(&directory, OPERATION_TIMEOUT, monitor, move || {
+            self.finish(&mut writer)
+        });
         let output = shared_output.lock().take().expect("only this function takes the output");
         Ok((result?, output))
     }
@@ -168,9 +179,9 @@ mod tests {
             thread::sleep(timeout * 5);
             Ok(())
         };
-        run_with_read_timeout(directory, timeout, slow_build).unwrap();
+        run_with_read_timeout(directory, timeout, None, slow_build).unwrap();
         let stalled_build = move || Ok(reads.count_read(|| receiver.recv()));
-        let error = run_with_read_timeout(directory, timeout, stalled_build).unwrap_err();
+        let error = run_with_read_timeout(directory, timeout, None, stalled_build).unwrap_err();
         assert!(matches!(error, crate::model::IndexError::Io(_)), "{error}");
         assert!(run_with_timeout(directory, Duration::from_secs(600), || Ok(())).is_err());
         drop(sender);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use super::ScratchFile;
+use super::scratch_throughput::DiskActivity;
 use super::scratch_timeout::{OPERATION_TIMEOUT, monitor_reads, run_with_timeout};
 use crate::vector::prefetch_bytes;
 
@@ -17,7 +18,8 @@ const READ_LENGTH_MAX: u64 = 64 << 10;
 /// Also creates `directory`, which may have been deleted, or absent since the disk was full.
 fn create_file(directory: &Path) -> io::Result<ScratchFile> {
     std::fs::create_dir_all(directory)?;
-    let file = ScratchFile::new(tempfile::tempfile_in(directory)?);
+    let mut file = ScratchFile::new(tempfile::tempfile_in(directory)?);
+    file.activity = DiskActivity::get_shared(directory);
     monitor_reads(directory, &file.reads);
     Ok(file)
 }
