@@ -101,6 +101,29 @@ def test_submodule_is_listed_in_a_git_hook(tmp_path: Path, monkeypatch: pytest.M
     assert sorted(checkout.list_paths(tmp_path)) == ["library/util.py", "main.py"]
 
 
+def test_root_of_a_linked_worktree_is_found_in_a_git_hook(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    commit = ["-c", "user.name=a", "-c", "user.email=a@example.invalid", "commit", "--message=a"]
+    for arguments in (["init"], [*commit, "--allow-empty"], ["worktree", "add", "linked"]):
+        checkout.run_git(tmp_path, *arguments)
+    (tmp_path / "linked/src").mkdir()
+    monkeypatch.setenv("GIT_DIR", str(tmp_path / ".git/worktrees/linked"))
+    assert checkout.find_checkout_root(tmp_path / "linked/src") == tmp_path / "linked"
+
+
+def test_path_that_is_not_utf8_selects_its_files(namespace: Namespace, tmp_path: Path) -> None:
+    name = os.fsdecode(b"caf\xe9")
+    (tmp_path / name).mkdir()
+    for path in [f"{name}/menu.py", "main.py"]:
+        (tmp_path / path).write_text("text")
+    checkout.run_git(tmp_path, "init")
+    sync_checkout(namespace, tmp_path)
+    for path in [name, f"{name}*/*.py"]:
+        glob = checkout.resolve_path(tmp_path, tmp_path, path)
+        assert list_locations(namespace, "text", glob) == [r"caf\xe9/menu.py:1"]
+
+
 def test_sync_deletes_more_files_than_one_filter_lists(namespace: Namespace) -> None:
     paths = [f"{number}.js" for number in range(100_001)]
     uploads = index.Changes([checkout.SourceFile(paths[-1], "text")], [], 0)

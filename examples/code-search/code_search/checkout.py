@@ -79,7 +79,9 @@ def resolve_path(root: Path, directory: Path, path: str) -> str | None:
     # An existing name such as `app/[id]` is literal.
     literal_path = next(path for path in [resolved_path, *resolved_path.parents] if path.exists())
     prefix = re.sub(r"[][*?{}\\]", r"\\\g<0>", literal_path.relative_to(root).as_posix())
-    return (prefix / resolved_path.relative_to(literal_path)).as_posix()
+    glob = (prefix / resolved_path.relative_to(literal_path)).as_posix()
+    # A byte that is not UTF-8 is a surrogate here, and `\xNN` in a stored path.
+    return re.sub("[\udc80-\udcff]", lambda match: rf"\\x{os.fsencode(match[0]).hex()}", glob)
 
 
 def read_source_files(root: Path) -> Iterator[SourceFile]:
@@ -123,8 +125,13 @@ def read_source_file(root: Path, path: str) -> SourceFile | None:
 
 
 def run_git(directory: Path, *arguments: str, is_in_submodule: bool = False) -> str:
-    ignored_names = REPOSITORY_VARIABLES if is_in_submodule else ()
+    # With GIT_DIR alone, git would take `directory` as the root of the checkout.
+    has_explicit_root = "GIT_WORK_TREE" in os.environ and not is_in_submodule
+    ignored_names = () if has_explicit_root else REPOSITORY_VARIABLES
     environment = {name: value for name, value in os.environ.items() if name not in ignored_names}
+    # Their relative paths start at the working directory, not at `directory`.
+    for name in environment.keys() & REPOSITORY_VARIABLES:
+        environment[name] = os.path.abspath(environment[name])
     result = subprocess.run(
         ["git", "-C", directory, *arguments], capture_output=True, env=environment
     )
