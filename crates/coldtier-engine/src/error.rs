@@ -1,5 +1,5 @@
 use coldtier_index::model::IndexError;
-use coldtier_storage::{StorageError, keys};
+use coldtier_storage::{BackendError, StorageError, keys};
 
 use crate::{NamespaceName, OwnershipError};
 
@@ -8,7 +8,7 @@ pub type Result<T, E = EngineError> = std::result::Result<T, E>;
 
 /// An error of the engine. A write that fails with any variant except
 /// [`EngineError::UnknownOutcome`] and [`EngineError::Panicked`] was not applied and never will be,
-/// unless its head is corrupt or missing.
+/// unless its head is corrupt or missing, or the store has refused its swap.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum EngineError {
     /// The request is invalid. The message names the field and value.
@@ -91,10 +91,13 @@ impl From<coldtier_runtime::DeadlineExceeded> for EngineError {
 
 impl EngineError {
     /// Reports whether the head may reference the objects of a write that has failed with this error.
-    /// A proxy can turn an applied swap into a 412, and only a readable head shows that.
+    /// A proxy can turn an applied swap into a 412 or a refusal, and only a readable head shows that.
     pub(crate) fn may_follow_commit(&self) -> bool {
         match self {
-            Self::Storage(StorageError::NotFound { key }) => keys::parse_object_key(key)
+            Self::Storage(
+                StorageError::NotFound { key }
+                | StorageError::Unavailable { key, source: BackendError::Refused(_) },
+            ) => keys::parse_object_key(key)
                 .is_some_and(|(name, _)| *key == keys::get_head_key(name)),
             _ => matches!(self, Self::UnknownOutcome(_) | Self::CorruptHead { .. }),
         }

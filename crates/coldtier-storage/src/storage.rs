@@ -46,7 +46,8 @@ pub enum SwapOutcome {
     Committed(ETag),
     /// The precondition failed, so the write did not apply.
     Rejected,
-    /// The write did not apply and never will.
+    /// The write did not apply and never will, unless a proxy has repeated it. Then a
+    /// [`BackendError::Conflict`] can be one with the original.
     NotApplied(StorageError),
     /// The write may have applied, or may apply later.
     Unknown(StorageError),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{RequestContext, SwapOutcome, keys};
+use coldtier_storage::{BackendError, RequestContext, StorageError, SwapOutcome, keys};
 use futures::future::{OptionFuture, join};
 
 use super::{CommitError, HeadRewrite};
@@ -114,8 +114,13 @@ impl Engine {
                     namespace.install_head(stored, sent_at);
                     return Ok(SwapResult::Committed);
                 }
+                // An attempt that a proxy has repeated conflicts with itself.
+                SwapOutcome::NotApplied(StorageError::Unavailable {
+                    source: BackendError::Conflict,
+                    ..
+                })
+                | SwapOutcome::Unknown(_) => is_in_doubt = true,
                 SwapOutcome::NotApplied(error) if !is_in_doubt => return Err(error.into()),
-                SwapOutcome::Unknown(_) => is_in_doubt = true,
                 SwapOutcome::NotApplied(_) | SwapOutcome::Rejected => {}
             }
 

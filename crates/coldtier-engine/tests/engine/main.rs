@@ -16,6 +16,7 @@ mod markers;
 mod oracle;
 mod receipts;
 mod refusals;
+mod repeated_swaps;
 mod replication;
 mod snapshot_pins;
 mod stripes;

@@ -36,6 +36,8 @@ pub(super) struct Call<'a> {
     created_at: Instant,
     /// Whether the store throttled an attempt. A store that loses its quorum does so after applying it.
     may_have_applied: AtomicBool,
+    /// Whether an attempt got a 409.
+    has_conflicted: AtomicBool,
 }
 
 /// Counts an attempt as in flight until it ends or is cancelled.
@@ -71,6 +73,7 @@ impl<'a> Call<'a> {
             progress,
             created_at: runtime.now(),
             may_have_applied: AtomicBool::new(false),
+            has_conflicted: AtomicBool::new(false),
         }
     }
 
@@ -106,8 +109,12 @@ impl<'a> Call<'a> {
     async fn send_swap(&self) -> Outcome {
         self.send_with_retries().await.map_err(|error| match error {
             BackendError::Unknown(_) => error,
-            _ if !self.may_have_applied.load(Ordering::Relaxed) => error,
-            _ => BackendError::Unknown(format!("an attempt may have applied, and then {error}")),
+            _ if self.may_have_applied.load(Ordering::Relaxed) => {
+                BackendError::Unknown(format!("an attempt may have applied, and then {error}"))
+            }
+            BackendError::NotFound | BackendError::PreconditionFailed => error,
+            _ if self.has_conflicted.load(Ordering::Relaxed) => BackendError::Conflict,
+            _ => error,
         })
     }
 
@@ -307,6 +314,9 @@ impl<'a> Call<'a> {
         let is_failure = !is_answer || matches!(error, Some(BackendError::Refused(_)));
         if is_throttled {
             self.may_have_applied.store(true, Ordering::Relaxed);
+        }
+        if error == Some(&BackendError::Conflict) {
+            self.has_conflicted.store(true, Ordering::Relaxed);
         }
         if is_answer {
             self.bucket.outage_detector.record_answer();
