@@ -1,14 +1,14 @@
 # Review of the tests that the fixes changed
 
 Four independent reviews read the changes to existing tests: from 97124eb to f61c254, [from there to 3304f09](#from-f61c254-to-3304f09), [from there to b189448](#from-3304f09-to-b189448), and [from there to 93d0c81](#from-b189448-to-93d0c81).
-A [direct comparison](#a-direct-comparison-of-97124eb-and-7898aa7) with 97124eb followed.
+A [direct comparison](#a-direct-comparison-of-97124eb-and-7898aa7) with 97124eb followed, and a review of [its remaining files](#the-remaining-files-against-97124eb) and of [the changes up to 63ae533](#from-7898aa7-to-63ae533).
 
 ## Weakened, and tightened again
 
 | Test | Change | Now |
 |---|---|---|
 | The processes' `handover` | Any version from the last write on passed, since merges raise it. | A version never falls below one that any response had. Without vectors, it equals that of the last write. |
-| `many_segments_share_their_candidates` | Reads of digests were not counted. | At most one for each segment |
+| `many_segments_share_their_candidates` | Reads of digests were not counted. | At most one for each segment. The earlier bound is an [expected failure](#the-remaining-files-against-97124eb) |
 | The rounds of vector queries | Only queries without ties remained. | `vector_queries_with_tied_distances_take_three_rounds` has the earlier queries. |
 | The error of the instance credentials | Any text without the cause passed. | The exact text |
 
@@ -165,3 +165,55 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | `lost_references_delete_no_shared_segment` expects 28 bytes of index instead of 8 | As strict |
 | `unlisted_branch_of_an_earlier_release_keeps_its_rows` writes format version 2 | As strict, and closer to 0.2.0 |
 | `record_collection_requests` omits the sweep's listings of references | As strict, while collection itself sends no such listing |
+
+## The remaining files, against 97124eb
+
+| Change | Verdict | Now |
+|---|---|---|
+| `vector/tests/reads.rs`: `probes_only_part_of_structured_data` divides the thresholds | A lost bound. Since b50a0ed it limits only the first of seven rounds. With the default thresholds, that round reads 324 of 324 clusters, against a bound of 64. | The earlier test is an expected failure |
+| The same file: `many_segments_share_their_candidates` omits digests | A lost bound: 135 ranges with them, against 120. | The comparison with separate searches counts them again. The earlier bound is an expected failure |
+| The same file compares three fields of a neighbor | Equal: the fourth is new. | |
+| `query/patterns.rs` has three format versions | Stricter, except that the test of corruption no longer used the current one. `engine/stripes.rs` had the same gap. | Both run versions 2 and 3 |
+| `scratch_file.rs` reads two bytes instead of verifying the file | Looser: it lost offset 0, and no read spanned several chunks of a corrupt file. | It also has offset 0, and reads the whole file |
+| `client_commands.rs` expects "is damaged" instead of "stopped after" | Stricter, since no row may be written. But no test had "stopped" any more. | The test of an invalid line has it |
+| `cluster/upgrade.rs` expects version 3, and signs its unknown message | Equal, except that the refused node was no longer of the preceding version. | Versions 1 and 2 are refused |
+| `cluster/handover.rs` waits 320 ms after a join, instead of 200 | Looser, as the cost of monotonic strong reads. | 200 ms was already an expected failure |
+| The same file has 64 seeds for the lease gap | Stricter for each seed, with the same bound on the mean. | |
+| `vector/tests/recall.rs` | Stricter: the floor of 0.9 is 0.95, and it adds cases, a format version and divided thresholds. The seeds are equal. | |
+| `query/optional_indexes.rs` | Stricter: the worse of versions 2 and 3 counts. | |
+| `close_tracking.rs` is deleted, with one test each of `bench/promises.rs` and `bench/promise_rounds.rs` | They tested [an exemption](check-1-no-replay-exemption.md) that is gone. The rejections of replays are unchanged. | |
+| `processes/security.rs` expects a 403 for the secret without a signature | Stricter. The earlier statuses are required of signed requests. | |
+| `s3/credentials.rs` expects an error without the store's text | The old test required [the bug](security-6-store-error-body.md). The text is exact. | |
+| `s3/transport.rs` lost its test | It moved with its function, and has the same seven assertions. | |
+| `s3_faults.rs` | Stricter: it also checks the modification time. | |
+| `query/semantics.rs`, `storage/keys.rs` and `engine/branches.rs` | Equal: new parameters, and a message. | |
+| `pattern/expression.rs` | It had no test. | |
+
+## From 7898aa7 to 63ae533
+
+| Change | Verdict | Now |
+|---|---|---|
+| 5f3aca3 deleted `row_of_many_elements_fails_export.py` | Looser: its replacement exports two arrays of booleans, not nine of strings. | The script is back, and must pass |
+| 5b1a201: `majority_corrects_a_clock_step_before_the_next_reading` has new clocks in each case | Needed, since its last case required [the bug](departure-expires-receipts.md) after the others. But the sequence was lost. | `median_outlasts_successive_clock_steps_and_the_departure_of_a_peer` runs it |
+| 5b1a201: `skipped_tenure_may_belong_to_a_member_with_an_unmeasured_clock` passes the wall clock | Equal: that time implies no forward step, and both results are unchanged. | |
+| 3037617: `applied_swap_with_an_error_response_keeps_its_segment_and_its_reference` | Stricter: the same three cases, and a denied read. | |
+| 63ae533: `owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecessor` has a separate predecessor | As strict: it still fails without the check of `has_swapped_head`. | |
+| 3ebafc0, b50a0ed and 8637ded: six expected failures pass | Stricter, with the same or more cases. | |
+| c13504b | Stricter in every assertion. | |
+| e2e02dc, and the three other changes of 3ebafc0 | The verdicts above hold. Collection lists the namespace's prefix, which `record_collection_requests` still counts. | |
+| Extracted functions, a renamed test, a new field and a clock offset of zero | Equal. | |
+
+## Scripts that must fail in every run
+
+Only `incomplete_listing_hides_objects.py` became a strict expected failure. The runs used a debug build of 63ae533, at a load average of 65 to 126 on 32 cores.
+
+| Script | Runs that showed the issue | Dependence on timing |
+|---|---|---|
+| `incomplete_listing_hides_objects.py` | 41 of 41 | None |
+| The same with `--purge` | 40 of 40 | The failed write's last PUT can outlast the fault, and then leaves no orphan |
+| `cold_query_reads_all_similar_rows.py` | 3 of 3 | Large writes have deadlines. It took 6 or 7 rounds, against a bound of 5 |
+| `memory_bound_has_exceptions.py --long-arrays` | 4 of 4 | Large writes have deadlines, and the peak is sampled |
+| The same with `--many-rows` | 1 of 3 | The set-up failed in the others |
+| The same with `--short-elements`, and `cold_scan_exceeds_latency_limit.py` | 0 of 3 each | The set-up failed |
+
+The other scripts were not run, since they measure a time, race requests, or wait for a fixed time.

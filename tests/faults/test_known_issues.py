@@ -16,12 +16,11 @@ CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
 TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
-DETERMINISTIC_SCRIPTS: list[str] = []
+DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py"]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "backlog_of_recreations_reaches_deadline.py",
-    "incomplete_listing_hides_objects.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
     "cache_loss_exceeds_limits.py",
@@ -40,6 +39,7 @@ TIMED_SCRIPTS = [
 FIXED_SCRIPTS = [
     "restored_namespace_retains_itself.py",
     "row_of_control_characters_fails_import.py",
+    "row_of_many_elements_fails_export.py",
     "partial_patch_repeats_never_end.py",
     "large_upsert_survives_scratch_fault.py",
     "large_upsert_survives_scratch_fault.py --late",

@@ -27,6 +27,8 @@ async fn only_large_segments_of_version_2_are_striped() {
         (FormatVersion::V1, 0, 0),
         (FormatVersion::V2, 1 << 20, 0),
         (FormatVersion::V2, 0, MEMBER_COUNT),
+        (FormatVersion::LATEST, 1 << 20, 0),
+        (FormatVersion::LATEST, 0, MEMBER_COUNT),
     ] {
         let node = start_striping_owner(bytes_min).await;
         node.set_write_version(version);

@@ -26,48 +26,72 @@ fn reads_codes_and_then_rows_whatever_the_filter_and_column() {
     }
 }
 
-#[test]
-fn probes_only_part_of_structured_data() {
+fn assert_first_round_reads_few_clusters(threshold_divisor: usize) {
     let fixture = Fixture::build(CosineDistance, generate_topical(1, 20_000, 3.0));
     let header =
         &fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap().header;
     let query = &generate_topical(2, 1, 3.0)[0];
     let list_rounds = || fixture.try_search(&fixture.create_search(query, 10), None).1;
-    let rounds = run_with_divided_thresholds(MODELED_DIVISOR, list_rounds);
-    assert!(count_ranges(&rounds[0]) < header.cluster_count as usize / 5);
+    let read_count = count_ranges(&run_with_divided_thresholds(threshold_divisor, list_rounds)[0]);
+    assert!(
+        read_count < header.cluster_count as usize / 5,
+        "the first round reads at least a fifth of the clusters: {read_count}"
+    );
+}
+
+/// Only the first round is bounded. Later ones scan the other clusters.
+#[test]
+fn probes_only_part_of_structured_data() {
+    assert_first_round_reads_few_clusters(MODELED_DIVISOR);
+}
+
+/// A known issue: a search scans all codes.
+#[test]
+#[should_panic(expected = "the first round reads at least a fifth of the clusters")]
+fn probes_only_part_of_structured_data_with_default_thresholds() {
+    assert_first_round_reads_few_clusters(1);
+}
+
+/// Returns the mean counts of the row blocks and of all ranges in the second round of a search.
+fn count_row_reads(segment_sizes: &[usize]) -> [usize; 2] {
+    let vectors = generate_topical(1, 12_000, 1.0);
+    let fixture =
+        Fixture::build_with(CosineDistance, ElementType::F32, FIRST_COLUMN, vectors, segment_sizes);
+    let (mut block_count, mut range_count) = (0, 0);
+    for query in &generate_topical(2, 20, 1.0) {
+        let rounds = fixture.try_search(&fixture.create_search(query, 10), None).1;
+        // The digests share that round, and follow the rows.
+        let count_blocks = |live: &LiveSegment| {
+            let DataLocation::Object(name) = live.segment.get_location() else { return 0 };
+            let rows_end = live.segment.get_prefetch_ranges()[1].end;
+            let ranges = rounds[1].get(name).into_iter().flatten();
+            let (blocks, digests): (Vec<&std::ops::Range<u64>>, Vec<_>) =
+                ranges.partition(|range| range.start < rows_end);
+            assert!(digests.len() <= 1, "{digests:?}");
+            blocks.len()
+        };
+        block_count += fixture.snapshot.segments.iter().map(count_blocks).sum::<usize>();
+        range_count += count_ranges(&rounds[1]);
+    }
+    [block_count / 20, range_count / 20]
 }
 
 #[test]
 fn many_segments_share_their_candidates() {
-    let count_row_reads = |segment_sizes: &[usize]| -> usize {
-        let vectors = generate_topical(1, 12_000, 1.0);
-        let fixture = Fixture::build_with(
-            CosineDistance,
-            ElementType::F32,
-            FIRST_COLUMN,
-            vectors,
-            segment_sizes,
-        );
-        let count_reads = |query: &Vec<f32>| {
-            let rounds = fixture.try_search(&fixture.create_search(query, 10), None).1;
-            // The digests share that round, and follow the rows.
-            let count_blocks = |live: &LiveSegment| {
-                let DataLocation::Object(name) = live.segment.get_location() else { return 0 };
-                let rows_end = live.segment.get_prefetch_ranges()[1].end;
-                let ranges = rounds[1].get(name).into_iter().flatten();
-                let (blocks, digests): (Vec<&std::ops::Range<u64>>, Vec<_>) =
-                    ranges.partition(|range| range.start < rows_end);
-                assert!(digests.len() <= 1, "{digests:?}");
-                blocks.len()
-            };
-            fixture.snapshot.segments.iter().map(count_blocks).sum::<usize>()
-        };
-        generate_topical(2, 20, 1.0).iter().map(count_reads).sum::<usize>() / 20
-    };
-    let (shared_count, separate_count) =
-        (count_row_reads(&[600; 20]), 20 * count_row_reads(&[600]));
-    assert!(shared_count < 120, "{shared_count} row blocks");
-    assert!(2 * shared_count < separate_count, "{shared_count} of {separate_count} rows");
+    let shared_counts @ [block_count, _] = count_row_reads(&[600; 20]);
+    assert!(block_count < 120, "{block_count} row blocks");
+    let separate_counts = count_row_reads(&[600]).map(|count| 20 * count);
+    for (shared_count, separate_count) in shared_counts.into_iter().zip(separate_counts) {
+        assert!(2 * shared_count < separate_count, "{shared_count} of {separate_count} rows");
+    }
+}
+
+/// A known issue: the digests add a request for each segment.
+#[test]
+#[should_panic(expected = "the second round reads at least 120 ranges")]
+fn many_segments_read_few_ranges_including_their_digests() {
+    let [_, range_count] = count_row_reads(&[600; 20]);
+    assert!(range_count < 120, "the second round reads at least 120 ranges: {range_count}");
 }
 
 #[test]

@@ -201,7 +201,11 @@ fn patterns_read_few_rows_of_a_large_segment() {
 
 #[test]
 fn corrupt_data_gives_an_error_or_a_result() {
-    let Namespace { snapshot, objects, version, .. } = &NAMESPACES[1];
+    NAMESPACES[1..].iter().for_each(assert_corruption_is_detected);
+}
+
+fn assert_corruption_is_detected(namespace: &Namespace) {
+    let Namespace { snapshot, objects, version, .. } = namespace;
     let is_corrupt = |&seed: &u64| {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut objects = objects.clone();

@@ -73,12 +73,15 @@ async fn format_version_2_lasts_until_the_last_node_is_upgraded() {
 
 #[tokio::test(start_paused = true)]
 async fn older_node_does_not_join_an_upgraded_cluster_and_reports_why() {
-    let mut cluster = TestCluster::start(2).await;
-    cluster.configure_node = Box::new(|config| config.cluster.format_version_max = 1);
-    cluster.start_nodes(2..3);
-    cluster.assert_stable(Duration::from_secs(25)).await;
-    let reason = cluster.get_cluster(2).check_readiness().unwrap_err().to_string();
-    assert!(reason.contains("format version 3"), "{reason}");
+    for version in [1, 2] {
+        let mut cluster = TestCluster::start(2).await;
+        cluster.configure_node =
+            Box::new(move |config| config.cluster.format_version_max = version);
+        cluster.start_nodes(2..3);
+        cluster.assert_stable(Duration::from_secs(25)).await;
+        let reason = cluster.get_cluster(2).check_readiness().unwrap_err().to_string();
+        assert!(reason.contains("format version 3"), "{reason}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
