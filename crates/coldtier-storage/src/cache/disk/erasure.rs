@@ -5,12 +5,13 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_runtime::BlockingClass;
 
 use super::index::{SLOT_SIZE, get_encoded_length};
-use super::{CacheFiles, DiskCache, delete_blocks};
+use super::{CacheFiles, DiskCache, DiskRead, delete_blocks};
 use crate::cache::object::get_directory_hash;
 
 /// Each step expires an equal share of the directories.
@@ -81,11 +82,27 @@ impl DiskCache {
         files: &CacheFiles,
         is_erased: impl Fn(u128) -> bool,
     ) -> io::Result<()> {
+        self.remove_unfinished_records(files);
         self.erase_single_records(files, is_erased).or_else(|error| {
             self.report_error("erasure of records", &error);
             self.clear();
             files.data.set_len(0)
         })
+    }
+
+    /// Removes the recovered records whose pages a crash has kept from the disk.
+    fn remove_unfinished_records(&self, files: &CacheFiles) {
+        let mut remaining_bytes = self.unverified_bytes.swap(0, Ordering::Relaxed);
+        if remaining_bytes == 0 {
+            return;
+        }
+        let (mut records, mut buffer) = (self.index.lock().retain_objects(|_| true), Vec::new());
+        while remaining_bytes > 0
+            && let Some(record) = records.pop()
+        {
+            remaining_bytes = remaining_bytes.saturating_sub(get_encoded_length(&record));
+            self.read_pages(files, &DiskRead { range: record.range.clone(), record }, &mut buffer);
+        }
     }
 
     fn erase_single_records(

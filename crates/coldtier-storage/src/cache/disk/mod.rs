@@ -40,6 +40,8 @@ const READS_PER_JOB: usize = 64;
 const CONCURRENT_READ_JOBS_MAX: usize = 8;
 /// For this long after a failed write, nothing is loaded for the disk's sake.
 const WRITE_FAILURE_PERIOD: Duration = Duration::from_secs(60);
+/// A crash can leave evicted pages under the newest records. The first erasure verifies this much.
+const UNVERIFIED_BYTES_MAX: u64 = 1 << 30;
 
 pub(super) struct DiskCache {
     runtime: Runtime,
@@ -58,6 +60,8 @@ pub(super) struct DiskCache {
     bulk_readers: Arc<Semaphore>,
     /// The ring passes over the records of these objects.
     pub(super) residents: Arc<ResidentSet>,
+    /// The size of the newest records that the next erasure verifies.
+    unverified_bytes: AtomicU64,
     read_bytes: AtomicU64,
     error_count: AtomicU64,
 }
@@ -87,6 +91,7 @@ impl DiskCache {
             readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             bulk_readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             residents: Arc::default(),
+            unverified_bytes: AtomicU64::new(UNVERIFIED_BYTES_MAX),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
         };
@@ -362,5 +367,44 @@ mod tests {
         disk.write_records(&second, &blocks).unwrap();
         assert!(disk.read_batch(&reads).is_empty());
         assert_eq!(disk.get_metrics().disk_error_count, 0);
+    }
+
+    /// The slot of a record reaches the disk, but its pages do not replace the purged ones.
+    async fn check_purge_after_lost_pages(unverified_bytes: u64) {
+        let directory = tempfile::tempdir().unwrap();
+        let open_cache = || {
+            let config = DiskCacheConfig { directory: directory.path().into(), capacity: 150_000 };
+            Arc::new(DiskCache::open(config, Runtime::new(VirtualPlatform::new(0))))
+        };
+        let (disk, data_path) = (open_cache(), directory.path().join("blocks.data"));
+        let write_object = |byte: u8| {
+            let token =
+                FillToken::new(&ObjectRegistry::default().open(&format!("a/a/{byte}"), 65_536));
+            let blocks = [Block { start: 0, bytes: Bytes::from(vec![byte; 65_536]) }];
+            disk.write_records(&token, &blocks).unwrap();
+            token.object.id
+        };
+        let purged_id = write_object(1);
+        let purged_pages = std::fs::read(&data_path).unwrap();
+        let [_, _, intact_id] = [2, 3, 4].map(write_object);
+        disk.open_files().unwrap().data.write_all_at(&purged_pages, 0).unwrap();
+
+        let disk = open_cache();
+        disk.unverified_bytes.fetch_min(unverified_bytes, Ordering::Relaxed);
+        disk.clone().erase_objects(move |id| id == purged_id).await.unwrap();
+        let data = std::fs::read(data_path).unwrap();
+        assert!(!data.windows(64).any(|bytes| bytes == [1; 64]), "the purged pages remain");
+        assert_eq!(disk.list_object_ids(), [intact_id]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn purge_erases_the_pages_under_an_unfinished_record() {
+        check_purge_after_lost_pages(u64::MAX).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the purged pages remain")]
+    async fn purge_erases_the_pages_under_a_lost_record_beyond_the_verified_ones() {
+        check_purge_after_lost_pages(1).await;
     }
 }
