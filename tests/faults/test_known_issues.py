@@ -16,7 +16,7 @@ CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
 TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
-DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py"]
+DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py", "interrupted_import_leaves_partial_row.py"]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
@@ -44,6 +44,7 @@ FIXED_SCRIPTS = [
     "large_upsert_survives_scratch_fault.py",
     "large_upsert_survives_scratch_fault.py --late",
     "large_upsert_survives_scratch_fault.py --slow",
+    "large_upsert_survives_scratch_fault.py --slow --late",
     "memory_bound_has_exceptions.py --large-body",
     "memory_bound_has_exceptions.py --conditional-body",
     "memory_bound_has_exceptions.py --small-cache",
