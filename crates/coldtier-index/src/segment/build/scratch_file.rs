@@ -141,13 +141,17 @@ mod tests {
             let mut output = [0; 2];
             scratch.read_at(offset, &mut output).map(|()| output)
         };
-        for offset in [1, 4096, CHUNK_BYTES_MAX as u64, 599_999] {
+        let read_file = || scratch.read_at(0, &mut vec![0; 600_000]);
+        for offset in [0, 1, 4096, CHUNK_BYTES_MAX as u64, 599_999] {
             file.write_all_at(&[8], offset).unwrap();
-            assert!(read_bytes(offset - 1).is_err());
+            assert!(read_bytes(offset.saturating_sub(1)).is_err());
+            assert!(read_file().is_err());
             file.write_all_at(&[7], offset).unwrap();
-            assert_eq!(read_bytes(offset - 1).unwrap(), [7, 7]);
+            assert_eq!(read_bytes(offset.saturating_sub(1)).unwrap(), [7, 7]);
+            read_file().unwrap();
         }
         file.set_len(599_999).unwrap();
+        assert!(read_file().is_err());
         assert!(read_bytes(599_998).is_err());
     }
 }
