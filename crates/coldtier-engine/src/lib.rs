@@ -38,3 +38,4 @@ pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::{SegmentObject, WorkingSet};
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
+pub use write::SPLIT_UPSERTS_HINT;

@@ -14,6 +14,7 @@ mod socket;
 mod tls;
 mod transport;
 
+pub use coldtier_engine::SPLIT_UPSERTS_HINT;
 pub use coldtier_index::model::limits::DOCUMENT_BYTES_MAX;
 pub use coldtier_index::text::is_stemming;
 pub use coldtier_runtime::LoadConfig;

@@ -58,6 +58,9 @@ const MEMORY_UPSERT_BYTES_MAX: usize = 96 << 20;
 /// time out while they wait for its memory.
 const STAGING_TIMEOUT: Duration = Duration::from_secs(6);
 
+/// Ends the message of a refusal that smaller writes of the same rows avoid.
+pub const SPLIT_UPSERTS_HINT: &str = "send fewer rows in each write";
+
 /// A write before its preparation.
 #[derive(Clone)]
 struct WriteInput {
@@ -268,7 +271,7 @@ impl Engine {
                     builder.estimate_column_length(),
                     self.config.scratch_directory.is_some(),
                     "the columns of the upserts, with an element for each row and indexed attribute,",
-                    "send fewer rows in each write",
+                    SPLIT_UPSERTS_HINT,
                 )?;
                 let build = self.finish_write_segment(namespace, *builder, context);
                 self.runtime.run_until(context.deadline, build).await?

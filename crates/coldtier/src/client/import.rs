@@ -6,6 +6,7 @@ use std::sync::Once;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use coldtier_server::SPLIT_UPSERTS_HINT;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
@@ -228,9 +229,11 @@ fn is_not_found(error: &anyhow::Error) -> bool {
     get_api_error(error).is_some_and(|error| error.status == StatusCode::NOT_FOUND)
 }
 
-/// A node limits both the bytes and the number of values of a request.
+/// A node limits the bytes, the number of values and the columns of a request.
 fn is_too_large(error: &anyhow::Error) -> bool {
-    get_api_error(error).is_some_and(|error| error.status == StatusCode::PAYLOAD_TOO_LARGE)
+    get_api_error(error).is_some_and(|error| {
+        error.status == StatusCode::PAYLOAD_TOO_LARGE || error.message.ends_with(SPLIT_UPSERTS_HINT)
+    })
 }
 
 /// Sends the body that `build_body` makes of the fields of `options`, each followed by a comma.
@@ -443,5 +446,18 @@ impl Batch {
             (first, last) if first == last => format!("{row_noun} {first}"),
             (first, last) => format!("{row_noun}s {first} to {last}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_is_split_after_a_400_only_if_its_columns_are_too_large() {
+        let is_split =
+            |message| is_too_large(&ApiError { status: StatusCode::BAD_REQUEST, message }.into());
+        assert!(is_split(format!("the columns exceed 1073741824 bytes; {SPLIT_UPSERTS_HINT}")));
+        assert!(!is_split("id is -1, expected an unsigned integer".into()));
     }
 }
