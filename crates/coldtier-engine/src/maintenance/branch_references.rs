@@ -60,11 +60,11 @@ impl BranchReference {
 
 /// A segment of another namespace that a branch uses.
 #[derive(Clone)]
-struct SharedSegment {
-    origin: NamespaceName,
+pub(super) struct SharedSegment {
+    pub(super) origin: NamespaceName,
     name: SegmentName,
     /// `None` if the segment may have passed through any reference.
-    path: Option<BranchPath>,
+    pub(super) path: Option<BranchPath>,
 }
 
 /// The origins of segments, each with a path from there to one namespace. An empty path is unknown.
@@ -194,7 +194,7 @@ impl Engine {
     }
 
     /// Fences an attempt that has not committed, which makes it start again if it still runs.
-    async fn read_shared_segments(
+    pub(super) async fn read_shared_segments(
         &self,
         reference: &BranchReference,
         grace_period: Duration,
@@ -212,19 +212,29 @@ impl Engine {
                 return Err(EngineError::UnknownOutcome("cannot fence a branch operation".into()));
             }
         }
-        let objects = self.list_used_objects(name, &stored.head, grace_period).await.into_iter();
+        let segments = self.list_shared_segments(name, &stored.head, grace_period).await;
+        Ok((segments, stored.head.log.index_record.clone()))
+    }
+
+    /// Returns the shared segments that `head` of namespace `name` uses, or did within `grace_period`.
+    pub(super) async fn list_shared_segments(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        grace_period: Duration,
+    ) -> Vec<SharedSegment> {
+        let objects = self.list_used_objects(name, head, grace_period).await.into_iter();
         let find_path = |name| {
-            let contents = stored.head.contents.as_ref()?;
+            let contents = head.contents.as_ref()?;
             let segment = contents.segments.iter().find(|s| s.get_name() == Some(name))?;
             contents.branch_paths.get(&segment.id).cloned()
         };
-        let segments = Vec::from_iter(objects.filter_map(|object| match object {
+        Vec::from_iter(objects.filter_map(|object| match object {
             ObjectName::Shared(origin, name) => {
                 Some(SharedSegment { origin, name, path: find_path(name) })
             }
             _ => None,
-        }));
-        Ok((segments, stored.head.log.index_record.clone()))
+        }))
     }
 }
 

@@ -16,10 +16,14 @@ use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite, Mutatio
 use crate::engine::create_context;
 use crate::head::{Garbage, Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, PurgeOutcome, Result, WriteOutcome};
+use crate::{
+    Engine, EngineError, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome,
+};
 
 /// The sweep waits for one namespace's rewrite for its interval divided by this.
 const SWEEP_WAIT_DIVISOR: u32 = 256;
+/// A purge waits this long for the recovery of a branch index, which then continues in the background.
+const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Engine {
     /// Removes from the store what was deleted from namespace `name` before this call, except for
@@ -45,6 +49,9 @@ impl Engine {
         namespace: &Arc<Namespace>,
         deadline: Instant,
     ) -> CommitResult<PurgeOutcome> {
+        let record = namespace.get_cached_head().stored.head.log.index_record.clone();
+        let recovery_deadline = self.runtime.now() + INDEX_RECOVERY_TIMEOUT;
+        self.wait_for_index_recovery(&namespace.name, &record, recovery_deadline).await?;
         self.wait_for_prebuilds(&namespace.name, deadline).await?;
         // A merge that began before the deletion passes the row to its output, hence a second pass.
         for _ in 0..2 {
@@ -66,6 +73,11 @@ impl Engine {
         let stored = namespace.get_cached_head().stored;
         let BranchUsage { retained, .. } =
             self.delete_orphaned_segments(name, &stored.head, &listed_keys, grace_period).await?;
+        if retained.values().any(Vec::is_empty) {
+            let message = "storage has lost a part of the namespace's branch index, and the search \
+                for its branches has not completed; repeat the purge";
+            return Err(EngineError::from(OwnershipError::Unavailable(message.into())).into());
+        }
         Ok(PurgeOutcome {
             retained_object_count: retained.len(),
             retaining_branches: retained.into_values().flatten().collect(),

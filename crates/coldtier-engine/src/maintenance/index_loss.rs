@@ -1,9 +1,9 @@
 //! Keeps the segments of a branch whose reference and index entry the store has both lost.
 //!
-//! A source's head records the ids of its [index](super::branch_index) objects. While one is missing,
-//! and for some sweeps afterwards, collection keeps every segment that an unknown branch may use.
-//! Meanwhile the sweep of each such branch stores a new reference, even if only its own branches
-//! still use the segments.
+//! A source's head records the ids of its [index](super::branch_index) objects. Once one is missing,
+//! collection keeps every segment that an unknown branch may use. The sweep of each such branch stores
+//! a new reference. That sweep can fail or come too late, so only a [scan](super::branch_scan) lets
+//! collection resume.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,18 +13,20 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
 use coldtier_index::segment::FormatVersion;
+use coldtier_runtime::Instant;
 use coldtier_storage::keys;
 use serde::{Deserialize, Serialize};
 
 use super::branch_index::{BranchIndex, collect_object_ids};
 use super::branch_references::{BranchReference, OriginPaths, REFERENCE_PREFIX};
-use crate::commit::{CommitResult, CommitScope, Mutation};
+use crate::commit::{CommitError, CommitResult, CommitScope, Mutation};
 use crate::head::Head;
 use crate::namespace::Namespace;
 use crate::{Engine, NamespaceName, Result, WriteOutcome};
 
-/// The sweeps of a source between the one that finds a loss and the first that deletes segments.
+/// The sweeps of a source after the one that finds a loss. The last of them starts the recovery.
 const RECOVERY_SWEEP_COUNT: u8 = 2;
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECORD_ATTEMPTS_MAX: u32 = 32;
 const RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Shards appear in bursts, which one swap of the source's head then records.
@@ -44,7 +46,27 @@ pub(crate) struct IndexRecord {
 impl IndexRecord {
     /// Reports whether `index`, which was read after this record, has lost no entry.
     pub(super) fn is_index_complete(&self, index: &[BranchIndex]) -> bool {
-        self.remaining_sweep_count == 0 && self.object_ids.is_subset(&collect_object_ids(index))
+        self.remaining_sweep_count == 0 && self.find_lost_ids(index).is_empty()
+    }
+
+    /// Returns the update that records what `index` of namespace `name` has lost, if anything.
+    fn detect_loss(
+        &self,
+        name: &NamespaceName,
+        index: &[BranchIndex],
+    ) -> Option<IndexRecordUpdate> {
+        let lost_ids = Some(self.find_lost_ids(index)).filter(|ids| !ids.is_empty())?;
+        tracing::warn!(namespace = %name, "a branch index object is lost, so collection waits");
+        Some(IndexRecordUpdate {
+            stored_ids: collect_object_ids(index),
+            lost_ids,
+            remaining_sweep_count: Some(RECOVERY_SWEEP_COUNT),
+            expected_counted_at_ms: None,
+        })
+    }
+
+    fn find_lost_ids(&self, index: &[BranchIndex]) -> BTreeSet<u64> {
+        &self.object_ids - &collect_object_ids(index)
     }
 }
 
@@ -130,23 +152,93 @@ impl Engine {
             return Ok(());
         }
         let index = self.read_index_objects(name, &self.create_sweep_context()).await?;
+        let commit_update = |update: IndexRecordUpdate| async move {
+            self.commit(&self.registry.open_namespace(name), Arc::new(update), None).await.map(drop)
+        };
+        if let Some(update) = record.detect_loss(name, &index) {
+            return commit_update(update).await;
+        }
         let stored_ids = collect_object_ids(&index);
         // A restart repeats a sweep early, and other slots may not have had their turn since.
         let spacing = self.config.sweep_interval.mul_f64(0.75);
-        let counts_sweep = record.remaining_sweep_count > 0
-            && self.get_remaining_time(record.counted_at_ms, spacing).is_zero();
-        if stored_ids == record.object_ids && !counts_sweep {
+        let is_due = self.get_remaining_time(record.counted_at_ms, spacing).is_zero();
+        let count = record.remaining_sweep_count;
+        if is_due && count == 1 {
+            self.start_index_recovery(name);
+        }
+        let remaining_sweep_count = (is_due && count > 1).then(|| count - 1);
+        if stored_ids == record.object_ids && remaining_sweep_count.is_none() {
             return Ok(());
         }
-        let lost_ids = &record.object_ids - &stored_ids;
-        let remaining_sweep_count = if lost_ids.is_empty() {
-            counts_sweep.then(|| record.remaining_sweep_count - 1)
-        } else {
-            tracing::warn!(namespace = %name, "a branch index object is lost, so collection waits");
-            Some(RECOVERY_SWEEP_COUNT)
+        commit_update(IndexRecordUpdate { stored_ids, remaining_sweep_count, ..Default::default() })
+            .await
+    }
+
+    /// Recovers the index of the owned namespace `name` if it lacks an object of `record`, and waits
+    /// for that until `deadline`. The index may still be incomplete afterwards.
+    pub(super) async fn wait_for_index_recovery(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        record: &IndexRecord,
+        deadline: Instant,
+    ) -> Result<()> {
+        let context = self.create_sweep_context();
+        if record.is_index_complete(&[])
+            || record.is_index_complete(&self.read_index_objects(name, &context).await?)
+        {
+            return Ok(());
+        }
+        self.start_index_recovery(name);
+        while self.maintenance_timers.recovering_names.lock().contains(name)
+            && self.runtime.now() < deadline
+        {
+            self.runtime.sleep(RECOVERY_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// After a failure, the next sweep or purge starts the recovery again.
+    fn start_index_recovery(self: &Arc<Self>, name: &NamespaceName) {
+        if !self.maintenance_timers.recovering_names.lock().insert(name.clone()) {
+            return;
+        }
+        let (engine, name) = (self.clone(), name.clone());
+        self.runtime.spawn(async move {
+            scopeguard::defer!({
+                engine.maintenance_timers.recovering_names.lock().remove(&name);
+            });
+            while let Err(error) = engine.recover_index(&name).await {
+                if !matches!(error, CommitError::Stale) {
+                    tracing::warn!(namespace = %name, %error, "cannot recover the branch index, so collection waits");
+                    return;
+                }
+            }
+        });
+    }
+
+    /// Indexes all branches of the owned namespace `name`, and then records its index as complete.
+    async fn recover_index(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
+        let (namespace, context) =
+            (self.registry.open_namespace(name), self.create_sweep_context());
+        let mut record = self.read_head(&namespace, &context).await?.head.log.index_record.clone();
+        let index = self.read_index_objects(name, &context).await?;
+        if record.is_index_complete(&index) {
+            return Ok(());
+        }
+        if let Some(update) = record.detect_loss(name, &index) {
+            let committed = self.commit(&namespace, Arc::new(update), None).await?;
+            record = committed.head.log.index_record.clone();
+        }
+        self.scan_branches().await?;
+        self.index_stored_references(name).await?;
+        let index = self.read_index_objects(name, &self.create_sweep_context()).await?;
+        let update = IndexRecordUpdate {
+            stored_ids: collect_object_ids(&index),
+            remaining_sweep_count: Some(0),
+            expected_counted_at_ms: Some(record.counted_at_ms),
+            ..IndexRecordUpdate::default()
         };
-        let update = IndexRecordUpdate { stored_ids, lost_ids, remaining_sweep_count };
-        self.commit(&self.registry.open_namespace(name), Arc::new(update), None).await.map(drop)
+        self.commit(&namespace, Arc::new(update), None).await.map(drop)
     }
 
     /// Stores a reference to branch `name` under each origin of a segment in its `head`, unless
@@ -162,6 +254,15 @@ impl Engine {
             let path = head.contents.as_ref()?.branch_paths.get(&segment.id);
             Some((segment.origin.clone()?, path.cloned().unwrap_or_default()))
         }));
+        self.restore_path_references(name, paths).await
+    }
+
+    /// Like [`Self::restore_origin_references`], for only `paths`.
+    pub(super) async fn restore_path_references(
+        &self,
+        name: &NamespaceName,
+        mut paths: OriginPaths,
+    ) -> Result<()> {
         paths.retain(|(origin, _)| origin != name);
         let mut result = Ok(());
         for (origin, path) in paths {
@@ -232,12 +333,17 @@ struct IndexRecordUpdate {
     stored_ids: BTreeSet<u64>,
     lost_ids: BTreeSet<u64>,
     remaining_sweep_count: Option<u8>,
+    /// With another value in the record, a sweep may have found a further loss.
+    expected_counted_at_ms: Option<i64>,
 }
 
 #[async_trait]
 impl Mutation for IndexRecordUpdate {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         let record = &mut head.log.index_record;
+        if self.expected_counted_at_ms.is_some_and(|expected| expected != record.counted_at_ms) {
+            return Err(CommitError::Stale);
+        }
         record.object_ids = &(&record.object_ids - &self.lost_ids) | &self.stored_ids;
         if let Some(count) = self.remaining_sweep_count {
             (record.remaining_sweep_count, record.counted_at_ms) = (count, scope.now_ms);

@@ -3,6 +3,7 @@
 
 pub(crate) mod branch_index;
 pub(crate) mod branch_references;
+mod branch_scan;
 mod cleanup;
 mod erasure;
 mod garbage;
@@ -46,6 +47,9 @@ pub(crate) struct MaintenanceTimers {
     cleanups: cleanup::Cleanups,
     /// The writes that build patched rows outside their commit.
     pub(crate) prebuilds: cleanup::Cleanups,
+    /// The namespaces whose branch index is being recovered.
+    recovering_names: Mutex<BTreeSet<NamespaceName>>,
+    latest_branch_scan: branch_scan::LatestBranchScan,
 }
 
 /// Returns the mean delay before the retry that follows `retry_count` others.

@@ -235,7 +235,7 @@ fn contains_reference(listed_keys: &[String]) -> bool {
     listed_keys.iter().any(|key| BranchReference::parse_key(key).is_some())
 }
 
-fn parse_namespace_name(key: &str) -> Option<NamespaceName> {
+pub(super) fn parse_namespace_name(key: &str) -> Option<NamespaceName> {
     NamespaceName::parse(keys::parse_object_key(key)?.0).ok()
 }
 

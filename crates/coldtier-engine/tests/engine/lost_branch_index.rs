@@ -1,8 +1,10 @@
 //! Branches whose reference and index entry are both lost or hidden.
 
-use coldtier_engine::Consistency;
+use coldtier_engine::{Consistency, EngineError};
 use coldtier_index::segment::FormatVersion;
-use coldtier_storage::keys;
+use coldtier_storage::backend::Operation;
+use coldtier_storage::{BackendError, keys};
+use futures::future::join_all;
 
 use crate::branches::*;
 use crate::harness::*;
@@ -87,7 +89,6 @@ async fn chain_of_short_lived_branches_keeps_its_rows_after_the_loss_of_the_firs
 
 /// A head of format version 2 has no branch paths.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the branch has lost its segment")]
 async fn chain_of_short_lived_branches_from_before_format_version_3_keeps_its_rows() {
     let old_node = TestNode::start_owner().await;
     old_node.set_write_version(FormatVersion::V2);
@@ -99,6 +100,153 @@ async fn chain_of_short_lived_branches_from_before_format_version_3_keeps_its_ro
     let branch = rotate_branches_after_loss(&source, source.select_namespace("fork")).await;
     let branch = source.start_peer(create_config()).select_namespace(branch.name.as_str());
     branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
+}
+
+/// A head stores no branch path above 256 entries.
+#[tokio::test(start_paused = true)]
+async fn chain_of_over_256_short_lived_branches_keeps_its_rows() {
+    let source = start_with_source().await;
+    let mut branch = create_branch(&source, "fork").await;
+    for index in 0..257 {
+        let successor = create_branch(&branch, &format!("link-{}", index % 2)).await;
+        std::mem::replace(&mut branch, successor).delete_namespace().await.unwrap();
+    }
+    let branch = rotate_branches_after_loss(&source, branch).await;
+    assert_stored_ids(&branch, 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_that_cannot_be_swept_for_days_keeps_its_rows() {
+    let source = start_with_source().await;
+    let branch = create_branch(&source, "fork").await;
+    lose_branch_records(&source);
+    source.delete_namespace().await.unwrap();
+    source.store.set_handler(|objects, request| match request.key.ends_with("/fork/head") {
+        true => Err(BackendError::Unknown("status 500".into())),
+        false => objects.apply_request(request),
+    });
+    sleep_seconds(5 * DAY_SECONDS).await;
+    source.store.set_handler(|objects, request| objects.apply_request(request));
+    assert_stored_ids(&branch, 0..300).await;
+
+    // Collection resumes without a purge.
+    branch.delete_namespace().await.unwrap();
+    sleep_seconds(2 * DAY_SECONDS).await;
+    assert_eq!(source.store.list_segment_keys(), [""; 0]);
+}
+
+/// Returns a deleted source whose index is lost, and whose only branch is deleted.
+async fn lose_index_of_unshared_source() -> TestNode {
+    let source = start_with_source().await;
+    purge_source(&create_branch(&source, "fork").await).await;
+    lose_branch_records(&source);
+    source.delete_namespace().await.unwrap();
+    source
+}
+
+async fn assert_purge_is_unavailable(source: &TestNode) {
+    let error = source.engine.purge_namespace(&source.name).await.unwrap_err();
+    assert!(matches!(error, EngineError::Ownership(_)), "{error}");
+    assert!(error.to_string().contains("branch index"), "{error}");
+}
+
+async fn assert_purge_deletes_all_segments(source: &TestNode) {
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(outcome.retained_object_count, 0);
+    assert_eq!(source.store.list_segment_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_deletes_unshared_segments_after_the_loss_of_the_index() {
+    assert_purge_deletes_all_segments(&lose_index_of_unshared_source().await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_fails_until_a_slow_scan_has_ended() {
+    let source = lose_index_of_unshared_source().await;
+    let repaired_at = source.runtime.now() + std::time::Duration::from_secs(45);
+    let (runtime, prefix) = (source.runtime.clone(), keys::get_slot_prefix(0));
+    source.store.set_handler(move |objects, request| {
+        if request.key == prefix && runtime.now() < repaired_at {
+            return Err(BackendError::Throttled);
+        }
+        objects.apply_request(request)
+    });
+    assert_purge_is_unavailable(&source).await;
+    sleep_seconds(60).await;
+    source.store.take_requests();
+    assert_purge_deletes_all_segments(&source).await;
+    assert!(source.store.take_requests().len() < 100, "the scan was repeated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_fails_while_the_head_of_an_unknown_branch_is_damaged() {
+    for is_lost in [false, true] {
+        let source = start_with_source().await;
+        let branch = create_branch(&source, "fork").await;
+        sleep_seconds(1).await;
+        let (objects, key) = (&source.store.objects, keys::get_head_key("fork"));
+        let head = objects.get_object(&key).unwrap();
+        objects.put_object(&key, "corrupt content".into());
+        if is_lost {
+            lose_objects(&source, |other| other == key);
+        }
+        lose_branch_records(&source);
+        source.delete_namespace().await.unwrap();
+        assert_purge_is_unavailable(&source).await;
+        objects.put_object(&key, head);
+        let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+        assert_eq!(Vec::from_iter(&outcome.retaining_branches), [&branch.name]);
+        assert_stored_ids(&branch, 0..300).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_follows_a_segment_into_a_slot_that_it_has_passed() {
+    let source = start_with_source().await;
+    let mut names = Vec::from_iter((0..100).map(|index| format!("fork-{index}")));
+    names.sort_by_key(|name| keys::compute_slot(name));
+    let parent = create_branch(&source, &names[99]).await;
+    lose_branch_records(&source);
+    let replace_parent = async {
+        sleep_seconds(5).await;
+        let branch = create_branch(&parent, &names[0]).await;
+        purge_source(&parent).await;
+        branch
+    };
+    let (retained_count, branch) = tokio::join!(purge_source(&source), replace_parent);
+    assert_eq!(retained_count, 1);
+    assert_stored_ids(&branch, 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_finds_a_branch_that_the_listing_of_its_slot_omits() {
+    let source = start_with_source().await;
+    let branch = create_branch(&source, "fork").await;
+    lose_branch_records(&source);
+    omit_listed_keys(&source, "/fork/");
+    assert_eq!(purge_source(&source).await, 1);
+    assert_stored_ids(&branch, 0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_recoveries_share_their_scans() {
+    let node = TestNode::start_owner().await;
+    let sources = Vec::from_iter((0..10).map(|i| node.select_namespace(&format!("source-{i}"))));
+    for source in &sources {
+        source.write_rows(create_upsert(0..300)).await.unwrap();
+        create_branches(source, 1).await;
+        lose_branch_records(source);
+        source.delete_namespace().await.unwrap();
+    }
+    let purge_sources = || join_all(sources.iter().map(|s| s.engine.purge_namespace(&s.name)));
+    purge_sources().await;
+    for result in purge_sources().await {
+        assert_eq!(result.unwrap().retaining_branches.len(), 1);
+    }
+    let mut requests = node.store.take_requests();
+    requests.retain(|request| matches!(request.operation, Operation::List { .. }));
+    assert!(requests.len() < 3 * keys::SLOT_COUNT, "{} listings", requests.len());
 }
 
 #[tokio::test(start_paused = true)]
@@ -181,6 +329,24 @@ async fn branch_keeps_its_rows_after_the_loss_of_an_unrecorded_index() {
     source.set_write_version(FormatVersion::V2);
     create_branch(&source, "fork").await;
     lose_branch_records(&source);
+    purge_source(&source).await;
+    let branch = source.start_peer(create_config()).select_namespace("fork");
+    branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
+}
+
+/// Release 0.2 collects like a current node of format version 2 that finds no index.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has lost its segment")]
+async fn collector_of_an_earlier_release_keeps_a_branch_whose_reference_is_lost() {
+    let source = TestNode::start_owner().await;
+    source.set_write_version(FormatVersion::V2);
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    create_branch(&source, "fork").await;
+    lose_objects(&source, |key| key.contains("/branch!"));
+    source.store.set_handler(|objects, mut request| {
+        request.key = request.key.replace("/!branches-", "/!absent-");
+        objects.apply_request(request)
+    });
     purge_source(&source).await;
     let branch = source.start_peer(create_config()).select_namespace("fork");
     branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");

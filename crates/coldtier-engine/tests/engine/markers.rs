@@ -127,6 +127,16 @@ async fn outage_of_another_bucket_blocks_no_creation_deletion_or_query() {
     assert_eq!(list_marker_keys(&node), [""; 0]);
 }
 
+/// Release 0.2 lists and deletes only the marker in the bucket of the shard.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the creation needs another bucket")]
+async fn outage_of_another_bucket_blocks_no_creation_in_format_version_2() {
+    let node = start_with_foreign_shard().await;
+    node.set_write_version(FormatVersion::V2);
+    *node.store.is_second_bucket_hanging.lock() = true;
+    node.write_rows(create_upsert(0..1)).await.expect("the creation needs another bucket");
+}
+
 #[tokio::test(start_paused = true)]
 async fn namespace_with_a_marker_in_a_failing_bucket_is_deleted_and_unlisted() {
     let node = start_with_foreign_shard().await;
