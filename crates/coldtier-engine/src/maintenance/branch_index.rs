@@ -9,6 +9,10 @@
 //! The index starts as one *root* object. Once that is large or contended, it gets a permanent flag,
 //! and new entries go to random *shards*. Shard 0 is stored first, and reveals the others if the
 //! store loses the root.
+//!
+//! The id of an object starts at random, and only rises: to an odd number with a new entry,
+//! and to an even one at the next sweep. So an id below the recorded one reveals a rollback, and no
+//! branch operation can raise it to that of a later sweep.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,7 +22,7 @@ use bytes::Bytes;
 use coldtier_storage::{
     BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
 };
-use futures::future::{try_join, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +38,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const SHARDED_LINE: &str = "sharded\n";
 /// Starts the last line of an object.
 const ID_PREFIX: &str = "id ";
+/// Exceeds twice the number of sweeps in the life of an object.
+const ID_INCREASE_MAX: u64 = 1 << 24;
 const SHARD_COUNT: u64 = 64;
 /// An operation that exceeds either limit gives the root its flag.
 const ROOT_REFERENCE_COUNT_MAX: usize = 256;
@@ -58,12 +64,23 @@ pub(crate) struct BranchIndexQueue {
 pub(crate) struct BranchIndex {
     references: BTreeSet<BranchReference>,
     /// `None` for the root.
-    pub(super) shard: Option<u64>,
-    /// Tells the object from a lost one with its key. `None` if it is absent or corrupt.
+    shard: Option<u64>,
+    /// Tells the object from a lost one with its key, and from earlier versions. `None` if it is absent or corrupt.
     pub(super) id: Option<u64>,
     has_shards: bool,
     /// `None` if there is no index object.
     etag: Option<ETag>,
+}
+
+impl BranchIndex {
+    fn mark_new_entries(&mut self) {
+        self.id = self.id.map(|id| id | 1);
+    }
+}
+
+/// Reports whether `id` equals `earlier_id`, or belongs to a later version of the same object.
+pub(super) fn is_same_or_later_id(id: u64, earlier_id: u64) -> bool {
+    id.wrapping_sub(earlier_id) <= ID_INCREASE_MAX
 }
 
 fn get_index_key(source: &NamespaceName, shard: Option<u64>) -> String {
@@ -167,7 +184,7 @@ impl Engine {
     ) -> SwapOutcome {
         let mut text = String::from(if index.has_shards { SHARDED_LINE } else { "" });
         text.extend(index.references.iter().map(|reference| reference.get_key() + "\n"));
-        let id = index.id.get_or_insert_with(|| self.runtime.generate_u64());
+        let id = index.id.get_or_insert_with(|| self.runtime.generate_u64() | 1);
         text += &format!("{ID_PREFIX}{id:016x}\n");
         let mut bytes = text.into_bytes();
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
@@ -212,6 +229,7 @@ impl Engine {
             };
             let was_indexed = index.references.contains(reference);
             if !was_indexed {
+                index.mark_new_entries();
                 index.references.extend(pending_references.lock().iter().cloned());
                 index.has_shards = index.shard.is_none()
                     && (index.references.len() > ROOT_REFERENCE_COUNT_MAX
@@ -261,6 +279,9 @@ impl Engine {
                 if index.shard.is_none() {
                     updated.extend(missing.iter().cloned());
                 }
+                if !updated.is_subset(&index.references) {
+                    index.mark_new_entries();
+                }
                 if std::mem::replace(&mut index.references, updated) == index.references
                     || self.try_swap_branch_index(source, &mut index, context).await?
                 {
@@ -271,6 +292,24 @@ impl Engine {
             Ok(())
         };
         try_join_all(objects.into_iter().map(update_object)).await.map(drop)
+    }
+
+    /// Raises each odd id among the `objects` of the index of `source`, and returns the ids that are
+    /// known to be stored. A swap that fails is left to the next sweep.
+    pub(super) async fn advance_object_ids(
+        &self,
+        source: &NamespaceName,
+        objects: Vec<BranchIndex>,
+    ) -> BTreeSet<u64> {
+        let context = &self.create_sweep_context();
+        let advance_id = |mut index: BranchIndex| async move {
+            let id = index.id?;
+            index.id = Some(id.wrapping_add(1));
+            let is_advanced = id % 2 == 1
+                && self.try_swap_branch_index(source, &mut index, context).await.unwrap_or(false);
+            if is_advanced { index.id } else { Some(id) }
+        };
+        join_all(objects.into_iter().map(advance_id)).await.into_iter().flatten().collect()
     }
 
     /// Returns the listed and the indexed references of `source`, and the index. If there are more

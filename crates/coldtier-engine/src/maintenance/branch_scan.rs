@@ -15,7 +15,8 @@ use super::branch_references::{BranchReference, SharedSegment};
 use super::sweep::{LIST_PAGE_SIZE, parse_namespace_name};
 use crate::{Engine, NamespaceName, Result};
 
-const SCAN_CONCURRENCY: usize = 64;
+/// Equals a node's limit of bulk requests.
+const SCAN_CONCURRENCY: usize = 32;
 const STEP_ATTEMPTS_MAX: u32 = 8;
 const STEP_RETRY_DELAY: Duration = Duration::from_secs(2);
 

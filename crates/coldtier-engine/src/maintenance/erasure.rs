@@ -23,7 +23,8 @@ use crate::{
 /// The sweep waits for one namespace's rewrite for its interval divided by this.
 const SWEEP_WAIT_DIVISOR: u32 = 256;
 /// A purge waits this long for the recovery of a branch index, which then continues in the background.
-const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// It covers the listing of all slots at 80 ms each, and is below the SDKs' timeout.
+const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
 
 impl Engine {
     /// Removes from the store what was deleted from namespace `name` before this call, except for
@@ -37,6 +38,9 @@ impl Engine {
         if stored.etag.is_none() {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
+        let (record, started_at) = (&stored.head.log.index_record, self.runtime.now());
+        self.wait_for_index_recovery(name, record, started_at + INDEX_RECOVERY_TIMEOUT).await?;
+        let deadline = deadline + (self.runtime.now() - started_at);
         let deadline = deadline + MAINTENANCE_TIMEOUT + stored.head.compute_rewrite_timeout();
         self.run_purge(&namespace, deadline).await.map_err(|error| match error {
             CommitError::Failed(error) => error,
@@ -49,9 +53,6 @@ impl Engine {
         namespace: &Arc<Namespace>,
         deadline: Instant,
     ) -> CommitResult<PurgeOutcome> {
-        let record = namespace.get_cached_head().stored.head.log.index_record.clone();
-        let recovery_deadline = self.runtime.now() + INDEX_RECOVERY_TIMEOUT;
-        self.wait_for_index_recovery(&namespace.name, &record, recovery_deadline).await?;
         self.wait_for_prebuilds(&namespace.name, deadline).await?;
         // A merge that began before the deletion passes the row to its output, hence a second pass.
         for _ in 0..2 {

@@ -1,9 +1,9 @@
 //! Keeps the segments of a branch whose reference and index entry the store has both lost.
 //!
-//! A source's head records the ids of its [index](super::branch_index) objects. Once one is missing,
-//! collection keeps every segment that an unknown branch may use. The sweep of each such branch stores
-//! a new reference. That sweep can fail or come too late, so only a [scan](super::branch_scan) lets
-//! collection resume.
+//! A source's head records the ids of its [index](super::branch_index) objects. Once one is missing or
+//! rolled back, collection keeps every segment that an unknown branch may use. The sweep of each such
+//! branch stores a new reference. That sweep can fail or come too late, so only a
+//! [scan](super::branch_scan) lets collection resume.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,8 +16,9 @@ use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use coldtier_storage::keys;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
-use super::branch_index::{BranchIndex, collect_object_ids};
+use super::branch_index::{BranchIndex, collect_object_ids, is_same_or_later_id};
 use super::branch_references::{BranchReference, OriginPaths, REFERENCE_PREFIX};
 use crate::commit::{CommitError, CommitResult, CommitScope, Mutation};
 use crate::head::Head;
@@ -29,8 +30,6 @@ const RECOVERY_SWEEP_COUNT: u8 = 2;
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECORD_ATTEMPTS_MAX: u32 = 32;
 const RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Shards appear in bursts, which one swap of the source's head then records.
-const SHARD_RECORD_DELAY: Duration = Duration::from_secs(5);
 
 /// What a head knows of the branch index of its namespace.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,35 +65,51 @@ impl IndexRecord {
     }
 
     fn find_lost_ids(&self, index: &[BranchIndex]) -> BTreeSet<u64> {
-        &self.object_ids - &collect_object_ids(index)
+        let stored_ids = collect_object_ids(index);
+        self.object_ids.iter().copied().filter(|&id| !contains_version(&stored_ids, id)).collect()
+    }
+
+    fn contains_ids(&self, ids: &BTreeSet<u64>) -> bool {
+        ids.iter().all(|&id| contains_version(&self.object_ids, id))
+    }
+
+    /// Keeps only the latest id of each object.
+    fn add_ids(&mut self, ids: &BTreeSet<u64>) {
+        for &id in ids {
+            if !contains_version(&self.object_ids, id) {
+                self.object_ids.retain(|&recorded_id| !is_same_or_later_id(id, recorded_id));
+                self.object_ids.insert(id);
+            }
+        }
     }
 }
 
+/// Reports whether `ids` has `id`, or that of a later version of its object.
+fn contains_version(ids: &BTreeSet<u64>, id: u64) -> bool {
+    ids.iter().any(|&other| is_same_or_later_id(other, id))
+}
+
 impl Engine {
-    /// Records the stored index `object` in the head of `source`, in the background. What this misses
-    /// is left to the sweep.
+    /// Records the stored index `object` in the head of `source`, in the background. The caller has just
+    /// read that head. What this misses is left to the sweep.
     pub(crate) fn start_index_recording(
         self: &Arc<Self>,
         source: &Namespace,
         object: &BranchIndex,
     ) {
-        let (stored, is_shard) = (source.get_cached_head().stored, object.shard.is_some());
-        let recorded_ids = &stored.head.log.index_record.object_ids;
-        let Some(id) = object.id.filter(|id| !recorded_ids.contains(id)) else { return };
-        if stored.head.contents.is_none() || self.get_write_version() < FormatVersion::V3 {
+        let (stored, ids) = (source.get_cached_head().stored, BTreeSet::from_iter(object.id));
+        if stored.head.log.index_record.contains_ids(&ids)
+            || stored.head.contents.is_none()
+            || self.get_write_version() < FormatVersion::V3
+        {
             return;
         }
         let (engine, runtime) = (Arc::downgrade(self), self.runtime.clone());
         let name = source.name.clone();
         self.runtime.spawn(async move {
-            if is_shard {
-                runtime.sleep(runtime.add_jitter(SHARD_RECORD_DELAY)).await;
-            }
-            let mut ids = BTreeSet::from([id]);
-            for attempt in 0..RECORD_ATTEMPTS_MAX {
+            for _ in 0..RECORD_ATTEMPTS_MAX {
                 let Some(engine) = engine.upgrade() else { return };
-                let reads_index = is_shard && attempt == 0;
-                if let Ok(true) = engine.try_record_ids(&name, &mut ids, reads_index).await {
+                if let Ok(true) = engine.try_record_ids(&name, &ids).await {
                     return;
                 }
                 drop(engine);
@@ -103,29 +118,25 @@ impl Engine {
         });
     }
 
-    /// Returns false if the head may lack `ids`. With `reads_index`, all stored ids are added to `ids`.
+    /// Returns false if the head may lack `ids`.
     async fn try_record_ids(
         self: &Arc<Self>,
         name: &NamespaceName,
-        ids: &mut BTreeSet<u64>,
-        reads_index: bool,
+        ids: &BTreeSet<u64>,
     ) -> CommitResult<bool> {
-        let (namespace, context) =
-            (self.registry.open_namespace(name), self.create_sweep_context());
-        let stored = self.read_head(&namespace, &context).await?;
-        if stored.etag.is_none() || ids.is_subset(&stored.head.log.index_record.object_ids) {
+        if self.ownership.get_activation_time(name.compute_slot()).is_some() {
+            return Ok(self.record_index_ids(name, ids.clone()).await);
+        }
+        if self.ownership.request_index_recording(name, ids).await {
             return Ok(true);
         }
-        if reads_index {
-            ids.extend(collect_object_ids(&self.read_index_objects(name, &context).await?));
-        }
-        if self.ownership.get_activation_time(namespace.slot).is_none() {
-            // A swap of this node loses to every write of a busy owner, so it is the second choice.
-            let add_ids = |head: &mut Head| head.log.index_record.object_ids.extend(&*ids);
-            return Ok(self.ownership.request_index_recording(name, ids).await
-                || self.swap_foreign_head(name, &stored, add_ids, &context).await);
-        }
-        Ok(self.record_index_ids(name, ids.clone()).await)
+        // A swap of this node loses to every write of a busy owner, so it is the second choice.
+        let context = self.create_sweep_context();
+        let stored = self.read_head(&self.registry.open_namespace(name), &context).await?;
+        let add_ids = |head: &mut Head| head.log.index_record.add_ids(ids);
+        Ok(stored.etag.is_none()
+            || stored.head.log.index_record.contains_ids(ids)
+            || self.swap_foreign_head(name, &stored, add_ids, &context).await)
     }
 
     /// Commits the `stored_ids` of branch index objects to the head of the owned namespace `name`, and
@@ -136,10 +147,16 @@ impl Engine {
         stored_ids: BTreeSet<u64>,
     ) -> bool {
         let namespace = self.registry.open_namespace(name);
-        let is_recorded = stored_ids
-            .is_subset(&namespace.get_cached_head().stored.head.log.index_record.object_ids);
+        if namespace.get_cached_head().stored.head.log.index_record.contains_ids(&stored_ids) {
+            return true;
+        }
         let update = IndexRecordUpdate { stored_ids, ..IndexRecordUpdate::default() };
-        is_recorded || self.commit(&namespace, Arc::new(update), None).await.is_ok()
+        let (engine, (reply, receiver)) = (self.clone(), oneshot::channel());
+        // A task of its own, so that the failure of the requesting node does not withdraw the commit.
+        self.runtime.spawn(async move {
+            let _ = reply.send(engine.commit(&namespace, Arc::new(update), None).await.is_ok());
+        });
+        receiver.await.unwrap_or(false)
     }
 
     /// Compares the index of namespace `name` with the `record` in its head, and updates that.
@@ -158,7 +175,7 @@ impl Engine {
         if let Some(update) = record.detect_loss(name, &index) {
             return commit_update(update).await;
         }
-        let stored_ids = collect_object_ids(&index);
+        let stored_ids = self.advance_object_ids(name, index).await;
         // A restart repeats a sweep early, and other slots may not have had their turn since.
         let spacing = self.config.sweep_interval.mul_f64(0.75);
         let is_due = self.get_remaining_time(record.counted_at_ms, spacing).is_zero();

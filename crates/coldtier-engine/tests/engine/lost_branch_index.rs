@@ -164,7 +164,7 @@ async fn purge_deletes_unshared_segments_after_the_loss_of_the_index() {
 #[tokio::test(start_paused = true)]
 async fn purge_fails_until_a_slow_scan_has_ended() {
     let source = lose_index_of_unshared_source().await;
-    let repaired_at = source.runtime.now() + std::time::Duration::from_secs(45);
+    let repaired_at = source.runtime.now() + std::time::Duration::from_secs(100);
     let (runtime, prefix) = (source.runtime.clone(), keys::get_slot_prefix(0));
     source.store.set_handler(move |objects, request| {
         if request.key == prefix && runtime.now() < repaired_at {
@@ -173,7 +173,7 @@ async fn purge_fails_until_a_slow_scan_has_ended() {
         objects.apply_request(request)
     });
     assert_purge_is_unavailable(&source).await;
-    sleep_seconds(60).await;
+    sleep_seconds(150).await;
     source.store.take_requests();
     assert_purge_deletes_all_segments(&source).await;
     assert!(source.store.take_requests().len() < 100, "the scan was repeated");
@@ -347,6 +347,81 @@ async fn collector_of_an_earlier_release_keeps_a_branch_whose_reference_is_lost(
         request.key = request.key.replace("/!branches-", "/!absent-");
         objects.apply_request(request)
     });
+    purge_source(&source).await;
+    let branch = source.start_peer(create_config()).select_namespace("fork");
+    branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
+}
+
+#[tokio::test(start_paused = true)]
+async fn index_is_recorded_if_the_node_fails_right_after_the_branch_operation() {
+    // With over 256 earlier branches, the entry is in a new shard.
+    for earlier_count in [0, 300] {
+        let source = start_with_source().await;
+        let earlier_branches = create_branches(&source, earlier_count).await;
+        for result in join_all(earlier_branches.iter().map(TestNode::delete_namespace)).await {
+            result.unwrap();
+        }
+        sleep_seconds(200).await;
+        let earlier_keys = source.store.objects.list_keys();
+        let branch = create_branch(&source, "fork").await;
+        let store = TestStore::default();
+        for key in source.store.objects.list_keys() {
+            let is_new_index = key.contains("/!branches-") && !earlier_keys.contains(&key);
+            if !is_new_index && !key.contains("/branch!fork") {
+                store.objects.put_object(&key, source.store.objects.get_object(&key).unwrap());
+            }
+        }
+        // No request of the failed node reaches this store.
+        let source = TestNode::start(store.into(), source.runtime, create_config(), None);
+        let source = source.activate().await;
+        assert_eq!(purge_source(&source).await, 1);
+        assert_stored_ids(&source.select_namespace(branch.name.as_str()), 0..300).await;
+    }
+}
+
+/// Creates a branch, and runs `before_rollback`. Then it loses the reference, and restores the earlier index.
+async fn roll_back_branch_records(source: &TestNode, before_rollback: impl Future) -> TestNode {
+    let key = keys::get_branch_index_key(source.name.as_str());
+    let earlier_index = source.store.objects.get_object(&key).unwrap();
+    let branch = create_branch(source, "fork").await;
+    before_rollback.await;
+    lose_objects(source, |key| key.contains("/branch!fork"));
+    source.store.objects.put_object(&key, earlier_index);
+    branch
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_keeps_its_rows_after_a_rollback_of_the_index_across_a_sweep() {
+    for has_later_branch in [false, true] {
+        let source = start_with_source().await;
+        purge_source(&create_branch(&source, "earlier").await).await;
+        let branch = roll_back_branch_records(&source, sweep_namespaces(&[&source])).await;
+        if has_later_branch {
+            purge_source(&create_branch(&source, "later").await).await;
+        }
+        assert_eq!(purge_source(&source).await, 1);
+        assert_stored_ids(&branch, 0..300).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_branch_after_a_sweep_keeps_its_rows_after_a_rollback_of_the_index() {
+    let source = start_with_source().await;
+    purge_source(&create_branch(&source, "earlier").await).await;
+    sweep_namespaces(&[&source]).await;
+    let branch = roll_back_branch_records(&source, sleep_seconds(1)).await;
+    source.delete_namespace().await.unwrap();
+    sweep_namespaces(&[&source; 3]).await;
+    assert_recovery(&source, &branch).await;
+}
+
+/// All versions of an index object between two sweeps have the same id.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has lost its segment")]
+async fn branch_keeps_its_rows_after_a_rollback_of_the_index_between_two_sweeps() {
+    let source = start_with_source().await;
+    purge_source(&create_branch(&source, "earlier").await).await;
+    roll_back_branch_records(&source, sleep_seconds(60)).await;
     purge_source(&source).await;
     let branch = source.start_peer(create_config()).select_namespace("fork");
     branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
