@@ -164,19 +164,17 @@ async fn purge_deletes_unshared_segments_after_the_loss_of_the_index() {
 #[tokio::test(start_paused = true)]
 async fn purge_fails_until_a_slow_scan_has_ended() {
     let source = lose_index_of_unshared_source().await;
-    let repaired_at = source.runtime.now() + std::time::Duration::from_secs(100);
-    let (runtime, prefix) = (source.runtime.clone(), keys::get_slot_prefix(0));
-    source.store.set_handler(move |objects, request| {
-        if request.key == prefix && runtime.now() < repaired_at {
-            return Err(BackendError::Throttled);
-        }
-        objects.apply_request(request)
-    });
-    assert_purge_is_unavailable(&source).await;
+    *source.store.are_listings_hanging.lock() = true;
+    let repair_listings = async {
+        sleep_seconds(30).await;
+        *source.store.are_listings_hanging.lock() = false;
+    };
+    tokio::join!(assert_purge_is_unavailable(&source), repair_listings);
     sleep_seconds(150).await;
     source.store.take_requests();
     assert_purge_deletes_all_segments(&source).await;
-    assert!(source.store.take_requests().len() < 100, "the scan was repeated");
+    let request_count = source.store.take_requests().len();
+    assert!(request_count < keys::SLOT_COUNT, "{request_count} requests repeat the scan");
 }
 
 #[tokio::test(start_paused = true)]
@@ -224,7 +222,12 @@ async fn scan_finds_a_branch_that_the_listing_of_its_slot_omits() {
     let source = start_with_source().await;
     let branch = create_branch(&source, "fork").await;
     lose_branch_records(&source);
-    omit_listed_keys(&source, "/fork/");
+    source.store.set_handler(|objects, mut request| {
+        if request.key == keys::get_slot_prefix(keys::compute_slot("fork")) {
+            request.key += "absent";
+        }
+        objects.apply_request(request)
+    });
     assert_eq!(purge_source(&source).await, 1);
     assert_stored_ids(&branch, 0..300).await;
 }
