@@ -7,7 +7,13 @@
   the measurement and the conversion invalidates that offset.
 - **Fix** (`clocks.rs`). The lag of a peer includes the forward steps of both clocks, which the monotonic clock shows.
 - **Cost.** For 2 minutes after a forward step, a write that waits for a move can get a 429 if its namespace was written within the length of the step.
-- **What remains.** An isolated owner can step back before its commit, and no peer can measure that. The owner would have to date its commits by its former clock
-  for the 2 minutes in which a peer trusts an offset. That was not tried: the same time schedules compaction and erasure, which a corrected clock would keep postponing.
 - **Tests.** `clock_step_of_the_successor_does_not_hide_a_newer_write` and `clock_step_of_the_owner_after_its_commit_does_not_hide_that_write`.
-  `backward_clock_step_of_an_isolated_owner_does_not_hide_a_newer_write` is an expected failure.
+
+## A backward step of an isolated owner
+
+- **Cause.** The owner stepped back before its commit, and no peer could measure that.
+- **Fix** (`clock_steps.rs`). A node compares its wall clock with its monotonic one at each heartbeat and commit. For 135 s after a backward step,
+  in which a peer may trust an earlier offset, it dates writes and deletion markers by its former clock.
+- **Cost.** For those two times, the step happens 135 s later. So a namespace whose last write falls into them settles later by the length of the step,
+  like one that was written just before it. The times of deleted rows and replaced segments follow the step at once.
+- **Test.** `backward_clock_step_of_an_isolated_owner_does_not_hide_a_newer_write`.

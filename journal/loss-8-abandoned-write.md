@@ -27,12 +27,11 @@
   - A write that follows an overlapping later one, or precedes its owner's tenure, probes its client again while later writes wait. This needs no clock.
 - **What remains.** Each case needs a lost close, and a probe that proves nothing: a proxy acknowledges it, or the forwarder cannot be asked, because it runs 0.2.0.
   - A proxy may hold a request before any node sees it, and deliver it after its client has left. That connection is byte for byte one of a
-    client that sends the write only then, which must commit, so no node can tell them apart.
+    client that sends the write only then, which must commit, so no node can tell them apart. A forwarder of 0.2.0 states no age, and so acts like such a proxy.
   - A write may follow one that arrived up to 400 ms later. The owner sees the reordering, but not whether the client has left. Forwarding
     reorders ordinary concurrent writes in the same way, so a refusal would fail them. A lower tolerance only moves the boundary.
   - An owner of 0.2.0 checks no order, and does not tell its successor which rows it wrote. Refusing what it returns after any newer commit would fail the
     concurrent batches of a load in a rolling upgrade, whose retries then get [`unknown_outcome`](unapplied-retry-after-upgrade.md). This was analyzed, not built.
-  - A node measures only the clocks of peers that it has exchanged a message with. If the failed owner is not among them, its lag beyond 10 s adds to the 400 ms. Assuming the
-    worst would refuse every write that waits for such a failover. Passing the offsets on between peers would narrow it, and was not tried.
+  - The tolerance grows with an [asymmetric link](asymmetric-link-reorders-writes.md), and with [three trailing clocks](former-owner-clock-offset.md).
 - **Tests.** `write_order.rs` and `abandoned_writes.rs`. The expected failures are `write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one`,
-  `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one`, `unmeasured_clock_lag_above_10_seconds_does_not_hide_a_newer_write` and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.
+  `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one` and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.

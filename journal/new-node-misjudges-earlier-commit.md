@@ -22,6 +22,7 @@ A skipped tenure assumes the 10 s of an unmeasured clock, unless every member is
 **Rejected.** Assuming a lag of 10 s for all time before the first map needs no report, but would refuse the slow writes that an ordinary deploy hands to a new node.
 
 **Cost.** A write that waits through two moves can get a 429 if a clock is unmeasured or off, as it can after a failover.
+The expected failure is `trailing_clock_does_not_fail_a_write_that_waits_through_two_moves`.
 
 **Tests.** `new_node_does_not_judge_an_earlier_commit_by_its_predecessors_clock` (1, 2), `new_node_allows_for_the_trailing_clock_of_an_owner_from_before_its_start` (3, 4)
 and `skipped_tenure_may_belong_to_a_member_with_an_unmeasured_clock` (5). The last is a unit test: in a cluster of 20, refusing a node's storage requests did not make it skip a version.

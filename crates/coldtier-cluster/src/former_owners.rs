@@ -15,7 +15,8 @@ use crate::timing::LEASE_DURATION;
 /// Every write that has waited since a tenure ended has passed its deadline after this time.
 const TENURE_RETENTION: Duration = Duration::from_secs(120);
 
-/// A wall clock whose offset this node has not measured may trail by this much.
+/// A wall clock whose offset this node has not measured may trail the median by this much.
+/// The owner of one that trails further corrects the times of its receipts.
 const UNMEASURED_LAG: Duration = Duration::from_secs(10);
 
 struct FormerTenure {
@@ -29,19 +30,25 @@ struct FormerTenure {
 }
 
 impl FormerTenure {
-    /// Returns the most by which the clock of the owner may trail this node's.
+    /// Returns the most by which the clock of the owner may trail this node's, if that owner may have
+    /// corrected it by `correction_ms`.
     fn estimate_lag_ms(
         &self,
         state: &State,
         clocks: &PeerClocks,
         now: Instant,
         now_ms: i64,
+        correction_ms: i64,
     ) -> i64 {
         let largest_lag_ms = clocks.get_largest_lag_ms(now, now_ms);
+        let lead_ms = clocks.get_median_ms(now).map_or(0, |ms| now_ms.saturating_sub(ms).max(0));
+        let unmeasured_lag_ms = (UNMEASURED_LAG.as_millis() as i64)
+            .saturating_add(lead_ms)
+            .saturating_add(correction_ms);
         let get_lag_ms = |owner| match owner == state.identity.incarnation {
             true => 0,
             false => (clocks.get_lag_ms(owner, now, now_ms))
-                .unwrap_or(largest_lag_ms.max(UNMEASURED_LAG.as_millis() as i64)),
+                .unwrap_or(largest_lag_ms.max(unmeasured_lag_ms)),
         };
         match self.owner {
             Some(owner) => get_lag_ms(owner),
@@ -139,7 +146,7 @@ impl Cluster {
         };
         let first_epoch = list_tenures().map(|tenure| tenure.epoch).min()?;
         let lag_ms = list_tenures()
-            .map(|tenure| tenure.estimate_lag_ms(&state, clocks, now, now_ms))
+            .map(|tenure| tenure.estimate_lag_ms(&state, clocks, now, now_ms, 0))
             .max()?;
         let owner_offset_ms = clocks.estimate_offset_ms(owner.incarnation);
         Some(ReportedTenures { first_epoch, lag_ms: lag_ms.saturating_add(owner_offset_ms) })
@@ -157,8 +164,14 @@ impl Cluster {
     }
 
     /// Returns the latest time at which a recent former owner of the slot can have read
-    /// `unix_time_ms` for a commit, or `None` if this node knows of no such owner.
-    pub fn convert_commit_time(&self, key_slot: u16, unix_time_ms: i64) -> Option<Instant> {
+    /// `unix_time_ms` for a commit, or `None` if this node knows of no such owner. The time of
+    /// that commit's receipt is `correction_ms` later.
+    pub fn convert_commit_time(
+        &self,
+        key_slot: u16,
+        unix_time_ms: i64,
+        correction_ms: i64,
+    ) -> Option<Instant> {
         let (runtime, clocks) = (&self.context.runtime, &self.context.peers.clocks);
         let (now, now_ms) = (runtime.now(), runtime.get_unix_time_ms());
         let state = self.context.state.read();
@@ -168,11 +181,13 @@ impl Cluster {
         };
         let (owners, slot_index) = (&state.former_owners, state.map.get_slot_index(key_slot));
         let first_map_at = owners.first_map_at?;
-        let reported_time = (owners.reported_lags_ms.get(&slot_index))
-            .map(|&lag_ms| convert_time(lag_ms, first_map_at + LEASE_DURATION));
+        let reported_time = (owners.reported_lags_ms.get(&slot_index)).map(|&lag_ms| {
+            convert_time(lag_ms.saturating_add(correction_ms), first_map_at + LEASE_DURATION)
+        });
         let time = (owners.tenures.iter().filter(|tenure| tenure.slot_index == slot_index))
             .map(|tenure| {
-                convert_time(tenure.estimate_lag_ms(&state, clocks, now, now_ms), tenure.ended_at)
+                let lag_ms = tenure.estimate_lag_ms(&state, clocks, now, now_ms, correction_ms);
+                convert_time(lag_ms, tenure.ended_at)
             })
             .chain(reported_time)
             .max()?;
@@ -193,8 +208,8 @@ mod tests {
         let (state, clocks) = (State::new(members[0].clone(), map, now), PeerClocks::default());
         let tenure = FormerTenure { slot_index: 0, owner: None, epoch: 1, ended_at: now };
         clocks.record_reading(members[1].incarnation, 0, (500, 500), now);
-        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now, 500), 10_000);
+        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now, 500, 0), 10_000);
         clocks.record_reading(members[2].incarnation, 0, (700, 700), now);
-        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now, 500), 700);
+        assert_eq!(tenure.estimate_lag_ms(&state, &clocks, now, 500, 0), 700);
     }
 }

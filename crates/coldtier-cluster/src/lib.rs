@@ -11,6 +11,7 @@
 //! [`Cluster`] is one node's view of both.
 
 mod authentication;
+mod clock_steps;
 mod clocks;
 mod cluster;
 mod connection_check;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::authentication::SigningClient;
-use crate::clocks::PeerClocks;
+use crate::clocks::{ClockStatus, PeerClocks};
 use crate::lease::Tenure;
 use crate::links::Links;
 use crate::map::{Change, FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap};
@@ -114,6 +114,7 @@ pub(crate) struct Status {
     pub(crate) process_start: Option<ProcessStart>,
     /// The node's wall clock.
     pub(crate) unix_time_ms: Option<i64>,
+    pub(crate) clock: ClockStatus,
 }
 
 /// Orders the processes that share a name.
@@ -213,7 +214,7 @@ impl Peers {
         let (runtime, links) = (self.runtime.clone(), self.links.clone());
         let (map, member, clocks) = (map.clone(), member.clone(), self.clocks.clone());
         async move {
-            let sent_at_ms = runtime.get_unix_time_ms();
+            let (sent_at_ms, earlier_step_ms) = clocks.read_local_clock(&runtime);
             let (sent_at, timeout) = (runtime.now(), timeout + links.get_extra_timeout(&member));
             let mut exchange = std::pin::pin!(links.send_request(&map, &member, request));
             let mut result = runtime.run_until(sent_at + VETO_TIMEOUT, &mut exchange).await;
@@ -226,8 +227,10 @@ impl Peers {
             let status = Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?)
                 .filter(|status| status.incarnation == member.incarnation)?;
             if let Some(time_ms) = status.unix_time_ms {
-                let period = (sent_at_ms, runtime.get_unix_time_ms());
-                clocks.record_reading(member.incarnation, time_ms, period, runtime.now());
+                let ((now_ms, step_ms), now) = (clocks.read_local_clock(&runtime), runtime.now());
+                let period = (sent_at_ms + step_ms - earlier_step_ms, now_ms);
+                clocks.record_reading(member.incarnation, time_ms, period, now);
+                clocks.record_status(&status, step_ms, now - sent_at);
             }
             Some(status)
         }

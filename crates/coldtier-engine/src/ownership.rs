@@ -41,8 +41,14 @@ pub trait Ownership: Send + Sync {
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
 
     /// Returns the latest time at which a former owner of `slot` can have read `unix_time_ms` from its
-    /// wall clock for a commit, or `None` if no recent one is known.
-    fn convert_commit_time(&self, _slot: u16, _unix_time_ms: i64) -> Option<Instant> {
+    /// wall clock for a commit, or `None` if no recent one is known. The time of that commit's receipt
+    /// is `correction_ms` later.
+    fn convert_commit_time(
+        &self,
+        _slot: u16,
+        _unix_time_ms: i64,
+        _correction_ms: i64,
+    ) -> Option<Instant> {
         None
     }
 
@@ -50,6 +56,16 @@ pub trait Ownership: Send + Sync {
     /// most clocks disagree with it.
     fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
         now_ms
+    }
+
+    /// Like [`Self::correct_unix_time_ms`], without the forward steps within the life of a receipt.
+    fn compute_expiry_time_ms(&self, now_ms: i64) -> i64 {
+        now_ms
+    }
+
+    /// Returns the recent backward step of this node's wall clock, which a peer may not know of.
+    fn measure_backward_step_ms(&self) -> i64 {
+        0
     }
 
     /// Returns the newest format version that every member of the cluster reads.

@@ -81,6 +81,7 @@ impl Engine {
                 namespace,
                 context: &context,
                 now_ms,
+                write_time_ms: now_ms,
                 is_ambiguous_retry: false,
                 position: None,
             };
@@ -134,18 +135,27 @@ impl Engine {
         let CommitScope { namespace, context, .. } = *scope;
         let permit = self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
         let base = self.load_current_head(namespace, context).await?;
+        let deletion_time_ms = match group.iter().any(|pending| pending.options.is_some()) {
+            true => Box::pin(self.fetch_untracked_deletion_time_ms(scope, &base.head)).await,
+            false => None,
+        };
         let client_options = group.iter().filter_map(|pending| pending.options.as_ref());
         join_all(client_options.map(|options| options.guard.refresh_state())).await;
         // The replay check follows the read of `base` and the choice of the group. No delay after it
         // can reorder writes: a later one joins a later group, or makes this swap fail.
         self.refuse_inadmissible(group);
         // The next owner compares this time with the arrival of a write that the waits have refused.
-        let scope = &CommitScope { now_ms: self.runtime.get_unix_time_ms(), ..*scope };
+        let now_ms = self.runtime.get_unix_time_ms();
+        let write_time_ms = now_ms + self.ownership.measure_backward_step_ms();
+        let scope = &CommitScope { now_ms, write_time_ms, ..*scope };
 
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
         let (mut head, write_version) = (base.head.clone(), self.ownership.get_write_version());
         let receipt_time_ms = self.ownership.correct_unix_time_ms(scope.now_ms);
+        if let Some(time_ms) = deletion_time_ms {
+            head.log.request_history.get_or_insert_default().mark_incomplete(time_ms);
+        }
         self.remove_expired_writes(&mut head, receipt_time_ms);
         let mut outcomes = Vec::with_capacity(group.len());
         let mut earliest_deadline = None::<Instant>;
@@ -279,7 +289,8 @@ async fn apply_pending(
     head: &mut Head,
     receipt_time_ms: i64,
 ) -> CommitResult<WriteOutcome> {
-    let mut outcome = match receipt::find_receipt(&head.log, options, receipt_time_ms) {
+    // The group has removed the expired receipts.
+    let mut outcome = match receipt::find_receipt(&head.log, options, i64::MIN) {
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
@@ -311,7 +322,7 @@ async fn apply_pending(
             }
             scope.engine.record_write(&mut head.log, options, &outcome, receipt_time_ms);
             if let Some(contents) = &mut head.contents {
-                contents.updated_at_ms = scope.now_ms;
+                contents.updated_at_ms = scope.write_time_ms;
                 contents.has_only_inherited_rows =
                     was_unchanged && outcome.row_counts == RowCounts::default();
             }

@@ -79,6 +79,8 @@ pub(crate) struct CommitScope<'a> {
     pub(crate) namespace: &'a Arc<Namespace>,
     pub(crate) context: &'a RequestContext,
     pub(crate) now_ms: i64,
+    /// Dates a client's write: `now_ms` without a backward step that the next owner may not know of.
+    pub(crate) write_time_ms: i64,
     /// An earlier attempt of the client's call may have applied, so this one must change nothing.
     pub(crate) is_ambiguous_retry: bool,
     pub(crate) position: Option<&'a WritePosition>,
@@ -290,7 +292,7 @@ impl Engine {
         // Only the owner prepares. The permit is acquired again for the swap.
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
         let (stored, _head_memory) = self.load_head_for_commit(namespace, context).await?;
-        let now_ms = self.get_receipt_time_ms();
+        let now_ms = self.get_expiry_time_ms();
         let result = if receipt::find_receipt(&stored.head.log, options, now_ms).is_some() {
             options.position.iter().for_each(|p| p.set_footprint(Footprint::default()));
             let result =

@@ -25,6 +25,9 @@ use crate::{
 /// client is still connected.
 const REORDERING_TOLERANCE: Duration = Duration::from_millis(400);
 
+/// No client gives up on a write and sends another within a smaller error of an arrival time.
+const UNCERTAINTY_MIN: Duration = Duration::from_millis(25);
+
 /// For this time after an overtaken write was refused, those that overlap it overtake none, so that
 /// its retry commits.
 const PROTECTION_PERIOD: Duration = Duration::from_secs(120);
@@ -140,13 +143,17 @@ struct OrderState {
     snapshot_version: u64,
     /// The wall-clock time from which `untracked_write_at` was converted.
     untracked_time_ms: Option<i64>,
+    /// The time by which the receipt of that write is later.
+    untracked_correction_ms: i64,
     /// When this node, as the owner, last applied a write.
     applied_at: Instant,
-    /// Whether this node has swapped the head since `activated_at` and the last untracked write. Until
-    /// then, a former owner's late swap can still commit a write from before `applied_at`.
-    has_swapped_head: bool,
+    /// `applied_at` as of this node's last swap, if that has followed `activated_at`. A former owner's
+    /// late swap can no longer commit a write from before this time.
+    committed_at: Instant,
     /// The start of the latest tenure in which this node has checked a write.
     activated_at: Option<Instant>,
+    /// The latest time at which a write with an uncertain arrival may have arrived.
+    uncertain_until: Instant,
     protected: Vec<ProtectedWrite>,
     /// The footprint of the latest applied write of a pipeline, which its unread ones may share.
     pipelined_footprint: Weak<Footprint>,
@@ -171,7 +178,8 @@ struct PendingWrite {
     /// The forgotten later writes that it must not follow if they overlap it.
     later_footprints: Vec<Arc<UncomparedFootprint>>,
     is_client_confirmed: bool,
-    /// Its entry node has routed it before the client acknowledged the first probe.
+    /// Its entry node has routed it before the client acknowledged the first probe, or its position is
+    /// uncertain.
     requires_confirmation: bool,
     /// It stands for the unread writes of a pipeline.
     is_placeholder: bool,
@@ -250,6 +258,20 @@ impl OrderRegistration {
     /// [`OwnershipError::NotOwner`], so that its entry node may wait longer and send it again.
     pub fn require_confirmation(&self) {
         self.0.update_write(|write| write.requires_confirmation = true);
+    }
+
+    /// Records that the arrival time may be off by `uncertainty`. The write, and each one that it may
+    /// wrongly precede, then probes its client as after [`Self::require_confirmation`].
+    pub fn record_uncertainty(&self, uncertainty: Duration) {
+        if uncertainty < UNCERTAINTY_MIN {
+            return;
+        }
+        let WritePosition { order, key } = &self.0;
+        let (state, latest_arrival) = (&mut *order.state.lock(), key.0 + uncertainty);
+        state.uncertain_until = state.uncertain_until.max(latest_arrival);
+        for (_, write) in state.pending.range_mut(*key..(latest_arrival, 0)) {
+            (write.requires_confirmation, write.is_client_confirmed) = (true, false);
+        }
     }
 
     /// Records that the body of the write has arrived from `origin`.
@@ -485,19 +507,21 @@ impl WritePosition {
         let state = &mut *self.order.state.lock();
         let activated_at = scope.engine.ownership.get_activation_time(scope.namespace.slot);
         if activated_at > state.activated_at {
-            (state.activated_at, state.has_swapped_head) = (activated_at, false);
+            (state.activated_at, state.committed_at) = (activated_at, Instant::default());
         }
         let is_untracked = base.log.snapshot_version > state.snapshot_version;
         if is_untracked {
-            state.has_swapped_head = false;
+            state.committed_at = Instant::default();
             state.untracked_time_ms = Some(handover::get_write_time_ms(scope, base));
+            state.untracked_correction_ms = handover::compute_correction_ms(base);
             state.snapshot_version = base.log.snapshot_version;
         }
         // The forwarder of a delayed write may have reported a clock since the last conversion.
         if (is_untracked || self.order.created_at - self.key.0 > REORDERING_TOLERANCE)
             && let Some(time_ms) = state.untracked_time_ms
         {
-            let written_at = self.order.estimate_write_time(scope, time_ms);
+            let written_at =
+                self.order.estimate_write_time(scope, time_ms, state.untracked_correction_ms);
             state.untracked_write_at = state.untracked_write_at.max(written_at);
         }
         self.check_footprint(scope, state)
@@ -523,6 +547,10 @@ impl WritePosition {
             state.protected.retain(|other| other.expires_at > now);
             state.protected.push(ProtectedWrite { footprint, expires_at: now + PROTECTION_PERIOD });
             return Err(EngineError::WriteOvertaken(namespace.name.clone()).into());
+        }
+        // A write with an uncertain arrival may have been registered since this one was queued.
+        if write.requires_confirmation && state.needs_confirmation(self.key, Instant::default()) {
+            return Err(CommitError::Blocked);
         }
         state.admit_write(self.key)
     }
@@ -558,9 +586,17 @@ impl Engine {
         };
         let key = (arrival.arrived_at, next_number.fetch_add(1, Ordering::Relaxed));
         let routed_at = arrival.routed_at;
-        let is_overtaken = order.state.lock().forgotten_write_at - routed_at > REORDERING_TOLERANCE;
-        let write = PendingWrite { routed_at, is_overtaken, ..PendingWrite::default() };
-        order.state.lock().pending.insert(key, write);
+        let mut state = order.state.lock();
+        let is_overtaken = state.forgotten_write_at - routed_at > REORDERING_TOLERANCE;
+        let requires_confirmation = key.0 < state.uncertain_until;
+        let write = PendingWrite {
+            routed_at,
+            is_overtaken,
+            requires_confirmation,
+            ..PendingWrite::default()
+        };
+        state.pending.insert(key, write);
+        drop(state);
         OrderRegistration(WritePosition { order, key })
     }
 
@@ -585,7 +621,10 @@ impl Engine {
     pub(super) fn record_committed_version(&self, name: &NamespaceName, base: &Head, head: &Head) {
         let order = self.write_order.namespaces.lock().get(name).and_then(Weak::upgrade);
         let Some(mut state) = order.as_ref().map(|order| order.state.lock()) else { return };
-        state.has_swapped_head = true;
+        // A merge can also follow a write that no check of the order has seen.
+        if state.snapshot_version >= base.log.snapshot_version {
+            state.committed_at = state.applied_at;
+        }
         if state.snapshot_version == base.log.snapshot_version {
             state.snapshot_version = head.log.snapshot_version;
         }

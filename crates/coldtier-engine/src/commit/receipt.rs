@@ -90,18 +90,48 @@ fn find_deletion_time_ms(log: &Log) -> Option<i64> {
 }
 
 impl Engine {
-    /// Returns the time by which receipts and fingerprints are dated and expire.
+    /// Returns the time by which receipts and fingerprints are dated.
     pub(crate) fn get_receipt_time_ms(&self) -> i64 {
         self.ownership.correct_unix_time_ms(self.runtime.get_unix_time_ms())
     }
 
-    pub(super) fn remove_expired_writes(&self, head: &mut Head, now_ms: i64) {
+    /// Returns the time by which they expire. It is earlier after a forward step of the clock.
+    pub(crate) fn get_expiry_time_ms(&self) -> i64 {
+        self.ownership.compute_expiry_time_ms(self.runtime.get_unix_time_ms())
+    }
+
+    /// Returns an upper bound on the time of the deletion, if `head` is a tombstone that has neither a
+    /// request history nor any time.
+    pub(super) async fn fetch_untracked_deletion_time_ms(
+        &self,
+        scope: &CommitScope<'_>,
+        head: &Head,
+    ) -> Option<i64> {
+        let log = &head.log;
+        if head.contents.is_some()
+            || log.snapshot_version == 0
+            || log.request_history.is_some()
+            || log.count_receipts() > 0
+            || find_deletion_time_ms(log).is_some()
+        {
+            return None;
+        }
+        let key = scope.namespace.get_head_key();
+        let entries = self.storage.list(&key, None, 1, scope.context).await.unwrap_or_default();
+        let entry = entries.into_iter().find(|entry| entry.key == key);
+        // The receipt of the deletion has expired.
+        let latest_ms = self.get_receipt_time_ms() - COMMIT_ID_WINDOW_MS;
+        Some(entry.and_then(|entry| entry.modified_at_ms).map_or(latest_ms, |ms| ms.min(latest_ms)))
+    }
+
+    pub(super) fn remove_expired_writes(&self, head: &mut Head, receipt_time_ms: i64) {
+        let now_ms = self.get_expiry_time_ms();
         if head.log.request_history.is_none()
             && let Some(time_ms) = find_untracked_write_time_ms(head)
             && time_ms >= now_ms - IDEMPOTENCY_WINDOW_MS
         {
             let history = self.derive_history(&head.log);
-            head.log.request_history.insert(history).mark_incomplete(time_ms.min(now_ms));
+            head.log.request_history.insert(history).mark_incomplete(time_ms.min(receipt_time_ms));
         }
         head.log.remove_expired_receipts(now_ms);
         if let Some(history) = &mut head.log.request_history {
@@ -146,7 +176,7 @@ impl Engine {
         };
         let history = log.request_history.as_ref();
         let history = history.map_or_else(|| Cow::Owned(self.derive_history(log)), Cow::Borrowed);
-        let now_ms = self.get_receipt_time_ms();
+        let now_ms = self.get_expiry_time_ms();
         let timeout_ms =
             attempt.client_timeout.as_millis().min(IDEMPOTENCY_WINDOW_MS as u128) as i64;
         let interval_ms = ATTEMPT_INTERVAL_MAX_MS + (timeout_ms - SDK_TIMEOUT_MS).max(0);
@@ -179,11 +209,16 @@ impl Engine {
 
 /// Returns an upper bound on the time of the latest write of a tombstone with `log`.
 pub(super) fn get_latest_write_time_ms(log: &Log, now_ms: i64) -> i64 {
-    let history_time_ms = log.request_history.as_ref().and_then(RequestHistory::get_latest_time_ms);
-    let time_ms = log.list_receipts().map(get_time_ms).max().max(history_time_ms);
+    let time_ms = find_latest_receipt_time_ms(log);
     // Those times trail the wall clock of an owner that has corrected it.
     let time_ms = time_ms.and(time_ms.max(find_deletion_time_ms(log)));
     time_ms.unwrap_or(now_ms - COMMIT_ID_WINDOW_MS)
+}
+
+/// Returns the latest time of a receipt or a fingerprint in `log`.
+pub(super) fn find_latest_receipt_time_ms(log: &Log) -> Option<i64> {
+    let history_time_ms = log.request_history.as_ref().and_then(RequestHistory::get_latest_time_ms);
+    log.list_receipts().map(get_time_ms).max().max(history_time_ms)
 }
 
 fn get_time_ms(receipt: &Receipt) -> i64 {

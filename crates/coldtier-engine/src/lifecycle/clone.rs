@@ -162,7 +162,7 @@ impl Mutation for PreparedClone {
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         check_empty(&scope.namespace.name, head)?;
-        let (contents, now_ms) = (self.contents.clone()?, scope.now_ms);
+        let (contents, now_ms) = (self.contents.clone()?, scope.write_time_ms);
         scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
         let is_fenced = self.reference.as_ref().is_some_and(|reference| reference.is_fenced(head));
@@ -170,7 +170,7 @@ impl Mutation for PreparedClone {
             return Err(CommitError::Stale);
         }
         self.reference.iter().for_each(|reference| reference.fence_attempt(head));
-        head.remove_segments(now_ms, |_| true);
+        head.remove_segments(scope.now_ms, |_| true);
         let row_counts = RowCounts { upserted: contents.count_rows(), ..RowCounts::default() };
         head.contents = Some(Contents { created_at_ms: now_ms, updated_at_ms: now_ms, ..contents });
         Ok(WriteOutcome { row_counts, ..WriteOutcome::default() })

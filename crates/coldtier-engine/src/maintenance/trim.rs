@@ -48,7 +48,7 @@ impl Engine {
     /// collected garbage, and its receipt has expired. A large request history expires later.
     pub(crate) fn get_trim_delay(&self, head: &Head) -> Option<Duration> {
         let get_expiry_delay = |expires_at_ms: i64| {
-            let remaining_ms = expires_at_ms + 1 - self.get_receipt_time_ms();
+            let remaining_ms = expires_at_ms + 1 - self.get_expiry_time_ms();
             Duration::from_millis(remaining_ms.max(0) as u64)
         };
         if estimate_trimmable_bytes(head) == 0 {

@@ -146,11 +146,13 @@ impl PreparedWrite {
         let Some(backlog) = self.prebuild.lock().backlog.take() else { return Ok(()) };
         options.position.iter().for_each(|position| position.mark_protected());
         self.extend_deadline(&backlog.targets, options).await;
+        let now_ms = engine.runtime.get_unix_time_ms();
         let scope = &CommitScope {
             engine,
             namespace,
             context: &create_context(&namespace.name, RequestClass::Foreground, options.deadline),
-            now_ms: engine.runtime.get_unix_time_ms(),
+            now_ms,
+            write_time_ms: now_ms,
             is_ambiguous_retry: backlog.is_ambiguous_retry,
             position: None,
         };

@@ -8,6 +8,7 @@ use coldtier_engine::{
 use coldtier_index::model::{Value, WriteRequest};
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
+use coldtier_storage::backend::Response;
 use coldtier_storage::keys;
 use futures::future::{BoxFuture, join_all};
 
@@ -239,6 +240,14 @@ async fn unapplied_retry_commits_after_a_failover_in_version_2() {
     assert!(upsert_without_key(&fail_over_in_version_2(node).await, 3, 1).await);
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the call applied twice")]
+async fn retry_with_an_unstated_timeout_does_not_repeat_an_untracked_write() {
+    let node = start_with_untracked_writes().await;
+    sleep_seconds(180).await;
+    assert!(!upsert_without_key(&node.fail_over().await, 1, 1).await, "the call applied twice");
+}
+
 async fn check_retry_after_an_untracked_deletion(delay_seconds: u64) {
     let node = start_with_untracked_writes().await;
     node.delete_namespace().await.unwrap();
@@ -252,9 +261,30 @@ async fn retry_does_not_undo_an_untracked_deletion() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the call applied twice")]
 async fn retry_after_three_minutes_does_not_undo_an_untracked_deletion() {
     check_retry_after_an_untracked_deletion(180).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn listed_time_of_a_tombstone_decides_whether_a_retry_is_ambiguous() {
+    for (age_seconds, has_newer_write, expected) in
+        [(30, false, false), (30, true, false), (130, false, true), (130, true, true)]
+    {
+        let node = start_with_untracked_writes().await;
+        node.delete_namespace().await.unwrap();
+        sleep_seconds(150 + age_seconds).await;
+        let modified_at_ms = Some(node.runtime.get_unix_time_ms() - age_seconds as i64 * 1000);
+        node.store.set_handler(move |objects, request| {
+            let mut response = objects.apply_request(request)?;
+            if let Response::Listing { entries, .. } = &mut response {
+                entries.iter_mut().for_each(|entry| entry.modified_at_ms = modified_at_ms);
+            }
+            Ok(response)
+        });
+        let node = node.fail_over().await;
+        assert!(!has_newer_write || upsert_without_key(&node, 2, 0).await);
+        assert_eq!(upsert_without_key(&node, 1, 1).await, expected, "{age_seconds} s");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_engine::{
-    CloneMode, EngineError, OrderRegistration, Preparation, Result, WriteArrival, WriteOptions,
+    CloneMode, EngineError, OrderRegistration, OwnershipError, Preparation, Result, WriteArrival,
+    WriteGuard, WriteOptions, WriteOrigin,
 };
 use coldtier_index::model::{
     AttributeChange, Comparison, DeclaredType, Filter, Predicate, ScalarType, Value, WriteRequest,
@@ -268,15 +269,34 @@ async fn returned_write_does_not_follow_a_newer_one_that_its_former_owner_commit
 
 #[tokio::test(start_paused = true)]
 async fn owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecessor() {
-    assert_late_swap_overtakes_a_returned_write(false).await;
+    assert_late_swap_overtakes_a_returned_write(false, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn swap_of_an_earlier_tenure_does_not_exclude_a_late_swap() {
-    assert_late_swap_overtakes_a_returned_write(true).await;
+    assert_late_swap_overtakes_a_returned_write(true, false).await;
 }
 
-async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool) {
+#[tokio::test(start_paused = true)]
+async fn tenure_that_ends_before_its_first_application_does_not_exclude_a_late_swap() {
+    assert_late_swap_overtakes_a_returned_write(true, true).await;
+}
+
+/// Ends the tenure of a node after a group has read the head.
+struct RevokingGuard(TestNode);
+
+#[async_trait::async_trait]
+impl WriteGuard for RevokingGuard {
+    async fn refresh_state(&self) {
+        self.0.revoke_lease();
+    }
+
+    fn check_write(&self) -> Result<(), OwnershipError> {
+        Ok(())
+    }
+}
+
+async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool, is_revoked: bool) {
     let node = TestNode::start_owner().await;
     let create_write = |id| create_tagged_upsert(id, Value::Null);
     write_in_order(&node, create_write(0), 0).await.unwrap();
@@ -289,10 +309,13 @@ async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool) {
     let late_head = node.store.objects.get_object(&key).unwrap();
     node.store.objects.put_object(&key, base_head);
 
-    let send_older_write = async |node: &TestNode, arrival| {
+    let send_older_write = async |node: &TestNode, arrival, is_revoked| {
         let older = node.engine.register_write(&node.name, arrival);
-        let options =
+        let mut options =
             WriteOptions { position: Some(older.get_position()), ..node.create_options() };
+        if is_revoked {
+            options.guard = Arc::new(RevokingGuard(node.clone()));
+        }
         (node.engine.write_rows(&node.name, create_write(1), options).await, older)
     };
     let node = if has_earlier_tenure { node.activate().await } else { node.fail_over().await };
@@ -300,14 +323,64 @@ async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool) {
         Operation::Put { .. } => Err(BackendError::Refused("status 403".into())),
         _ => objects.apply_request(request),
     });
-    let (result, older) = send_older_write(&node, arrival).await;
+    let (result, older) = send_older_write(&node, arrival, is_revoked).await;
     result.unwrap_err();
     arrival.routed_at = node.engine.check_handover(&older).unwrap();
     node.store.set_handler(|objects, request| objects.apply_request(request));
     node.store.objects.put_object(&key, late_head);
 
-    let (result, _) = send_older_write(&node.fail_over().await, arrival).await;
+    let (result, _) = send_older_write(&node.fail_over().await, arrival, false).await;
     assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+}
+
+struct DisconnectedClient;
+
+#[async_trait::async_trait]
+impl WriteOrigin for DisconnectedClient {
+    async fn confirm_client(&self) -> Result<bool, OwnershipError> {
+        Ok(false)
+    }
+
+    async fn extend_deadline(&self, _: Duration) -> bool {
+        false
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_probes_its_client_if_it_or_an_earlier_one_has_an_uncertain_arrival() {
+    // The other write is registered before the abandoned one, or while that is queued.
+    for (uncertainties_ms, is_queued, is_applied) in [
+        ([1, 1], false, true),
+        ([300, 0], false, false),
+        ([0, 300], false, true),
+        ([0, 1300], false, false),
+        ([0, 300], true, true),
+        ([0, 1300], true, false),
+    ] {
+        let node = TestNode::start_owner().await;
+        write_in_order(&node, create_upsert(0..1), 0).await.unwrap();
+        node.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(1)));
+        let writer = node.clone();
+        tokio::spawn(async move { writer.write_rows(create_upsert(0..1)).await });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let register_other = || {
+            register_write(&node, 1).record_uncertainty(Duration::from_millis(uncertainties_ms[1]))
+        };
+        if !is_queued {
+            register_other();
+        }
+        let abandoned = register_write(&node, 0);
+        abandoned.record_uncertainty(Duration::from_millis(uncertainties_ms[0]));
+        abandoned.set_origin(Arc::new(DisconnectedClient));
+        let options =
+            WriteOptions { position: Some(abandoned.get_position()), ..node.create_options() };
+        let mut write = pin!(node.engine.write_rows(&node.name, create_upsert(1..2), options));
+        if is_queued {
+            timeout(Duration::from_millis(1), &mut write).await.unwrap_err();
+            register_other();
+        }
+        assert_eq!(write.await.is_ok(), is_applied, "{uncertainties_ms:?} {is_queued}");
+    }
 }
 
 /// The rows of an unread request are unknown.

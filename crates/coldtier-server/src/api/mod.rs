@@ -45,9 +45,11 @@ const RETRY_COUNT_HEADER: HeaderName = HeaderName::from_static("x-stainless-retr
 /// The seconds for which the Python SDK and the TypeScript SDK wait for an attempt.
 const READ_TIMEOUT_HEADER: HeaderName = HeaderName::from_static("x-stainless-read-timeout");
 const TIMEOUT_HEADER: HeaderName = HeaderName::from_static("x-stainless-timeout");
+/// Names the SDK.
+const LANGUAGE_HEADER: HeaderName = HeaderName::from_static("x-stainless-lang");
 
 /// The client's headers that a forwarded request must keep.
-pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 8] = [
+pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 9] = [
     header::AUTHORIZATION,
     header::ACCEPT_ENCODING,
     header::CONTENT_ENCODING,
@@ -55,6 +57,7 @@ pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 8] = [
     RETRY_COUNT_HEADER,
     READ_TIMEOUT_HEADER,
     TIMEOUT_HEADER,
+    LANGUAGE_HEADER,
     REQUEST_ID_HEADER,
 ];
 

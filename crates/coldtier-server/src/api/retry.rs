@@ -10,7 +10,10 @@ use axum::response::{IntoResponse, Response};
 use http::{HeaderMap, HeaderValue};
 
 use super::error::{ApiError, ErrorKind};
-use super::{IDEMPOTENCY_KEY_HEADER, READ_TIMEOUT_HEADER, RETRY_COUNT_HEADER, TIMEOUT_HEADER};
+use super::{
+    IDEMPOTENCY_KEY_HEADER, LANGUAGE_HEADER, READ_TIMEOUT_HEADER, RETRY_COUNT_HEADER,
+    TIMEOUT_HEADER,
+};
 
 /// What a write's headers say about its earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,9 @@ pub(super) fn parse_retry_count(headers: &HeaderMap) -> u32 {
 pub(super) fn parse_client_timeout(headers: &HeaderMap) -> Duration {
     let parse_seconds =
         |value: &HeaderValue| Duration::try_from_secs_f64(value.to_str().ok()?.parse().ok()?).ok();
+    // The Python SDK states every finite timeout.
+    let is_unlimited = headers.get(LANGUAGE_HEADER).is_some_and(|language| language == "python");
+    let unstated_timeout = if is_unlimited { Duration::MAX } else { Duration::ZERO };
     (headers.get(READ_TIMEOUT_HEADER).or(headers.get(TIMEOUT_HEADER)))
-        .map_or(Duration::ZERO, |value| parse_seconds(value).unwrap_or(Duration::MAX))
+        .map_or(unstated_timeout, |value| parse_seconds(value).unwrap_or(Duration::MAX))
 }

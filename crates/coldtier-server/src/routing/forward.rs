@@ -74,8 +74,11 @@ pub(super) struct PipelineState {
 pub(super) struct WriteAge {
     pub(super) since_arrival: Duration,
     pub(super) since_routing: Duration,
-    /// That time on the owner's wall clock, as far as the forwarder knows it.
+    /// That time on the owner's wall clock without its steps, as far as the forwarder knows it.
     pub(super) sent_at_ms: i64,
+    /// The largest error of `sent_at_ms`.
+    #[serde(default)]
+    pub(super) uncertainty: Duration,
 }
 
 impl ForwardHeader {

@@ -295,6 +295,9 @@ impl Routing {
         if response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner) {
             return Some(response);
         }
+        if let Some(registration) = registration {
+            self.engine.wait_for_pending_swap(registration, deadline).await;
+        }
         let now = self.runtime.now();
         if registration.is_some_and(|write| now - write.get_arrival_time() >= REROUTED_AGE_MIN) {
             let runtime = self.runtime.clone();
@@ -321,7 +324,13 @@ impl Routing {
                     None => OwnershipError::NotOwner,
                 }
             }
-            Err(error) => error,
+            Err(error) => {
+                if let Some((registration, write)) = registration.zip(header.write) {
+                    let deadline = self.runtime.now() + write.timeout;
+                    self.engine.wait_for_pending_swap(registration, deadline).await;
+                }
+                error
+            }
         };
         let mut refusal = create_refusal(self.cluster.get_map().get_epoch(), convert_error(error));
         if let Some(registration) = registration {

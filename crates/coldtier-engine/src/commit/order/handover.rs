@@ -9,13 +9,16 @@ use super::{
     WriteStage,
 };
 use crate::commit::CommitScope;
-use crate::commit::receipt::get_latest_write_time_ms;
+use crate::commit::receipt::{find_latest_receipt_time_ms, get_latest_write_time_ms};
 use crate::head::Head;
 use crate::{Engine, EngineError, Result, WriteArrival};
 
 /// The next owner ignores commits up to [`REORDERING_TOLERANCE`] after [`WriteArrival::routed_at`], so
 /// newer writes wait this long for a returned one. The rest covers clocks and a group's application.
 const RETURNED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The longest wait of a returned write for a swap. The next tenure waits longer for that swap.
+const SWAP_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the time of the last write of `head`, on the wall clock of the node that committed it.
 pub(super) fn get_write_time_ms(scope: &CommitScope<'_>, head: &Head) -> i64 {
@@ -25,16 +28,28 @@ pub(super) fn get_write_time_ms(scope: &CommitScope<'_>, head: &Head) -> i64 {
     }
 }
 
+/// Returns the lag of that clock for which its node has corrected the receipt of the write. The time of
+/// a tombstone includes it.
+pub(super) fn compute_correction_ms(head: &Head) -> i64 {
+    let times = find_latest_receipt_time_ms(&head.log).zip(head.contents.as_ref());
+    times.map_or(0, |(time_ms, contents)| time_ms.saturating_sub(contents.updated_at_ms).max(0))
+}
+
 impl NamespaceOrder {
     /// Converts the `time_ms` of a write that this order has not tracked to this node's monotonic clock.
-    pub(super) fn estimate_write_time(&self, scope: &CommitScope<'_>, time_ms: i64) -> Instant {
+    pub(super) fn estimate_write_time(
+        &self,
+        scope: &CommitScope<'_>,
+        time_ms: i64,
+        correction_ms: i64,
+    ) -> Instant {
         let (Engine { runtime, ownership, .. }, slot) = (&**scope.engine, scope.namespace.slot);
         let (now, now_ms) = (runtime.now(), runtime.get_unix_time_ms());
         let activated_at = ownership.get_activation_time(slot).unwrap_or(now);
         let local_time = now - Duration::from_millis(now_ms.saturating_sub(time_ms).max(0) as u64);
         // This node may have committed the write itself, before this order was created.
         let may_be_local = activated_at <= local_time && activated_at < self.created_at;
-        let written_at = match ownership.convert_commit_time(slot, time_ms) {
+        let written_at = match ownership.convert_commit_time(slot, time_ms, correction_ms) {
             Some(time) if may_be_local => time.max(local_time),
             time => time.unwrap_or(local_time),
         };
@@ -57,6 +72,24 @@ impl OrderState {
 }
 
 impl Engine {
+    /// Waits for a swap in flight if the next owner could refuse the write with `registration` because of
+    /// it, since [`Self::check_handover`] covers only committed swaps.
+    pub async fn wait_for_pending_swap(&self, registration: &OrderRegistration, deadline: Instant) {
+        let WritePosition { order, key } = &registration.0;
+        let deadline = {
+            let state = order.state.lock();
+            let write = &state.pending[key];
+            if state.applied_at - state.committed_at.max(write.routed_at)
+                <= REORDERING_TOLERANCE / 4
+            {
+                return;
+            }
+            deadline.max(write.extended_deadline).min(self.runtime.now() + SWAP_WAIT_TIMEOUT)
+        };
+        let namespace = self.registry.open_namespace(&order.name);
+        drop(self.runtime.run_until(deadline, namespace.commit_lock.lock()).await);
+    }
+
     /// Fails if this node has applied a newer write that the one with `registration` could undo on
     /// another owner. Otherwise returns the [`WriteArrival::routed_at`] for that owner.
     pub fn check_handover(&self, registration: &OrderRegistration) -> Result<Instant> {
@@ -68,13 +101,10 @@ impl Engine {
         if state.is_overtaken(*key, write) {
             return Err(EngineError::WriteOvertaken(order.name.clone()));
         }
-        if !state.has_swapped_head
-            || state.applied_at <= write.routed_at
-            || state.is_being_overtaken(*key)
-        {
+        if state.committed_at <= write.routed_at || state.is_being_overtaken(*key) {
             return Ok(write.routed_at);
         }
-        let (footprint, routed_at) = (write.footprint.clone(), state.applied_at);
+        let (footprint, routed_at) = (write.footprint.clone(), state.committed_at);
         (state.pending.entry(placeholder.0.key))
             .and_modify(|write| (write.footprint, write.is_returned) = (footprint, true));
         drop(state);

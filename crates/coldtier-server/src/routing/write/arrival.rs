@@ -72,10 +72,12 @@ impl Routing {
 
     pub(super) fn measure_write_age(&self, arrival: WriteArrival, owner: &Member) -> WriteAge {
         let now = self.runtime.now();
+        let (sent_at_ms, uncertainty) = self.cluster.estimate_steady_time_ms(owner);
         WriteAge {
             since_arrival: now - arrival.arrived_at,
             since_routing: now - arrival.routed_at,
-            sent_at_ms: self.cluster.estimate_unix_time_ms(owner),
+            sent_at_ms,
+            uncertainty,
         }
     }
 
@@ -92,7 +94,7 @@ impl Routing {
         };
         let now = self.runtime.now();
         let arrival = write.age.map_or(WriteArrival { arrived_at: now, routed_at: now }, |age| {
-            let transit_ms = self.runtime.get_unix_time_ms().saturating_sub(age.sent_at_ms);
+            let transit_ms = self.cluster.get_steady_time_ms().saturating_sub(age.sent_at_ms);
             let sent_at = now - Duration::from_millis(transit_ms.max(0) as u64);
             WriteArrival {
                 arrived_at: sent_at - age.since_arrival,
@@ -103,6 +105,7 @@ impl Routing {
         if write.requires_confirmation {
             registration.require_confirmation();
         }
+        write.age.inspect(|age| registration.record_uncertainty(age.uncertainty));
         let _pipeline =
             self.register_pipeline(&name, write.forwarder, write.pipeline, arrival).map(Arc::new);
 

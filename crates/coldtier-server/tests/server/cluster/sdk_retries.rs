@@ -172,7 +172,11 @@ async fn retry_is_classified_after_its_receipt_was_displaced() {
 
 #[tokio::test(start_paused = true)]
 async fn retry_with_a_long_timeout_does_not_repeat_a_write_whose_receipt_was_displaced() {
-    for (name, seconds) in [("x-stainless-read-timeout", "300.0"), ("x-stainless-timeout", "300")] {
+    for (name, value) in [
+        ("x-stainless-read-timeout", "300.0"),
+        ("x-stainless-timeout", "300"),
+        ("x-stainless-lang", "python"),
+    ] {
         let mut cluster = start_cluster(FormatVersion::V2).await;
         let clients = [0, 1].map(|index| cluster.create_client(index, NAMESPACE));
         let last_value = 3 * RECEIPT_COUNT_MAX as u64;
@@ -182,13 +186,27 @@ async fn retry_with_a_long_timeout_does_not_repeat_a_write_whose_receipt_was_dis
         cluster.restart_all_nodes().await;
         sleep(Duration::from_secs(300)).await;
         for client in &clients {
-            let request = Request::post("/v2/namespaces/retried").header(name, seconds);
+            let request = Request::post("/v2/namespaces/retried").header(name, value);
             let request = request.header("x-stainless-retry-count", 1);
             let request = request.body(build_upsert(0).to_string().into()).unwrap();
             assert_eq!(client.send_request(request).await.0, 503, "{name}");
             assert_eq!(client.read_value().await, Ok(last_value));
         }
     }
+}
+
+/// A known issue: the request equals the retry of a default client whose first attempt did not apply.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the call applied twice")]
+async fn retry_with_an_unstated_timeout_does_not_repeat_a_write_whose_receipt_was_displaced() {
+    let mut cluster = start_cluster(FormatVersion::V2).await;
+    let client = cluster.create_client(0, NAMESPACE);
+    for value in 0..=3 * RECEIPT_COUNT_MAX as u64 {
+        client.write_value(value).await.unwrap();
+    }
+    cluster.restart_all_nodes().await;
+    sleep(Duration::from_secs(300)).await;
+    client.send_unkeyed_retry(build_upsert(0)).await.expect_err("the call applied twice");
 }
 
 #[tokio::test(start_paused = true)]

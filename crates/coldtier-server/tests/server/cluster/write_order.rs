@@ -297,6 +297,20 @@ async fn new_node_allows_for_the_trailing_clock_of_an_owner_from_before_its_star
     }
 }
 
+/// A known issue: the head does not show which former owner has committed last.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write without a newer one was refused")]
+async fn trailing_clock_does_not_fail_a_write_that_waits_through_two_moves() {
+    let mut cluster = TestCluster::new(0);
+    cluster.start_clocks(0..5);
+    sleep(Duration::from_secs(5)).await;
+    cluster.start_clocks(1..2);
+    cluster.start_nodes(0..4);
+    cluster.wait_until_converged().await;
+    let result = delay_write_until_new_node(&mut cluster, false).await;
+    assert_ne!(result, Err("overloaded".into()), "a write without a newer one was refused");
+}
+
 /// The write also arrives before the origin of the new node's monotonic clock.
 #[tokio::test(start_paused = true)]
 async fn new_node_does_not_judge_an_earlier_commit_by_its_predecessors_clock() {
@@ -431,7 +445,11 @@ async fn unmeasured_clock_does_not_fail_a_write_that_waits_for_a_failover() {
 }
 
 async fn assert_unmeasured_lag_hides_no_write(lag: Duration) {
-    let (mut cluster, names) = start_cluster_with_unmeasured_lag(lag).await;
+    let (cluster, names) = start_cluster_with_unmeasured_lag(lag).await;
+    assert_failover_hides_no_write(cluster, &names).await;
+}
+
+async fn assert_failover_hides_no_write(mut cluster: TestCluster, names: &[String]) {
     let [direct, forwarding] =
         [0, 1].map(|index| Vec::from_iter(names.iter().map(|n| cluster.create_client(index, n))));
     cluster.break_links(1..LARGE_NODE_COUNT, 0..1);
@@ -452,11 +470,36 @@ async fn unmeasured_clock_lag_does_not_hide_a_newer_write_of_a_failed_owner() {
     assert_unmeasured_lag_hides_no_write(Duration::from_secs(8)).await;
 }
 
-/// Without a bound on the lag, every write that waits for such a failover would be refused.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older write was applied last")]
 async fn unmeasured_clock_lag_above_10_seconds_does_not_hide_a_newer_write() {
     assert_unmeasured_lag_hides_no_write(Duration::from_secs(20)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leading_clock_of_the_successor_does_not_add_to_an_unmeasured_lag() {
+    for first_index in [2, 3, 4] {
+        let (cluster, names) = start_cluster_with_unmeasured_lag(Duration::from_secs(8)).await;
+        for index in (first_index..LARGE_NODE_COUNT).step_by(6) {
+            cluster.set_wall_clock_offset(index, Duration::from_secs(8));
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert_failover_hides_no_write(cluster, &names).await;
+    }
+}
+
+/// A known issue: the clocks of the members that the owner observes trail like its own.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the older write was applied last")]
+async fn unmeasured_lag_of_three_neighboring_clocks_does_not_hide_a_newer_write() {
+    let (cluster, names) = start_cluster_with_unmeasured_lag(Duration::ZERO).await;
+    let mut ring = Vec::from_iter(0..LARGE_NODE_COUNT);
+    ring.sort_by_key(|&index| cluster.get_cluster(index).get_incarnation());
+    let successors = ring.into_iter().cycle().skip_while(|&index| index != 0);
+    for index in successors.take(LARGE_NODE_COUNT).skip(3) {
+        cluster.set_wall_clock_offset(index, Duration::from_secs(20));
+    }
+    sleep(Duration::from_secs(130)).await;
+    assert_failover_hides_no_write(cluster, &names).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -614,6 +657,26 @@ async fn deploy_does_not_fail_the_writes_that_wait_behind_a_slow_one() {
     tokio::join!(join_all(writes), drain);
     slow_write.await.unwrap().unwrap();
     assert_eq!(clients[2].read_value().await, Ok(99));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_write_that_is_returned_during_a_swap_commits_on_the_next_owner() {
+    for is_first_swap in [true, false] {
+        let (mut cluster, clients) = start_cluster().await;
+        let namespace = cluster.find_namespace(0);
+        if is_first_swap {
+            cluster.restart_all_nodes().await;
+            assert_eq!(cluster.find_namespace(0), namespace);
+        }
+        let slow_write = start_slow_write(&cluster, &clients[1], 6).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.set_storage_fault(0..1, Some(StorageFault::DelayData(Duration::from_secs(1))));
+        let disjoint_write = start_write(&clients[0], build_file_save(2, "b"));
+        cluster.get_node(0).drain().await;
+        let versions = [disjoint_write.await, slow_write.await]
+            .map(|result| result.unwrap().map(|body| body["snapshot_version"].as_u64()));
+        assert_eq!(versions, [Ok(Some(2)), Ok(Some(3))], "is_first_swap: {is_first_swap}");
+    }
 }
 
 /// Starts a compressed upsert whose `padding_bytes` spaces occupy memory until its commit.
