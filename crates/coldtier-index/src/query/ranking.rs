@@ -114,9 +114,18 @@ async fn find_first_hits(
                 Candidates::read(context, filter)
             )?;
             let rank_rows = |rows: &[_], count| scorer.find_best_hits(rows, count);
-            let hits =
+            let mut hits =
                 candidates.restrict_rows(allowed_rows).find_first_hits(count, rank_rows).await?;
-            order_ties(context, &hits, count, id_source, prefetch_range).await?
+            let has_large_integers = scorer.has_large_integers();
+            if has_large_integers {
+                scorer.rank_by_extended_scores(context, &mut hits).await?;
+            }
+            let mut hits = order_ties(context, &hits, count, id_source, prefetch_range).await?;
+            if has_large_integers {
+                let scores = scorer.score_hits(&hits)?;
+                hits.iter_mut().zip(scores).for_each(|(hit, score)| hit.score = score);
+            }
+            hits
         }
     };
     hits.truncate(count);

@@ -12,6 +12,9 @@ const LOOKUP_COST: usize = 16;
 /// A batch of this many rows is a part of a scan.
 const SCAN_BATCH_ROW_COUNT_MIN: usize = 4096;
 
+/// From this magnitude on, an `f64` stands for several integers.
+pub(super) const LARGE_INTEGER_MIN: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
 /// A type in which scores or sums are computed.
 pub(super) trait Number: Copy {
     /// Converts a stored value, which is null if it is missing.
@@ -43,6 +46,17 @@ impl Number for i128 {
     }
 }
 
+/// The difference between a value and its conversion to `f64`.
+#[derive(Clone, Copy)]
+pub(super) struct Remainder(pub(super) i16);
+
+impl Number for Remainder {
+    fn from_value(value: &Value) -> Self {
+        let integer = i128::from_value(value);
+        Self(if integer == 0 { 0 } else { (integer - f64::from_value(value) as i128) as i16 })
+    }
+}
+
 /// The values of a segment, converted to `T`. It looks values up one by one until that has cost as
 /// much as decoding the whole dictionary, so a few rows of a large segment stay cheap.
 pub(super) struct ValueColumn<T> {
@@ -52,6 +66,8 @@ pub(super) struct ValueColumn<T> {
     lookup_count: AtomicUsize,
     /// The missing value, then the value of each rank.
     values_by_element: OnceLock<Vec<T>>,
+    /// Like `values_by_element`, if an integer reaches [`LARGE_INTEGER_MIN`].
+    remainders_by_element: Option<OnceLock<Vec<Remainder>>>,
 }
 
 impl<T: Number> ValueColumn<T> {
@@ -60,12 +76,31 @@ impl<T: Number> ValueColumn<T> {
         let column = field.get_column();
         let (dictionary, ranks) = futures::try_join!(field.read_dictionary(), column.read_all())?;
         let (lookup_count, values_by_element) = Default::default();
-        Ok(Self { ranks, dictionary, scalar_type, lookup_count, values_by_element })
+        let mut column = Self {
+            ranks,
+            dictionary,
+            scalar_type,
+            lookup_count,
+            values_by_element,
+            remainders_by_element: None,
+        };
+        let term_count = column.dictionary.get_term_count();
+        for element in [term_count.min(1), term_count] {
+            if column.find_value::<i128>(element)?.abs() >= LARGE_INTEGER_MIN as i128 {
+                column.remainders_by_element = Some(OnceLock::new());
+            }
+        }
+        Ok(column)
+    }
+
+    pub(super) fn has_large_integers(&self) -> bool {
+        self.remainders_by_element.is_some()
     }
 
     /// Returns the bytes that the decoded dictionary takes.
     pub(super) fn get_decoded_size(&self) -> usize {
-        self.dictionary.get_term_count() as usize * size_of::<T>()
+        let remainder_size = if self.has_large_integers() { size_of::<Remainder>() } else { 0 };
+        self.dictionary.get_term_count() as usize * (size_of::<T>() + remainder_size)
     }
 
     pub(super) fn has_value(&self, ordinal: u32) -> bool {
@@ -74,6 +109,19 @@ impl<T: Number> ValueColumn<T> {
 
     /// Returns the value of each of `ordinals`.
     pub(super) fn get_values(&self, ordinals: &[u32]) -> Result<Vec<T>> {
+        self.convert_values(&self.values_by_element, ordinals)
+    }
+
+    /// Returns the remainder of each of `ordinals`, or `None` if the column has no large integer.
+    pub(super) fn get_remainders(&self, ordinals: &[u32]) -> Result<Option<Vec<Remainder>>> {
+        self.remainders_by_element.as_ref().map(|c| self.convert_values(c, ordinals)).transpose()
+    }
+
+    fn convert_values<U: Number>(
+        &self,
+        cache: &OnceLock<Vec<U>>,
+        ordinals: &[u32],
+    ) -> Result<Vec<U>> {
         let mut elements = vec![0; ordinals.len()];
         self.ranks.gather_elements(ordinals, &mut elements);
         let term_count = self.dictionary.get_term_count();
@@ -83,35 +131,35 @@ impl<T: Number> ValueColumn<T> {
         }
         let earlier_count = self.lookup_count.fetch_add(ordinals.len(), Ordering::Relaxed);
         if ordinals.len() < SCAN_BATCH_ROW_COUNT_MIN
-            && self.values_by_element.get().is_none()
+            && cache.get().is_none()
             && (earlier_count + ordinals.len()) * LOOKUP_COST < term_count as usize
         {
             return elements.into_iter().map(|element| self.find_value(element)).collect();
         }
-        let values = self.decode_dictionary()?;
+        let values = self.decode_dictionary(cache)?;
         Ok(elements.into_iter().map(|element| values[element as usize]).collect())
     }
 
-    fn find_value(&self, element: u32) -> Result<T> {
+    fn find_value<U: Number>(&self, element: u32) -> Result<U> {
         match element.checked_sub(1) {
             Some(rank) => self.convert_key(&self.dictionary.get_key(rank)?),
-            None => Ok(T::from_value(&Value::Null)),
+            None => Ok(U::from_value(&Value::Null)),
         }
     }
 
-    fn decode_dictionary(&self) -> Result<&[T]> {
-        if let Some(values) = self.values_by_element.get() {
+    fn decode_dictionary<'a, U: Number>(&self, cache: &'a OnceLock<Vec<U>>) -> Result<&'a [U]> {
+        if let Some(values) = cache.get() {
             return Ok(values);
         }
         let mut values = Vec::with_capacity(self.dictionary.get_term_count() as usize + 1);
         values.push(self.find_value(0)?);
         self.dictionary
             .for_each_word_key(|key| self.convert_key(&key).map(|value| values.push(value)))?;
-        Ok(self.values_by_element.get_or_init(|| values))
+        Ok(cache.get_or_init(|| values))
     }
 
     #[inline(always)]
-    fn convert_key(&self, key: &[u8]) -> Result<T> {
-        decode_key(self.scalar_type, key).map(|value| T::from_value(&value))
+    fn convert_key<U: Number>(&self, key: &[u8]) -> Result<U> {
+        decode_key(self.scalar_type, key).map(|value| U::from_value(&value))
     }
 }

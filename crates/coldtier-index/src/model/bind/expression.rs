@@ -360,8 +360,21 @@ impl<'a> ExpressionBinder<'a> {
         }
     }
 
-    /// The origin is a datetime for a datetime attribute, and otherwise a float.
+    fn has_integer_attribute(&self, score: &Score) -> bool {
+        match score {
+            Score::Attribute(name) => {
+                matches!(self.find_score_type(name), Ok(ScalarType::Int | ScalarType::Uint))
+            }
+            _ => score.get_operands().iter().any(|operand| self.has_integer_attribute(operand)),
+        }
+    }
+
+    /// The origin is a datetime for a datetime attribute. An integer stays exact for a score of an
+    /// integer attribute, and any other origin is a float.
     fn bind_origin(&self, score: &Score, origin: &Value) -> Result<Value> {
+        if matches!(origin, Value::Int(_) | Value::Uint(_)) && self.has_integer_attribute(score) {
+            return Ok(origin.clone());
+        }
         let origin_type = match score {
             Score::Attribute(name) if self.find_score_type(name)? == ScalarType::Datetime => {
                 ScalarType::Datetime

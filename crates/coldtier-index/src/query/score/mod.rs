@@ -11,6 +11,7 @@ mod columns;
 mod max_score;
 mod missed_words;
 mod partial_scores;
+mod precision;
 mod weighted_sum;
 
 use std::sync::Arc;
@@ -20,13 +21,14 @@ use futures::future::BoxFuture;
 
 use self::columns::Dependencies;
 pub(super) use self::columns::SharedColumns;
+use self::precision::{ExtendedScore, ScoreValue};
 use self::weighted_sum::WeightedSum;
 use super::context::Context;
 use super::filter::read_matches;
 use super::hits::{Hit, SegmentBatches, request_id_ranks, retain_best_hits};
 use super::memory::split_operands;
 use super::row_set::RowSet;
-use super::value_column::{Number, ValueColumn};
+use super::value_column::{LARGE_INTEGER_MIN, Number, ValueColumn};
 use crate::model::{Curve, Result, Score};
 use crate::plan::{Reader, try_join_all};
 use crate::vector::Simd;
@@ -49,7 +51,7 @@ pub(super) enum Scorer<'a> {
 #[derive(Clone, Copy)]
 pub(super) enum Function {
     Product { weight: f64 },
-    Distance { origin: f64 },
+    Distance { origin: ExtendedScore },
     Saturate(Curve),
     Decay(Curve),
 }
@@ -86,7 +88,7 @@ impl<'a> Scorer<'a> {
                 Score::Max(scores) => return Ok(Self::Max(read_all(scores).await?)),
                 Score::Product(weight, score) => (score, Function::Product { weight: *weight }),
                 Score::Distance(score, origin) => {
-                    (score, Function::Distance { origin: f64::from_value(origin) })
+                    (score, Function::Distance { origin: ExtendedScore::from_value(origin) })
                 }
                 Score::Saturate(score, curve) => (score, Function::Saturate(*curve)),
                 Score::Decay(score, curve) => (score, Function::Decay(*curve)),
@@ -189,22 +191,84 @@ impl<'a> Scorer<'a> {
 
     /// Returns the finite, non-negative score of each of `ordinals`, which ascend.
     fn score_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
-        let scores = self.evaluate_rows(segment_index, ordinals)?;
-        Ok(scores
-            .into_iter()
-            .map(|score| if score > 0.0 { score.min(f64::MAX) } else { 0.0 })
-            .collect())
+        if !self.has_large_integers() {
+            return self.evaluate_final_scores(segment_index, ordinals);
+        }
+        let scores = self.evaluate_final_scores(segment_index, ordinals)?;
+        Ok(scores.into_iter().map(ExtendedScore::round_score).collect())
     }
 
-    fn evaluate_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
+    /// Reports whether `f64` may round an operand, so that the scores need an [`ExtendedScore`].
+    pub(super) fn has_large_integers(&self) -> bool {
+        match self {
+            Self::Weighted(..) => false,
+            Self::Attribute(columns, _) => columns.iter().any(ValueColumn::has_large_integers),
+            Self::Sum(operands) | Self::Max(operands) => {
+                operands.iter().any(Self::has_large_integers)
+            }
+            Self::Function(_, Function::Distance { origin })
+                if origin.round_score().abs() >= LARGE_INTEGER_MIN =>
+            {
+                true
+            }
+            Self::Nullable(operand, _) | Self::Function(operand, _) => operand.has_large_integers(),
+        }
+    }
+
+    /// Sorts `hits` by their descending [`ExtendedScore`], and replaces each score by its dense rank.
+    pub(super) async fn rank_by_extended_scores(
+        &self,
+        context: Context<'_>,
+        hits: &mut [Hit],
+    ) -> Result<()> {
+        context.reserve_hit_memory(hits.len() * 2 * size_of::<(ExtendedScore, Hit)>()).await?;
+        let segments = SegmentBatches::new(hits);
+        let scores = segments
+            .batches
+            .iter()
+            .map(|(index, rows)| self.evaluate_final_scores::<ExtendedScore>(*index, rows));
+        let scores = segments.restore_order(scores.collect::<Result<_>>()?);
+        let mut entries = Vec::from_iter(scores.into_iter().zip(hits.iter().copied()));
+        entries.sort_by(|a, b| b.0.partial_cmp(&a.0).expect("a final score is not NaN"));
+        let groups = entries.chunk_by(|a, b| a.0 == b.0).enumerate();
+        let ranked = groups.flat_map(|(rank, group)| {
+            group.iter().map(move |entry| Hit { score: rank as f64, ..entry.1 })
+        });
+        hits.iter_mut().zip(ranked).for_each(|(hit, ranked)| *hit = ranked);
+        Ok(())
+    }
+
+    fn evaluate_final_scores<T: ScoreValue>(
+        &self,
+        segment_index: usize,
+        ordinals: &[u32],
+    ) -> Result<Vec<T>> {
+        let clamp_score = |score: T| match score.round_score() {
+            f64::INFINITY => f64::MAX.into(),
+            rounded if rounded > 0.0 => score,
+            _ => 0.0.into(),
+        };
+        Ok(self.evaluate_rows(segment_index, ordinals)?.into_iter().map(clamp_score).collect())
+    }
+
+    fn evaluate_rows<T: ScoreValue>(
+        &self,
+        segment_index: usize,
+        ordinals: &[u32],
+    ) -> Result<Vec<T>> {
         let fold_operands = |operands: &[Self]| {
-            let mut totals = vec![0.0; ordinals.len()];
+            let zero = T::from(0.0);
+            let mut totals = vec![zero; ordinals.len()];
             for operand in operands {
-                let scores = operand.evaluate_rows(segment_index, ordinals)?;
+                let scores = operand.evaluate_rows::<T>(segment_index, ordinals)?;
                 let pairs = totals.iter_mut().zip(scores);
                 match self {
-                    Self::Max(_) => pairs.for_each(|(total, score)| *total = score.max(*total)),
-                    _ => pairs.for_each(|(total, s)| *total += if s.is_nan() { 0.0 } else { s }),
+                    Self::Max(_) => {
+                        pairs.for_each(|(total, s)| *total = if s > *total { s } else { *total })
+                    }
+                    _ => pairs.for_each(|(total, s)| {
+                        *total = total.add_score(if s.round_score().is_nan() { zero } else { s })
+                    }),
                 }
             }
             Ok(totals)
@@ -212,17 +276,26 @@ impl<'a> Scorer<'a> {
         match self {
             Self::Weighted(sum, reader) => {
                 reader.check_cancellation()?;
-                sum.score_rows(segment_index, ordinals)
+                Ok(sum.score_rows(segment_index, ordinals)?.into_iter().map(T::from).collect())
             }
             Self::Attribute(columns, reader) => {
                 reader.check_cancellation()?;
-                columns[segment_index].get_values(ordinals)
+                let values = columns[segment_index].get_values(ordinals)?.into_iter();
+                if T::HAS_REMAINDER
+                    && let Some(remainders) = columns[segment_index].get_remainders(ordinals)?
+                {
+                    let pairs = values.zip(remainders);
+                    return Ok(pairs.map(|(value, r)| T::from_parts(value, r.0.into())).collect());
+                }
+                Ok(values.map(T::from).collect())
             }
             Self::Nullable(operand, dependencies) => {
-                let mut scores = operand.evaluate_rows(segment_index, ordinals)?;
+                let mut scores = operand.evaluate_rows::<T>(segment_index, ordinals)?;
                 for (score, &ordinal) in scores.iter_mut().zip(ordinals) {
-                    if *score == 0.0 && !dependencies.has_any_value(segment_index, ordinal) {
-                        *score = f64::NAN;
+                    if score.round_score() == 0.0
+                        && !dependencies.has_any_value(segment_index, ordinal)
+                    {
+                        *score = f64::NAN.into();
                     }
                 }
                 Ok(scores)
@@ -238,30 +311,30 @@ impl<'a> Scorer<'a> {
 }
 
 impl Function {
-    fn apply_to(self, scores: &mut [f64]) {
+    fn apply_to<T: ScoreValue>(self, scores: &mut [T]) {
         // The curves treat a negative operand as 0. `clamp` preserves NaN.
-        let clamp = |score: f64| score.clamp(0.0, f64::INFINITY).abs();
+        let clamp = |score: T| score.round_score().clamp(0.0, f64::INFINITY).abs();
         let exponent = match self {
-            Self::Product { weight } => return map_scores(scores, |score| weight * score),
-            Self::Distance { origin } => return map_scores(scores, |score| (score - origin).abs()),
+            Self::Product { weight } => return map_scores(scores, |s| s.multiply_score(weight)),
+            Self::Distance { origin } => return map_scores(scores, |s| s.compute_distance(origin)),
             Self::Saturate(Curve { midpoint, exponent }) => {
-                map_scores(scores, |score| midpoint / clamp(score));
+                map_scores(scores, |score| (midpoint / clamp(score)).into());
                 exponent
             }
             Self::Decay(Curve { midpoint, exponent }) => {
-                map_scores(scores, |score| clamp(score) / midpoint);
+                map_scores(scores, |score| (clamp(score) / midpoint).into());
                 exponent
             }
         };
         // The default exponent is 1, for which `powf` is exact but slow.
         if exponent != 1.0 {
-            map_scores(scores, |ratio| ratio.powf(exponent));
+            map_scores(scores, |ratio| ratio.round_score().powf(exponent).into());
         }
-        map_scores(scores, |power| 1.0 / (1.0 + power));
+        map_scores(scores, |power| (1.0 / (1.0 + power.round_score())).into());
     }
 }
 
-fn map_scores(scores: &mut [f64], function: impl Fn(f64) -> f64) {
+fn map_scores<T: Copy>(scores: &mut [T], function: impl Fn(T) -> T) {
     Simd::detect().vectorize(
         #[inline(always)]
         || scores.iter_mut().for_each(|score| *score = function(*score)),

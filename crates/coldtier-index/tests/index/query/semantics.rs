@@ -259,3 +259,46 @@ fn subnormal_scores_are_ranked() {
         assert_ids(&namespace, create_query(Ranking::Score(score), None), &expected);
     }
 }
+
+#[test]
+fn scores_of_large_integers_are_exact() {
+    for base in [1_800_000_000_000_000_001, i64::MAX - 9, 1 << 53] {
+        let documents = create_documents("size", [1, 7, 0, 7, 4, 2].map(|n| Value::Int(base + n)));
+        let mut namespace = create_namespace(&documents[3..], &[]);
+        namespace.add_segment(&documents[..3], &[], false);
+        let size = || Score::Attribute("size".into());
+        let distance = Score::Distance(size().into(), Value::Int(base + 4));
+        let curve = Curve { midpoint: 1.0, exponent: 1.0 };
+        let filter =
+            create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(base + 1)));
+        let bonus = Score::Product(1.5, Score::Filter(filter).into());
+        for (score, expected) in [
+            (size(), &[1, 3, 4, 5, 0, 2][..]),
+            (Score::Product(0.1, size().into()), &[1, 3, 4, 5, 0, 2]),
+            (Score::Max(vec![bonus.clone(), size()]), &[1, 3, 4, 5, 0, 2]),
+            (Score::Sum(vec![size(), bonus]), &[1, 3, 4, 0, 5, 2]),
+            (Score::Distance(size().into(), Value::Uint(u64::MAX)), &[2, 0, 5, 4, 1, 3]),
+            (distance.clone(), &[2, 0, 1, 3, 5]),
+            (Score::Decay(distance.clone().into(), curve), &[4, 5, 0, 1, 3, 2]),
+        ] {
+            let query = create_query(Ranking::Score(score), None);
+            assert_ids(&namespace, query.clone(), expected);
+            for (offset, &id) in expected.iter().enumerate() {
+                assert_ids(&namespace, RowQuery { offset, limit: 1, ..query.clone() }, &[id]);
+            }
+        }
+        for (score, expected) in [(distance, 4.0), (size(), (base + 7) as f64)] {
+            let rows = namespace.query_rows(create_query(Ranking::Score(score), None)).unwrap();
+            assert_eq!(rows[0].score, Some(expected));
+        }
+    }
+}
+
+#[test]
+fn distances_from_a_large_origin_are_ordered_exactly() {
+    for (values, origin) in [([2, 1, 3], 1 << 62), ([2, 1, 3].map(|n| i64::MIN + n), 0)] {
+        let namespace = create_namespace(&create_documents("size", values.map(Value::Int)), &[]);
+        let score = Score::Distance(Score::Attribute("size".into()).into(), Value::Int(origin));
+        assert_ids(&namespace, create_query(Ranking::Score(score), None), &[1, 0, 2]);
+    }
+}
