@@ -11,7 +11,7 @@ use crate::model::{
     Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, Result, TextQuery, Value,
 };
 use crate::plan::Reader;
-use crate::text::{Prefix, Revision, Tokenizer, locate_slice};
+use crate::text::{Prefix, Revision, Tokenizer, locate_slice, revise_operand};
 
 /// The characters after which the sentence splitter looks ahead.
 const FULL_STOPS: [char; 4] = ['.', '\u{2024}', '\u{FE52}', '\u{FF0E}'];
@@ -51,16 +51,29 @@ impl<'a> Highlighter<'a> {
         queries: &[&TextQuery],
         options: &FullTextOptions,
     ) -> Self {
+        let queries = &Vec::from_iter(queries.iter().map(|q| revise_operand(options, q, true)));
         let revision = Revision::find(options);
         // The next revision of `code` only adds tokens.
         let tokenizer = revision.as_ref().map_or(options.tokenizer, |r| r.options.tokenizer);
-        let options = &FullTextOptions { tokenizer, ..options.clone() };
+        let create_tokenizer = |tokenizer, language| {
+            Tokenizer::new(&FullTextOptions { tokenizer, language, ..options.clone() })
+        };
+        let create_matcher = |language| {
+            let mut matcher = TokenMatcher::new(create_tokenizer(tokenizer, language), queries);
+            // The prefix of `$i#` is `$i` in `code_v2`, but `i#` in the next revision.
+            if tokenizer != options.tokenizer {
+                let indexed =
+                    TokenMatcher::new(create_tokenizer(options.tokenizer, language), queries);
+                matcher.prefixes.extend(indexed.prefixes);
+            }
+            matcher
+        };
         let revision = revision.filter(Revision::changes_case);
         Self {
             highlight,
-            text_tokenizer: Tokenizer::new(options).without_length_limit(),
-            stored: TokenMatcher::new(Tokenizer::new(options), queries),
-            revised: revision.map(|revision| TokenMatcher::new(revision.revised, queries)),
+            text_tokenizer: create_tokenizer(tokenizer, options.language).without_length_limit(),
+            stored: create_matcher(options.language),
+            revised: revision.map(|revision| create_matcher(revision.options.language)),
         }
     }
 
@@ -150,9 +163,9 @@ impl<'a> Highlighter<'a> {
 }
 
 impl TokenMatcher {
-    fn new(tokenizer: Tokenizer, queries: &[&TextQuery]) -> Self {
+    fn new(tokenizer: Tokenizer, queries: &[TextQuery]) -> Self {
         let (mut tokens, mut prefixes) = (BTreeSet::new(), Vec::new());
-        let tokenize = |query: &&TextQuery| QueryTokens::new(&tokenizer, query);
+        let tokenize = |query: &TextQuery| QueryTokens::new(&tokenizer, query);
         for QueryTokens { exact, prefix } in queries.iter().map(tokenize) {
             tokens.extend(exact);
             prefixes.extend(prefix);

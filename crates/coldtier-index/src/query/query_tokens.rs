@@ -32,7 +32,12 @@ pub(super) fn find_prefix<'a>(
     tokenizer: &Tokenizer,
     query: &'a TextQuery,
 ) -> Option<(&'a str, Prefix)> {
-    let texts = query.last_as_prefix.then(|| query.input.get_texts())?;
-    let word = texts.iter().rev().find_map(|text| tokenizer.find_last_word(text))?;
+    let word = find_prefix_word(tokenizer, query)?;
     Some((word, Prefix::new(tokenizer, word)?))
+}
+
+/// Returns the slice of `query` that is its prefix, even if `tokenizer` drops it.
+pub(super) fn find_prefix_word<'a>(tokenizer: &Tokenizer, query: &'a TextQuery) -> Option<&'a str> {
+    let texts = query.last_as_prefix.then(|| query.input.get_texts())?;
+    texts.iter().rev().find_map(|text| tokenizer.find_last_word(text))
 }

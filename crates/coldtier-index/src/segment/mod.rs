@@ -60,4 +60,6 @@ pub use snapshot::{LiveSegment, Snapshot};
 pub use term_block::Term;
 pub(crate) use token_pairs::CommonTokens;
 pub use version::FormatVersion;
-pub(crate) use word_keys::{encode_stop_part_key, encode_unstemmed_word_key};
+pub(crate) use word_keys::{
+    encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key,
+};

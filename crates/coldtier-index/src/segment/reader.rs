@@ -1,9 +1,11 @@
 //! An opened segment.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::FormatVersion;
 use super::encoding::create_corruption_error;
@@ -16,6 +18,7 @@ use super::row::Row;
 use super::row_block::{BlockOffsets, RowSection};
 use super::term_block::Term;
 use super::token_pairs::CommonTokens;
+use super::word_keys::OmittedWordScan;
 use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Schema};
 use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::vector::VectorIndex;
@@ -32,6 +35,7 @@ pub struct Segment {
     pub(super) root: Root,
     vector_indexes: Vec<(AttributeId, VectorIndex)>,
     location: DataLocation,
+    omitted_word_scans: Mutex<BTreeMap<AttributeId, OmittedWordScan>>,
 }
 
 impl fmt::Debug for Segment {
@@ -57,7 +61,13 @@ impl Segment {
                 ));
             }
         }
-        let segment = Self { root_length, root, vector_indexes, location };
+        let segment = Self {
+            root_length,
+            root,
+            vector_indexes,
+            location,
+            omitted_word_scans: Mutex::default(),
+        };
         if let DataLocation::Inline(data) = &segment.location
             && data.len() as u64 != segment.get_data_length()
         {
@@ -186,6 +196,15 @@ impl Segment {
     /// Reports whether the text fields have the [keys](super::word_keys) of stop words and unstemmed words.
     pub(crate) fn has_word_keys(&self) -> bool {
         self.root.version >= FormatVersion::V3
+    }
+
+    pub(crate) fn lock_omitted_word_scan(
+        &self,
+        attribute_id: AttributeId,
+    ) -> MappedMutexGuard<'_, OmittedWordScan> {
+        MutexGuard::map(self.omitted_word_scans.lock(), |scans| {
+            scans.entry(attribute_id).or_default()
+        })
     }
 
     /// Returns the index of a vector column, or `None` if no row has the attribute.

@@ -6,6 +6,7 @@
 mod code;
 mod identifiers;
 mod language;
+mod operands;
 mod prefix;
 mod revisions;
 mod search;
@@ -20,6 +21,7 @@ use std::ops::Range;
 use rust_stemmers::Stemmer;
 
 pub(crate) use self::code::Symbols;
+pub(crate) use self::operands::revise_operand;
 pub(crate) use self::prefix::Prefix;
 pub(crate) use self::revisions::{Revision, WordVariants};
 pub use self::stemming::is_stemming;
@@ -172,6 +174,10 @@ impl Tokenizer {
             return Cow::Borrowed("");
         }
         self.stem_and_fold(token)
+    }
+
+    fn is_stop_word(&self, raw: &str) -> bool {
+        self.stopwords.is_some_and(|stopwords| stopwords.contains(&*self.convert_case(raw)))
     }
 
     fn stem_and_fold<'a>(&self, token: &'a str) -> Cow<'a, str> {

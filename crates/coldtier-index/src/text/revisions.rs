@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Prefix, Tokenizer, code::LEADING_SYMBOLS};
-use crate::model::{FullTextOptions, Language, TokenizerKind};
+use crate::model::{FullTextOptions, Language, TokenizerKind, Value};
 
 /// The last letters of a Turkish stem that change before a suffix.
 const ALTERNATING_CONSONANTS: [char; 4] = ['p', 'ç', 't', 'k'];
@@ -19,6 +19,7 @@ pub(crate) struct Revision {
 }
 
 /// The other keys under which an index may have a word.
+#[derive(Default)]
 pub(crate) struct WordVariants {
     /// The revised token of the word.
     pub(crate) token: String,
@@ -27,6 +28,8 @@ pub(crate) struct WordVariants {
     pub(crate) prefixes: BTreeSet<String>,
     /// Those of `prefixes` that are spellings of a word that is itself a prefix.
     open_prefixes: BTreeSet<String>,
+    /// The starts of the [omitted words](Revision::for_each_omitted_word) that may match.
+    pub(crate) omitted_prefixes: BTreeSet<String>,
     /// Whether the word exceeds `max_token_length` in capitals, so that any row may have it without a key.
     pub(crate) may_lack_key: bool,
 }
@@ -58,6 +61,55 @@ impl Revision {
         word.trim_end_matches(['+', '#']).len() == 1
             && !self.changes_case()
             && !self.options.remove_stopwords
+    }
+
+    /// Calls `emit` with the revised token and the unstemmed form of each word that the stored tokenizer
+    /// drops only for its capitals, as overlong or as a stop word.
+    pub(crate) fn for_each_omitted_word(&self, value: &Value, mut emit: impl FnMut(&str)) {
+        let has_capitals = |text: &str| text.contains('I') || text.contains('İ');
+        for element in value.get_elements() {
+            if let Value::String(text) = element
+                && self.changes_case()
+                && has_capitals(text)
+            {
+                self.revised.split_text(text, |word, _| {
+                    if has_capitals(word)
+                        && self.stored.convert_token(word).is_none()
+                        && let Some(token) = self.revised.convert_token(word)
+                    {
+                        emit(&token);
+                        self.revised.find_unstemmed_word(&token, word).iter().for_each(|w| emit(w));
+                    }
+                });
+            }
+        }
+    }
+
+    pub(crate) fn has_omitted_word(&self, value: &Value) -> bool {
+        let mut has_word = false;
+        self.for_each_omitted_word(value, |_| has_word = true);
+        has_word
+    }
+
+    /// Returns the revised options with a `max_token_length` that keeps each indexed word of `texts`,
+    /// although `ı` has one byte more than `i`. Returns `None` if no such length exists.
+    pub(crate) fn fit_token_length(&self, texts: &[String]) -> Option<FullTextOptions> {
+        let unlimited = Tokenizer::new(&self.options).without_length_limit();
+        let mut length = self.revised.max_token_length;
+        for text in texts.iter().filter(|_| self.changes_case()) {
+            self.stored.for_each_token_with_source(text, |_, word| {
+                length = length.max(unlimited.convert_token(word).map_or(0, |token| token.len()));
+            });
+        }
+        Some(FullTextOptions { max_token_length: length.try_into().ok()?, ..self.options.clone() })
+    }
+
+    /// Returns the keys that the index has for stop words with capitals.
+    pub(crate) fn list_stop_word_variants(&self) -> Option<WordVariants> {
+        let words = self.revised.stopwords.filter(|_| self.changes_case())?;
+        let spellings = words.iter().flat_map(|word| self.list_spellings(word));
+        let keys = spellings.filter_map(|spelling| self.stored.convert_token(&spelling)).collect();
+        Some(WordVariants { keys, ..WordVariants::default() })
     }
 
     /// Returns `None` if the index has every occurrence of `word` under its token.
@@ -97,7 +149,7 @@ impl Revision {
         let mut prefixes = open_prefixes.clone();
         if self.changes_case() && stored.stemmer.is_some() {
             let start = token.strip_suffix(ALTERNATING_CONSONANTS);
-            if start == Some("i") {
+            if token.starts_with('i') {
                 // The stemmer takes the dot of `İ` for a consonant, and so reduces `İti` to one letter.
                 short_stems.insert(stored.normalize_word("İ").into_owned());
             }
@@ -119,13 +171,18 @@ impl Revision {
         let capitals = lowercase.replace('i', "İ");
         let may_lack_key =
             self.changes_case() && stored.normalize_word(&capitals).len() > stored.max_token_length;
-        (keys.len() + prefixes.len() > 0 || may_lack_key).then_some(WordVariants {
-            token,
-            keys,
-            prefixes,
-            open_prefixes,
-            may_lack_key,
-        })
+        let mut omitted_prefixes = BTreeSet::new();
+        if self.changes_case()
+            && (is_prefix
+                || stored.stemmer.is_some()
+                || spellings.iter().any(|s| stored.is_stop_word(s)))
+        {
+            omitted_prefixes.insert(token.clone());
+            omitted_prefixes.extend(is_prefix.then(|| revised.normalize_word(word).into_owned()));
+        }
+        (keys.len() + prefixes.len() + omitted_prefixes.len() > 0 || may_lack_key).then_some(
+            WordVariants { token, keys, prefixes, open_prefixes, omitted_prefixes, may_lack_key },
+        )
     }
 
     /// Returns the start of the lowercase `word` whose spellings [`Self::list_spellings`] lists in full.

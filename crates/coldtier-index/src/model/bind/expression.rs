@@ -15,6 +15,7 @@ use crate::model::{
     Ranking, Result, ScalarType, Schema, Score, TextInput, TextQuery, TokenizerKind, Value,
     ValueType, quote_text,
 };
+use crate::text::revise_operand;
 
 pub(super) fn find_attribute<'a>(schema: &'a Schema, name: &str) -> Result<&'a Attribute> {
     match schema.attributes.get(name) {
@@ -130,8 +131,8 @@ impl<'a> ExpressionBinder<'a> {
         self.bind_operator(|binder| {
             Ok(match score {
                 Score::Bm25(name, query) => {
-                    binder.check_text_query("rank_by", name, query)?;
-                    score.clone()
+                    let options = binder.check_text_query("rank_by", name, query)?;
+                    Score::Bm25(name.clone(), revise_operand(options, query, true))
                 }
                 Score::Sum(scores) => Score::Sum(binder.bind_scores(scores)?),
                 Score::Max(scores) => Score::Max(binder.bind_scores(scores)?),
@@ -288,25 +289,41 @@ impl<'a> ExpressionBinder<'a> {
                     reject!("Regex requires \"regex\": true in the attribute's schema");
                 }
             }
-            Predicate::ContainsAllTokens(query)
-            | Predicate::ContainsAnyToken(query)
-            | Predicate::ContainsTokenSequence(query) => {
-                let options = self.check_text_query("filters", name, query)?;
-                let is_write = self.usage != FilterUsage::Query;
-                // Without a token, `ContainsAnyToken` matches fewer rows, and the others match more.
-                if is_write
-                    || self.is_negated
-                    || !matches!(predicate, Predicate::ContainsAnyToken(_))
-                {
-                    let is_sequence = matches!(predicate, Predicate::ContainsTokenSequence(_));
-                    check_token_lengths(options, query, is_sequence)?;
-                }
-                if is_write {
-                    check_token_presence(options, query)?;
-                }
+            Predicate::ContainsAllTokens(query) => {
+                return self.bind_tokens(name, predicate, query).map(Predicate::ContainsAllTokens);
+            }
+            Predicate::ContainsAnyToken(query) => {
+                return self.bind_tokens(name, predicate, query).map(Predicate::ContainsAnyToken);
+            }
+            Predicate::ContainsTokenSequence(query) => {
+                return self
+                    .bind_tokens(name, predicate, query)
+                    .map(Predicate::ContainsTokenSequence);
             }
         }
         Ok(predicate.clone())
+    }
+
+    /// Binds `query`, which is the operand of `predicate`.
+    fn bind_tokens(
+        &self,
+        name: &str,
+        predicate: &Predicate,
+        query: &TextQuery,
+    ) -> Result<TextQuery> {
+        let options = self.check_text_query("filters", name, query)?;
+        let is_disjunction = matches!(predicate, Predicate::ContainsAnyToken(_));
+        let query = revise_operand(options, query, is_disjunction);
+        let is_write = self.usage != FilterUsage::Query;
+        // Without a token, `ContainsAnyToken` matches fewer rows, and the others match more.
+        if is_write || self.is_negated || !is_disjunction {
+            let is_sequence = matches!(predicate, Predicate::ContainsTokenSequence(_));
+            check_token_lengths(options, &query, is_sequence)?;
+        }
+        if is_write {
+            check_token_presence(options, &query)?;
+        }
+        Ok(query)
     }
 
     fn check_reference(&self, name: &str, new_name: &str) -> Result<()> {

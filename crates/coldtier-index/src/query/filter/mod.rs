@@ -3,6 +3,7 @@
 mod bounds;
 mod candidates;
 mod key_filter;
+mod omitted_words;
 mod pattern;
 mod prefix;
 mod revised;

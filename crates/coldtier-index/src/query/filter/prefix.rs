@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::bounds::{Bounds, Check, IndexResult};
 use super::revised::compile_with_revision;
+use super::tokens::TokenMode;
 use super::values::{read_key_rows, scan_key_rows};
 use super::{Candidates, CompiledFilter};
 use crate::model::{FullTextOptions, Result, Value};
@@ -35,13 +36,12 @@ pub(in crate::query) async fn read_prefix_rows(
     attribute: AttributeRef<'_>,
     prefix: &str,
 ) -> Result<Vec<RowSet>> {
-    let filter =
-        compile_with_revision(attribute, &[], Some(prefix), |options| {
-            match Prefix::new(&Tokenizer::new(options), prefix) {
-                Some(prefix) => compile_prefix(attribute, options, prefix),
-                None => CompiledFilter::Or(Vec::new()),
-            }
-        })?;
+    let filter = compile_with_revision(attribute, &[], Some(prefix), TokenMode::Any, |options| {
+        match Prefix::new(&Tokenizer::new(options), prefix) {
+            Some(prefix) => compile_prefix(attribute, options, prefix),
+            None => CompiledFilter::Or(Vec::new()),
+        }
+    })?;
     let candidates = Candidates::read_compiled(context, filter).await?;
     candidates.without_whole_rows().into_matches().await
 }

@@ -4,20 +4,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::bounds::{Check, IndexResult};
+use super::omitted_words::scan_omitted_words;
 use super::prefix::PrefixCondition;
-use super::tokens::{STRING_OVERHEAD_BYTES, TokenCondition};
+use super::tokens::{STRING_OVERHEAD_BYTES, TokenCondition, TokenMode};
 use super::values::read_key_rows;
 use super::{CompiledFilter, try_any};
 use crate::model::{FullTextOptions, Result, Value};
 use crate::plan::{Reader, try_join_all};
 use crate::query::context::AttributeRef;
 use crate::query::row_set::RowSet;
-use crate::segment::{Field, KeyRange, Segment};
+use crate::segment::{KeyRange, Segment, encode_omitted_word_key};
 use crate::text::{Revision, WordVariants};
 
 /// A token filter with the revised tokenizer, for the rows that have a variant of one of its words.
 pub(in crate::query) struct RevisedCondition {
-    revision: Revision,
+    revision: Arc<Revision>,
     variants: Vec<WordVariants>,
     filter: ValueFilter,
     pub(super) memory_size: usize,
@@ -54,45 +55,79 @@ impl ValueFilter {
 }
 
 /// Returns the result of `compile` for the options of `attribute`, or for their revision.
-/// `texts` and `prefix` are the operand.
+/// `texts` and `prefix` are the operand, of which the tokenizer may drop `prefix`.
 pub(super) fn compile_with_revision<'a>(
     attribute: AttributeRef<'a>,
     texts: &[String],
     prefix: Option<&str>,
+    mode: TokenMode,
     compile: impl Fn(&FullTextOptions) -> CompiledFilter<'a>,
 ) -> Result<CompiledFilter<'a>> {
     let options = attribute.get_text_options()?;
     let stored = compile(options);
-    let Some(revision) = Revision::find(options) else {
+    let Some(revision) = Revision::find(options).map(Arc::new) else {
+        return Ok(stored);
+    };
+    // Without one of its words, the revised filter would match too many rows.
+    let Some(revised_options) =
+        revision.fit_token_length(if mode == TokenMode::Any { &[] } else { texts })
+    else {
         return Ok(stored);
     };
     let mut words = BTreeSet::from_iter(prefix.map(|word| (word.to_owned(), true)));
+    let mut has_two_symbols = false;
     for text in texts {
         revision
             .revised
             .for_each_token_with_source(text, |_, word| _ = words.insert((word.to_owned(), false)));
+        revision
+            .revised
+            .for_each_identifier(text, |_, symbols| has_two_symbols |= !symbols.contains(&""));
     }
-    words.retain(|(word, _)| !revision.is_found_by_identifier(word));
+    // The tokens of both symbols suffice even if they come from two identifiers.
+    if mode == TokenMode::Any || !has_two_symbols {
+        words.retain(|(word, _)| !revision.is_found_by_identifier(word));
+    }
     let variants =
         words.iter().filter_map(|(word, is_prefix)| revision.list_variants(word, *is_prefix));
     let variants = Vec::from_iter(variants);
-    if variants.is_empty() {
-        return Ok(stored);
+    let compile_revised = |variants: Vec<WordVariants>, requires_words: bool| {
+        let revised = compile(&revised_options);
+        let strings = variants
+            .iter()
+            .flat_map(|w| w.keys.iter().chain(&w.prefixes).chain(&w.omitted_prefixes));
+        let memory_size = revised.estimate_token_memory()
+            + strings
+                .map(|text| size_of::<WordVariants>() + STRING_OVERHEAD_BYTES + text.len())
+                .sum::<usize>();
+        let (revision, filter) = (revision.clone(), ValueFilter::new(revised));
+        let condition = RevisedCondition { revision, variants, filter, memory_size };
+        let filter = CompiledFilter::Revised(attribute, Arc::new(condition));
+        match requires_words.then(|| TokenCondition::from_words(options, texts, prefix)).flatten() {
+            Some(words) => {
+                CompiledFilter::And(vec![filter, CompiledFilter::Tokens(attribute, words.into())])
+            }
+            None => filter,
+        }
+    };
+    let mut filters = vec![stored];
+    if !variants.is_empty() {
+        // The revisions of `code` have the same words.
+        filters.push(compile_revised(variants, mode != TokenMode::Any && !revision.changes_case()));
     }
-    let revised = compile(&revision.options);
-    let strings = variants.iter().flat_map(|word| word.keys.iter().chain(&word.prefixes));
-    let memory_size = revised.estimate_token_memory()
-        + strings
-            .map(|text| size_of::<WordVariants>() + STRING_OVERHEAD_BYTES + text.len())
-            .sum::<usize>();
-    let condition =
-        RevisedCondition { revision, variants, filter: ValueFilter::new(revised), memory_size };
-    Ok(CompiledFilter::Or(vec![stored, CompiledFilter::Revised(attribute, Arc::new(condition))]))
+    // A stop word with a capital separates its neighbors only in the index.
+    if (mode == TokenMode::Sequence || mode == TokenMode::All && options.tokenizer.is_code())
+        && let Some(stop_words) = revision.list_stop_word_variants()
+    {
+        filters.push(compile_revised(vec![stop_words], true));
+    }
+    Ok(if filters.len() == 1 { filters.remove(0) } else { CompiledFilter::Or(filters) })
 }
 
 impl RevisedCondition {
     pub(super) fn matches_value(&self, reader: &Reader, value: &Value) -> Result<bool> {
-        let mut has_variant = self.variants.iter().any(|word| word.may_lack_key);
+        let mut has_variant = self.variants.iter().any(|word| word.may_lack_key)
+            || self.revision.has_omitted_word(value);
         self.revision.stored.for_each_value_token(value, |key| {
             has_variant =
                 has_variant || self.variants.iter().any(|word| self.revision.is_variant(word, key));
@@ -105,15 +140,15 @@ impl RevisedCondition {
         self.filter.matches_value(reader, value)
     }
 
-    /// Takes at most one round.
+    /// Takes the rounds of [`read_variant_rows`].
     pub(super) async fn read_index(
         self: &Arc<Self>,
         attribute: AttributeRef<'_>,
         reader: &Reader,
         segment: &Segment,
     ) -> Result<IndexResult> {
-        let field = attribute.open_text_field(segment, reader)?;
-        let rows = read_variant_rows(field, &self.revision, &self.variants, segment).await?;
+        let rows =
+            read_variant_rows(attribute, reader, &self.revision, &self.variants, segment).await?;
         if rows.count_rows() == 0 {
             return Ok(IndexResult::Exact(rows));
         }
@@ -124,14 +159,17 @@ impl RevisedCondition {
     }
 }
 
-/// Returns the rows that may have one of `variants`, in at most one round.
+/// Returns the rows that may have one of `variants`, in at most one round. Only the first search for
+/// omitted words in a segment without word keys takes further ones.
 pub(in crate::query) async fn read_variant_rows(
-    field: Field<'_>,
+    attribute: AttributeRef<'_>,
+    reader: &Reader,
     revision: &Revision,
     variants: &[WordVariants],
     segment: &Segment,
 ) -> Result<RowSet> {
-    segment.request_row_index(field.get_reader());
+    let field = attribute.open_text_field(segment, reader)?;
+    segment.request_row_index(reader);
     if variants.iter().any(|word| word.may_lack_key) {
         return Ok(RowSet::create_full(segment.get_row_count()));
     }
@@ -139,11 +177,16 @@ pub(in crate::query) async fn read_variant_rows(
     let (mut keys, mut scans) = (Vec::new(), Vec::new());
     for word in variants {
         keys.extend(&word.keys);
-        for prefix in &word.prefixes {
+        let starts = word.prefixes.iter().map(|prefix| (prefix.as_bytes().to_vec(), false));
+        let omitted = word.omitted_prefixes.iter().filter(|_| segment.has_word_keys());
+        for (start, is_omitted) in starts.chain(omitted.map(|p| (encode_omitted_word_key(p), true)))
+        {
             scans.push(async move {
-                let range = KeyRange::from_prefix(prefix.as_bytes());
+                let range = KeyRange::from_prefix(&start);
                 let scan = field.scan_terms(&range, |key, term| {
-                    match str::from_utf8(key).is_ok_and(|key| revision.is_variant(word, key)) {
+                    match is_omitted
+                        || str::from_utf8(key).is_ok_and(|key| revision.is_variant(word, key))
+                    {
                         true => scanned_rows.lock().insert_postings(&term.postings),
                         false => Ok(()),
                     }
@@ -152,9 +195,18 @@ pub(in crate::query) async fn read_variant_rows(
             });
         }
     }
-    let (rows, _) = futures::try_join!(
+    let scan_text = async {
+        if segment.has_word_keys() || variants.iter().all(|word| word.omitted_prefixes.is_empty()) {
+            return Ok(Vec::new());
+        }
+        Box::pin(scan_omitted_words(reader, segment, attribute.get_definition()?.id, revision))
+            .await
+    };
+    let (mut rows, _, omitted_rows) = futures::try_join!(
         read_key_rows(field, &keys, segment.get_row_count()),
-        try_join_all(scans)
+        try_join_all(scans),
+        scan_text
     )?;
+    rows.insert_rows(&omitted_rows);
     Ok(rows.into_union(&scanned_rows.lock()))
 }

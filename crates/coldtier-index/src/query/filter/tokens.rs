@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use super::{CompiledFilter, try_any};
 use crate::model::{FullTextOptions, Result, TextQuery, TokenizerKind, Value};
 use crate::plan::Reader;
 use crate::query::context::AttributeRef;
-use crate::query::query_tokens::find_prefix;
+use crate::query::query_tokens::{find_prefix, find_prefix_word};
 use crate::query::row_set::RowSet;
 use crate::segment::{CommonTokens, Field, Segment, Term, encode_stop_part_key};
 use crate::text::{Symbols, Tokenizer};
@@ -36,8 +37,8 @@ pub(super) fn compile_token_filter<'a>(
     query: &TextQuery,
     mode: TokenMode,
 ) -> Result<CompiledFilter<'a>> {
-    let prefix = find_prefix(&Tokenizer::new(attribute.get_text_options()?), query);
-    compile_with_revision(attribute, query.input.get_texts(), prefix.unzip().0, |options| {
+    let prefix = find_prefix_word(&Tokenizer::new(attribute.get_text_options()?), query);
+    compile_with_revision(attribute, query.input.get_texts(), prefix, mode, |options| {
         compile_with_options(attribute, options, query, mode)
     })
 }
@@ -208,6 +209,22 @@ impl TokenCondition {
         let is_pre_tokenized = options.tokenizer == TokenizerKind::PreTokenizedArray;
         let sequence_tokenizer = Tokenizer::new(options).without_length_limit();
         Self { tokens, sequences, tokenizer, sequence_tokenizer, mode, is_pre_tokenized }
+    }
+
+    /// Requires the words of `texts` anywhere, except those of `last_word`. Returns `None` if none is left.
+    pub(super) fn from_words(
+        options: &FullTextOptions,
+        texts: &[String],
+        last_word: Option<&str>,
+    ) -> Option<Self> {
+        let condition = Self::new(options, &[], None, TokenMode::All);
+        let mut words = BTreeSet::from_iter(
+            texts.iter().flat_map(|text| list_words(&condition.tokenizer, text)),
+        );
+        condition
+            .tokenizer
+            .for_each_word(last_word.unwrap_or_default(), |word| _ = words.remove(word));
+        (!words.is_empty()).then(|| Self { tokens: Vec::from_iter(words), ..condition })
     }
 
     fn iter_strings(&self) -> impl Iterator<Item = &String> {

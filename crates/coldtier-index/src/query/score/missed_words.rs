@@ -56,8 +56,8 @@ impl MissedWords {
         let (segment, reader, attribute_id) =
             (&*live.segment, context.reader, attribute.get_definition()?.id);
         context.reserve_memory(self.variants.len() * VARIANTS_BYTES).await?;
-        let field = attribute.open_text_field(segment, reader)?;
-        let candidates = read_variant_rows(field, &self.revision, &self.variants, segment).await?;
+        let candidates =
+            read_variant_rows(attribute, reader, &self.revision, &self.variants, segment).await?;
         let candidates = candidates.without_deleted_rows(live).list_rows();
         let section = segment.open_strings(attribute_id).unwrap_or(segment.open_rows());
         let mut frequencies = BTreeMap::<_, Frequencies>::new();

@@ -9,8 +9,10 @@ use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
 use crate::segment::postings::Posting;
 use crate::segment::token_pairs::{CommonTokens, encode_pair_key};
-use crate::segment::{FormatVersion, encode_stop_part_key, encode_unstemmed_word_key};
-use crate::text::{TokenRole, Tokenizer};
+use crate::segment::{
+    FormatVersion, encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key,
+};
+use crate::text::{Revision, TokenRole, Tokenizer};
 
 /// The table of a text field starts with room for the typical number of distinct terms.
 const TERMS_PER_ROW: usize = 12;
@@ -158,6 +160,13 @@ impl<'a> Inverter<'a> {
                     self.add_key(ordinal, &encode_stop_part_key(part, symbols), 0);
                 });
             }
+        }
+        if self.has_word_keys
+            && let Some(revision) = Revision::find(options)
+        {
+            revision.for_each_omitted_word(value, |word| {
+                self.add_key(ordinal, &encode_omitted_word_key(word), 0);
+            });
         }
         while let Some([first, second]) = self.pairs.pop() {
             self.add_key(ordinal, &encode_pair_key(first, second), 0);

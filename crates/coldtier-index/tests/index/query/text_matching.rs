@@ -526,9 +526,7 @@ fn second_code_revision_finds_a_stop_word_between_two_symbols() {
     assert_eq!(corpus.highlight_words(query), ["a++"]);
 }
 
-/// A known issue: the query has only the token `@if`.
 #[test]
-#[should_panic(expected = "the query misses")]
 fn second_code_revision_ranks_by_both_symbols_of_a_stop_word() {
     let options = FullTextOptions::new(TokenizerKind::Code);
     let corpus = Corpus::new(FullTextOptions { remove_stopwords: true, ..options }, ["if#"]);
@@ -565,4 +563,90 @@ fn first_turkish_revision_ignores_mixed_case() {
         Vec::from_iter(texts.map(|word| String::from_iter(word.chars().map(&mut vary_case))));
     let texts = Vec::from_iter(texts.iter().map(String::as_str).chain(["bilgİ"]));
     assert_first_turkish_revision_is_complete(&texts, &[&words, &texts[..words.len()]].concat());
+}
+
+#[test]
+fn second_code_revision_highlights_a_prefix_between_two_symbols() {
+    let corpus = Corpus::new(FullTextOptions::new(TokenizerKind::Code), ["$if++", "@foo"]);
+    for (prefix, text, word) in [("$i#", "$if++", "$if"), ("@f#", "@foo", "@foo")] {
+        assert_eq!(corpus.rank_texts(create_prefix_query(prefix)), [text]);
+        assert_eq!(corpus.highlight_words(create_prefix_query(prefix)), [word]);
+    }
+}
+
+fn create_first_turkish_options() -> FullTextOptions {
+    let options = FullTextOptions::new(TokenizerKind::WordV4);
+    FullTextOptions { language: Language::TurkishV1, remove_stopwords: true, ..options }
+}
+
+#[test]
+fn first_turkish_revision_drops_a_stop_word_in_capitals() {
+    let corpus = Corpus::new(create_first_turkish_options(), ["İÇİN ev", "okul"]);
+    assert_eq!(corpus.rank_texts(create_text_query("İÇİN okul")), ["okul"]);
+    assert_eq!(corpus.highlight_words(create_text_query("İçin okul")), ["okul"]);
+}
+
+/// The lowercase of the long word exceeds `max_token_length` only in `turkish_v2`.
+#[test]
+fn first_turkish_revision_requires_a_long_word_with_dotless_capitals() {
+    let texts = ["IŞIK SINIFLANDIRILAMAYACAKLARINDANMIŞSINIZ", "IŞIK"];
+    let corpus = Corpus::new(create_first_turkish_options(), texts);
+    let operand = texts[0].replace("IŞIK", "ışık");
+    assert_eq!(corpus.find_all(&operand), texts[..1]);
+    assert_eq!(corpus.find_sequence(&operand), texts[..1]);
+}
+
+/// Asserts that random operands of `words` find with the `stored` options what they do with the `revised` ones.
+fn assert_revision_adds_no_rows(stored: FullTextOptions, revised: FullTextOptions, words: &str) {
+    let (words, mut random) = (Vec::from_iter(words.split(' ')), StdRng::seed_from_u64(0));
+    let texts = Vec::from_iter((0..150).map(|index| {
+        Vec::from_iter((0..=index % 3).map(|_| *words.choose(&mut random).unwrap())).join(" ")
+    }));
+    let corpora =
+        [stored.clone(), revised].map(|o| Corpus::new(o, texts.iter().map(String::as_str)));
+    let prefixes = Vec::from_iter(words.iter().map(|word| String::from_iter(word.chars().take(2))));
+    for operand in texts[..60].iter().chain(&prefixes).map(String::as_str).chain(words) {
+        for query in [create_text_query(operand), create_prefix_query(operand)] {
+            let filters = [
+                Predicate::ContainsAllTokens(query.clone()),
+                Predicate::ContainsAnyToken(query.clone()),
+                Predicate::ContainsTokenSequence(create_text_query(operand)),
+            ];
+            let scores = filters.map(|predicate| Score::Filter(create_filter("text", predicate)));
+            for score in scores.into_iter().chain([Score::Bm25("text".into(), query)]) {
+                let query = create_query(Ranking::Score(score.clone()), None);
+                let [found, expected] = corpora.each_ref().map(|c| c.query_texts(query.clone()));
+                let missed = expected.iter().find(|text| !found.contains(text));
+                assert_eq!(missed, None, "{score:?} misses a row with {stored:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn first_turkish_revision_finds_the_words_that_only_one_revision_drops() {
+    let words = "ev okul için İÇİN İle nasıl NASIL SIZ sız sızıntı BIR İLİŞKİLENDİRİLEBİLİRLİĞİNİ \
+        ilişkilendirilebilirliğini ilişkilendirilebilirlik";
+    for tokenizer in [TokenizerKind::WordV4, TokenizerKind::Code] {
+        for (stemming, remove_stopwords) in [(false, true), (true, false), (true, true)] {
+            let stored = FullTextOptions {
+                tokenizer,
+                stemming,
+                remove_stopwords,
+                ..create_first_turkish_options()
+            };
+            let revised = FullTextOptions { language: Language::TurkishV2, ..stored.clone() };
+            assert_revision_adds_no_rows(stored, revised, words);
+        }
+    }
+}
+
+#[test]
+fn second_code_revision_finds_what_the_third_does_for_two_symbols() {
+    for remove_stopwords in [false, true] {
+        let [stored, revised] = [TokenizerKind::Code, TokenizerKind::CodeV3]
+            .map(|kind| FullTextOptions { remove_stopwords, ..FullTextOptions::new(kind) });
+        let words = "#c# $c# #c c @if# if# $if# $i++ i++ $rowCount++ rowcount++ $rowcount row";
+        assert_revision_adds_no_rows(stored, revised, words);
+    }
 }

@@ -1,0 +1,74 @@
+//! Rewrites the operands that the tokenizer of an earlier revision misreads.
+
+use std::collections::BTreeSet;
+
+use super::{Revision, TokenRole, locate_slice};
+use crate::model::{FullTextOptions, TextInput, TextQuery, TokenizerKind};
+
+/// Returns `query` in a spelling of which `options` and their revision drop the same words.
+/// `is_disjunction` states that any one token matches, so that a further one only adds rows.
+pub(crate) fn revise_operand(
+    options: &FullTextOptions,
+    query: &TextQuery,
+    is_disjunction: bool,
+) -> TextQuery {
+    let Some(revision) = Revision::find(options) else { return query.clone() };
+    let revise_text = |text: &String| {
+        let text = revision.convert_dropped_words(text, is_disjunction);
+        if is_disjunction { revision.add_trailing_symbols(text) } else { text }
+    };
+    let input = match &query.input {
+        TextInput::Text(text) => TextInput::Text(revise_text(text)),
+        TextInput::Tokens(tokens) => TextInput::Tokens(tokens.iter().map(revise_text).collect()),
+    };
+    TextQuery { input, ..*query }
+}
+
+impl Revision {
+    /// Converts a word to lowercase if its capitals change whether it is overlong or a stop word.
+    fn convert_dropped_words(&self, text: &str, is_disjunction: bool) -> String {
+        let Self { stored, revised, .. } = self;
+        let (mut converted, mut end) = (String::new(), 0);
+        stored.split_text(text, |word, role| {
+            let range = locate_slice(text, word);
+            // The case of a part decides how its identifier is split.
+            let is_joined =
+                |c: char| stored.kind.is_code() && (c.is_alphanumeric() || "_$@#+".contains(c));
+            if !self.changes_case()
+                || role != TokenRole::Word
+                || text[..range.start].ends_with(is_joined)
+                || text[range.end..].starts_with(is_joined)
+            {
+                return;
+            }
+            let needs_conversion = match (stored.convert_token(word), revised.convert_token(word)) {
+                (None, Some(_)) => is_disjunction || !stored.is_stop_word(word),
+                // The stored token of a word with `I` is another word, whose matches remain.
+                (Some(_), None) => {
+                    revised.is_stop_word(word) && !(is_disjunction && word.contains('I'))
+                }
+                _ => false,
+            };
+            if needs_conversion {
+                converted.extend([&text[end..range.start], &*revised.convert_case(word)]);
+                end = range.end;
+            }
+        });
+        converted + &text[end..]
+    }
+
+    /// Prepends `if#` for `@if#`, since no token of a stop word finds the rows with its trailing symbol.
+    fn add_trailing_symbols(&self, text: String) -> String {
+        if self.stored.kind != TokenizerKind::Code || !self.options.remove_stopwords {
+            return text;
+        }
+        let mut words = BTreeSet::new();
+        self.stored.for_each_identifier(&text, |identifier, [leading, trailing]| {
+            if !leading.is_empty() && !trailing.is_empty() && self.stored.is_stop_word(identifier) {
+                words.insert([identifier, trailing].concat());
+            }
+        });
+        self.stored.for_each_token_with_source(&text, |_, source| _ = words.remove(source));
+        Vec::from_iter(words.into_iter().chain([text])).join(" ")
+    }
+}
