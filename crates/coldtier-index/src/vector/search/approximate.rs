@@ -9,7 +9,9 @@
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::candidates::{Candidate, CandidateCollector, CollectorLimits};
+use super::candidates::{
+    Candidate, CandidateCollector, CollectorLimits, FURTHER_CANDIDATE_COUNT_MAX,
+};
 use super::column::{Column, MatchingRows};
 use super::equal_codes::{CopySearch, read_neighbor_vectors};
 use super::match_counts::MatchCounts;
@@ -57,6 +59,9 @@ const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
 
 /// The candidates of the remaining clusters that are scored first, to exclude most of any others.
 const LEADING_CANDIDATE_COUNT: usize = 512;
+
+/// A storage request for one row costs about as much as this many consecutive rows.
+const ROWS_PER_REQUEST: u32 = 64;
 
 /// The rounding error of an estimated distance, relative to it.
 const ROUNDING_ERROR_RATIO: f32 = 2e-5;
@@ -456,13 +461,60 @@ impl<'a> ApproximateSearch<'a> {
         Ok(selected)
     }
 
+    /// Returns the columns in which a full pass has not sufficed, and whose sorted `candidates` are so
+    /// many and so scattered that each further pass would cost as much as scoring all rows.
+    fn select_scanned_columns(&self, progress: &Progress, candidates: &[Candidate]) -> Vec<u32> {
+        let is_scan_cheaper = |candidates: &&[Candidate]| {
+            let column_index = candidates[0].column_index as usize;
+            let row_count = self.rows[column_index].column.index.header.clustered_count;
+            let requests = candidates
+                .chunk_by(|a, b| a.position / ROWS_PER_REQUEST == b.position / ROWS_PER_REQUEST);
+            // A row and its replica share the capacity of a pass.
+            2 * candidates.len().min(progress.scored[column_index].len() as usize)
+                >= FURTHER_CANDIDATE_COUNT_MAX
+                && 2 * requests.count() >= (row_count / ROWS_PER_REQUEST) as usize
+        };
+        let columns = candidates.chunk_by(|a, b| a.column_index == b.column_index);
+        columns.filter(is_scan_cheaper).map(|candidates| candidates[0].column_index).collect()
+    }
+
+    /// Scores all unscored matches in the clusters of a column, in their stored order.
+    async fn score_remaining_rows(
+        &self,
+        progress: &mut Progress,
+        column_index: usize,
+    ) -> Result<()> {
+        let (rows, scored) = (&self.rows[column_index], &mut progress.scored[column_index]);
+        let search = &VectorSearch { top_k: progress.neighbor_count, ..*self.search };
+        let row_count = rows.column.index.header.clustered_count;
+        // The positions of a further vector column are not in the order of the rows.
+        let step = if rows.column.index.header.has_ordinals {
+            row_count
+        } else {
+            FURTHER_CANDIDATE_COUNT_MAX as u32
+        };
+        for start in (0..row_count).step_by(step as usize) {
+            let range = start..row_count.min(start.saturating_add(step));
+            let mut positions = rows.list_positions(range.clone());
+            positions.retain(|&position| !scored.contains(position));
+            scored.insert_range(range);
+            progress.neighbors.extend(rows.score_rows(positions, search).await?);
+            retain_nearest(&mut progress.neighbors, progress.neighbor_count);
+        }
+        Ok(())
+    }
+
     /// Scores `candidates` and the further `positions` of each column.
     async fn score_candidates(
         &self,
         progress: &mut Progress,
-        candidates: Vec<Candidate>,
+        mut candidates: Vec<Candidate>,
         mut positions: Vec<Vec<u32>>,
     ) -> Result<()> {
+        for column_index in self.select_scanned_columns(progress, &candidates) {
+            candidates.retain(|candidate| candidate.column_index != column_index);
+            Box::pin(self.score_remaining_rows(progress, column_index as usize)).await?;
+        }
         for candidate in &candidates {
             positions[candidate.column_index as usize].push(candidate.position);
             progress.scored[candidate.column_index as usize].insert(candidate.position);

@@ -6,6 +6,9 @@ use roaring::RoaringBitmap;
 
 use crate::vector::directory::pack_key;
 
+/// The capacity of [`CollectorLimits::FURTHER`].
+pub(super) const FURTHER_CANDIDATE_COUNT_MAX: usize = 1 << 17;
+
 /// The bounds and the capacity of a [`CandidateCollector`].
 #[derive(Clone, Copy)]
 pub(super) struct CollectorLimits {
@@ -21,8 +24,11 @@ impl CollectorLimits {
     pub(super) const FIRST: Self =
         Self { lower_error_count: 2.1, upper_error_count: 0.4, extra_count_max: 4096 };
     /// A further round starts from an exact distance, which only certainly nearer rows lower.
-    pub(super) const FURTHER: Self =
-        Self { lower_error_count: 2.4, upper_error_count: 4.0, extra_count_max: 1 << 17 };
+    pub(super) const FURTHER: Self = Self {
+        lower_error_count: 2.4,
+        upper_error_count: 4.0,
+        extra_count_max: FURTHER_CANDIDATE_COUNT_MAX,
+    };
 
     /// Like [`Self::create_unlimited`], with the capacity of a first round.
     pub(super) fn create_one_sided(lower_error_count: f32) -> Self {

@@ -1,5 +1,6 @@
 //! Neighbors in unrelated clusters of a segment whose codes exceed the scanned length.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::*;
@@ -157,6 +158,38 @@ fn query_that_is_nearly_orthogonal_to_all_rows_reads_few_vectors() {
     assert!(reads_few_vectors(&fixture.vectors[0]));
     let query = Vec::from_iter((0..DIMENSION_COUNT).map(|index| f32::from(index == 0)));
     assert!(reads_few_vectors(&query), "the search reads most vectors");
+}
+
+/// The candidates of each pass are scattered over all pages of the rows.
+#[test]
+fn query_that_is_nearly_orthogonal_to_all_rows_takes_few_passes() {
+    const PAGE_SIZE: u64 = 16 << 10;
+    let mut random = SmallRng::seed_from_u64(0);
+    let mut generate_element =
+        |index| random.random_range(-1.0..1.0) * if index == 0 { 1e-3 } else { 1.0 };
+    let vectors =
+        Vec::from_iter((0..800_000).map(|_| Vec::from_iter((0..16).map(&mut generate_element))));
+    let mut fixture = Fixture::build(CosineDistance, vectors);
+    fixture.delete_rows(|row| row % 10 == 0);
+    let query = Vec::from_iter((0..16).map(|index| f32::from(index == 0)));
+    let [(expected, scan_count), (actual, page_count)] = [true, false].map(|is_exact| {
+        let search = VectorSearch { is_exact, ..fixture.create_search(&query, 10) };
+        let (neighbors, rounds) = fixture.try_search(&search, None);
+        let count_pages = |round: &Round| {
+            let pages = round
+                .values()
+                .flatten()
+                .flat_map(|range| range.start / PAGE_SIZE..range.end.div_ceil(PAGE_SIZE));
+            BTreeSet::from_iter(pages).len()
+        };
+        let ordinals = Vec::from_iter(neighbors.unwrap().iter().map(|neighbor| neighbor.ordinal));
+        (ordinals, rounds.iter().map(count_pages).sum::<usize>())
+    });
+    assert!(
+        page_count < 3 * scan_count,
+        "the search reads {page_count} pages, a scan {scan_count}"
+    );
+    assert_eq!(actual, expected);
 }
 
 /// Asserts that no result has a copy of a rare row, from a second segment, without that row.
