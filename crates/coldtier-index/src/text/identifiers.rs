@@ -4,6 +4,9 @@ use super::code::{self, Symbols};
 use super::{TokenRole, Tokenizer, locate_slice};
 use crate::model::TokenizerKind;
 
+/// Stands for a trailing symbol among parts, so that it differs from the leading `#` of the next identifier.
+pub(crate) const TRAILING_SYMBOL_PART: &str = "+";
+
 impl Tokenizer {
     /// Calls `emit` with each whole identifier, which is a slice of `text`, and its symbols.
     pub(crate) fn for_each_identifier(&self, text: &str, mut emit: impl FnMut(&str, Symbols)) {
@@ -23,7 +26,7 @@ impl Tokenizer {
     }
 
     /// Calls `emit` with each part in `text`, even a stop word, and with each of `symbols` that
-    /// is beside an identifier.
+    /// is beside an identifier. The trailing one is [`TRAILING_SYMBOL_PART`].
     pub(crate) fn for_each_part(&self, text: &str, symbols: Symbols, mut emit: impl FnMut(&str)) {
         self.for_each_identifier(text, |identifier, [leading, trailing]| {
             if !leading.is_empty() && leading == symbols[0] {
@@ -36,7 +39,7 @@ impl Tokenizer {
                 }
             });
             if !trailing.is_empty() && trailing == symbols[1] {
-                emit(trailing);
+                emit(TRAILING_SYMBOL_PART);
             }
         });
     }

@@ -21,6 +21,7 @@ use std::ops::Range;
 use rust_stemmers::Stemmer;
 
 pub(crate) use self::code::Symbols;
+pub(crate) use self::identifiers::TRAILING_SYMBOL_PART;
 pub(crate) use self::operands::revise_operand;
 pub(crate) use self::prefix::Prefix;
 pub(crate) use self::revisions::{Revision, WordVariants};

@@ -19,7 +19,7 @@ use crate::query::context::AttributeRef;
 use crate::query::query_tokens::{find_prefix, find_prefix_word};
 use crate::query::row_set::RowSet;
 use crate::segment::{CommonTokens, Field, Segment, Term, encode_stop_part_key};
-use crate::text::{Symbols, Tokenizer};
+use crate::text::{Symbols, TRAILING_SYMBOL_PART, Tokenizer};
 
 /// A string's header, its share of a list's unused capacity, and the allocator's rounding.
 pub(super) const STRING_OVERHEAD_BYTES: usize = 48;
@@ -162,7 +162,7 @@ impl Sequence {
         let Some((parts, [leading, trailing])) = &self.parts else { return Vec::new() };
         let mut keys = Vec::new();
         for (index, part) in parts.iter().enumerate() {
-            if part == leading || part == trailing || self.words.contains(part) {
+            if part == leading || part == TRAILING_SYMBOL_PART || self.words.contains(part) {
                 continue;
             }
             let symbols = match index {

@@ -159,6 +159,16 @@ fn vector_query_with_a_limit_per_key_takes_two_rounds_when_keys_are_diverse() {
     assert_round_count(&create_request(vec![query]), 2);
 }
 
+/// A known issue: the search deepens to 10,000 neighbors before it excludes the rows of full keys.
+#[test]
+#[should_panic(expected = " rounds, ")]
+fn vector_query_with_a_limit_per_key_takes_three_rounds_when_keys_are_few() {
+    let nearest = generate_untied_ranking(&mut create_generator(5));
+    let limit_per_key = Some(LimitPerKey { attributes: vec!["public".into()], limit: 1 });
+    let query = RowQuery { limit_per_key, ..create_query(nearest, None) };
+    assert_round_count(&create_request(vec![query]), 3);
+}
+
 #[test]
 fn token_sequence_with_few_candidates_adds_one_round() {
     let predicate = Predicate::ContainsTokenSequence(create_text_query("w2500 w1"));

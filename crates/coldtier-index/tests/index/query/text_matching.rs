@@ -160,6 +160,20 @@ fn symbol_must_be_beside_its_identifier() {
 }
 
 #[test]
+fn symbol_of_a_neighbor_does_not_count() {
+    for kind in [TokenizerKind::Code, TokenizerKind::CodeV3] {
+        for word in ["name", "user_id", "the"] {
+            let texts = ["x #W#", "#W #other", "C# W #include", "C# W#", "#W other"]
+                .map(|text| text.replace('W', word));
+            let options = FullTextOptions { remove_stopwords: true, ..FullTextOptions::new(kind) };
+            let corpus = Corpus::new(options, texts.iter().map(String::as_str));
+            assert_eq!(corpus.find_all(&format!("#{word}#")), texts[..1]);
+            assert_eq!(corpus.find_sequence(&format!("#{word}#")), texts[..1]);
+        }
+    }
+}
+
+#[test]
 fn identifier_keeps_the_stop_words_that_make_it_a_sequence() {
     let options =
         FullTextOptions { remove_stopwords: true, ..FullTextOptions::new(TokenizerKind::Code) };

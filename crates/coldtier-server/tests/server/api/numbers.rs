@@ -113,3 +113,12 @@ async fn a_condition_compares_attributes_of_different_numeric_types() {
         }
     }
 }
+
+/// A known issue: the stored integer is how JavaScript writes the float 2^60, but widening would change it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "would be rounded")]
+async fn the_shortest_form_of_a_float_does_not_block_widening() {
+    let node = TestNode::start().await;
+    node.write(json!({"upsert_rows": [{"id": 1, "n": 1_152_921_504_606_847_000_i64}]})).await;
+    node.write(json!({"upsert_rows": [{"id": 2, "n": 0.5}]})).await;
+}
