@@ -14,8 +14,4 @@ Three more misses are fixed at query time, since a rewrite keeps the revision of
 | The prefix `th` missed the stop word in `$the++` | With `remove_stopwords`, a prefix also scans the keys with a leading symbol | Three more key ranges, and their rows |
 | `turkish_v1` stores `İ` in three bytes, so it dropped a long word in capitals | A query word that would exceed `max_token_length` in capitals reads all rows | A scan of the text for such a word |
 
-**Still open** until the index is [rebuilt](wrong-14-case-conversion.md#existing-indexes):
-
-- A shorter prefix or inflection does not find a dropped word. The index has no trace of it, so every such query would have to scan all text.
-  The expected failure is `first_turkish_revision_finds_a_long_word_in_capitals_by_a_short_prefix`.
-- With stop words, BM25 of `@if#` [misses](earlier-code-index-missed-another-case.md) `if#`.
+Later fixes cover [a shorter prefix of a dropped word](turkish-capitals-changed-dropped-words.md) and [`@if#`](operand-with-two-symbols.md).
