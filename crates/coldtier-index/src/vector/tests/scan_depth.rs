@@ -166,12 +166,12 @@ fn query_that_is_nearly_orthogonal_to_all_rows_takes_few_passes() {
     const PAGE_SIZE: u64 = 16 << 10;
     let mut random = SmallRng::seed_from_u64(0);
     let mut generate_element =
-        |index| random.random_range(-1.0..1.0) * if index == 0 { 1e-3 } else { 1.0 };
+        |index| random.random_range(-1.0..1.0) * if index == 0 { 1e-7 } else { 1.0 };
     let vectors =
-        Vec::from_iter((0..800_000).map(|_| Vec::from_iter((0..16).map(&mut generate_element))));
+        Vec::from_iter((0..800_000).map(|_| Vec::from_iter((0..32).map(&mut generate_element))));
     let mut fixture = Fixture::build(CosineDistance, vectors);
     fixture.delete_rows(|row| row % 10 == 0);
-    let query = Vec::from_iter((0..16).map(|index| f32::from(index == 0)));
+    let query = Vec::from_iter((0..32).map(|index| f32::from(index == 0)));
     let [(expected, scan_count), (actual, page_count)] = [true, false].map(|is_exact| {
         let search = VectorSearch { is_exact, ..fixture.create_search(&query, 10) };
         let (neighbors, rounds) = fixture.try_search(&search, None);
