@@ -64,6 +64,9 @@ const BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
 const BULK_QUEUE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The longest time to receive a body; the SDKs give up after the same time.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A peer has its body in memory, so that gets only this time plus 1 s for each MB. One that a
+/// partition has lost would otherwise outlast a drain.
+const PEER_RECEIVE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The longest time to read the body of a refused request.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The refused bodies that are read at once. Reading enlarges the buffer of a connection to 64 KiB.
@@ -169,10 +172,16 @@ impl BodyReader {
         if !route.is_write() && !self.has_new_read.load(Ordering::Relaxed) {
             self.has_new_read.store(true, Ordering::Relaxed);
         }
-        let deadline = self.runtime.now() + RECEIVE_TIMEOUT;
+        let timeout = RECEIVE_TIMEOUT.min(match stage {
+            BodyStage::FromPeer => {
+                PEER_RECEIVE_TIMEOUT + Duration::from_micros(body.size_hint().lower())
+            }
+            _ => Duration::MAX,
+        });
+        let deadline = self.runtime.now() + timeout;
         let frames = self.collect_frames(body, stage, route, ticket);
         self.runtime.run_until(deadline, frames).await.map_err(|_| {
-            let message = format!("the request body did not arrive within {RECEIVE_TIMEOUT:?}");
+            let message = format!("the request body did not arrive within {timeout:?}");
             ApiError::new(ErrorKind::BodyTimeout, message)
         })?
     }

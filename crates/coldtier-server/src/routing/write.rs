@@ -2,6 +2,7 @@
 //! once.
 
 mod arrival;
+mod forwarded_arrival;
 mod owner_requests;
 mod pipeline;
 mod request_polling;
@@ -16,7 +17,8 @@ use coldtier_engine::{EngineError, OrderRegistration, OwnershipError, WriteArriv
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
-use self::arrival::{ForwardedArrival, create_connection_error};
+use self::arrival::create_connection_error;
+use self::forwarded_arrival::ForwardedArrival;
 use self::owner_requests::EntryNode;
 pub(crate) use self::owner_requests::{OwnerRequest, RoutedWrites};
 pub(crate) use self::pipeline::Pipelines;
@@ -316,7 +318,8 @@ impl Routing {
     ) -> Response {
         let attempt = WriteAttempt::from_headers(&request.parts.headers);
         let arrival = request.parts.extensions.get::<ForwardedArrival>();
-        let registration = arrival.map(|arrival| &*arrival.registration);
+        let registration = arrival.map(|arrival| arrival.take_registration(self, &request.name));
+        let registration = registration.as_ref().map(|registration| &registration.order);
         let error = match self.accept_forwarded_write(&request, header).await {
             Ok(options) => {
                 match self.write_locally(&request, options, registration, header.write).await {

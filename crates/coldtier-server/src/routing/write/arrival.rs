@@ -1,16 +1,15 @@
 //! Determines when a write arrived, and converts that time to the owner's clock.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::extract::Request;
 use coldtier_cluster::Member;
-use coldtier_engine::{OrderRegistration, WriteArrival};
+use coldtier_engine::WriteArrival;
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 
-use super::pipeline::PipelineGuard;
+use super::forwarded_arrival::ForwardedArrival;
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
 use crate::routing::forward::{ForwardHeader, PipelineState, WriteAge};
 use crate::routing::{NamespaceRequest, Routing};
@@ -19,17 +18,6 @@ use crate::socket::{ClientConfirmation, ClientProbe};
 /// After this time without the client's acknowledgement, a write is routed and its owner probes the
 /// client. Otherwise newer writes, which wait only for a routed one, would always overtake it.
 const ENTRY_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// A forwarded body counts as stalled after this time, plus one second per `TRANSFER_BYTES_PER_SECOND`.
-const TRANSFER_TIMEOUT: Duration = Duration::from_millis(200);
-const TRANSFER_BYTES_PER_SECOND: f64 = 50e6;
-
-/// A request extension with the position that a forwarded write has had since its headers arrived.
-#[derive(Clone)]
-pub(super) struct ForwardedArrival {
-    pub(super) registration: Arc<OrderRegistration>,
-    pub(super) _pipeline: Option<Arc<PipelineGuard>>,
-}
 
 pub(super) fn create_connection_error() -> ApiError {
     let message = "the write was refused: the client's connection is closed or cut";
@@ -101,22 +89,8 @@ impl Routing {
                 routed_at: sent_at - age.since_routing,
             }
         });
-        let registration = Arc::new(self.engine.register_write(&name, arrival));
-        if write.requires_confirmation {
-            registration.require_confirmation();
-        }
-        write.age.inspect(|age| registration.record_uncertainty(age.uncertainty));
-        let _pipeline =
-            self.register_pipeline(&name, write.forwarder, write.pipeline, arrival).map(Arc::new);
-
-        let transfer_seconds =
-            request.body().size_hint().lower() as f64 / TRANSFER_BYTES_PER_SECOND;
-        let stalls_at = now + TRANSFER_TIMEOUT + Duration::from_secs_f64(transfer_seconds);
-        let (runtime, weak_registration) = (self.runtime.clone(), Arc::downgrade(&registration));
-        self.runtime.spawn(async move {
-            runtime.sleep_until(stalls_at).await;
-            weak_registration.upgrade().inspect(|registration| registration.mark_stalled());
-        });
-        request.extensions_mut().insert(ForwardedArrival { registration, _pipeline });
+        let body_size = request.body().size_hint().lower();
+        let arrival = ForwardedArrival::register_write(self, &name, write, arrival, body_size);
+        request.extensions_mut().insert(arrival);
     }
 }

@@ -6,6 +6,7 @@ mod garbage;
 mod handover;
 mod harness;
 mod lifecycle;
+mod lost_bodies;
 mod membership;
 mod outage;
 mod overload;
