@@ -1,7 +1,7 @@
 """Promise: a write behind a backlog of commits gets a 429 before its deadline.
 
 Trigger: within 2 s, 70 deletions of one namespace alternate with 70 upserts. The control sends only upserts.
-Probable cause: each recreation waits for a swap outside the commit queue, whose delay limit refuses a backlog.
+Each recreation needs a swap of its own, so the writes behind it wait many times.
 """
 
 import time

@@ -197,6 +197,8 @@ struct PendingWrite {
     passed_keys: Option<Vec<OrderKey>>,
     stage: WriteStage,
     wait_policy: WaitPolicy,
+    /// The time before its deadline that it keeps for its own commit. Its first wait sets that.
+    commit_reserve: Option<Duration>,
     changed: Arc<Notify>,
     /// Notified when a later write waits because `footprint` is `None`.
     footprint_requested: Arc<Notify>,

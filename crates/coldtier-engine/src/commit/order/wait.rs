@@ -14,6 +14,9 @@ const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of its remaining time for which a write waits before it overtakes earlier ones.
 const WAIT_SHARE: f64 = 0.75;
 
+/// The most time before its deadline at which the repeated waits of a write end.
+const COMMIT_RESERVE_MAX: Duration = Duration::from_secs(2);
+
 impl OrderState {
     /// Reports whether the write `key` may follow an overlapping one that arrived later, and its
     /// client may have left before that. Another owner may have written until `activated_at`.
@@ -45,6 +48,21 @@ impl WritePosition {
         while let Some(changed) = find_notification() {
             changed.await;
         }
+    }
+
+    /// Fails if earlier writes are still unresolved, and previous waits have left too little
+    /// `remaining_time`. Writes that each need a swap, such as deletions and recreations, return their
+    /// successors after every group, so neither one wait nor the commit queue sees their backlog.
+    fn check_backlog(&self, remaining_time: Duration) -> Result<()> {
+        let mut state = self.order.state.lock();
+        let Some(write) = state.pending.get_mut(&self.key) else { return Ok(()) };
+        let first_reserve = remaining_time.mul_f64(1.0 - WAIT_SHARE).min(COMMIT_RESERVE_MAX);
+        if remaining_time < *write.commit_reserve.get_or_insert(first_reserve)
+            && state.find_predecessor(self.key, WriteStage::Resolved).is_some()
+        {
+            return Err(EngineError::CommitQueueFull(self.order.name.clone()));
+        }
+        Ok(())
     }
 
     /// Adopts `policy` and returns true, unless the write overlaps one whose retry is expected.
@@ -88,6 +106,7 @@ impl Engine {
     pub(crate) async fn wait_for_turn(&self, options: &WriteOptions) -> Result<()> {
         let Some(position) = &options.position else { return Ok(()) };
         let now = self.runtime.now();
+        position.check_backlog(options.deadline - now)?;
         if options.attempt.is_none_or(|attempt| attempt.body_size <= SMALL_BODY_BYTES) {
             position.relax_wait_policy(WaitPolicy::PossibleOverlap, now);
         }
