@@ -88,6 +88,15 @@ pub trait Ownership: Send + Sync {
         false
     }
 
+    /// Tries to run [`crate::Engine::retain_copied_objects`] on the owner.
+    async fn request_object_retention(
+        &self,
+        _: &NamespaceName,
+        _incarnation: u64,
+        _keys: &[String],
+    ) {
+    }
+
     /// Gives the read replicas of a namespace a bounded time to load an object before its commit.
     async fn stage_object(&self, _name: &NamespaceName, _object: SegmentObject) {}
 }

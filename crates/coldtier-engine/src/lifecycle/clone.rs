@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use super::check_writable;
 use crate::commit::{
-    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
+    CommitError, CommitResult, CommitScope, Footprint, Mutation, PreparedMutation, check_generation,
 };
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment};
@@ -61,6 +61,7 @@ impl Engine {
         // A node that reads only version 1 would collect shared segments.
         let can_share = self.ownership.get_write_version() >= FormatVersion::V2;
         let result = if mode == CloneMode::Branch && can_share {
+            options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
             self.branch_namespace(&self.registry.open_namespace(source), &destination, options)
                 .await
         } else {

@@ -46,6 +46,10 @@ impl Engine {
         let has_stripes = source_head.head.get_segments().iter().any(is_striped);
         let permit = &Mutex::new(None);
         if byte_count > 0 {
+            // A write that overtakes a queued copy fails it, which matters unless it is refused anyway.
+            let is_empty = check_empty(name, &destination.get_cached_head().stored.head).is_ok();
+            (options.position.iter().filter(|position| is_empty || position.has_earlier_write()))
+                .for_each(|position| position.set_footprint(Footprint::create_global()));
             // A waiting copy pins no source, and the queue bounds the heads of the running ones.
             drop((source, source_head, head_memory));
             let acquired =
@@ -123,6 +127,7 @@ impl Engine {
                     results.into_iter().chain([striped_result]).find_map(Result::err).map(Into::into)
                 }
                 error = self.wait_for_copy_cancellation(destination, guard) => Some(error.into()),
+                never = self.retain_source(&source.name, &source_head.head) => match never {},
             }
         };
         let copy_objects = copy_objects.shared();

@@ -158,9 +158,7 @@ async fn copy_of_an_idle_source_outlasts_the_grace_period() {
     copy_source_during_rewrites(0).await;
 }
 
-/// A known issue: a copy does not protect its source's segments from collection.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy missed its deadline")]
 async fn copy_of_a_rewritten_source_outlasts_the_grace_period() {
     copy_source_during_rewrites(20).await;
 }

@@ -104,6 +104,17 @@ impl Ownership for ClusterOwnership {
         self.send_to_owner(name, &message).await == Some(true)
     }
 
+    async fn request_object_retention(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        keys: &[String],
+    ) {
+        let message =
+            PeerMessage::RetainObjects { name: name.clone(), incarnation, keys: keys.to_vec() };
+        self.send_to_owner::<()>(name, &message).await;
+    }
+
     async fn stage_object(&self, name: &NamespaceName, object: SegmentObject) {
         self.replicas.stage_object(&self.runtime, name, object).await;
     }

@@ -53,6 +53,8 @@ pub(crate) enum PeerMessage {
     PollOwner { commit_id: u128, reply: Option<PolledReply> },
     /// Asks the owner to record branch index objects in its head. The reply is `true` if it has.
     RecordIndexIds { name: NamespaceName, ids: BTreeSet<u64> },
+    /// Asks the owner to restart the grace period of objects that a copy reads. The reply is `()`.
+    RetainObjects { name: NamespaceName, incarnation: u64, keys: Vec<String> },
 }
 
 pub(super) async fn handle_peer_message(
@@ -111,6 +113,10 @@ async fn answer_message(
         }
         PeerMessage::RecordIndexIds { name, ids } => {
             encode_message(&routing.engine.record_index_ids(&name, ids).await)
+        }
+        PeerMessage::RetainObjects { name, incarnation, keys } => {
+            routing.engine.retain_copied_objects(&name, incarnation, keys);
+            encode_message(&())
         }
         PeerMessage::GetLoad => encode_message(&routing.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.start_follower(name)),

@@ -236,3 +236,130 @@ async fn purge_does_not_wait_for_the_drain_of_its_forwarder() {
         tokio::time::timeout(Duration::from_secs(5), send_post(&client, &namespace, "purge"));
     assert_eq!(tokio::join!(purge, close_port).0.unwrap().0, StatusCode::OK);
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_deletions_and_recreations_is_refused_before_its_deadline() {
+    let cluster = TestCluster::start(1).await;
+    let client = &cluster.create_client(0, "recreated");
+    let send_write = async |index: u64| {
+        tokio::time::sleep(Duration::from_millis(14 * index)).await;
+        match index % 2 {
+            0 => client.write_value(index).await,
+            _ => client.delete_namespace().await.map(drop),
+        }
+    };
+    let results = join_all((0..400).map(send_write)).await;
+    assert!(results[..50].iter().all(Result::is_ok), "{results:?}");
+    let mut codes = results.iter().filter_map(|result| result.as_ref().err());
+    assert!(codes.all(|code| ["overloaded", "not_found"].contains(&&**code)), "{results:?}");
+}
+
+/// Returns a cluster that copies an object in 6 s and has a grace period of 2 s, and a namespace of each
+/// of its two nodes. The first has row 1 with the value 1.
+async fn start_cluster_with_slow_copies() -> (TestCluster, [String; 2]) {
+    let cluster = TestCluster::start_configured(2, |config| {
+        config.engine.tail_bytes = 1;
+        config.engine.garbage_grace_period = Duration::from_secs(2);
+    })
+    .await;
+    let names = [0, 1].map(|index| cluster.find_namespace(index));
+    cluster.create_client(0, &names[0]).write_value(1).await.unwrap();
+    cluster.set_storage_fault(0..2, Some(StorageFault::DelayCopy(Duration::from_secs(6))));
+    (cluster, names)
+}
+
+fn list_segment_keys(cluster: &TestCluster, namespace: &str) -> Vec<String> {
+    let mut keys = cluster.list_data_keys();
+    keys.retain(|key| key.contains(&format!("/{namespace}/")) && *key != get_head_key(namespace));
+    keys
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_of_a_rewritten_source_retains_a_segment_until_its_copy_ends() {
+    let (cluster, names) = start_cluster_with_slow_copies().await;
+    let [source, copy] = [0, 1].map(|index| cluster.create_client(0, &names[index]));
+    let [copied_key] = &list_segment_keys(&cluster, &names[0])[..] else { panic!() };
+    let rewrite_source = async {
+        for value in 2..15 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            source.write_value(value).await.unwrap();
+        }
+    };
+    join(copy.send_write(json!({"copy_from_namespace": names[0]})), rewrite_source)
+        .await
+        .0
+        .unwrap();
+    assert_eq!(copy.read_value().await, Ok(1));
+    assert!(!cluster.list_data_keys().contains(copied_key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_deletes_a_segment_that_a_copy_retains() {
+    let (cluster, names) = start_cluster_with_slow_copies().await;
+    let [source, copy] = [0, 1].map(|index| cluster.create_client(0, &names[index]));
+    let [copied_key] = &list_segment_keys(&cluster, &names[0])[..] else { panic!() };
+    let purge_source = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.set_storage_fault(0..2, None);
+        source.write_value(2).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(3500)).await;
+        assert!(cluster.list_data_keys().contains(copied_key));
+        assert_eq!(send_post(&source, &names[0], "purge").await.1["retained_object_count"], 0);
+        assert!(!cluster.list_data_keys().contains(copied_key));
+    };
+    join(copy.send_write(json!({"copy_from_namespace": names[0]})), purge_source).await.0.unwrap();
+    assert_eq!(copy.read_value().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_waits_for_a_queued_copy_and_for_a_slow_branch() {
+    for field in ["copy_from_namespace", "branch_from_namespace"] {
+        let cluster = TestCluster::start_configured(1, |config| config.engine.tail_bytes = 1).await;
+        cluster.create_client(0, "source").write_value(1).await.unwrap();
+        let fault = match field {
+            "copy_from_namespace" => StorageFault::DelayCopy(Duration::from_millis(800)),
+            _ => StorageFault::DelayUploadsUntil(
+                tokio::time::Instant::now() + Duration::from_secs(4),
+            ),
+        };
+        let clients = Vec::from_iter(
+            (0..100).map(|index| cluster.create_client(0, &format!("clone-{index}"))),
+        );
+        cluster.set_storage_fault(0..1, Some(fault));
+        let clones =
+            join_all(clients.iter().map(|client| client.send_write(json!({field: "source"}))));
+        let writes = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            if field == "branch_from_namespace" {
+                cluster.set_storage_fault(0..1, None);
+            }
+            join_all(
+                clients.iter().map(|client| client.send_write(json!({"upsert_rows": [{"id": 2}]}))),
+            )
+            .await
+        };
+        let (clones, writes) = join(clones, writes).await;
+        assert_eq!(clones.into_iter().chain(writes).find_map(Result::err), None, "{field}");
+    }
+}
+
+/// A known issue: the lease of a tenure ends within 2 s of a handover.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deploy failed the write: \"unknown_outcome\"")]
+async fn deploy_does_not_fail_a_write_with_a_slow_swap() {
+    let cluster = TestCluster::start(2).await;
+    let clients =
+        Vec::from_iter((0..20).map(|index| cluster.create_client(0, &format!("slow-{index}"))));
+    let send_writes = || {
+        join_all(clients.iter().zip(0..).map(async |(client, index)| {
+            tokio::time::sleep(Duration::from_millis(100 * index)).await;
+            client.write_value(1).await
+        }))
+    };
+    for fault in [None, Some(StorageFault::DelayData(Duration::from_millis(2500)))] {
+        cluster.set_storage_fault(1..2, fault);
+        assert!(send_writes().await.iter().all(Result::is_ok));
+    }
+    let (results, _) = join(send_writes(), cluster.get_node(1).drain()).await;
+    results.into_iter().for_each(|result| result.expect("the deploy failed the write"));
+}
