@@ -20,7 +20,7 @@ DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py", "inte
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
-    "backlog_of_recreations_reaches_deadline.py",
+    "copy_on_slow_link_fails_queries.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
     "cache_loss_exceeds_limits.py",
@@ -57,6 +57,7 @@ FIXED_SCRIPTS = [
     "put_fault_in_second_bucket_blocks_writes.py",
     "column_names_exceed_memory_bound.py",
     "pipelined_writes_overtake_each_other.py",
+    "backlog_of_recreations_reaches_deadline.py",
     "waiting_uploads_exceed_memory_bound.py",
     "concurrent_results_exceed_memory_bound.py --forwarded",
     "concurrent_results_exceed_memory_bound.py --uneven",
