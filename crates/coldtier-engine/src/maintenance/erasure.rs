@@ -10,7 +10,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, keys};
 use tokio::sync::oneshot;
 
-use super::garbage::{BranchUsage, CollectionLimits};
+use super::garbage::{BranchUsage, CollectionLimits, PURGED_TIME_MS};
 use super::{MAINTENANCE_TIMEOUT, RETRY_DELAY};
 use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite, Mutation};
 use crate::engine::create_context;
@@ -190,7 +190,7 @@ struct GarbageExpiry;
 #[async_trait]
 impl Mutation for GarbageExpiry {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = i64::MIN);
+        head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = PURGED_TIME_MS);
         Ok(WriteOutcome::default())
     }
 }

@@ -19,6 +19,9 @@ use crate::{Engine, NamespaceName, Result, WriteOutcome};
 
 const DELETE_CONCURRENCY: usize = 16;
 
+/// The `replaced_at_ms` of garbage whose grace period and pins a purge has ended.
+pub(super) const PURGED_TIME_MS: i64 = i64::MIN;
+
 /// With more branches, replaced segments are left to the sweep, which reads their heads once a day.
 const PROMPT_BRANCH_COUNT_MAX: usize = 32;
 
@@ -153,7 +156,7 @@ impl Engine {
     }
 
     /// Returns the objects of `head`, which belongs to namespace `name`, that are live or were within
-    /// `grace_period`. A purge also spares those that the owner has pinned, or may have.
+    /// `grace_period`, and those that the owner has pinned, or may have.
     pub(super) async fn list_used_objects(
         &self,
         name: &NamespaceName,
@@ -162,11 +165,11 @@ impl Engine {
     ) -> Vec<ObjectName> {
         let (old, mut used): (Vec<_>, Vec<_>) =
             head.log.garbage.iter().partition(|garbage| self.is_expired(garbage, grace_period));
-        // The owner renews a pinned object within the configured period.
+        // An outage delays the owner's renewal of a pinned object, so its age proves nothing.
         let may_be_pinned = |garbage: &&Garbage| {
             head.contents.is_some()
                 && !matches!(garbage.object, ObjectName::Marker(_))
-                && !self.is_expired(garbage, self.config.garbage_grace_period)
+                && garbage.replaced_at_ms != PURGED_TIME_MS
         };
         let mut pinned = Vec::from_iter(old.into_iter().filter(may_be_pinned));
         if !pinned.is_empty()

@@ -178,6 +178,27 @@ async fn pinned_snapshot_of_a_branch_keeps_its_shared_segment() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pin_of_a_branch_keeps_its_shared_segment_while_its_head_cannot_be_swapped() {
+    let source = start_with_source().await;
+    let key = source.store.list_segment_keys().remove(0);
+    let branch = create_branch(&source, "fork").await;
+    branch.engine.pin_snapshot(&branch.name).await.unwrap();
+    branch.write_rows(create_upsert(0..300)).await.unwrap();
+    source.delete_namespace().await.unwrap();
+    source.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if request.key.ends_with("/fork/head") => {
+            Err(BackendError::Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    sleep_seconds(300).await;
+    assert!(source.store.objects.get_object(&key).is_some());
+    source.store.set_handler(|objects, request| objects.apply_request(request));
+    sleep_seconds(600).await;
+    assert!(source.store.objects.get_object(&key).is_none());
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_key_in_a_listing_of_references_deletes_no_shared_segment() {
     for (original, damaged) in [("-", ","), ("fork", "fork2"), ("branch!", "branch ")] {
         let source = start_with_source().await;
