@@ -58,6 +58,17 @@ async fn indirect_branch_keeps_its_rows_after_the_loss_of_the_records_of_its_par
     assert_recovery(&source, &branch).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn branch_with_an_unrecovered_index_retains_the_segments_of_its_source() {
+    let source = start_with_source().await;
+    let parent = create_branch(&source, "parent").await;
+    let branch = create_branch(&parent, "fork").await;
+    purge_source(&parent).await;
+    lose_branch_records(&parent);
+    assert_eq!(purge_source(&source).await, 1);
+    assert_stored_ids(&branch, 0..300).await;
+}
+
 /// Loses the records of `source`, deletes it, and replaces `branch` by its own branch for five days.
 async fn rotate_branches_after_loss(source: &TestNode, mut branch: TestNode) -> TestNode {
     // A new node first sweeps all slots out of turn.
@@ -108,10 +119,16 @@ async fn chain_of_over_256_short_lived_branches_keeps_its_rows() {
     let source = start_with_source().await;
     let mut branch = create_branch(&source, "fork").await;
     for index in 0..257 {
-        let successor = create_branch(&branch, &format!("link-{}", index % 2)).await;
+        let successor = create_branch(&branch, &format!("link-{index}")).await;
         std::mem::replace(&mut branch, successor).delete_namespace().await.unwrap();
     }
-    let branch = rotate_branches_after_loss(&source, branch).await;
+    lose_branch_records(&source);
+    source.delete_namespace().await.unwrap();
+    // The scan may outlast the first purge.
+    let _ = source.engine.purge_namespace(&source.name).await;
+    sleep_seconds(200).await;
+    let outcome = source.engine.purge_namespace(&source.name).await.unwrap();
+    assert_eq!(Vec::from_iter(&outcome.retaining_branches), [&branch.name]);
     assert_stored_ids(&branch, 0..300).await;
 }
 
@@ -206,6 +223,13 @@ async fn scan_follows_a_segment_into_a_slot_that_it_has_passed() {
     names.sort_by_key(|name| keys::compute_slot(name));
     let parent = create_branch(&source, &names[99]).await;
     lose_branch_records(&source);
+    // The markers would also reveal the new branch, unless it moved on again.
+    source.store.set_handler(|objects, mut request| {
+        if request.key.starts_with('x') && request.key.ends_with('/') {
+            request.key += "absent";
+        }
+        objects.apply_request(request)
+    });
     let replace_parent = async {
         sleep_seconds(5).await;
         let branch = create_branch(&parent, &names[0]).await;
@@ -247,6 +271,7 @@ async fn concurrent_recoveries_share_their_scans() {
     for result in purge_sources().await {
         assert_eq!(result.unwrap().retaining_branches.len(), 1);
     }
+    sleep_seconds(200).await;
     let mut requests = node.store.take_requests();
     requests.retain(|request| matches!(request.operation, Operation::List { .. }));
     assert!(requests.len() < 3 * keys::SLOT_COUNT, "{} listings", requests.len());
