@@ -454,3 +454,12 @@ async fn branch_keeps_its_rows_after_a_rollback_of_the_index_between_two_sweeps(
     let branch = source.start_peer(create_config()).select_namespace("fork");
     branch.query_ids(Consistency::default()).await.expect("the branch has lost its segment");
 }
+
+/// The damaged head may be that of a branch.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the segment is retained")]
+async fn source_with_a_lost_index_is_purged_despite_an_unrelated_damaged_head() {
+    let source = lose_index_of_unshared_source().await;
+    source.store.objects.put_object(&keys::get_head_key("unrelated"), "corrupt content".into());
+    source.engine.purge_namespace(&source.name).await.expect("the segment is retained");
+}
