@@ -13,7 +13,8 @@ Earlier markers stay where they are, since a listing could miss one that moves. 
 - Before a foreign marker is confirmed, the head's bucket gets a head record. Only a name with that record needs the foreign bucket to explain an absent head.
 - A deletion that cannot remove a foreign marker stores a pending one in the head's bucket, which makes listings read the tombstone. It is deleted last.
 
-Below version 3, a creation still needs the foreign bucket, because 0.2.0 lists only that. Rejected: the same 16 shards in every bucket, which makes a listing 1,024 requests with 64 buckets.
+Below version 3, a creation still needs the foreign bucket, because 0.2.0 lists only that. With a marker elsewhere, ready 0.2.0 members would omit the name,
+and their deletion would leave it listed, so a 503 would become wrong answers. The expected failure is `outage_of_another_bucket_blocks_no_creation_in_format_version_2`. Rejected: the same 16 shards in every bucket, which makes a listing 1,024 requests with 64 buckets.
 
 **Cost.** With several buckets, a listing asks 16 to 30 more prefixes, or one for each bucket above 16. An absent name takes a second LIST, and a deletion a second DELETE. In a hanging
 bucket's outage, a creation takes 1 s longer, and a deletion 2 s.

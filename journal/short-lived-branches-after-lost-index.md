@@ -6,5 +6,4 @@
 - **Fix.** The sweep of a branch, even a deleted one, also restores the references for the segments that it has passed on to its own branches.
 - **Cost.** Such a deleted branch adds a LIST for each ancestor to each sweep.
 - **Test.** `chain_of_short_lived_branches_keeps_its_rows_after_the_loss_of_the_first_reference`.
-- **What remains.** A segment without a path still needs the sweep of a live branch. It was shared before format version 3, or through over 256 branches:
-  `chain_of_short_lived_branches_from_before_format_version_3_keeps_its_rows`. No fix was tried for that.
+- **Segments without a path** were shared before format version 3, or through over 256 branches. A [scan](collection-resumes-without-proof.md) now finds them.

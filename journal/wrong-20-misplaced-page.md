@@ -17,5 +17,6 @@ change of the head or the peer protocol. Earlier segments get one when a merge r
 and the head has no ETag of the object. So two segments with equal roots, which the test builds, accept exactly the same objects. A hash that is computed
 later would trust whatever the store has by then, and needs the same full read as the rewrite that gives the segment a seed.
 
+Maintenance already rewrites the earlier segments of a namespace that is queried or written: `a_query_upgrades_a_segment_to_each_later_version`.
 Rewriting idle namespaces at the upgrade would not help either. The rewrite reads through the same checksums, so it would make a misplaced page permanent.
 It would also break the promises that an idle namespace is not rewritten, and that a branch shares its source's objects.
