@@ -30,8 +30,9 @@
     client that sends the write only then, which must commit, so no node can tell them apart. A forwarder of 0.2.0 states no age, and so acts like such a proxy.
   - A write may follow one that arrived up to 400 ms later. The owner sees the reordering, but not whether the client has left. Forwarding
     reorders ordinary concurrent writes in the same way, so a refusal would fail them. A lower tolerance only moves the boundary.
-  - An owner of 0.2.0 checks no order, and does not tell its successor which rows it wrote. Refusing what it returns after any newer commit would fail the
-    concurrent batches of a load in a rolling upgrade, whose retries then get [`unknown_outcome`](unapplied-retry-after-upgrade.md). This was analyzed, not built.
+  - An owner of 0.2.0 checks no order, and does not tell its successor which rows it wrote. Refusing what it returns after any newer commit was tried.
+    In two rolling upgrades, it refused 1 of 158 disjoint batches of 12 MB, against 0 of 173 without it, and none of 1,553 batches of 1.2 MB.
+    An upgrade must fail no request, and an SDK's retry would get [`unknown_outcome`](unapplied-retry-after-upgrade.md). Such an owner would also still reorder the writes that it commits itself.
   - The tolerance grows with an [asymmetric link](asymmetric-link-reorders-writes.md), and with [three trailing clocks](former-owner-clock-offset.md).
 - **Tests.** `write_order.rs` and `abandoned_writes.rs`. The expected failures are `write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one`,
   `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one` and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.

@@ -7,4 +7,7 @@
 - **Fix** (`commit/order/handover.rs`). A returned write leaves a placeholder for 1 s, for which overlapping writes wait if they arrived over 400 ms later.
   A group reads the clock after its waits, so that the head does not predate its check of the order.
 - **Rejected.** Refusing the write after any further version would fail disjoint writes in a deploy.
+- **What remains.** The placeholder does not bind the next owner. If that one commits a newer write within 400 ms of its predecessor's last commit, and nothing later,
+  and the returned write reaches only a third owner, it follows the newer one. The independent test of the cluster found this by reading, and
+  `write_that_skips_an_owner_does_not_follow_its_immediate_commit` is its expected failure. No fix was tried. One would state the checked `snapshot_version` in the refusal, in place of a time.
 - **Test.** `returned_write_does_not_follow_a_newer_one_that_its_former_owner_commits_later`.

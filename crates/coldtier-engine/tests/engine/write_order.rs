@@ -267,6 +267,31 @@ async fn returned_write_does_not_follow_a_newer_one_that_its_former_owner_commit
     assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
 }
 
+/// A known issue: the tolerance of the last owner counts from the first owner's last commit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the older write was applied")]
+async fn write_that_skips_an_owner_does_not_follow_its_immediate_commit() {
+    let first = TestNode::start_owner().await;
+    let create_write = |id| create_tagged_upsert(id, Value::Null);
+    write_in_order(&first, create_write(0), 0).await.unwrap();
+    sleep_seconds(5).await;
+    write_in_order(&first, create_write(2), 0).await.unwrap();
+    let [_unparsed, older] = [(); 2].map(|()| register_write(&first, 2));
+    let options = WriteOptions { position: Some(older.get_position()), ..first.create_options() };
+    let bind = first.engine.write_rows(&first.name, create_write(1), options);
+    timeout(Duration::from_millis(1), bind).await.unwrap_err();
+    let routed_at = first.engine.check_handover(&older).unwrap();
+    let second = first.fail_over().await;
+    write_in_order(&second, create_write(1), 0).await.unwrap();
+
+    let last = second.fail_over().await;
+    let arrival = WriteArrival { arrived_at: older.get_arrival_time(), routed_at };
+    let resent = last.engine.register_write(&last.name, arrival);
+    let options = WriteOptions { position: Some(resent.get_position()), ..last.create_options() };
+    let result = last.engine.write_rows(&last.name, create_write(1), options).await;
+    result.expect_err("the older write was applied");
+}
+
 #[tokio::test(start_paused = true)]
 async fn owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecessor() {
     assert_late_swap_overtakes_a_returned_write(false, false).await;
