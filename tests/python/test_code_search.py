@@ -112,6 +112,16 @@ def test_root_of_a_linked_worktree_is_found_in_a_git_hook(
     assert checkout.find_checkout_root(tmp_path / "linked/src") == tmp_path / "linked"
 
 
+def test_configured_worktree_is_found_in_a_git_hook(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "files").mkdir()
+    checkout.run_git(tmp_path, "init", "repository")
+    checkout.run_git(tmp_path / "repository", "config", "core.worktree", str(tmp_path / "files"))
+    monkeypatch.setenv("GIT_DIR", str(tmp_path / "repository/.git"))
+    assert checkout.find_checkout_root(tmp_path / "files") == tmp_path / "files"
+
+
 def test_path_that_is_not_utf8_selects_its_files(namespace: Namespace, tmp_path: Path) -> None:
     name = os.fsdecode(b"caf\xe9")
     (tmp_path / name).mkdir()

@@ -124,10 +124,17 @@ def read_source_file(root: Path, path: str) -> SourceFile | None:
     return SourceFile(os.fsencode(path).decode(errors="backslashreplace"), text)
 
 
+def has_explicit_root() -> bool:
+    """Reports whether the environment, or the repository that it names, sets the root."""
+    command = ["git", "config", "core.worktree"]
+    return "GIT_WORK_TREE" in os.environ or (
+        "GIT_DIR" in os.environ and subprocess.run(command, capture_output=True).returncode == 0
+    )
+
+
 def run_git(directory: Path, *arguments: str, is_in_submodule: bool = False) -> str:
     # With GIT_DIR alone, git would take `directory` as the root of the checkout.
-    has_explicit_root = "GIT_WORK_TREE" in os.environ and not is_in_submodule
-    ignored_names = () if has_explicit_root else REPOSITORY_VARIABLES
+    ignored_names = () if not is_in_submodule and has_explicit_root() else REPOSITORY_VARIABLES
     environment = {name: value for name, value in os.environ.items() if name not in ignored_names}
     # Their relative paths start at the working directory, not at `directory`.
     for name in environment.keys() & REPOSITORY_VARIABLES:
