@@ -7,6 +7,7 @@ use std::cell::Cell;
 use regex_automata::nfa::thompson::{Compiler, Config};
 use regex_syntax::ParserBuilder;
 use regex_syntax::ast::parse::Parser;
+use regex_syntax::hir::{Hir, HirKind};
 
 use super::check_limit;
 use super::pattern_cost::estimate_parsing_cost;
@@ -44,9 +45,14 @@ impl PatternBudget {
         self.charge_parsing(pattern)?;
         let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
         let syntax = syntax.map_err(|error| create_pattern_error(pattern, error))?;
+        // The compiler merges equal alternatives, but visits each of them in every repetition.
+        let expanded_bytes = count_expanded_bytes(&syntax).min(COMPILED_PATTERN_BYTES_MAX);
+        if self.used_bytes.get() + expanded_bytes >= COMPILED_PATTERN_BYTES_MAX {
+            return self.charge_bytes(expanded_bytes);
+        }
         let config = Config::new().utf8(false).nfa_size_limit(Some(COMPILED_PATTERN_BYTES_MAX));
         self.charge_bytes(match Compiler::new().configure(config).build_from_hir(&syntax) {
-            Ok(automaton) => automaton.memory_usage(),
+            Ok(automaton) => automaton.memory_usage().max(expanded_bytes),
             Err(error) => error.size_limit().ok_or_else(|| create_pattern_error(pattern, error))?,
         })
     }
@@ -76,6 +82,18 @@ impl PatternBudget {
             );
         }
         Ok(())
+    }
+}
+
+/// Returns the length of the literals of `expression`, with each counted repetition written out.
+fn count_expanded_bytes(expression: &Hir) -> usize {
+    match expression.kind() {
+        HirKind::Literal(literal) => literal.0.len(),
+        HirKind::Repetition(repetition) => {
+            let copy_count = repetition.max.unwrap_or(repetition.min).max(1);
+            count_expanded_bytes(&repetition.sub).saturating_mul(copy_count as usize)
+        }
+        kind => kind.subs().iter().map(count_expanded_bytes).fold(0, usize::saturating_add),
     }
 }
 

@@ -123,16 +123,16 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for ListVisitor<T> {
     }
 }
 
-/// A JSON object in bounded memory, in the order of its members.
-pub(super) struct Members<T>(pub(super) Vec<(String, T)>);
+/// A JSON object in bounded memory, in the order of its members. Those beyond `COUNT_MAX` are skipped.
+pub(super) struct Members<T, const COUNT_MAX: usize = { usize::MAX }>(pub(super) Vec<(String, T)>);
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Members<T> {
+impl<'de, T: Deserialize<'de>, const COUNT_MAX: usize> Deserialize<'de> for Members<T, COUNT_MAX> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_map(MembersVisitor(PhantomData)).map(Self)
+        deserializer.deserialize_map(MembersVisitor(PhantomData, COUNT_MAX)).map(Self)
     }
 }
 
-struct MembersVisitor<T>(PhantomData<T>);
+struct MembersVisitor<T>(PhantomData<T>, usize);
 
 impl<'de, T: Deserialize<'de>> Visitor<'de> for MembersVisitor<T> {
     type Value = Vec<(String, T)>;
@@ -144,7 +144,9 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for MembersVisitor<T> {
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
         let mut members = Vec::new();
         while let Some(member) = map.next_entry()? {
-            push_counted(&mut members, member)?;
+            if members.len() < self.1 {
+                push_counted(&mut members, member)?;
+            }
         }
         Ok(members)
     }
@@ -346,6 +348,6 @@ impl<'de> Visitor<'de> for JsonVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Json, A::Error> {
-        MembersVisitor(PhantomData).visit_map(map).map(Json::Object)
+        MembersVisitor(PhantomData, usize::MAX).visit_map(map).map(Json::Object)
     }
 }

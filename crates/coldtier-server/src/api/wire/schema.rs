@@ -3,17 +3,22 @@
 use std::collections::BTreeMap;
 
 use coldtier_engine::NamespaceMetadata;
+use coldtier_index::model::limits::ATTRIBUTE_COUNT_MAX;
 use coldtier_index::model::{
     Attribute, AttributeChange, DeclaredType, DistanceMetric, FullTextChange, ID_ATTRIBUTE, Schema,
     ValueType, format_datetime, quote_text,
 };
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::json::{Json, Members, Shorthand};
+use super::json::{Members, Shorthand};
 use crate::api::error::{ApiError, Result};
 
-pub(super) type SchemaBody = Members<Shorthand<String, AttributeConfig>>;
+/// Enough to drop every attribute, typed or not, and to declare as many new ones.
+const ENTRY_COUNT_MAX: usize = 5000;
+
+pub(super) type SchemaBody = Members<Shorthand<String, AttributeConfig>, { ENTRY_COUNT_MAX + 1 }>;
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,8 +33,8 @@ pub(super) struct AttributeConfig {
     drop: Option<bool>,
     inferred: Option<bool>,
     fuzzy: Option<bool>,
-    embed: Option<Json>,
-    sparse_knn: Option<Json>,
+    embed: Option<IgnoredAny>,
+    sparse_knn: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -40,6 +45,12 @@ struct AnnConfig {
 }
 
 pub(super) fn parse_schema(body: SchemaBody) -> Result<BTreeMap<String, AttributeChange>> {
+    if body.0.len() > ENTRY_COUNT_MAX {
+        let message = format_args!(
+            "schema has over {ENTRY_COUNT_MAX} entries, but a namespace has at most {ATTRIBUTE_COUNT_MAX} attributes"
+        );
+        return Err(ApiError::reject_value(message));
+    }
     let mut changes = BTreeMap::new();
     for (name, config) in body.0 {
         if changes.contains_key(&name) {

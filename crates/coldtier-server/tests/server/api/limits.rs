@@ -114,3 +114,26 @@ async fn filterable_values_have_the_size_limit_of_other_values() {
         assert_eq!(response["rows"], json!([{"id": expected_id}]));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repeated_equal_alternatives_count_against_the_size_of_patterns() {
+    let node = TestNode::start_with_documents().await;
+    let build_query = |repetitions| {
+        let pattern = format!("(?:{}){repetitions}", ["abcdefgh"; 3000].join("|"));
+        build_filtered_query(json!(["path", "Regex", pattern]))
+    };
+    node.query(build_query("{3}")).await;
+    node.post(QUERY_PATH, build_query("{500}")).await.assert_error(400, "compiled patterns exceed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_the_entries_of_a_schema() {
+    let node = TestNode::start_with_documents().await;
+    let build_schema =
+        |count| Value::from_iter((0..count).map(|index| (format!("a{index}"), "int")));
+    let schema_path = NAMESPACE_PATH.replace("v2", "v1") + "/schema";
+    node.post(&schema_path, build_schema(1000)).await.expect_json();
+    node.post(&schema_path, build_schema(5001)).await.assert_error(400, "over 5000 entries");
+    let write = json!({"schema": build_schema(9000)});
+    node.post(NAMESPACE_PATH, write).await.assert_error(400, "over 5000 entries");
+}

@@ -21,6 +21,10 @@ const CLASS_SIZE_MAX: usize = 4;
 /// A trigram with more spellings than this, apart from case, is not looked up.
 const SPELLING_COUNT_MAX: usize = 4;
 
+/// Nested repetitions multiply the nodes and literal bytes of a pattern. Those beyond this many
+/// count as unknown content.
+const STEP_COUNT_MAX: usize = 1 << 16;
+
 /// A necessary condition for a match.
 pub(super) enum TrigramQuery {
     Key([u8; 4]),
@@ -31,8 +35,12 @@ pub(super) enum TrigramQuery {
 
 impl TrigramQuery {
     pub(super) fn new(expression: &Hir) -> Self {
+        Self::analyze_expression(expression, &mut 0)
+    }
+
+    fn analyze_expression(expression: &Hir, step_count: &mut usize) -> Self {
         let mut conjunction = Conjunction::default();
-        conjunction.add_expression(expression);
+        conjunction.add_expression(expression, step_count);
         conjunction.into_query()
     }
 
@@ -94,7 +102,14 @@ struct Conjunction {
 }
 
 impl Conjunction {
-    fn add_expression(&mut self, expression: &Hir) {
+    fn add_expression(&mut self, expression: &Hir, step_count: &mut usize) {
+        *step_count += match expression.kind() {
+            HirKind::Literal(Literal(bytes)) => bytes.len(),
+            _ => 1,
+        };
+        if *step_count > STEP_COUNT_MAX {
+            return self.run.clear();
+        }
         match expression.kind() {
             HirKind::Empty | HirKind::Look(_) => {}
             HirKind::Literal(Literal(bytes)) => match str::from_utf8(bytes) {
@@ -109,18 +124,21 @@ impl Conjunction {
                 let ranges = class.iter().flat_map(|class| class.iter());
                 self.add_class(ranges.flat_map(|range| range.start()..=range.end()));
             }
-            HirKind::Capture(capture) => self.add_expression(&capture.sub),
-            HirKind::Concat(parts) => parts.iter().for_each(|part| self.add_expression(part)),
+            HirKind::Capture(capture) => self.add_expression(&capture.sub, step_count),
+            HirKind::Concat(parts) => {
+                parts.iter().for_each(|part| self.add_expression(part, step_count))
+            }
             HirKind::Repetition(repetition) => {
                 let added_count = repetition.min.min(3);
-                (0..added_count).for_each(|_| self.add_expression(&repetition.sub));
+                (0..added_count).for_each(|_| self.add_expression(&repetition.sub, step_count));
                 if repetition.max != Some(added_count) {
                     self.run.clear();
                 }
             }
             HirKind::Alternation(branches) => {
                 self.run.clear();
-                let operands = Vec::from_iter(branches.iter().map(TrigramQuery::new));
+                let analyze = |branch| TrigramQuery::analyze_expression(branch, step_count);
+                let operands = Vec::from_iter(branches.iter().map(analyze));
                 if !operands.iter().any(TrigramQuery::is_trivial) {
                     self.alternations.push(TrigramQuery::Or(operands));
                 }
@@ -167,5 +185,24 @@ impl Conjunction {
             key_count <= KEY_COUNT_MAX
         };
         TrigramQuery::And(selected.chain(self.alternations).take_while(fits_limit).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nested_repetitions_collect_a_bounded_number_of_conditions() {
+        for group in ["(?:abc|def)", "(?:abc)"] {
+            let expression = regex_syntax::parse(&(group.to_owned() + &"{3}".repeat(11))).unwrap();
+            let mut conjunction = Conjunction::default();
+            conjunction.add_expression(&expression, &mut 0);
+            let condition_count = conjunction.alternations.len() + conjunction.trigrams.len();
+            assert!(
+                (1..=STEP_COUNT_MAX).contains(&condition_count),
+                "{condition_count} conditions"
+            );
+        }
     }
 }
