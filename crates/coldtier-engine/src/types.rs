@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_index::model::{Filter, Id, QueryResponse, ResultRow, Schema, VectorQuery};
+use coldtier_index::model::{Filter, Id, QueryResponse, Schema, VectorQuery};
 use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
@@ -276,6 +276,8 @@ pub struct RecallRequest {
     pub top_k: usize,
     /// Restricts the neighbors.
     pub filter: Option<Filter>,
+    /// The memory that one search takes for the operands of `filter`.
+    pub operand_bytes: usize,
 }
 
 /// The two results of one query of a [`RecallRequest`].
@@ -283,10 +285,12 @@ pub struct RecallRequest {
 pub struct RecallSample {
     /// The query.
     pub query_vector: Vec<f32>,
-    /// The rows from the index.
-    pub approximate_rows: Vec<ResultRow>,
-    /// The true nearest rows.
-    pub exact_rows: Vec<ResultRow>,
+    /// The number of rows from the index.
+    pub approximate_count: usize,
+    /// The number of `exact_rows` that the index did not find.
+    pub miss_count: usize,
+    /// The ids and distances of the true nearest rows.
+    pub exact_rows: Vec<(Id, Option<f64>)>,
 }
 
 /// A node's gauges and counters.

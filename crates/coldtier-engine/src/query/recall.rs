@@ -1,7 +1,9 @@
 //! Compares indexed with exhaustive vector search on one snapshot.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use coldtier_index::model::bind::bind_query;
 use coldtier_index::model::{
     Filter, IndexError, Projection, Query, QueryRequest, QueryResult, Ranking, ResultRow, RowQuery,
     Value, VectorQuery,
@@ -14,15 +16,17 @@ use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
 
 use crate::head::StoredHead;
+use crate::write::rows::{split_rows, visit_documents};
 use crate::{Engine, NamespaceName, RecallRequest, RecallSample, Result};
 
 /// The memory of the concurrent comparisons of one request.
 const COMPARISON_BYTES_MAX: usize = 128 << 20;
 
-/// The memory of one comparison: for a round's ranges, for each row, and for each neighbor.
+/// The memory of one comparison: for a round's ranges, and for each row, neighbor and filter operator.
 const ROUND_BYTES: usize = 1 << 20;
 const BYTES_PER_ROW: usize = 4;
 const BYTES_PER_NEIGHBOR: usize = 2 << 10;
+const BYTES_PER_OPERATOR: usize = 2 << 10;
 
 impl Engine {
     /// Runs the request's query, or samples of the stored vectors, in both ways. It fails if
@@ -59,6 +63,9 @@ impl Engine {
                 Some(query) => vec![query.clone()],
                 None => sample_queries(&snapshot, &reader, &seeds).await?,
             };
+            let filter_bytes =
+                queries.first().map(|query| estimate_filter_bytes(&snapshot, &request, query));
+            let comparison_bytes = comparison_bytes + filter_bytes.transpose()?.unwrap_or(0);
             let mut samples = Vec::new();
             // The samples of a batch share the rounds of one exhaustive read.
             for batch in queries.chunks(COMPARISON_BYTES_MAX.div_ceil(comparison_bytes)) {
@@ -101,22 +108,53 @@ async fn sample_queries(
             continue;
         }
         let rows = Vec::from_iter(seeds.iter().filter_map(|&seed| sample_row(&rows, seed)));
-        let reads = rows.into_iter().map(|(index, ordinal)| async move {
-            snapshot.segments[index]
-                .segment
-                .read_documents(reader, &snapshot.schema, &[ordinal])
-                .await
-        });
-        let documents = try_join_all(reads).await?;
-        let vectors = documents.iter().flatten().filter_map(|document| {
-            match document.get_value(attribute_id)? {
-                Value::Vector(vector) => Some(vector.to_f32().into_owned()),
-                _ => None,
-            }
-        });
+        let mut sampled_rows = vec![RoaringBitmap::new(); snapshot.segments.len()];
+        for &(index, ordinal) in &rows {
+            sampled_rows[index].insert(ordinal);
+        }
+        let mut vectors = BTreeMap::new();
+        for batch in split_rows(snapshot, reader, &sampled_rows).await? {
+            visit_documents(snapshot, reader, &batch, |address, document| {
+                if let Some(Value::Vector(vector)) = document.get_value(attribute_id) {
+                    vectors.insert(address, vector.to_f32().into_owned());
+                }
+                Ok(())
+            })
+            .await?;
+        }
+        let vectors = rows.iter().filter_map(|address| vectors.get(address).cloned());
         return Ok(vectors.map(|vector| VectorQuery { attribute: name.into(), vector }).collect());
     }
     Ok(Vec::new())
+}
+
+fn build_search(ranking: Ranking, filter: Option<Filter>, limit: usize) -> QueryRequest {
+    let query = Query::Rows(RowQuery {
+        ranking,
+        filter,
+        limit,
+        offset: 0,
+        limit_per_key: None,
+        projection: Projection::Include(Vec::new()),
+        computed_attributes: Vec::new(),
+    });
+    QueryRequest { queries: vec![query], fusion: None }
+}
+
+/// Returns the memory that one search takes for the filter of `request`.
+fn estimate_filter_bytes(
+    snapshot: &Snapshot,
+    request: &RecallRequest,
+    query: &VectorQuery,
+) -> Result<usize, IndexError> {
+    let search =
+        build_search(Ranking::ApproximateNearest(query.clone()), request.filter.clone(), 1);
+    let mut byte_count = request.operand_bytes;
+    bind_query(&snapshot.schema, &search, |size| {
+        byte_count += 2 * size.pattern_bytes + BYTES_PER_OPERATOR * size.operator_count;
+        Ok(())
+    })?;
+    Ok(byte_count)
 }
 
 async fn compare_searches(
@@ -126,29 +164,21 @@ async fn compare_searches(
     query: VectorQuery,
 ) -> Result<RecallSample, IndexError> {
     let search = async |ranking, filter| -> Result<Vec<ResultRow>, IndexError> {
-        let query = Query::Rows(RowQuery {
-            ranking,
-            filter,
-            limit: request.top_k,
-            offset: 0,
-            limit_per_key: None,
-            projection: Projection::Include(Vec::new()),
-            computed_attributes: Vec::new(),
-        });
-        let request = QueryRequest { queries: vec![query], fusion: None };
+        let request = build_search(ranking, filter, request.top_k);
         match query::execute_query(snapshot, reader, &request).await?.results.pop() {
             Some(QueryResult::Rows(rows)) => Ok(rows),
             _ => unreachable!("a row query returns rows"),
         }
     };
     let exact_filter = request.filter.clone().unwrap_or(Filter::And(Vec::new()));
+    let approximate_rows =
+        search(Ranking::ApproximateNearest(query.clone()), request.filter.clone()).await?;
+    let exact_rows = search(Ranking::ExactNearest(query.clone()), Some(exact_filter)).await?;
+    let found_ids = BTreeSet::from_iter(approximate_rows.iter().map(|row| &row.id));
     Ok(RecallSample {
-        approximate_rows: search(
-            Ranking::ApproximateNearest(query.clone()),
-            request.filter.clone(),
-        )
-        .await?,
-        exact_rows: search(Ranking::ExactNearest(query.clone()), Some(exact_filter)).await?,
+        approximate_count: approximate_rows.len(),
+        miss_count: exact_rows.iter().filter(|row| !found_ids.contains(&row.id)).count(),
+        exact_rows: exact_rows.iter().map(|row| (row.id.clone(), row.score)).collect(),
         query_vector: query.vector,
     })
 }

@@ -6,7 +6,7 @@ mod build;
 mod prebuild;
 mod resolve;
 mod rewrite;
-mod rows;
+pub(crate) mod rows;
 mod serial;
 mod staging;
 mod widen;

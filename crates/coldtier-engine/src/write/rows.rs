@@ -85,7 +85,7 @@ pub(super) async fn locate_ids(
 }
 
 /// Splits `rows` into batches that [`visit_documents`] reads in bounded memory.
-pub(super) async fn split_rows(
+pub(crate) async fn split_rows(
     snapshot: &Snapshot,
     reader: &Reader,
     rows: &[RoaringBitmap],
@@ -110,7 +110,7 @@ pub(super) async fn split_rows(
 }
 
 /// Reads `batch` in one round, and decodes one document at a time for `visit`.
-pub(super) async fn visit_documents(
+pub(crate) async fn visit_documents(
     snapshot: &Snapshot,
     reader: &Reader,
     batch: &[RoaringBitmap],

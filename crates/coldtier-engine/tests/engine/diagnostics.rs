@@ -8,7 +8,7 @@ use coldtier_index::model::*;
 use crate::harness::*;
 
 fn create_recall_request(filter: Option<Filter>) -> RecallRequest {
-    RecallRequest { sample_count: 20, query: None, top_k: 5, filter }
+    RecallRequest { sample_count: 20, query: None, top_k: 5, filter, operand_bytes: 0 }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,12 @@
 //! The routes that run queries.
 
-use std::collections::BTreeSet;
-
 use coldtier_engine::{Consistency, NamespaceName, RecallSample};
-use coldtier_index::model::limits::RESULT_BYTES_MAX;
-use coldtier_index::model::{DistanceMetric, Projection, Query, QueryRequest, Schema};
-use serde::{Deserialize, Serialize};
+use coldtier_index::model::limits::{RESULT_BYTES_MAX, RESULT_ROW_COUNT_MAX};
+use coldtier_index::model::{
+    DistanceMetric, Id, Projection, Query, QueryRequest, ResultRow, Schema,
+};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;
 
 use super::slow_query::QueryShape;
@@ -26,6 +27,8 @@ const UNRESERVED_RESPONSE_BYTES_MAX: usize = 4 << 20;
 const UNRESERVED_BODY_BYTES_MAX: usize = 512 << 10;
 /// A list element of 7 bytes takes 32 in each of its three forms.
 const OPERAND_BYTES_PER_BODY_BYTE: u64 = 14;
+/// A true neighbor with the longest id takes this much, and as much again as JSON.
+const NEIGHBOR_BYTES: usize = 112;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,6 +49,17 @@ pub(super) async fn execute_query(
     name: &NamespaceName,
     pinned_version: Option<u64>,
 ) -> Result<Vec<u8>> {
+    if pinned_version.is_none()
+        && scope
+            .parts
+            .uri
+            .query()
+            .is_some_and(|query| query.split('&').any(|pair| pair.starts_with("snapshot_version=")))
+    {
+        return Err(ApiError::reject_value(
+            "the parameter snapshot_version requires the route query_snapshot",
+        ));
+    }
     let api = scope.api;
     let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
         parse_reserved_body(scope, parse_query).await?;
@@ -133,13 +147,32 @@ struct RecallBody<'a> {
 #[derive(Serialize)]
 struct GroundTruth<'a> {
     query_vector: &'a [f32],
-    nearest_neighbors: Vec<WireRow<'a>>,
+    #[serde(serialize_with = "serialize_neighbors")]
+    nearest_neighbors: &'a [(Id, Option<f64>)],
+}
+
+fn serialize_neighbors<S: Serializer>(
+    neighbors: &[(Id, Option<f64>)],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let mut sequence = serializer.serialize_seq(Some(neighbors.len()))?;
+    for (id, score) in neighbors.iter().cloned() {
+        let row = ResultRow {
+            id,
+            score,
+            attributes: Vec::new(),
+            packed_attributes: None,
+            packed_arrays: Vec::new(),
+            highlights: Vec::new(),
+        };
+        sequence.serialize_element(&WireRow(&row, VectorEncoding::Float))?;
+    }
+    sequence.end()
 }
 
 impl<'a> GroundTruth<'a> {
     fn new(sample: &'a RecallSample) -> Self {
-        let rows = sample.exact_rows.iter().map(|row| WireRow(row, VectorEncoding::Float));
-        Self { query_vector: &sample.query_vector, nearest_neighbors: rows.collect() }
+        Self { query_vector: &sample.query_vector, nearest_neighbors: &sample.exact_rows }
     }
 }
 
@@ -147,14 +180,21 @@ pub(super) async fn measure_recall(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let (request, includes_ground_truth) = parse_reserved_body(scope, parse_recall).await?;
+    let (mut request, includes_ground_truth) = parse_reserved_body(scope, parse_recall).await?;
+    request.operand_bytes = scope.body.len() * OPERAND_BYTES_PER_BODY_BYTE as usize;
+    let neighbor_count =
+        request.sample_count.saturating_mul(request.top_k.min(RESULT_ROW_COUNT_MAX));
+    let byte_count = neighbor_count * NEIGHBOR_BYTES * (1 + usize::from(includes_ground_truth));
+    if byte_count > UNRESERVED_RESPONSE_BYTES_MAX {
+        scope.ticket.reserve_result_memory(byte_count as u64).await?;
+    }
     let (samples, snapshot_version) = scope.api.engine.measure_recall(name, request).await?;
     let compute_mean = |measure: fn(&RecallSample) -> f64| {
         samples.iter().map(measure).sum::<f64>() / samples.len().max(1) as f64
     };
     encode_json(&RecallBody {
         avg_recall: 1.0 - compute_mean(compute_miss_ratio),
-        avg_ann_count: compute_mean(|sample| sample.approximate_rows.len() as f64),
+        avg_ann_count: compute_mean(|sample| sample.approximate_count as f64),
         avg_exhaustive_count: compute_mean(|sample| sample.exact_rows.len() as f64),
         snapshot_version,
         ground_truth: includes_ground_truth.then(|| samples.iter().map(GroundTruth::new).collect()),
@@ -163,7 +203,5 @@ pub(super) async fn measure_recall(
 
 /// Returns the fraction of the true neighbors that the index did not find.
 fn compute_miss_ratio(sample: &RecallSample) -> f64 {
-    let found_ids: BTreeSet<_> = sample.approximate_rows.iter().map(|row| &row.id).collect();
-    let miss_count = sample.exact_rows.iter().filter(|row| !found_ids.contains(&row.id)).count();
-    miss_count as f64 / sample.exact_rows.len().max(1) as f64
+    sample.miss_count as f64 / sample.exact_rows.len().max(1) as f64
 }

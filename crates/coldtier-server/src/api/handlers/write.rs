@@ -2,7 +2,7 @@
 
 use coldtier_engine::{
     EngineError, Idempotency, NamespaceMetadata, NamespaceName, Preparation, RequestAttempt,
-    WriteOptions,
+    WriteOptions, WriteOutcome,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -24,6 +24,16 @@ pub(super) async fn write_namespace(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
+    let (outcome, summary) = commit_body(scope, name, parse_write).await?;
+    let total_time = scope.api.runtime.now() - scope.started_at;
+    encode_write_response(&outcome, summary, total_time).map_err(report_internal_error)
+}
+
+async fn commit_body(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+    parse_write: fn(&[u8]) -> Result<ParsedWrite>,
+) -> Result<(WriteOutcome, WriteSummary)> {
     let engine = &scope.api.engine;
     let options = get_extension(scope.parts)?;
     let mut options = engine.run_until_moved(name, options, build_write_options(scope)).await??;
@@ -55,14 +65,21 @@ pub(super) async fn write_namespace(
             }
         }
     };
-    let total_time = scope.api.runtime.now() - scope.started_at;
-    encode_write_response(&outcome, summary, total_time).map_err(report_internal_error)
+    Ok((outcome, summary))
 }
 
 pub(super) async fn delete_namespace(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
+    if !matches!(scope.body.trim_ascii(), b"" | b"{}" | b"null")
+        || !scope.parts.uri.query().unwrap_or_default().is_empty()
+    {
+        return Err(ApiError::reject_value(
+            "DELETE deletes the whole namespace, and takes no body or parameters; \
+             to delete rows, POST deletes or delete_by_filter",
+        ));
+    }
     let options = build_write_options(scope).await?;
     let audit_entry = AuditEntry::new(scope.parts);
     let result = scope.api.engine.delete_namespace(name, options).await.map_err(ApiError::from);
@@ -87,9 +104,10 @@ pub(super) async fn update_schema(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let options = build_write_options(scope).await?;
-    let request = scope.parse_body(parse_schema_update).await?;
-    let outcome = scope.api.engine.write_rows(name, request, options).await?;
+    let parse = |body: &[u8]| {
+        Ok(ParsedWrite::Rows(Box::new(parse_schema_update(body)?), WriteSummary::default()))
+    };
+    let (outcome, _) = commit_body(scope, name, parse).await?;
     scope.encode_schema(&outcome.schema, outcome.snapshot_version)
 }
 

@@ -375,6 +375,7 @@ pub(in crate::api) fn parse_recall(body: &[u8]) -> Result<(RecallRequest, bool)>
         query,
         top_k: body.top_k.unwrap_or(DEFAULT_RECALL_TOP_K),
         filter: parse_filter_field("filters", body.filters)?,
+        operand_bytes: 0,
     };
     Ok((request, body.include_ground_truth == Some(true)))
 }

@@ -226,3 +226,17 @@ async fn a_query_gets_409_until_its_new_index_is_built() {
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     assert_eq!(collect_ids(&node.query(query).await["rows"]), json!([3, 4]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn deletion_and_query_refuse_a_restriction_that_they_would_ignore() {
+    let node = TestNode::start_with_documents().await;
+    for (parameters, body) in [("", r#"{"deletes": [2]}"#), ("?id=2", "")] {
+        let path = format!("{NAMESPACE_PATH}{parameters}");
+        let reply = node.send_unchecked_request("DELETE", &path, &[], body).await;
+        reply.assert_error(400, "deletes the whole namespace");
+    }
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 1});
+    let reply = node.post(&format!("{NAMESPACE_PATH}/query?snapshot_version=1"), query).await;
+    reply.assert_error(400, "requires the route query_snapshot");
+    node.send_unchecked_request("DELETE", NAMESPACE_PATH, &[], "{}").await.expect_json();
+}
