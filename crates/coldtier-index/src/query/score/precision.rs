@@ -1,7 +1,9 @@
 //! The number types in which scores are evaluated.
 
+use std::cmp::Ordering;
+
 use crate::model::Value;
-use crate::query::value_column::{Number, Remainder};
+use crate::query::value_column::{LARGE_INTEGER_MIN, Number, Remainder};
 
 /// A score, or NaN for a missing one.
 pub(super) trait ScoreValue: Copy + PartialOrd + From<f64> {
@@ -44,15 +46,45 @@ impl ScoreValue for f64 {
 }
 
 /// A double-double number, whose 106 bits hold the sums and differences of 64-bit integers exactly.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+///
+/// A score that derives from no large integer is rounded like an `f64`. So the score of a row does not
+/// depend on the [`ScoreValue`] that other rows or operands need.
+#[derive(Clone, Copy)]
 pub(in crate::query) struct ExtendedScore {
     rounded: f64,
-    remainder: f64,
+    /// `None` unless the score derives from an integer that reaches [`LARGE_INTEGER_MIN`].
+    remainder: Option<f64>,
+}
+
+impl ExtendedScore {
+    /// Returns the exact sum of any two floats, by Knuth's TwoSum.
+    fn add_exactly(left: f64, right: f64) -> Self {
+        let rounded = left + right;
+        let right_share = rounded - left;
+        let remainder = (left - (rounded - right_share)) + (right - right_share);
+        Self { rounded, remainder: Some(if remainder.is_finite() { remainder } else { 0.0 }) }
+    }
+
+    fn get_remainder(self) -> f64 {
+        self.remainder.unwrap_or(0.0)
+    }
+}
+
+impl PartialEq for ExtendedScore {
+    fn eq(&self, other: &Self) -> bool {
+        self.partial_cmp(other) == Some(Ordering::Equal)
+    }
+}
+
+impl PartialOrd for ExtendedScore {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        (self.rounded, self.get_remainder()).partial_cmp(&(other.rounded, other.get_remainder()))
+    }
 }
 
 impl From<f64> for ExtendedScore {
     fn from(rounded: f64) -> Self {
-        Self { rounded, remainder: 0.0 }
+        Self { rounded, remainder: None }
     }
 }
 
@@ -65,12 +97,8 @@ impl Number for ExtendedScore {
 impl ScoreValue for ExtendedScore {
     const HAS_REMAINDER: bool = true;
 
-    /// Returns the exact sum of any two floats, by Knuth's TwoSum.
-    fn from_parts(left: f64, right: f64) -> Self {
-        let rounded = left + right;
-        let right_share = rounded - left;
-        let remainder = (left - (rounded - right_share)) + (right - right_share);
-        Self { rounded, remainder: if remainder.is_finite() { remainder } else { 0.0 } }
+    fn from_parts(rounded: f64, remainder: f64) -> Self {
+        Self { rounded, remainder: (rounded.abs() >= LARGE_INTEGER_MIN).then_some(remainder) }
     }
 
     fn round_score(self) -> f64 {
@@ -78,16 +106,20 @@ impl ScoreValue for ExtendedScore {
     }
 
     fn add_score(self, other: Self) -> Self {
-        let sum = Self::from_parts(self.rounded, other.rounded);
-        Self::from_parts(sum.rounded, sum.remainder + (self.remainder + other.remainder))
+        if self.remainder.is_none() && other.remainder.is_none() {
+            return (self.rounded + other.rounded).into();
+        }
+        let sum = Self::add_exactly(self.rounded, other.rounded);
+        let remainder = sum.get_remainder() + (self.get_remainder() + other.get_remainder());
+        Self::add_exactly(sum.rounded, remainder)
     }
 
     fn multiply_score(self, weight: f64) -> Self {
         let product = weight * self.rounded;
-        if !product.is_finite() {
+        let Some(remainder) = self.remainder.filter(|_| product.is_finite()) else {
             return product.into();
-        }
-        Self::from_parts(product, weight.mul_add(self.rounded, -product) + weight * self.remainder)
+        };
+        Self::add_exactly(product, weight.mul_add(self.rounded, -product) + weight * remainder)
     }
 
     fn compute_distance(self, origin: Self) -> Self {

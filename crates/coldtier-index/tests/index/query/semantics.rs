@@ -302,3 +302,42 @@ fn distances_from_a_large_origin_are_ordered_exactly() {
         assert_ids(&namespace, create_query(Ranking::Score(score), None), &[1, 0, 2]);
     }
 }
+
+/// Returns 100 rows with a small `size`, and a sum of it whose near ties depend on the rounding.
+/// The sum is about `10 * scale * scale`.
+fn create_near_ties(scale: f64) -> (Vec<Document>, Score) {
+    let size = || Box::new(Score::Attribute("size".into()));
+    let distance = Score::Distance(size(), Value::Int(100));
+    let apply_weights = |score| Score::Product(0.1 * scale, Score::Product(scale, score).into());
+    let operands = vec![apply_weights(size()), apply_weights(distance.into())];
+    (create_documents("size", (0..100).map(Value::Int)), Score::Sum(operands))
+}
+
+#[test]
+fn pages_of_a_maximum_with_a_large_origin_have_one_order() {
+    let (documents, sum) = create_near_ties(1.0);
+    let namespace = create_namespace(&documents, &[]);
+    let distance = Score::Distance(Score::Attribute("size".into()).into(), Value::Int(1 << 62));
+    let decay = Score::Decay(distance.into(), Curve { midpoint: 1.0, exponent: 1.0 });
+    let query = create_query(Ranking::Score(Score::Max(vec![decay, sum])), None);
+    let query_page =
+        |offset, limit| namespace.query_rows(RowQuery { offset, limit, ..query.clone() }).unwrap();
+    assert_eq!(
+        Vec::from_iter((0..100).flat_map(|offset| query_page(offset, 1))),
+        query_page(0, 100)
+    );
+}
+
+#[test]
+fn deleted_large_integer_changes_no_score() {
+    let attributes = vec![("size", Value::Int(i64::MAX))];
+    let deleted = [create_document(&create_schema(ScalarType::Uint), Id::Uint(100), attributes)];
+    for scale in [1.0, f64::from(1 << 29)] {
+        let (documents, sum) = create_near_ties(scale);
+        let query = RowQuery { limit: 100, ..create_query(Ranking::Score(sum), None) };
+        let [actual, expected] = [&deleted[..], &[]].map(|deleted| {
+            create_namespace(&documents, deleted).query_rows(query.clone()).unwrap()
+        });
+        assert_eq!(actual, expected, "scale {scale}");
+    }
+}
