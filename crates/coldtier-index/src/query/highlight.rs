@@ -22,7 +22,8 @@ const SENTENCE_GAP_BYTES_MAX: usize = 64;
 /// A [`Highlight`] with tokenized queries.
 pub(super) struct Highlighter<'a> {
     highlight: &'a Highlight,
-    /// Keeps the tokens above `max_token_length`, whose revised ones may be shorter.
+    /// Keeps the tokens above `max_token_length`, whose revised ones may be shorter, and the stop
+    /// words of an index that has a `revised` matcher.
     text_tokenizer: Tokenizer,
     stored: TokenMatcher,
     /// The words that a query of a `turkish_v1` index finds in addition.
@@ -69,9 +70,11 @@ impl<'a> Highlighter<'a> {
             matcher
         };
         let revision = revision.filter(Revision::changes_case);
+        let remove_stopwords = options.remove_stopwords && revision.is_none();
+        let text_options = FullTextOptions { tokenizer, remove_stopwords, ..options.clone() };
         Self {
             highlight,
-            text_tokenizer: create_tokenizer(tokenizer, options.language).without_length_limit(),
+            text_tokenizer: Tokenizer::new(&text_options).without_length_limit(),
             stored: create_matcher(options.language),
             revised: revision.map(|revision| create_matcher(revision.options.language)),
         }
@@ -157,8 +160,9 @@ impl<'a> Highlighter<'a> {
         let revised = self.revised.as_ref().and_then(|matcher| {
             matcher.find_query_token(&matcher.tokenizer.convert_token(source)?, source)
         });
-        let is_indexed = self.stored.tokenizer.has_valid_length(token);
-        revised.or_else(|| self.stored.find_query_token(token, source).filter(|_| is_indexed))
+        let tokenizer = &self.stored.tokenizer;
+        let is_indexed = || tokenizer.has_valid_length(token) && !tokenizer.is_stop_word(source);
+        revised.or_else(|| self.stored.find_query_token(token, source).filter(|_| is_indexed()))
     }
 }
 

@@ -177,7 +177,7 @@ impl Tokenizer {
         self.stem_and_fold(token)
     }
 
-    fn is_stop_word(&self, raw: &str) -> bool {
+    pub(crate) fn is_stop_word(&self, raw: &str) -> bool {
         self.stopwords.is_some_and(|stopwords| stopwords.contains(&*self.convert_case(raw)))
     }
 

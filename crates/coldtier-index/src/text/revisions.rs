@@ -134,16 +134,16 @@ impl Revision {
         if is_prefix {
             open_prefixes = list_prefixes(&lowercase);
             open_prefixes.remove(&*stored.normalize_word(word));
+            if has_hidden_completions {
+                for start in list_prefixes(lowercase.trim_end_matches(['+', '#'])) {
+                    open_prefixes.extend(LEADING_SYMBOLS.map(|symbol| [symbol, &start].concat()));
+                }
+            }
             for spelling in open_prefixes.clone() {
                 let prefix = Prefix { token: String::new(), spellings: [spelling].into() };
                 let stems = prefix.list_stem_candidates(stored).unwrap_or_default();
                 short_stems.extend(stems.tokens);
                 open_prefixes.extend(stems.prefixes);
-            }
-        }
-        if has_hidden_completions {
-            for start in list_prefixes(lowercase.trim_end_matches(['+', '#'])) {
-                open_prefixes.extend(LEADING_SYMBOLS.map(|symbol| [symbol, &start].concat()));
             }
         }
         let mut prefixes = open_prefixes.clone();

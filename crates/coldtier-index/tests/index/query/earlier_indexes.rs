@@ -1,6 +1,7 @@
 //! Words that an index of an earlier tokenizer revision has under another token, or lacks.
 
 use coldtier_index::model::*;
+use coldtier_index::segment::FormatVersion;
 
 use super::fixture::*;
 
@@ -83,25 +84,41 @@ fn first_turkish_revision_finds_a_long_word_in_capitals_by_a_short_prefix() {
     assert_text_is_found(create_turkish_options(), "İLİŞKİLENDİRİLEBİLİRLİĞİNİ", query);
 }
 
-fn assert_selective_filter_reads_few_rows(identifier: &str, ratio_max: f64) {
+/// Returns 10,000 rows, of which the first starts with `rare_text`, and the others with `common_text`.
+fn create_namespace(
+    options: FullTextOptions,
+    version: FormatVersion,
+    [rare_text, common_text]: [&str; 2],
+) -> Namespace {
     let mut schema = create_schema(ScalarType::Uint);
-    let options = FullTextOptions::new(TokenizerKind::Code);
     schema.attributes.get_mut("text").unwrap().full_text = Some(options);
     let documents = Vec::from_iter((0..10_000u64).map(|id| {
-        let mut text = format!("${identifier}++ {}", if id == 0 { "rare" } else { "common" });
+        let mut text = String::from(if id == 0 { rare_text } else { common_text });
         text.extend(
             (0..20).map(|index| format!(" {}", (20 * id + index).wrapping_mul(u64::MAX / 97_531))),
         );
         create_document(&schema, Id::Uint(id), vec![("text", Value::String(text))])
     }));
-    let mut namespace = Namespace::new(schema);
+    let mut namespace = Namespace { version, ..Namespace::new(schema) };
     namespace.add_segment(&documents, &[], false);
+    namespace
+}
+
+/// Returns the share of `namespace` that a filter with one match reads.
+fn measure_filter_share(namespace: &Namespace, predicate: Predicate) -> f64 {
+    let query = create_query(create_ordering("id"), Some(create_filter("text", predicate)));
+    let rounds = namespace.run_request(&create_request(vec![query.clone()])).1;
+    assert_eq!(namespace.query_rows(query).unwrap().len(), 1);
+    namespace.compute_read_share(&rounds)
+}
+
+fn assert_selective_filter_reads_few_rows(identifier: &str, last_as_prefix: bool, ratio_max: f64) {
+    let options = FullTextOptions::new(TokenizerKind::Code);
+    let [rare, common] = ["rare", "common"].map(|word| format!("${identifier}++ {word}"));
+    let namespace = create_namespace(options, FormatVersion::LATEST, [&rare, &common]);
     let measure_read_share = |operand: String| {
-        let filter =
-            create_filter("text", Predicate::ContainsAllTokens(create_text_query(&operand)));
-        let query = create_query(create_ordering("id"), Some(filter));
-        assert_eq!(namespace.query_rows(query.clone()).unwrap().len(), 1);
-        namespace.compute_read_share(&namespace.run_request(&create_request(vec![query])).1)
+        let operand = TextQuery { last_as_prefix, ..create_text_query(&operand) };
+        measure_filter_share(&namespace, Predicate::ContainsAllTokens(operand))
     };
     let shares = ["++", ""].map(|symbol| measure_read_share(format!("{identifier}{symbol} rare")));
     assert!(shares[0] <= ratio_max * shares[1], "the filter reads other rows: {shares:?}");
@@ -109,11 +126,67 @@ fn assert_selective_filter_reads_few_rows(identifier: &str, ratio_max: f64) {
 
 #[test]
 fn second_code_revision_reads_no_other_rows_for_a_letter_with_a_symbol() {
-    assert_selective_filter_reads_few_rows("i", 1.1);
+    assert_selective_filter_reads_few_rows("i", false, 1.1);
 }
 
 /// The filter also looks up `$count`, `@count` and `#count`.
 #[test]
 fn second_code_revision_reads_no_other_rows_for_an_identifier_with_a_symbol() {
-    assert_selective_filter_reads_few_rows("count", 1.2);
+    assert_selective_filter_reads_few_rows("count", false, 1.2);
+}
+
+/// The index has only the stem `$be`.
+#[test]
+fn second_code_revision_finds_a_stemmed_stop_word_between_two_symbols_by_a_prefix() {
+    let options = FullTextOptions::new(TokenizerKind::Code);
+    let options = FullTextOptions { remove_stopwords: true, stemming: true, ..options };
+    for (prefix, text) in [("bein", "$being++"), ("havi", "@having#")] {
+        let query = TextQuery { last_as_prefix: true, ..create_text_query(prefix) };
+        assert_text_is_found(options.clone(), text, query);
+    }
+}
+
+/// A known issue: the part `SİZ` is no stop word in `turkish_v1`, so the filter requires it.
+#[test]
+#[should_panic(expected = "the query misses")]
+fn first_turkish_revision_drops_a_stop_word_in_an_identifier_in_capitals() {
+    let options = FullTextOptions {
+        tokenizer: TokenizerKind::Code,
+        remove_stopwords: true,
+        ..create_turkish_options()
+    };
+    assert_text_is_found(options, "Siz İLİŞKİ", create_text_query("SİZ_İLİŞKİ"));
+}
+
+/// A known issue: a segment without word keys is scanned once for the words that its index omits.
+#[test]
+#[should_panic(expected = "the first query reads all text")]
+fn first_turkish_revision_reads_few_rows_of_a_version_2_segment_for_a_prefix() {
+    let namespace = create_namespace(create_turkish_options(), FormatVersion::V2, ["okul", "ev"]);
+    let operand = TextQuery { last_as_prefix: true, ..create_text_query("oku") };
+    let predicate = Predicate::ContainsAllTokens(operand);
+    let shares = [(); 2].map(|()| measure_filter_share(&namespace, predicate.clone()));
+    assert!(shares[0] <= 2.0 * shares[1], "the first query reads all text: {shares:?}");
+}
+
+/// A known issue: a prefix does not narrow the candidates.
+#[test]
+#[should_panic(expected = "the filter reads other rows")]
+fn second_code_revision_reads_no_other_rows_for_a_symbol_and_a_prefix() {
+    assert_selective_filter_reads_few_rows("count", true, 2.0);
+}
+
+/// A known issue: each row with the words and a capitalized stop word is a candidate.
+#[test]
+#[should_panic(expected = "the filter reads other rows")]
+fn first_turkish_revision_reads_no_other_rows_for_a_sequence() {
+    let options = FullTextOptions { remove_stopwords: true, ..create_turkish_options() };
+    let shares = ["İçin ev okul", "için ev okul"].map(|text| {
+        let namespace = create_namespace(options.clone(), FormatVersion::LATEST, ["okul ev", text]);
+        measure_filter_share(
+            &namespace,
+            Predicate::ContainsTokenSequence(create_text_query("okul ev")),
+        )
+    });
+    assert!(shares[0] <= 2.0 * shares[1], "the filter reads other rows: {shares:?}");
 }

@@ -664,3 +664,11 @@ fn second_code_revision_finds_what_the_third_does_for_two_symbols() {
         assert_revision_adds_no_rows(stored, revised, words);
     }
 }
+
+/// `turkish_v1` drops `SIZ` as the stop word `siz`.
+#[test]
+fn first_turkish_revision_highlights_a_word_that_it_drops_as_a_stop_word() {
+    let corpus = Corpus::new(create_first_turkish_options(), ["SIZ siz sinema"]);
+    assert_eq!(corpus.highlight_words(create_text_query("sız")), ["SIZ"]);
+    assert_eq!(corpus.highlight_words(create_prefix_query("si")), ["sinema"]);
+}
