@@ -3,7 +3,9 @@
 Each option selects one trigger, and the control scales it down or leaves out its fault.
 """
 
+import base64
 import json
+import random
 import resource
 import socket
 import sys
@@ -74,6 +76,16 @@ def patch_long_arrays(cluster: Cluster, is_control: bool) -> None:
         assert node.send_write("a", {"patch_rows": [patch], "schema": schema})[0] == 200
 
 
+def write_distinct_tokens(cluster: Cluster, is_control: bool) -> None:
+    generator, values = random.Random(0), {}
+    for name in "abcdefgh":
+        letters = base64.b32encode(generator.randbytes(4200 if is_control else 4_200_000)).decode()
+        values[name] = " ".join(letters[offset : offset + 6] for offset in range(0, len(letters), 6))
+    schema = {name: {"type": "string", "full_text_search": True} for name in values}
+    write = {"upsert_rows": [{"id": 1, **values}], "schema": schema}
+    assert start_node(cluster).send_write("a", write, timeout=120)[0] == 200
+
+
 def open_connections(cluster: Cluster, is_control: bool, chunk_bytes_max: int | None = None) -> None:
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
@@ -127,6 +139,7 @@ TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
     "--schema-change": write_during_schema_change,
     "--many-rows": write_many_rows,
     "--long-arrays": patch_long_arrays,
+    "--distinct-tokens": write_distinct_tokens,
     "--short-uploads": partial(open_connections, chunk_bytes_max=16_000),
     "--failed-scratch-disk": rebuild_without_scratch_disk,
     "--small-cache": load_namespaces,
