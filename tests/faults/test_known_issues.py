@@ -33,6 +33,7 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --short-elements",
     "memory_bound_has_exceptions.py --schema-change",
     "memory_bound_has_exceptions.py --long-arrays",
+    "memory_bound_has_exceptions.py --distinct-tokens",
     "memory_bound_has_exceptions.py --short-uploads",
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
