@@ -20,6 +20,9 @@ const EXPIRY_STEP_COUNT: u32 = 256;
 /// Each failed attempt to open the files counts as an error, so that the alert stays on.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(30);
 
+/// A purge waits for the verification, and so do the writes to the cache.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+
 impl DiskCache {
     /// Starts the task that erases each directory once in every `period` of wall-clock time.
     pub(in crate::cache) fn start_expiry(self: &Arc<Self>, period: Duration) {
@@ -97,11 +100,15 @@ impl DiskCache {
             return;
         }
         let (mut records, mut buffer) = (self.index.lock().retain_objects(|_| true), Vec::new());
+        let deadline = self.runtime.now() + VERIFICATION_TIMEOUT;
         while remaining_bytes > 0
             && let Some(record) = records.pop()
         {
             remaining_bytes = remaining_bytes.saturating_sub(get_encoded_length(&record));
             self.read_pages(files, &DiskRead { range: record.range.clone(), record }, &mut buffer);
+            if self.runtime.now() >= deadline {
+                break;
+            }
         }
     }
 
