@@ -8,4 +8,4 @@
 - **What remains.** Bodies that are admitted in the same instant are charged only when they have arrived: on three nodes with four cores, 8 first attempts still got a 503, instead of 57.
   A body of up to 512 KiB is not paced, since that would take the budget of small writes.
   400 such writes got only 429s on two cores. With two nodes and the store on one core, writes get 503s with or without compression.
-- **Test.** `compressed_bulk_writes_are_paced_by_their_decompressed_size`.
+- **Tests.** `compressed_bulk_writes_are_paced_by_their_decompressed_size`, and the expected failure `compressed_write_burst_reaches_deadline.py`.

@@ -21,6 +21,8 @@ DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py", "inte
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "copy_on_slow_link_fails_queries.py",
+    "compressed_write_burst_reaches_deadline.py",
+    "patch_survives_hanging_scratch_disk.py --partial",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
     "cache_loss_exceeds_limits.py",
@@ -71,6 +73,9 @@ FIXED_SCRIPTS = [
     "recall_is_low_for_query_with_rare_and_common_topic.py",
     "recall_is_low_through_ordered_copy.py",
     "recall_route_exceeds_memory_bound.py",
+    "recall_route_exceeds_memory_bound.py --long-list",
+    "recall_route_exceeds_memory_bound.py --large-row",
+    "patch_survives_hanging_scratch_disk.py",
 ]
 
 Result = subprocess.CompletedProcess[str]
