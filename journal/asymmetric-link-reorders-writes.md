@@ -8,4 +8,4 @@
 - **Rejected.** The earliest possible arrival puts a newer write before an older one, and refuses concurrent writes on a symmetric slow link.
 - **Cost.** One more round trip to the forwarder and its client for such writes, if the nodes are 50 ms apart.
 - **What remains.** A proxy acknowledges the probe, so there the error adds to the [400 ms](loss-8-abandoned-write.md). No exchange of messages can tell an asymmetry from a clock offset.
-- **Test.** `write_probes_its_client_if_it_or_an_earlier_one_has_an_uncertain_arrival`.
+- **Tests.** `write_probes_its_client_if_it_or_an_earlier_one_has_an_uncertain_arrival`. `asymmetric_link_does_not_add_to_the_tolerance_on_an_open_connection` is an expected failure.

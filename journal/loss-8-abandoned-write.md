@@ -35,4 +35,5 @@
     An upgrade must fail no request, and an SDK's retry would get [`unknown_outcome`](unapplied-retry-after-upgrade.md). Such an owner would also still reorder the writes that it commits itself.
   - The tolerance grows with an [asymmetric link](asymmetric-link-reorders-writes.md), and with [three trailing clocks](former-owner-clock-offset.md).
 - **Tests.** `write_order.rs` and `abandoned_writes.rs`. The expected failures are `write_that_a_proxy_delivers_late_does_not_overwrite_a_newer_one`,
-  `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one` and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.
+  `briefly_delayed_write_on_an_open_connection_does_not_follow_a_newer_one`, `delayed_write_from_a_forwarder_of_release_0_2_does_not_follow_a_newer_one`
+  and `former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write`.

@@ -9,5 +9,8 @@
 - **Rejected.** Refusing the write after any further version would fail disjoint writes in a deploy.
 - **What remains.** The placeholder does not bind the next owner. If that one commits a newer write within 400 ms of its predecessor's last commit, and nothing later,
   and the returned write reaches only a third owner, it follows the newer one. The independent test of the cluster found this by reading, and
-  `write_that_skips_an_owner_does_not_follow_its_immediate_commit` is its expected failure. No fix was tried. One would state the checked `snapshot_version` in the refusal, in place of a time.
+  `write_that_skips_an_owner_does_not_follow_its_immediate_commit` is its expected failure.
+- **Attempt, not kept.** The 400 ms counted from the arrival, and only 5 ms from the checked time. That refused the write of the expected failure, and passed 82 other tests of order, handovers and clocks.
+  Two deploys refused none of 16,961 small disjoint writes. But by the code it refuses a disjoint write after a single move, if the former owner commits once more or the bound on its clock is 5 ms too wide.
+  Stating the checked `snapshot_version` would avoid the clock, but not that further commit. The last owner does not know the skipped one's rows, so every such rule also refuses a disjoint write.
 - **Test.** `returned_write_does_not_follow_a_newer_one_that_its_former_owner_commits_later`.

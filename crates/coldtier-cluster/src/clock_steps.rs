@@ -43,6 +43,11 @@ impl ClockSteps {
         self.list_net_steps_ms(now, period).fold(0, i64::min).saturating_neg()
     }
 
+    /// Returns the least by which the clock has stepped back since before any step of the last `period`.
+    pub(crate) fn compute_least_backward_step_ms(&self, now: Instant, period: Duration) -> i64 {
+        self.list_net_steps_ms(now, period).max().unwrap_or(0).min(0).saturating_neg()
+    }
+
     /// For each step of the last `period`, returns the sum of it and the later ones.
     fn list_net_steps_ms(&self, now: Instant, period: Duration) -> impl Iterator<Item = i64> {
         let recent = self.earlier_totals_ms.iter().filter(move |&&(time, _)| now - time < period);

@@ -21,17 +21,26 @@ const OFFSET_RETENTION: Duration = Duration::from_secs(120);
 /// The time for which a peer with a slow monotonic clock trusts an offset from before a step.
 const FORMER_CLOCK_PERIOD: Duration = Duration::from_secs(135);
 
+/// The time for which a [`ClockStatus::commit_lead_ms`] holds. Its sender allows for twice that.
+const COMMIT_LEAD_RETENTION: Duration = Duration::from_secs(7);
+
 /// A wall clock that is this close to the median needs no correction.
 const DEVIATION_MAX_MS: u64 = 10_000;
 
 /// A smaller step of a clock is within the tolerance of the order of writes.
 const STEP_MIN_MS: i64 = 100;
 
+/// A transit time is computed from readings of two clocks, each in whole milliseconds.
+const ROUNDING_ERROR_MS: u64 = 2;
+
 /// Bounds on the time by which a peer's clock is ahead of this node's.
 #[derive(Clone, Copy, Default)]
 struct ClockOffset {
     min_ms: i64,
     max_ms: i64,
+    /// The distance from their midpoint to the farther bound of the latest reading. Unlike the
+    /// earlier readings, that one still holds after drift or a small step.
+    error_max_ms: u64,
     measured_at: Instant,
     /// This node's wall clock at `measured_at`.
     local_time_ms: i64,
@@ -41,6 +50,8 @@ struct ClockOffset {
     peer_step: Option<(i64, Instant)>,
     /// The offset without the steps of either clock.
     steady_offset_ms: i64,
+    /// See [`ClockStatus::commit_lead_ms`].
+    commit_lead_ms: i64,
     /// The peer's median, and when this node received it.
     median: Option<(MedianStatus, Instant)>,
 }
@@ -52,6 +63,8 @@ pub(crate) struct ClockStatus {
     step_ms: i64,
     /// `None` unless it is a member.
     median: Option<MedianStatus>,
+    /// The least by which the times of its recent commits lead its wall clock, after a backward step.
+    commit_lead_ms: i64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -130,7 +143,9 @@ impl PeerClocks {
             let step_ms = self.median_steps.lock().compute_forward_step_ms(now);
             MedianStatus { time_ms, step_ms, age: now - time }
         });
-        (now_ms, ClockStatus { step_ms, median })
+        let period = FORMER_CLOCK_PERIOD - 2 * COMMIT_LEAD_RETENTION;
+        let commit_lead_ms = self.local_steps.lock().compute_least_backward_step_ms(now, period);
+        (now_ms, ClockStatus { step_ms, commit_lead_ms, median })
     }
 
     /// Adds the `status` that came with the latest reading of its sender, after `round_trip_time`.
@@ -145,7 +160,9 @@ impl PeerClocks {
         let step_ms = status.clock.step_ms.saturating_sub(local_step_ms);
         offset.steady_offset_ms = offset.min_ms.midpoint(offset.max_ms).saturating_sub(step_ms);
         // A reply that has waited for a paused process is outdated.
-        let median = status.clock.median.filter(|_| round_trip_time < STALL_THRESHOLD);
+        let clock = Some(status.clock).filter(|_| round_trip_time < STALL_THRESHOLD);
+        offset.commit_lead_ms = clock.map_or(0, |clock| clock.commit_lead_ms);
+        let median = clock.and_then(|clock| clock.median);
         offset.median = median.map(|median| (median, offset.measured_at));
     }
 
@@ -177,6 +194,7 @@ impl PeerClocks {
     ) {
         let mut min_ms = peer_time_ms.saturating_sub(received_at_ms);
         let mut max_ms = peer_time_ms.saturating_sub(sent_at_ms);
+        let latest_bounds_ms = (min_ms, max_ms);
         let mut offsets = self.offsets.lock();
         let peer_step = offsets.get(&peer).and_then(|old| {
             let local_step_ms = old.compute_local_step_ms(measured_at, received_at_ms);
@@ -191,9 +209,13 @@ impl PeerClocks {
         {
             (min_ms, max_ms) = (min_ms.max(old.min_ms), max_ms.min(old.max_ms));
         }
+        let midpoint_ms = min_ms.midpoint(max_ms);
         let offset = ClockOffset {
             min_ms,
             max_ms,
+            error_max_ms: midpoint_ms
+                .abs_diff(latest_bounds_ms.0)
+                .max(midpoint_ms.abs_diff(latest_bounds_ms.1)),
             measured_at,
             local_time_ms: received_at_ms,
             peer_time_ms: Some(peer_time_ms),
@@ -233,6 +255,12 @@ impl PeerClocks {
     pub(crate) fn get_lag_ms(&self, peer: Incarnation, now: Instant, now_ms: i64) -> Option<i64> {
         let offset = *self.offsets.lock().get(&peer)?;
         (now - offset.measured_at < OFFSET_RETENTION).then(|| offset.compute_lag_ms(now, now_ms))
+    }
+
+    /// Returns the [`ClockStatus::commit_lead_ms`] of `peer`, or 0 unless that holds until `time`.
+    pub(crate) fn get_commit_lead_ms(&self, peer: Incarnation, time: Instant) -> i64 {
+        let offset = self.offsets.lock().get(&peer).copied().unwrap_or_default();
+        if time - offset.measured_at < COMMIT_LEAD_RETENTION { offset.commit_lead_ms } else { 0 }
     }
 
     /// Returns the median of `now_ms` and the clocks of `peers`, unless `now_ms` is close to it. Of two
@@ -351,12 +379,21 @@ impl Cluster {
     }
 
     /// Returns the result of [`Self::get_steady_time_ms`] on `member`, and the largest error of that
-    /// estimate. Call [`Self::is_available`] first, which measures it.
+    /// estimate if the offset is constant. Call [`Self::is_available`] first, which measures it.
     pub fn estimate_steady_time_ms(&self, member: &Member) -> (i64, Duration) {
         let offset = self.context.peers.clocks.offsets.lock().get(&member.incarnation).copied();
         let ClockOffset { min_ms, max_ms, steady_offset_ms, .. } = offset.unwrap_or_default();
         let uncertainty = Duration::from_millis(max_ms.abs_diff(min_ms) / 2);
         (self.get_steady_time_ms().saturating_add(steady_offset_ms), uncertainty)
+    }
+
+    /// Returns the largest error of [`Self::estimate_steady_time_ms`] if the clocks drift.
+    pub fn compute_clock_error_max(&self, member: &Member) -> Duration {
+        let offset = self.context.peers.clocks.offsets.lock().get(&member.incarnation).copied();
+        offset.map_or(Duration::ZERO, |offset| {
+            let drift = (self.context.runtime.now() - offset.measured_at) / 8;
+            Duration::from_millis(offset.error_max_ms.saturating_add(ROUNDING_ERROR_MS)) + drift
+        })
     }
 }
 

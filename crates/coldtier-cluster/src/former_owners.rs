@@ -165,13 +165,15 @@ impl Cluster {
 
     /// Returns the latest time at which a recent former owner of the slot can have read
     /// `unix_time_ms` for a commit, or `None` if this node knows of no such owner. The time of
-    /// that commit's receipt is `correction_ms` later.
+    /// that commit's receipt is `correction_ms` later. That is `None` for a tombstone.
     pub fn convert_commit_time(
         &self,
         key_slot: u16,
         unix_time_ms: i64,
-        correction_ms: i64,
+        correction_ms: Option<i64>,
     ) -> Option<Instant> {
+        // The time of a tombstone may be that of a receipt, which follows a backward step at once.
+        let (has_lead, correction_ms) = (correction_ms.is_some(), correction_ms.unwrap_or(0));
         let (runtime, clocks) = (&self.context.runtime, &self.context.peers.clocks);
         let (now, now_ms) = (runtime.now(), runtime.get_unix_time_ms());
         let state = self.context.state.read();
@@ -187,7 +189,11 @@ impl Cluster {
         let time = (owners.tenures.iter().filter(|tenure| tenure.slot_index == slot_index))
             .map(|tenure| {
                 let lag_ms = tenure.estimate_lag_ms(&state, clocks, now, now_ms, correction_ms);
-                convert_time(lag_ms, tenure.ended_at)
+                let lead_ms = tenure
+                    .owner
+                    .filter(|_| has_lead)
+                    .map_or(0, |owner| clocks.get_commit_lead_ms(owner, tenure.ended_at));
+                convert_time(lag_ms.saturating_sub(lead_ms), tenure.ended_at)
             })
             .chain(reported_time)
             .max()?;

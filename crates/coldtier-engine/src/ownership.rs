@@ -42,12 +42,12 @@ pub trait Ownership: Send + Sync {
 
     /// Returns the latest time at which a former owner of `slot` can have read `unix_time_ms` from its
     /// wall clock for a commit, or `None` if no recent one is known. The time of that commit's receipt
-    /// is `correction_ms` later.
+    /// is `correction_ms` later. That is `None` for a tombstone.
     fn convert_commit_time(
         &self,
         _slot: u16,
         _unix_time_ms: i64,
-        _correction_ms: i64,
+        _correction_ms: Option<i64>,
     ) -> Option<Instant> {
         None
     }

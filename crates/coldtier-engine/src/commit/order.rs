@@ -1,6 +1,7 @@
 //! Commits overlapping writes in their order of arrival, so that a write whose client has left
 //! unnoticed cannot overwrite a newer one. See `journal/loss-8-abandoned-write.md`.
 
+mod ambiguity;
 mod handover;
 mod wait;
 
@@ -25,7 +26,7 @@ use crate::{
 /// client is still connected.
 const REORDERING_TOLERANCE: Duration = Duration::from_millis(400);
 
-/// No client gives up on a write and sends another within a smaller error of an arrival time.
+/// A smaller error of an arrival time causes a probe only between overlapping writes.
 const UNCERTAINTY_MIN: Duration = Duration::from_millis(25);
 
 /// For this time after an overtaken write was refused, those that overlap it overtake none, so that
@@ -135,16 +136,18 @@ struct NamespaceOrder {
 struct OrderState {
     pending: BTreeMap<OrderKey, PendingWrite>,
     applied: BTreeMap<OrderKey, AppliedWrite>,
+    /// The keys of `applied`, by [`PendingWrite::latest_arrival`] and their numbers.
+    latest_arrivals: BTreeMap<(Instant, u64), OrderKey>,
     /// The latest arrival of a write that was removed from `applied`.
     forgotten_write_at: Instant,
     /// The latest commit of a write that was never in `applied`, such as an earlier owner's.
     untracked_write_at: Instant,
-    /// The version up to which these three fields cover the writes.
+    /// The version up to which these fields cover the writes.
     snapshot_version: u64,
     /// The wall-clock time from which `untracked_write_at` was converted.
     untracked_time_ms: Option<i64>,
     /// The time by which the receipt of that write is later.
-    untracked_correction_ms: i64,
+    untracked_correction_ms: Option<i64>,
     /// When this node, as the owner, last applied a write.
     applied_at: Instant,
     /// `applied_at` as of this node's last swap, if that has followed `activated_at`. A former owner's
@@ -178,6 +181,10 @@ struct PendingWrite {
     /// The forgotten later writes that it must not follow if they overlap it.
     later_footprints: Vec<Arc<UncomparedFootprint>>,
     is_client_confirmed: bool,
+    /// Its client had not left before this time: its earliest possible arrival, or its last probe.
+    connected_at: Instant,
+    /// The latest time at which it may have arrived.
+    latest_arrival: Instant,
     /// Its entry node has routed it before the client acknowledged the first probe, or its position is
     /// uncertain.
     requires_confirmation: bool,
@@ -207,6 +214,7 @@ struct PendingWrite {
 struct AppliedWrite {
     footprint: Arc<Footprint>,
     passed_keys: Vec<OrderKey>,
+    latest_arrival: Instant,
     snapshot_version: u64,
 }
 
@@ -364,8 +372,14 @@ impl OrderState {
             })
     }
 
+    fn remove_applied_write(&mut self, key: OrderKey) -> Option<AppliedWrite> {
+        let applied = self.applied.remove(&key)?;
+        self.latest_arrivals.remove(&(applied.latest_arrival, key.1));
+        Some(applied)
+    }
+
     fn forget_applied_write(&mut self, key: OrderKey, budget: &UncomparedBudget) {
-        let Some(applied) = self.applied.remove(&key) else { return };
+        let Some(applied) = self.remove_applied_write(key) else { return };
         self.forgotten_write_at = self.forgotten_write_at.max(key.0);
         let earlier = self.pending.range_mut(..key);
         let excluded = Vec::from_iter(
@@ -482,7 +496,7 @@ impl WritePosition {
     /// Forgets that a group has applied the write, since no swap commits that group.
     pub(super) fn revoke_application(&self) {
         self.revoke_version();
-        self.order.state.lock().applied.remove(&self.key);
+        self.order.state.lock().remove_applied_write(self.key);
     }
 
     /// Records that the swap of the write may be lost, so that another owner may commit its version.
@@ -551,7 +565,9 @@ impl WritePosition {
             return Err(EngineError::WriteOvertaken(namespace.name.clone()).into());
         }
         // A write with an uncertain arrival may have been registered since this one was queued.
-        if write.requires_confirmation && state.needs_confirmation(self.key, Instant::default()) {
+        if (write.requires_confirmation || state.has_ambiguous_applied_write(self.key, write))
+            && state.needs_confirmation(self.key, Instant::default())
+        {
             return Err(CommitError::Blocked);
         }
         state.admit_write(self.key)
@@ -595,6 +611,8 @@ impl Engine {
             routed_at,
             is_overtaken,
             requires_confirmation,
+            connected_at: key.0,
+            latest_arrival: key.0,
             ..PendingWrite::default()
         };
         state.pending.insert(key, write);
@@ -642,10 +660,13 @@ impl Engine {
             if write.as_ref().is_some_and(|write| write.is_pipelined) {
                 state.pipelined_footprint = Arc::downgrade(&footprint);
             }
+            let latest_arrival = write.as_ref().map_or(position.key.0, |w| w.latest_arrival);
             let passed_keys = write.and_then(|write| write.passed_keys.take()).unwrap_or_default();
             let byte_count =
                 footprint.count_bytes() + size_of_val(&passed_keys[..]) + ENTRY_OVERHEAD_BYTES;
-            let applied = AppliedWrite { footprint, passed_keys, snapshot_version };
+            let applied = AppliedWrite { footprint, passed_keys, latest_arrival, snapshot_version };
+            state.remove_applied_write(position.key);
+            state.latest_arrivals.insert((latest_arrival, position.key.1), position.key);
             state.applied.insert(position.key, applied);
             state.applied_at = self.runtime.now();
             state.snapshot_version = snapshot_version;

@@ -28,6 +28,9 @@ impl Engine {
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
         loop {
+            // An earlier deletion makes an attempt stale, and attempts contend for the branch index.
+            let wait = self.wait_for_backlog(&options);
+            self.run_until_moved(&destination.name, &options, wait).await??;
             let reference = self.create_reference(source, destination);
             let result = self.attempt_branch(source, destination, &reference, &options).await;
             let context = self.create_cleanup_context(&destination.name);

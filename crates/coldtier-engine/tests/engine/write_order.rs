@@ -408,6 +408,57 @@ async fn write_probes_its_client_if_it_or_an_earlier_one_has_an_uncertain_arriva
     }
 }
 
+/// Acknowledges one probe for each permit.
+struct DepartingClient(Semaphore);
+
+#[async_trait::async_trait]
+impl WriteOrigin for DepartingClient {
+    async fn confirm_client(&self) -> Result<bool, OwnershipError> {
+        Ok(self.0.forget_permits(1) == 1)
+    }
+
+    async fn extend_deadline(&self, _: Duration) -> bool {
+        false
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_write_probes_its_client_after_an_overlapping_one_that_may_be_newer() {
+    // `probe_count` is the number of probes that the client acknowledges.
+    for (other_id, is_confirmed, probe_count, is_applied) in [
+        (2, false, 0, true),
+        (1, false, 0, false),
+        (1, false, 1, true),
+        (1, true, 1, false),
+        (1, true, 2, true),
+    ] {
+        let node = TestNode::start_owner().await;
+        let send_write = async |registration: &OrderRegistration, id| {
+            let position = Some(registration.get_position());
+            let options = WriteOptions { position, ..node.create_options() };
+            node.engine.write_rows(&node.name, create_tagged_upsert(id, Value::Null), options).await
+        };
+        send_write(&register_write(&node, 0), 0).await.unwrap();
+        sleep_seconds(1).await;
+        let [unparsed, older] = [(); 2].map(|()| register_write(&node, 0));
+        older.set_origin(Arc::new(DepartingClient(Semaphore::new(probe_count))));
+        if is_confirmed {
+            older.require_confirmation();
+        }
+        let mut write = pin!(send_write(&older, 1));
+        timeout(Duration::from_millis(50), &mut write).await.unwrap_err();
+        drop(unparsed);
+        let error = Duration::from_millis(60);
+        let time = node.runtime.now() - error;
+        let other = node
+            .engine
+            .register_write(&node.name, WriteArrival { arrived_at: time, routed_at: time });
+        other.record_arrival_error(error, error);
+        send_write(&other, other_id).await.unwrap();
+        assert_eq!(write.await.is_ok(), is_applied, "{other_id} {is_confirmed} {probe_count}");
+    }
+}
+
 /// The rows of an unread request are unknown.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the disjoint write waited")]

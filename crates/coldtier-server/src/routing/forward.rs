@@ -76,9 +76,12 @@ pub(super) struct WriteAge {
     pub(super) since_routing: Duration,
     /// That time on the owner's wall clock without its steps, as far as the forwarder knows it.
     pub(super) sent_at_ms: i64,
-    /// The largest error of `sent_at_ms`.
+    /// The largest error of `sent_at_ms` if the offset of the clocks is constant.
     #[serde(default)]
     pub(super) uncertainty: Duration,
+    /// Its largest error otherwise.
+    #[serde(default)]
+    pub(super) error_max: Duration,
 }
 
 impl ForwardHeader {

@@ -68,7 +68,7 @@ impl Ownership for ClusterOwnership {
         &self,
         slot: u16,
         unix_time_ms: i64,
-        correction_ms: i64,
+        correction_ms: Option<i64>,
     ) -> Option<Instant> {
         self.cluster.convert_commit_time(slot, unix_time_ms, correction_ms)
     }

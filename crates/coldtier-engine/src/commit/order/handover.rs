@@ -29,10 +29,11 @@ pub(super) fn get_write_time_ms(scope: &CommitScope<'_>, head: &Head) -> i64 {
 }
 
 /// Returns the lag of that clock for which its node has corrected the receipt of the write. The time of
-/// a tombstone includes it.
-pub(super) fn compute_correction_ms(head: &Head) -> i64 {
-    let times = find_latest_receipt_time_ms(&head.log).zip(head.contents.as_ref());
-    times.map_or(0, |(time_ms, contents)| time_ms.saturating_sub(contents.updated_at_ms).max(0))
+/// a tombstone includes it, so that has `None`.
+pub(super) fn compute_correction_ms(head: &Head) -> Option<i64> {
+    let updated_at_ms = head.contents.as_ref()?.updated_at_ms;
+    let time_ms = find_latest_receipt_time_ms(&head.log).unwrap_or(updated_at_ms);
+    Some(time_ms.saturating_sub(updated_at_ms).max(0))
 }
 
 impl NamespaceOrder {
@@ -41,7 +42,7 @@ impl NamespaceOrder {
         &self,
         scope: &CommitScope<'_>,
         time_ms: i64,
-        correction_ms: i64,
+        correction_ms: Option<i64>,
     ) -> Instant {
         let (Engine { runtime, ownership, .. }, slot) = (&**scope.engine, scope.namespace.slot);
         let (now, now_ms) = (runtime.now(), runtime.get_unix_time_ms());

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
-use super::{OrderKey, OrderState, WaitPolicy, WritePosition, WriteStage};
+use super::{
+    OrderKey, OrderState, REORDERING_TOLERANCE, UNCERTAINTY_MIN, WaitPolicy, WritePosition,
+    WriteStage,
+};
 use crate::write::SMALL_BODY_BYTES;
 use crate::{Engine, EngineError, OwnershipError, Result, WriteOptions};
 
@@ -13,6 +16,9 @@ const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The share of its remaining time for which a write waits before it overtakes earlier ones.
 const WAIT_SHARE: f64 = 0.75;
+
+/// The share for which an unprepared write waits before it fails. It is below [`WAIT_SHARE`].
+const BACKLOG_WAIT_SHARE: f64 = 0.7;
 
 /// The most time before its deadline at which the repeated waits of a write end.
 const COMMIT_RESERVE_MAX: Duration = Duration::from_secs(2);
@@ -23,14 +29,17 @@ impl OrderState {
     pub(super) fn needs_confirmation(&self, key: OrderKey, activated_at: Instant) -> bool {
         let Some(write) = self.pending.get(&key) else { return false };
         let later = (std::ops::Bound::Excluded(key), std::ops::Bound::Unbounded);
-        write.origin.is_some()
-            && !write.is_client_confirmed
+        let needs_first_probe = !write.is_client_confirmed
             && (write.requires_confirmation
-                || key.0 < activated_at.max(self.forgotten_write_at)
+                || write.connected_at < activated_at.max(self.forgotten_write_at)
                 || self.applied.range(later).any(|(_, other)| other.may_overlap_write(write))
                 || self.pending.range(later).any(|(_, other)| {
                     other.passed_keys.is_some() && other.overlaps_write(write) != Some(false)
-                }))
+                }));
+        write.origin.is_some()
+            && (needs_first_probe
+                || self.has_ambiguous_applied_write(key, write)
+                || self.has_ambiguous_pending_write(key, write))
     }
 }
 
@@ -90,6 +99,15 @@ impl Engine {
         let activated_at = activated_at.unwrap_or_default();
         let needs_confirmation = order.state.lock().needs_confirmation(*key, activated_at);
         if needs_confirmation && let Some(origin) = position.get_origin() {
+            // A request has only three probes, and a write that is dated too early invalidates one
+            // that started within its error.
+            let is_repeat =
+                order.state.lock().pending.get(key).is_some_and(|w| w.is_client_confirmed);
+            let due_at = key.0 + if is_repeat { REORDERING_TOLERANCE } else { UNCERTAINTY_MIN };
+            if self.runtime.now() < due_at {
+                self.runtime.sleep_until(due_at).await;
+            }
+            let probed_at = self.runtime.now();
             if !self.runtime.run_until(options.deadline, origin.confirm_client()).await?? {
                 let state = order.state.lock();
                 return Err(match state.pending.get(key) {
@@ -97,9 +115,20 @@ impl Engine {
                     _ => EngineError::WriteOvertaken(order.name.clone()),
                 });
             }
-            position.update_write(|write| write.is_client_confirmed = true);
+            position.update_write(|write| {
+                (write.is_client_confirmed, write.connected_at) = (true, probed_at)
+            });
         }
         Ok(())
+    }
+
+    /// Like [`Self::wait_for_turn`], but fails instead of overtaking a write that is known to overlap.
+    pub(crate) async fn wait_for_backlog(&self, options: &WriteOptions) -> Result<()> {
+        let Some(position) = &options.position else { return Ok(()) };
+        let now = self.runtime.now();
+        let deadline = now + (options.deadline - now).mul_f64(BACKLOG_WAIT_SHARE);
+        (self.runtime.run_until(deadline, self.wait_for_turn(options)).await)
+            .map_err(|_| EngineError::CommitQueueFull(position.order.name.clone()))?
     }
 
     /// Waits a bounded time for the earlier writes that may overlap the one with `options`.

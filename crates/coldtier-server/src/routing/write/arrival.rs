@@ -66,6 +66,7 @@ impl Routing {
             since_routing: now - arrival.routed_at,
             sent_at_ms,
             uncertainty,
+            error_max: self.cluster.compute_clock_error_max(owner),
         }
     }
 

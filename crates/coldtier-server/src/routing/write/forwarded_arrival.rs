@@ -69,7 +69,11 @@ impl ForwardedArrival {
         if write.requires_confirmation {
             order.require_confirmation();
         }
-        write.age.inspect(|age| order.record_uncertainty(age.uncertainty));
+        if let Some(age) = write.age {
+            let transit_time = routing.runtime.now() - (arrival.arrived_at + age.since_arrival);
+            order.record_arrival_error(age.error_max, transit_time);
+            order.record_uncertainty(age.uncertainty);
+        }
         let _pipeline = routing.register_pipeline(name, write.forwarder, write.pipeline, arrival);
         ForwardedRegistration { order, _pipeline }
     }

@@ -254,6 +254,27 @@ async fn backlog_of_deletions_and_recreations_is_refused_before_its_deadline() {
     assert!(codes.all(|code| ["overloaded", "not_found"].contains(&&**code)), "{results:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn backlog_of_deletions_and_branches_is_refused_before_its_deadline() {
+    let cluster = TestCluster::start(1).await;
+    cluster.create_client(0, "source").write_value(1).await.unwrap();
+    let client = &cluster.create_client(0, "recreated");
+    let send_write = async |index: u64| {
+        tokio::time::sleep(Duration::from_millis(14 * index)).await;
+        match index % 2 {
+            0 => client.send_write(json!({"branch_from_namespace": "source"})).await.map(drop),
+            _ => client.delete_namespace().await.map(drop),
+        }
+    };
+    let results = join_all((0..140).map(send_write)).await;
+    assert!(results[..10].iter().all(Result::is_ok), "{results:?}");
+    let mut codes = results.iter().filter_map(|result| result.as_ref().err());
+    assert!(
+        !codes.any(|code| ["unavailable", "unknown_outcome"].contains(&&**code)),
+        "{results:?}"
+    );
+}
+
 /// Returns a cluster that copies an object in 6 s and has a grace period of 2 s, and a namespace of each
 /// of its two nodes. The first has row 1 with the value 1.
 async fn start_cluster_with_slow_copies() -> (TestCluster, [String; 2]) {

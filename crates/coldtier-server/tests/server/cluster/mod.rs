@@ -1,5 +1,6 @@
 //! Clusters of real nodes in one thread and in virtual time, under injected faults.
 
+mod arrival_errors;
 mod environment;
 mod failover;
 mod garbage;

@@ -515,6 +515,36 @@ async fn clock_offset_does_not_fail_a_write_that_waits_for_a_handover() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn measured_backward_clock_step_refuses_a_waiting_write_only_after_a_newer_one() {
+    for newer_write in [None, Some("upsert"), Some("deletion")] {
+        let (mut cluster, clients) = start_cluster().await;
+        for (offset_seconds, delay_seconds) in [(60, 700), (0, 4)] {
+            (0..3).for_each(|i| {
+                cluster.set_wall_clock_offset(i, Duration::from_secs(offset_seconds))
+            });
+            sleep(Duration::from_secs(delay_seconds)).await;
+        }
+        clients[0].write_value(0).await.unwrap();
+        let Some(newer_write) = newer_write else {
+            let write = start_slow_write(&cluster, &clients[1], 6).await;
+            sleep(Duration::from_secs(1)).await;
+            cluster.get_node(0).drain().await;
+            write.await.unwrap().unwrap();
+            continue;
+        };
+        cluster.break_links(1..3, 0..1);
+        let older = start_write(&clients[1], build_file_save(1, "a"));
+        sleep(Duration::from_millis(700)).await;
+        match newer_write {
+            "upsert" => clients[0].write_value(2).await.unwrap(),
+            _ => drop(clients[0].delete_namespace().await.unwrap()),
+        }
+        cluster.kill_node(0);
+        assert_eq!(older.await.unwrap(), Err("overloaded".into()), "{newer_write}");
+    }
+}
+
 /// The nodes see the same as if the older write's client were waiting, and then it must commit.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the older write was applied last")]
