@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use coldtier_index::model::Schema;
 use coldtier_runtime::{BlockingClass, catch_panic};
-use coldtier_storage::{RequestClass, StorageError};
+use coldtier_storage::{BackendError, RequestClass, StorageError};
 use futures::future::join;
 use tokio::sync::oneshot;
 
@@ -41,6 +41,9 @@ const OUTAGE_TOLERANCE_DIVISOR: u32 = 8;
 
 /// The time that waiting writes get to join the commit of a merge.
 const REQUEUE_DELAY: Duration = Duration::from_millis(1);
+
+/// The interval at which a merge whose swap was refused checks whether swaps succeed again.
+const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The query rate of a namespace six minutes after a single query.
 const UNQUERIED_RATE_MAX: f64 = 1e-3;
@@ -159,6 +162,11 @@ impl Engine {
     }
 }
 
+fn is_refused_by_store<T>(result: &CommitResult<T>) -> bool {
+    let Err(CommitError::Failed(EngineError::Storage(error))) = result else { return false };
+    matches!(error, StorageError::Unavailable { source: BackendError::Refused(_), .. })
+}
+
 impl Compaction {
     async fn run(&mut self) -> CommitResult<()> {
         let (engine, namespace) = (&self.engine.clone(), &self.namespace.clone());
@@ -194,7 +202,18 @@ impl Compaction {
         if result.as_ref().is_err_and(CommitError::is_definite) {
             engine.discard_segments(&namespace.name, &outputs);
         }
+        if is_refused_by_store(&result) {
+            self.wait_until_swap_is_accepted().await;
+        }
         result.map(|()| self.evict_loaded_segments(&outputs))
+    }
+
+    /// Keeps the inputs reserved, since each refused merge leaves its output to the sweep.
+    async fn wait_until_swap_is_accepted(&self) {
+        let Self { engine, namespace, .. } = self;
+        while is_refused_by_store(&engine.commit(namespace, Arc::new(HeadRewrite), None).await) {
+            engine.runtime.sleep(engine.runtime.add_jitter(REFUSAL_CHECK_INTERVAL)).await;
+        }
     }
 
     /// Completes when the merge can no longer commit. Its output may then have purged rows.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{ETag, GetOutcome, RequestContext, SwapOutcome};
+use coldtier_storage::{BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome};
 use futures::future::try_join;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -103,8 +103,14 @@ impl Engine {
             SwapOutcome::Committed(etag) => {
                 namespace.install_head(StoredHead::new(head, etag, body.len() as u64), sent_at);
             }
+            // An attempt that a proxy has repeated conflicts with itself.
+            SwapOutcome::NotApplied(StorageError::Unavailable {
+                source: BackendError::Conflict,
+                ..
+            })
+            | SwapOutcome::Rejected
+            | SwapOutcome::Unknown(_) => {}
             SwapOutcome::NotApplied(error) => return Err(error.into()),
-            SwapOutcome::Rejected | SwapOutcome::Unknown(_) => {}
         }
         Ok(true)
     }

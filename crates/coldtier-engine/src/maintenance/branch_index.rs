@@ -161,7 +161,8 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<BranchIndex> {
         let is_sharded = &source.branch_index_queue.is_sharded;
-        if !is_sharded.load(Ordering::Relaxed) {
+        let was_sharded = is_sharded.load(Ordering::Relaxed);
+        if !was_sharded {
             let root = self.read_branch_index(&source.name, None, context).await?;
             if !root.has_shards {
                 return Ok(root);
@@ -173,7 +174,13 @@ impl Engine {
             is_sharded.store(true, Ordering::Relaxed);
         }
         let shard = self.runtime.generate_u64() % SHARD_COUNT;
-        self.read_branch_index(&source.name, Some(shard), context).await
+        let index = self.read_branch_index(&source.name, Some(shard), context).await?;
+        if index.etag.is_some() || !was_sharded {
+            return Ok(index);
+        }
+        // After the loss of the whole index, readers find a new shard only through shard 0.
+        let first_shard = self.read_branch_index(&source.name, Some(0), context).await?;
+        Ok(if first_shard.etag.is_some() { index } else { first_shard })
     }
 
     async fn swap_branch_index(

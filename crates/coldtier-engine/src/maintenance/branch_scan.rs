@@ -17,7 +17,10 @@ use crate::{Engine, NamespaceName, Result};
 
 /// Equals a node's limit of bulk requests.
 const SCAN_CONCURRENCY: usize = 32;
+/// The references of one source that are followed at once.
+const REFERENCE_CONCURRENCY: usize = 16;
 const STEP_ATTEMPTS_MAX: u32 = 8;
+/// Doubles with each attempt, so that a scan keeps its progress through minutes of throttling.
 const STEP_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The start time and the result of this node's latest scan. A running scan holds the lock.
@@ -50,12 +53,14 @@ impl Engine {
         &self,
         run_step: impl Fn() -> F,
     ) -> Result<T> {
-        for _ in 1..STEP_ATTEMPTS_MAX {
+        for retry_count in 0..STEP_ATTEMPTS_MAX - 1 {
             match run_step().await {
                 Err(error) if error.is_transient() => {}
                 result => return result,
             }
-            self.runtime.sleep(self.runtime.add_jitter(STEP_RETRY_DELAY)).await;
+            self.runtime
+                .sleep(self.runtime.add_jitter(STEP_RETRY_DELAY * (1 << retry_count)))
+                .await;
         }
         run_step().await
     }
@@ -126,9 +131,9 @@ impl Engine {
     ) -> Result<()> {
         let (mut unread, _) =
             self.retry_scan_step(|| self.find_references(name, usize::MAX)).await?;
-        while let Some(reference) = unread.pop_first() {
+        let follow_reference = |reference: BranchReference| async move {
             if !visited.lock().insert(reference.clone()) {
-                continue;
+                return Ok(BTreeSet::new());
             }
             let run_step = || async {
                 let grace_period = self.config.garbage_grace_period;
@@ -136,7 +141,11 @@ impl Engine {
                 self.restore_segment_references(&reference.branch, segments).await?;
                 self.find_references(&reference.branch, usize::MAX).await
             };
-            unread.extend(self.retry_scan_step(run_step).await?.0);
+            self.retry_scan_step(run_step).await.map(|(references, _)| references)
+        };
+        while !unread.is_empty() {
+            let reads = stream::iter(unread).map(follow_reference);
+            unread = reads.buffered(REFERENCE_CONCURRENCY).try_concat().await?;
         }
         Ok(())
     }

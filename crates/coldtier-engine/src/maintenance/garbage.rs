@@ -126,7 +126,9 @@ impl Engine {
             }
         }
         if errors.is_empty() || !collected.is_empty() || !pinned.is_empty() {
-            self.commit(namespace, Arc::new(GarbageRemoval { collected, pinned }), None).await?;
+            let ignores_renewals = limits.grace_period.is_zero();
+            let removal = GarbageRemoval { collected, pinned, ignores_renewals };
+            self.commit(namespace, Arc::new(removal), None).await?;
         }
         errors.pop().map_or(Ok(()), |error| Err(error.into()))
     }
@@ -257,12 +259,19 @@ impl Engine {
 struct GarbageRemoval {
     collected: Vec<Garbage>,
     pinned: Vec<ObjectName>,
+    /// Also removes a collected segment that was renewed meanwhile. A purge reports only orphans.
+    ignores_renewals: bool,
 }
 
 #[async_trait]
 impl Mutation for GarbageRemoval {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.log.garbage.retain(|garbage| !self.collected.contains(garbage));
+        head.log.garbage.retain(|garbage| match garbage.object {
+            ObjectName::Segment(_) if self.ignores_renewals => {
+                self.collected.iter().all(|collected| collected.object != garbage.object)
+            }
+            _ => !self.collected.contains(garbage),
+        });
         for garbage in head.log.garbage.iter_mut().filter(|g| self.pinned.contains(&g.object)) {
             garbage.replaced_at_ms = scope.now_ms;
         }

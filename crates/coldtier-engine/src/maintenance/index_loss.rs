@@ -361,7 +361,8 @@ impl Mutation for IndexRecordUpdate {
         if self.expected_counted_at_ms.is_some_and(|expected| expected != record.counted_at_ms) {
             return Err(CommitError::Stale);
         }
-        record.object_ids = &(&record.object_ids - &self.lost_ids) | &self.stored_ids;
+        record.object_ids = &record.object_ids - &self.lost_ids;
+        record.add_ids(&self.stored_ids);
         if let Some(count) = self.remaining_sweep_count {
             (record.remaining_sweep_count, record.counted_at_ms) = (count, scope.now_ms);
         }

@@ -463,3 +463,90 @@ async fn source_with_a_lost_index_is_purged_despite_an_unrelated_damaged_head() 
     source.store.objects.put_object(&keys::get_head_key("unrelated"), "corrupt content".into());
     source.engine.purge_namespace(&source.name).await.expect("the segment is retained");
 }
+
+#[tokio::test(start_paused = true)]
+async fn sweep_does_not_rewrite_the_head_of_a_source_without_new_branches() {
+    let source = start_with_source().await;
+    create_branch(&source, "fork").await;
+    let get_head = || source.store.objects.get_object(&keys::get_head_key(source.name.as_str()));
+    sweep_namespaces(&[&source; 2]).await;
+    let swept_head = get_head();
+    sweep_namespaces(&[&source]).await;
+    assert!(get_head() == swept_head, "the sweep has rewritten the head");
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_reports_a_branch_while_a_copy_renews_the_shared_segment() {
+    let source = start_with_source().await;
+    let segment_keys = source.store.list_segment_keys();
+    let branch = create_branch(&source, "fork").await;
+    source.write_rows(create_delete(0..300)).await.unwrap();
+    let renew_segment = async {
+        for _ in 0..100 {
+            source.engine.retain_copied_objects(&source.name, 0, segment_keys.clone());
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    let (outcome, ()) = futures::join!(source.engine.purge_namespace(&source.name), renew_segment);
+    assert_eq!(Vec::from_iter(outcome.unwrap().retaining_branches), [branch.name]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn branches_after_the_recovery_of_a_sharded_index_start_no_scan() {
+    let source = start_with_source().await;
+    create_branches(&source, 300).await;
+    for name in ["first", "second"] {
+        create_branch(&source, name).await;
+    }
+    sleep_seconds(60).await;
+    lose_objects(&source, |key| key.starts_with(&keys::get_branch_index_key(source.name.as_str())));
+    let _ = source.engine.purge_namespace(&source.name).await;
+    sleep_seconds(600).await;
+    create_branch(&source, "later").await;
+    sleep_seconds(60).await;
+    source.store.take_requests();
+    source.engine.purge_namespace(&source.name).await.unwrap();
+    assert!(source.store.take_requests().len() < keys::SLOT_COUNT, "the scan was repeated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_follows_many_unrelated_branches_within_its_documented_time() {
+    let source = lose_index_of_unshared_source().await;
+    let unrelated = source.select_namespace("unrelated");
+    unrelated.write_rows(create_upsert(0..300)).await.unwrap();
+    create_branches(&unrelated, 600).await;
+    let started_at = source.runtime.now();
+    while let Err(error) = source.engine.purge_namespace(&source.name).await {
+        assert!((source.runtime.now() - started_at).as_secs() < 93, "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_fails_until_a_throttled_scan_has_ended() {
+    let source = lose_index_of_unshared_source().await;
+    let repaired_at = source.runtime.now() + std::time::Duration::from_secs(100);
+    let (runtime, prefix) = (source.runtime.clone(), keys::get_slot_prefix(0));
+    source.store.set_handler(move |objects, request| {
+        if request.key == prefix && runtime.now() < repaired_at {
+            return Err(BackendError::Throttled);
+        }
+        objects.apply_request(request)
+    });
+    assert_purge_is_unavailable(&source).await;
+    sleep_seconds(150).await;
+    source.store.take_requests();
+    assert_purge_deletes_all_segments(&source).await;
+    assert!(source.store.take_requests().len() < 100, "the scan was repeated");
+}
+
+#[tokio::test(start_paused = true)]
+async fn chain_of_over_256_branches_with_reused_names_keeps_its_rows() {
+    let source = start_with_source().await;
+    let mut branch = create_branch(&source, "fork").await;
+    for index in 0..257 {
+        let successor = create_branch(&branch, &format!("link-{}", index % 2)).await;
+        std::mem::replace(&mut branch, successor).delete_namespace().await.unwrap();
+    }
+    let branch = rotate_branches_after_loss(&source, branch).await;
+    assert_stored_ids(&branch, 0..300).await;
+}

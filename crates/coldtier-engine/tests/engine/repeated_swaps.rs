@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use coldtier_engine::EngineError;
 use coldtier_storage::BackendError::{self, Conflict, NotSent, Refused};
 use coldtier_storage::backend::{Operation, Request};
+use coldtier_storage::keys;
 use tokio::time::Instant;
 
 use crate::branches::{assert_stored_ids, start_with_source};
@@ -45,5 +47,44 @@ async fn swap_whose_repeat_is_refused_keeps_its_segment() {
     delay_next_swap(&node, error.clone(), error);
     node.write_rows(create_upsert(300..600)).await.unwrap_err();
     sleep_seconds(60).await;
+    assert_stored_ids(&node, 0..600).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a definite error")]
+async fn swap_whose_repeat_is_refused_has_an_unknown_outcome() {
+    let (node, error) = (start_with_source().await, Refused("status 403".into()));
+    delay_next_swap(&node, error.clone(), error);
+    let result = node.write_rows(create_upsert(300..600)).await;
+    assert!(matches!(result, Ok(_) | Err(EngineError::UnknownOutcome(_))), "a definite error");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_a_damaged_head_that_conflicts_with_itself_is_not_reported_as_failed() {
+    let node = start_with_source().await;
+    node.store.objects.put_object(&keys::get_head_key(node.name.as_str()), vec![7; 100].into());
+    let node = node.fail_over().await;
+    delay_next_swap(&node, Conflict, Conflict);
+    let result = node.delete_namespace().await;
+    assert!(!matches!(result, Err(EngineError::Storage(_))), "{result:?}");
+    let result = node.query_ids(Default::default()).await;
+    assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_uploads_one_output_while_swaps_are_refused() {
+    let node = start_with_source().await;
+    node.write_rows(create_upsert(250..600)).await.unwrap();
+    let repaired_at = Instant::now() + Duration::from_secs(600);
+    node.store.set_handler(move |objects, request| match request.operation {
+        Operation::Put { .. } if request.key.ends_with("/head") && Instant::now() < repaired_at => {
+            Err(Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    sleep_seconds(590).await;
+    assert_eq!(node.store.list_segment_keys().len(), 3);
+    sleep_seconds(60).await;
+    assert_eq!(node.get_metadata().await.unsettled_row_count, 0);
     assert_stored_ids(&node, 0..600).await;
 }
