@@ -22,6 +22,7 @@ TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
+    "patch_survives_hanging_scratch_disk.py",
     "patch_survives_hanging_scratch_disk.py --partial",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
@@ -75,7 +76,6 @@ FIXED_SCRIPTS = [
     "recall_route_exceeds_memory_bound.py",
     "recall_route_exceeds_memory_bound.py --long-list",
     "recall_route_exceeds_memory_bound.py --large-row",
-    "patch_survives_hanging_scratch_disk.py",
 ]
 
 Result = subprocess.CompletedProcess[str]

@@ -16,7 +16,7 @@ const STREAMED_BUILD_BYTES_MAX: u64 = 1 << 30;
 const MEMORY_BUILD_BYTES_MAX: u64 = 512 << 20;
 
 /// A build in memory holds its rows, its output and the pages of its upload.
-pub(super) const MEMORY_BUILD_FACTOR: u64 = 3;
+const MEMORY_BUILD_FACTOR: u64 = 3;
 
 /// A streamed build holds its buffers, and at most its output in parts that are being uploaded.
 const STREAMING_BUFFER_BYTES: u64 = 24 << 20;

@@ -8,7 +8,7 @@ use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::{BlockingClass, Instant};
 
-use super::build::{FOREGROUND_BUILD_BYTES_MAX, MEMORY_BUILD_FACTOR, reserve_memory};
+use super::build::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};
 use super::resolve::unchanged_rows::ChangeSearch;
 use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
 use super::rows::{count_rows, read_ids};
@@ -17,7 +17,6 @@ use super::{PreparedWrite, create_snapshot};
 use crate::commit::{CommitResult, CommitScope};
 use crate::compaction::policy::WriteKind;
 use crate::head::HeadSegment;
-use crate::segment_writer::MEMORY_OUTPUT_BYTES_MAX;
 use crate::{EngineError, Result};
 
 /// A partial patch stops at this cost, which is that of 50,000 rows with 768 dimensions and 1 KB of
@@ -125,12 +124,7 @@ impl PreparedWrite {
         let mut cost_max = PARTIAL_COST_MAX;
         let patched_bytes = if self.operations.has_patches() { targets.document_bytes } else { 0 };
         loop {
-            // The previous attempt may have been slow because of the scratch disk.
-            let reduced_bytes =
-                (cost_max < PARTIAL_COST_MAX).then(|| cost_max.max(MEMORY_OUTPUT_BYTES_MAX));
-            let build_bytes = engine
-                .estimate_build_memory(patched_bytes)
-                .max(reduced_bytes.unwrap_or(0).min(patched_bytes) * MEMORY_BUILD_FACTOR);
+            let build_bytes = engine.estimate_build_memory(patched_bytes);
             reserve_memory(build_bytes + targets.reported_id_bytes).await?;
             let version = engine.ownership.get_write_version();
             let (runtime, read_deadline) =
@@ -141,7 +135,6 @@ impl PreparedWrite {
                 scratch_directory.cloned(),
                 cost_max,
             );
-            staging.memory_bytes_max = staging.memory_bytes_max.max(reduced_bytes);
             let targets = targets.clone();
             let resolve = |snapshot, reader, operations: Arc<_>| async move {
                 let is_late = || runtime.now() >= read_deadline;

@@ -8,8 +8,7 @@ use coldtier_index::model::bind::check_patched_document;
 use coldtier_index::model::{Attribute, AttributeId, Document, Result, Schema, Value};
 use coldtier_index::segment::{FormatVersion, SegmentBuilder};
 
-use super::build::{check_build_size, estimate_staged_size};
-use crate::segment_writer::MEMORY_OUTPUT_BYTES_MAX;
+use super::build::check_build_size;
 
 /// The *cost* of a stored byte is 1. A full-text index and a pattern index each add this much.
 const TEXT_INDEX_COST: u64 = 6;
@@ -22,8 +21,6 @@ pub(super) struct PatchStaging {
     schema: Arc<Schema>,
     version: FormatVersion,
     scratch_directory: Option<PathBuf>,
-    /// Rows up to this size stay in memory, where a slow disk cannot delay them. `None` once they exceed it.
-    pub(super) memory_bytes_max: Option<u64>,
     /// `None` until the first row.
     pub(super) builder: Option<SegmentBuilder>,
     /// Empty until the first optional row.
@@ -44,7 +41,6 @@ impl PatchStaging {
             schema,
             version,
             scratch_directory,
-            memory_bytes_max: Some(MEMORY_OUTPUT_BYTES_MAX),
             builder: None,
             byte_costs: BTreeMap::new(),
             optional_cost_max,
@@ -55,20 +51,9 @@ impl PatchStaging {
 
     pub(super) fn add_document(&mut self, document: &Document) -> Result<()> {
         check_patched_document(document)?;
-        let builder = self
-            .builder
-            .get_or_insert_with(|| SegmentBuilder::new(self.schema.clone(), self.version, None));
-        let is_exceeded = |limit: &mut u64| {
-            builder.get_staged_size()
-                + builder.estimate_column_length()
-                + estimate_staged_size(document) as u64
-                > *limit
-        };
-        if let Some(directory) = &self.scratch_directory
-            && self.memory_bytes_max.take_if(is_exceeded).is_some()
-        {
-            builder.set_scratch_directory(directory.clone());
-        }
+        let builder = self.builder.get_or_insert_with(|| {
+            SegmentBuilder::new(self.schema.clone(), self.version, self.scratch_directory.clone())
+        });
         builder.add(document)?;
         if self.scratch_directory.is_some() {
             return Ok(());

@@ -188,12 +188,6 @@ impl SegmentBuilder {
         self.rows.get_total_size()
     }
 
-    /// Moves the documents to scratch files in `directory` when the next one is added.
-    pub fn set_scratch_directory(&mut self, directory: PathBuf) {
-        self.rows.set_scratch_directory(directory.clone());
-        self.scratch_directory = Some(directory);
-    }
-
     /// Returns a length that the data of the added documents seldom exceeds.
     pub fn estimate_data_length(&self) -> usize {
         self.rows.get_total_size() as usize * 5 / 4

@@ -27,7 +27,7 @@ fn create_file(directory: &Path) -> io::Result<ScratchFile> {
 /// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
 pub(super) struct SpillBuffer {
     /// Without a directory, everything stays in memory.
-    pub(super) directory: Option<PathBuf>,
+    directory: Option<PathBuf>,
     file: Option<ScratchFile>,
     /// The records after those in the file.
     memory: Vec<u8>,

@@ -40,10 +40,6 @@ impl StagedRows {
         }
     }
 
-    pub(super) fn set_scratch_directory(&mut self, directory: PathBuf) {
-        self.get_last_buffer().directory = Some(directory);
-    }
-
     pub(super) fn get_row_count(&self) -> u32 {
         (self.offsets.len() - 1) as u32
     }
