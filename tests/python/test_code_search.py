@@ -101,13 +101,16 @@ def test_submodule_is_listed_in_a_git_hook(tmp_path: Path, monkeypatch: pytest.M
     assert sorted(checkout.list_paths(tmp_path)) == ["library/util.py", "main.py"]
 
 
+@pytest.mark.parametrize("is_submodule", [False, True])
 def test_root_of_a_linked_worktree_is_found_in_a_git_hook(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_submodule: bool
 ) -> None:
     commit = ["-c", "user.name=a", "-c", "user.email=a@example.invalid", "commit", "--message=a"]
     for arguments in (["init"], [*commit, "--allow-empty"], ["worktree", "add", "linked"]):
         checkout.run_git(tmp_path, *arguments)
     (tmp_path / "linked/src").mkdir()
+    if is_submodule:
+        checkout.run_git(tmp_path, "config", "core.worktree", str(tmp_path))
     monkeypatch.setenv("GIT_DIR", str(tmp_path / ".git/worktrees/linked"))
     assert checkout.find_checkout_root(tmp_path / "linked/src") == tmp_path / "linked"
 

@@ -127,8 +127,11 @@ def read_source_file(root: Path, path: str) -> SourceFile | None:
 def has_explicit_root() -> bool:
     """Reports whether the environment, or the repository that it names, sets the root."""
     command = ["git", "config", "core.worktree"]
+    # A linked worktree has a `commondir`, and ignores the shared setting.
     return "GIT_WORK_TREE" in os.environ or (
-        "GIT_DIR" in os.environ and subprocess.run(command, capture_output=True).returncode == 0
+        "GIT_DIR" in os.environ
+        and not Path(os.environ["GIT_DIR"], "commondir").exists()
+        and subprocess.run(command, capture_output=True).returncode == 0
     )
 
 
