@@ -550,3 +550,20 @@ async fn chain_of_over_256_branches_with_reused_names_keeps_its_rows() {
     let branch = rotate_branches_after_loss(&source, branch).await;
     assert_stored_ids(&branch, 0..300).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the shared segment is deleted")]
+async fn branch_that_every_listing_omits_keeps_its_segment() {
+    let source = start_with_source().await;
+    create_branch(&source, "fork").await;
+    lose_branch_records(&source);
+    source.store.set_handler(|objects, mut request| {
+        let is_marker_prefix = request.key.starts_with('x') && request.key.ends_with('/');
+        if is_marker_prefix || request.key == keys::get_slot_prefix(keys::compute_slot("fork")) {
+            request.key += "absent";
+        }
+        objects.apply_request(request)
+    });
+    purge_source(&source).await;
+    assert!(!source.store.list_segment_keys().is_empty(), "the shared segment is deleted");
+}

@@ -88,3 +88,19 @@ async fn merge_uploads_one_output_while_swaps_are_refused() {
     assert_eq!(node.get_metadata().await.unsettled_row_count, 0);
     assert_stored_ids(&node, 0..600).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refused rows remain")]
+async fn purge_erases_the_segment_of_a_refused_first_write() {
+    let node = TestNode::start_owner().await;
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if request.key.ends_with("/head") => {
+            Err(Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    node.write_rows(create_upsert(0..300)).await.unwrap_err();
+    node.store.set_handler(|objects, request| objects.apply_request(request));
+    let result = node.engine.purge_namespace(&node.name).await;
+    assert!(node.store.list_segment_keys().is_empty(), "the refused rows remain: {result:?}");
+}
