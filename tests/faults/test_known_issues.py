@@ -21,6 +21,7 @@ DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py", "inte
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "copy_on_slow_link_fails_queries.py",
+    "branch_shows_write_before_its_source.py",
     "compressed_write_burst_reaches_deadline.py",
     "patch_survives_hanging_scratch_disk.py",
     "patch_survives_hanging_scratch_disk.py --partial",
