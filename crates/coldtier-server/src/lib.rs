@@ -1,24 +1,25 @@
 //! HTTP API, forwarding, authentication and metrics.
+//!
+//! From the bottom up: [`api`] serves a request on this node, `net` has the sockets, `rpc` the
+//! messages between nodes, and `routing` selects the node, helped by `replication` and `handover`.
 
-mod address;
 pub mod api;
 mod handover;
-mod listener;
 mod memory_governor;
+mod net;
 mod node;
 mod reload;
 mod replication;
 mod routing;
+mod rpc;
 mod serve;
-mod socket;
-mod tls;
-mod transport;
 
 pub use coldtier_engine::SPLIT_UPSERTS_HINT;
 pub use coldtier_index::model::limits::DOCUMENT_BYTES_MAX;
 pub use coldtier_index::text::is_stemming;
 pub use coldtier_runtime::LoadConfig;
+pub use net::socket::ClientConnection;
+pub use net::tls::{TlsArgs, TlsError};
 pub use node::{Node, NodeConfig};
-pub use routing::{ClientConnection, NodeService};
+pub use routing::NodeService;
 pub use serve::{ServeArgs, ServeError, serve};
-pub use tls::{TlsArgs, TlsError};

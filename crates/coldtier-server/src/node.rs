@@ -15,9 +15,11 @@ use futures::future::{FutureExt, RemoteHandle};
 use serde_json::json;
 
 use crate::api::{ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
+use crate::handover::Handover;
 use crate::memory_governor::read_resident_bytes;
-use crate::replication::Replicas;
+use crate::replication::{Replicas, Replicator};
 use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
+use crate::rpc::PeerClient;
 
 /// The settings of a [`Node`].
 #[derive(Clone)]
@@ -111,16 +113,37 @@ impl Node {
                 metrics: metrics.clone(),
             }),
         });
+        let peers = PeerClient { runtime: runtime.clone(), cluster: cluster.clone() };
+        let resumed_reads = routing::create_resumed_read_queue();
+        let replicator = Arc::new(Replicator {
+            runtime: runtime.clone(),
+            cluster: cluster.clone(),
+            engine: engine.clone(),
+            admission: admission.clone(),
+            peers: peers.clone(),
+            replicas,
+            read_count: metrics.replica_read_count.clone(),
+        });
+        let handover = Arc::new(Handover {
+            runtime: runtime.clone(),
+            cluster: cluster.clone(),
+            engine: engine.clone(),
+            peers: peers.clone(),
+            resumed_reads: resumed_reads.clone(),
+            timeout: config.handover_timeout,
+            inherited_read_count: metrics.inherited_read_count.clone(),
+        });
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
             storage: storage.clone(),
             admission,
-            replicas,
-            resumed_reads: routing::create_resumed_read_queue(),
+            peers,
+            replicator: replicator.clone(),
+            handover: handover.clone(),
+            resumed_reads,
             pending_reads: Default::default(),
             routed_writes: Default::default(),
             pipelines: Default::default(),
-            handover_timeout: config.handover_timeout,
             cluster,
             engine,
             metrics,
@@ -129,10 +152,10 @@ impl Node {
         let spawn_task =
             |task| runtime.spawn_scoped(TaskClass::Normal, runtime.exit_on_panic(task));
         Self {
-            _join_task: spawn_task(routing.clone().preload_and_join().boxed()),
-            _load_task: spawn_task(routing.clone().measure_process_load().boxed()),
+            _join_task: spawn_task(handover.clone().preload_and_join().boxed()),
+            _load_task: spawn_task(replicator.measure_process_load().boxed()),
             _erasure_task: spawn_task(routing.clone().erase_missed_purges().boxed()),
-            _announcement_task: spawn_task(routing.clone().announce_lost_namespaces().boxed()),
+            _announcement_task: spawn_task(handover.announce_lost_namespaces().boxed()),
             router: NodeService(routing.clone()),
             routing,
             storage,
@@ -152,7 +175,7 @@ impl Node {
 
     /// Waits until the nodes that [`Self::drain`] would hand slots to have cached their namespaces.
     pub async fn preload_successors(&self) {
-        self.routing.preload_successors().await;
+        self.routing.handover.preload_successors().await;
     }
 
     /// Returns the node's namespaces.

@@ -16,13 +16,13 @@ use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
 use http::uri::Authority;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::address::{bind_socket, format_peer_address, parse_advertised_address};
 use crate::api::{ApiKeyArgs, ApiKeyError};
-use crate::listener::Listener;
 use crate::memory_governor::{limit_build_threads, start_governor};
+use crate::net::address::{bind_socket, format_peer_address, parse_advertised_address};
+use crate::net::listener::Listener;
+use crate::net::socket::ConnectionLimits;
+use crate::net::transport::HttpTransport;
 use crate::routing::build_control_router;
-use crate::socket::ConnectionLimits;
-use crate::transport::HttpTransport;
 use crate::{LoadConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;

@@ -9,12 +9,13 @@ use std::time::Duration;
 use coldtier_cluster::Predecessor;
 use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName};
 
-use crate::routing::{PeerMessage, Routing};
+use super::Handover;
+use crate::rpc::PeerMessage;
 
 /// After this long without a reply, storage is the faster source.
 const INHERIT_TIMEOUT: Duration = Duration::from_millis(100);
 
-impl Routing {
+impl Handover {
     /// During a handover to this node, returns the sequence of a cached head that includes every
     /// write acknowledged before this call.
     pub(crate) async fn inherit_head(&self, name: &NamespaceName, key_slot: u16) -> Option<u64> {
@@ -30,10 +31,11 @@ impl Routing {
         let known = request.get_known_version();
         let message = PeerMessage::InheritHead { name: name.clone(), known, epoch };
         let deadline = self.runtime.now() + INHERIT_TIMEOUT;
-        let update: Option<HeadUpdate> = self.send_message(&member, &message, deadline).await?;
+        let update: Option<HeadUpdate> =
+            self.peers.send_message(&member, &message, deadline).await?;
         let sequence = request.apply_update(update?).ok()?;
         self.engine.create_working_set(name).load_head_objects(&[]);
-        self.metrics.inherited_read_count.fetch_add(1, Ordering::Relaxed);
+        self.inherited_read_count.fetch_add(1, Ordering::Relaxed);
         Some(sequence)
     }
 

@@ -7,15 +7,16 @@ mod inheritance;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use coldtier_cluster::{Member, SlotTransfer};
-use coldtier_engine::{ActiveNamespace, NamespaceName};
-use coldtier_runtime::{Instant, catch_panic};
+use coldtier_cluster::{Cluster, Member, SlotTransfer};
+use coldtier_engine::{ActiveNamespace, Engine, NamespaceName};
+use coldtier_runtime::{FairQueue, Instant, Runtime, catch_panic};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, stream};
 
-use crate::routing::{PeerMessage, Routing};
+use crate::rpc::{PeerClient, PeerMessage};
 
 /// Bounds a message to about 4 MiB. The least queried namespaces are left out.
 const NAMESPACE_COUNT_MAX: usize = 32_768;
@@ -41,13 +42,26 @@ const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// At 80 ms a read, this loads 1,600 heads a second.
 const NAMESPACE_CONCURRENCY: usize = 128;
 
-impl Routing {
+/// Moves the caches and heads of namespaces along with their slots.
+pub(crate) struct Handover {
+    pub(crate) runtime: Runtime,
+    pub(crate) cluster: Cluster,
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) peers: PeerClient,
+    /// The reads that arrived while this node was paused.
+    pub(crate) resumed_reads: Arc<FairQueue>,
+    /// The longest preload before a join or a drain.
+    pub(crate) timeout: Duration,
+    pub(crate) inherited_read_count: Arc<AtomicU64>,
+}
+
+impl Handover {
     /// Joins the cluster, and again after each eviction. It first caches the namespaces that this
     /// node is going to own.
     pub(crate) async fn preload_and_join(self: Arc<Self>) {
         loop {
             let mut transfers = self.cluster.predict_join().await;
-            let deadline = self.runtime.now() + self.handover_timeout;
+            let deadline = self.runtime.now() + self.timeout;
             // The reads that arrived during a pause load the cluster as much as a handover does.
             while self.resumed_reads.get_held_amount() > 0 && self.runtime.now() < deadline {
                 self.runtime.sleep(BACKLOG_POLL_INTERVAL).await;
@@ -81,7 +95,7 @@ impl Routing {
         let request_list = async |SlotTransfer { peer, slot_indexes }| {
             let message = PeerMessage::ListNamespaces { slot_indexes };
             let reply =
-                self.runtime.run_until(deadline, self.fetch_reply::<Vec<_>>(&peer, &message));
+                self.runtime.run_until(deadline, self.peers.fetch_reply::<Vec<_>>(&peer, &message));
             reply.await.ok().flatten().unwrap_or_default()
         };
         join_all(transfers.into_iter().map(request_list)).await.concat()
@@ -89,7 +103,7 @@ impl Routing {
 
     /// Waits until the successors of this node have cached its namespaces.
     pub(crate) async fn preload_successors(&self) {
-        let deadline = self.runtime.now() + self.handover_timeout;
+        let deadline = self.runtime.now() + self.timeout;
         let mut sent_pairs = BTreeSet::new();
         loop {
             let epoch = self.cluster.get_map().get_epoch();
@@ -124,7 +138,7 @@ impl Routing {
         let send_preload = async |(peer, namespaces): (Member, Vec<_>)| {
             if !namespaces.is_empty() {
                 let message = PeerMessage::Preload { namespaces, timeout };
-                self.send_message::<()>(&peer, &message, deadline).await;
+                self.peers.send_message::<()>(&peer, &message, deadline).await;
             }
         };
         join_all(lists.into_iter().map(send_preload)).await;
@@ -171,10 +185,10 @@ impl Routing {
         sort_by_query_rate(&mut namespaces);
         namespaces.iter().for_each(|active| self.engine.adopt_query_rate(active));
         let names: Vec<_> = namespaces.into_iter().map(|active| active.name).collect();
-        let (routing, expected_names) = (self.clone(), names.clone());
+        let (handover, expected_names) = (self.clone(), names.clone());
         self.runtime.spawn(async move {
-            let revalidate = routing.revalidate_on_activation(expected_names);
-            let _ = routing.runtime.run_until(deadline + ACTIVATION_TIMEOUT, revalidate).await;
+            let revalidate = handover.revalidate_on_activation(expected_names);
+            let _ = handover.runtime.run_until(deadline + ACTIVATION_TIMEOUT, revalidate).await;
         });
 
         let (namespace_count, started_at) = (names.len(), self.runtime.now());

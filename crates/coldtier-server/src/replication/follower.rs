@@ -7,17 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldtier_cluster::{Incarnation, WriteRefusal};
-use coldtier_engine::{HeadUpdate, HeadVersion, NamespaceName, SegmentObject, WorkingSet};
+use coldtier_cluster::WriteRefusal;
+use coldtier_engine::{HeadUpdate, NamespaceName, SegmentObject, WorkingSet};
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::catch_panic;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
+use super::Replicator;
 use super::directory::ServerList;
-use super::set::Report;
-use crate::routing::{PeerMessage, Routing};
+use crate::rpc::{HeadCheck, PeerMessage, ReplicaReport};
 
 /// The intervals between checks without queries, and while objects are loading.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -67,15 +67,6 @@ pub(super) enum Follower {
     Detached,
 }
 
-/// A replica's request for the current head.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct HeadCheck {
-    pub(super) name: NamespaceName,
-    pub(super) known: HeadVersion,
-    pub(super) replica: Incarnation,
-    pub(super) report: Report,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeadCheckReply {
     pub(super) update: HeadUpdate,
@@ -96,7 +87,7 @@ struct FollowerState<'a> {
     is_removed: bool,
 }
 
-impl Routing {
+impl Replicator {
     /// Waits for the next check of namespace `name`, if this node is a loaded replica of it.
     pub(crate) async fn wait_for_head_check(&self, name: &NamespaceName) -> CheckOutcome {
         let receiver = match self.replicas.followers.lock().get(name) {
@@ -132,13 +123,13 @@ impl Routing {
         let mut followers = self.replicas.followers.lock();
         if !followers.contains_key(&name) {
             followers.insert(name.clone(), Follower::Loading);
-            let routing = self.clone();
+            let replicator = self.clone();
             self.runtime.spawn(async move {
                 tracing::info!(namespace = %name, "started a replica");
-                catch_panic(routing.run_checks(&name)).await.ok();
+                catch_panic(replicator.run_checks(&name)).await.ok();
                 tracing::info!(namespace = %name, "stopped a replica");
-                routing.replicas.directory.set_list(&name, None, routing.runtime.now());
-                routing.replicas.followers.lock().remove(&name);
+                replicator.replicas.directory.set_list(&name, None, replicator.runtime.now());
+                replicator.replicas.followers.lock().remove(&name);
             });
         }
         true
@@ -177,7 +168,7 @@ impl Routing {
             answered_at = self.runtime.now();
             if state.is_loaded {
                 set_follower(Follower::Serving(sender.clone()));
-                self.metrics.replica_read_count.fetch_add(waiters.len() as u64, Ordering::Relaxed);
+                self.read_count.fetch_add(waiters.len() as u64, Ordering::Relaxed);
             } else {
                 set_follower(Follower::Loading);
             }
@@ -209,14 +200,14 @@ impl Routing {
         let request = self.engine.create_head_request(name);
         let (load, loaded_names) = (self.get_read_load(name), state.load_staged_objects());
         let has_backlog = self.has_read_backlog(name);
-        let report = Report { load, is_loaded: state.is_loaded, has_backlog, loaded_names };
+        let report = ReplicaReport { load, is_loaded: state.is_loaded, has_backlog, loaded_names };
         let known = request.get_known_version().add_objects(state.working_set.list_staged_names());
         let message =
             PeerMessage::CheckHead(HeadCheck { name: name.clone(), known, replica, report });
         let sent_at = self.runtime.now();
         let deadline = sent_at + CHECK_TIMEOUT;
         let hedge_delay = CHECK_HEDGE_DELAY + 2 * state.check_duration;
-        let send_check = || self.send_message::<HeadCheckReply>(owner, &message, deadline);
+        let send_check = || self.peers.send_message::<HeadCheckReply>(owner, &message, deadline);
         let reply = tokio::select! {
             biased;
             reply = send_check() => reply,

@@ -8,10 +8,10 @@ use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{Runtime, catch_panic};
 use futures::future::join_all;
 
-use super::Replicas;
-use super::follower::{HeadCheck, HeadCheckReply, MISSING_BYTES_MAX};
+use super::follower::{HeadCheckReply, MISSING_BYTES_MAX};
 use super::set::{REPLICA_COUNT_MAX, ReplicaSet};
-use crate::routing::{PeerMessage, Routing};
+use super::{Replicas, Replicator};
+use crate::rpc::{HeadCheck, PeerMessage};
 
 /// The interval between decisions, each of which adds at most one replica.
 const DECISION_INTERVAL: Duration = Duration::from_millis(250);
@@ -87,7 +87,7 @@ impl Drop for Staging<'_> {
     }
 }
 
-impl Routing {
+impl Replicator {
     /// Starts managing the replicas of namespace `name`, if this node owns it.
     pub(crate) fn start_leader(self: &Arc<Self>, name: &NamespaceName) {
         let mut sets = self.replicas.sets.lock();
@@ -101,14 +101,14 @@ impl Routing {
             set.inherit_server(server.incarnation, self.cluster.get_incarnation(), now);
         }
         sets.insert(name.clone(), set);
-        let (routing, name) = (self.clone(), name.clone());
+        let (replicator, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
-            catch_panic(routing.run_leader(&name)).await.ok();
+            catch_panic(replicator.run_leader(&name)).await.ok();
             // The next owner may be cold, so a previous one keeps using the replicas.
-            if routing.is_owner(&name) {
-                routing.replicas.directory.set_list(&name, None, routing.runtime.now());
+            if replicator.is_owner(&name) {
+                replicator.replicas.directory.set_list(&name, None, replicator.runtime.now());
             }
-            routing.replicas.sets.lock().remove(&name);
+            replicator.replicas.sets.lock().remove(&name);
         });
     }
 
@@ -179,14 +179,17 @@ impl Routing {
         candidates.rotate_left(first_index);
         let deadline = self.runtime.now() + LOAD_REQUEST_TIMEOUT;
         let requests = candidates.into_iter().take(COMPARED_COUNT).map(|member| async move {
-            Some((member, self.send_message::<f64>(member, &PeerMessage::GetLoad, deadline).await?))
+            Some((
+                member,
+                self.peers.send_message::<f64>(member, &PeerMessage::GetLoad, deadline).await?,
+            ))
         });
         // Among similar loads, the order of the placement prefers the likeliest next owner.
         let (candidate, _) = (join_all(requests).await.into_iter().flatten())
             .min_by_key(|(_, load)| (load / self.admission.get_config().get_heavy_load()) as u64)?;
         let message = PeerMessage::Replicate { name: name.clone() };
         let deadline = self.runtime.now() + DECISION_INTERVAL;
-        self.send_message::<bool>(candidate, &message, deadline).await?.then_some(())?;
+        self.peers.send_message::<bool>(candidate, &message, deadline).await?.then_some(())?;
         let now = self.runtime.now();
         self.replicas.update_set(name, |set| set.add_replica(candidate.incarnation, now))
     }

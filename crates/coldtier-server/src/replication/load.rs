@@ -6,7 +6,7 @@ use std::time::Duration;
 use coldtier_engine::NamespaceName;
 use coldtier_runtime::{Admission, LoadConfig};
 
-use crate::routing::Routing;
+use super::Replicator;
 
 /// From this wait for a core on, which is the objective of a warm query, another server is faster.
 const BACKLOG_DELAY: Duration = Duration::from_millis(50);
@@ -19,7 +19,7 @@ pub(super) fn get_hot_load(config: LoadConfig) -> f64 {
     config.target_load / 5.0
 }
 
-impl Routing {
+impl Replicator {
     /// Keeps the result of [`Self::get_process_load`] current.
     pub(crate) async fn measure_process_load(self: Arc<Self>) {
         loop {

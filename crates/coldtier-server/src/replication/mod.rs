@@ -13,18 +13,35 @@ mod pending_reads;
 mod set;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use coldtier_engine::NamespaceName;
+use coldtier_cluster::Cluster;
+use coldtier_engine::{Engine, NamespaceName};
+use coldtier_runtime::{Admission, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::rpc::PeerClient;
 use bursts::Bursts;
 use directory::Directory;
 pub(crate) use directory::{SERVERS_HEADER, ServerList};
+pub(crate) use follower::CheckOutcome;
 use follower::Follower;
-pub(crate) use follower::{CheckOutcome, HeadCheck};
 pub(crate) use pending_reads::PendingReads;
 use set::ReplicaSet;
+
+/// Runs the leader and follower tasks of this node.
+pub(crate) struct Replicator {
+    pub(crate) runtime: Runtime,
+    pub(crate) cluster: Cluster,
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) peers: PeerClient,
+    pub(crate) replicas: Arc<Replicas>,
+    /// The queries that this node has answered as a replica.
+    pub(crate) read_count: Arc<AtomicU64>,
+}
 
 /// The hot namespaces that this node knows of.
 #[derive(Default)]

@@ -7,11 +7,11 @@ use coldtier_cluster::Incarnation;
 use coldtier_engine::SegmentObject;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::Instant;
-use serde::{Deserialize, Serialize};
+use coldtier_runtime::LoadConfig;
 
 use super::directory::ServerList;
 use super::load::get_hot_load;
-use crate::LoadConfig;
+use crate::rpc::ReplicaReport;
 
 /// Bounds the copies of a namespace, and the updates that its owner sends for each commit.
 pub(super) const REPLICA_COUNT_MAX: usize = 32;
@@ -42,19 +42,6 @@ const BUSY_LIFETIME: Duration = Duration::from_secs(5);
 /// A replica that has not reported for this long is removed.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
-/// The state of a replica, as it reports in each check.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Report {
-    /// The cores that the namespace's reads keep busy.
-    pub(super) load: f64,
-    /// The replica has cached enough of its head to take queries.
-    pub(super) is_loaded: bool,
-    /// The reads wait long for a core.
-    pub(super) has_backlog: bool,
-    /// The staged objects whose commit need not wait for the replica.
-    pub(super) loaded_names: Vec<SegmentName>,
-}
-
 pub(super) struct ReplicaSet {
     config: LoadConfig,
     /// The cores that the namespace's reads keep busy on the owner.
@@ -66,7 +53,7 @@ pub(super) struct ReplicaSet {
     /// The namespace's reads wait long for a core on the owner.
     pub(super) has_owner_backlog: bool,
     /// The latest report of each replica, and when it expires.
-    reports: BTreeMap<Incarnation, (Report, Instant)>,
+    reports: BTreeMap<Incarnation, (ReplicaReport, Instant)>,
     backlog_expires_at: Instant,
     /// When a loaded replica last reported that it has no backlog.
     spare_capacity_at: Instant,
@@ -100,7 +87,7 @@ impl ReplicaSet {
     pub(super) fn inherit_server(&mut self, server: Incarnation, owner: Incarnation, now: Instant) {
         self.owner_busy_until = now + BUSY_LIFETIME;
         if server != owner {
-            let report = Report { is_loaded: true, ..Report::default() };
+            let report = ReplicaReport { is_loaded: true, ..ReplicaReport::default() };
             self.reports.insert(server, (report, now + 2 * REPORT_LIFETIME));
         }
     }
@@ -131,7 +118,7 @@ impl ReplicaSet {
     pub(super) fn accept_report(
         &mut self,
         replica: Incarnation,
-        report: Report,
+        report: ReplicaReport,
         now: Instant,
     ) -> bool {
         if report.is_loaded && !report.has_backlog {
@@ -157,7 +144,7 @@ impl ReplicaSet {
 
     /// Adds a `replica` that may not have reported yet.
     pub(super) fn add_replica(&mut self, replica: Incarnation, now: Instant) {
-        self.reports.entry(replica).or_insert((Report::default(), now + REPORT_LIFETIME));
+        self.reports.entry(replica).or_insert((ReplicaReport::default(), now + REPORT_LIFETIME));
     }
 
     /// Returns the number of nodes that are loading the namespace, the owner included.
@@ -195,7 +182,7 @@ impl ReplicaSet {
         (!self.reports.is_empty()).then_some(ServerList { servers, load_max })
     }
 
-    fn iter_loaded(&self) -> impl Iterator<Item = (Incarnation, &Report)> {
+    fn iter_loaded(&self) -> impl Iterator<Item = (Incarnation, &ReplicaReport)> {
         let reports = self.reports.iter().map(|(&replica, (report, _))| (replica, report));
         reports.filter(|(_, report)| report.is_loaded)
     }
@@ -247,7 +234,12 @@ mod tests {
 
         set.has_owner_backlog = false;
         for has_backlog in [false, true] {
-            let report = Report { load: 0.1, is_loaded: true, has_backlog, ..Report::default() };
+            let report = ReplicaReport {
+                load: 0.1,
+                is_loaded: true,
+                has_backlog,
+                ..ReplicaReport::default()
+            };
             set.accept_report(replica, report, now);
             set.update_load(0.1, 3.0, now);
             assert_eq!(set.should_grow(now + GROWTH_DELAY), has_backlog);
@@ -266,7 +258,11 @@ mod tests {
         }
         for expected in [vec![replica, silent_replica], vec![replica]] {
             now = now + REPORT_LIFETIME;
-            set.accept_report(replica, Report { is_loaded: true, ..Report::default() }, now);
+            set.accept_report(
+                replica,
+                ReplicaReport { is_loaded: true, ..ReplicaReport::default() },
+                now,
+            );
             set.update_load(0.0, 1.0, now);
             assert_eq!(set.list_servers(owner, now).unwrap().servers, expected);
         }
@@ -290,8 +286,12 @@ mod tests {
         (set.is_owner_loaded, set.has_owner_backlog) = (true, true);
         set.update_load(2.0, 2.5, now);
         for (time, expected) in [(now, vec![replica]), (now + GROWTH_DELAY, vec![replica, owner])] {
-            let report =
-                Report { load: 0.9, is_loaded: true, has_backlog: true, ..Report::default() };
+            let report = ReplicaReport {
+                load: 0.9,
+                is_loaded: true,
+                has_backlog: true,
+                ..ReplicaReport::default()
+            };
             set.accept_report(replica, report, time);
             assert_eq!(set.list_servers(owner, time).unwrap().servers, expected);
         }
@@ -308,7 +308,12 @@ mod tests {
             ["1", "2"].map(|json| serde_json::from_str::<Incarnation>(json).unwrap());
         let now = Instant::default();
         let mut set = ReplicaSet::new(LoadConfig::new(3), now);
-        let report = Report { load: 0.9, is_loaded: true, has_backlog: true, ..Report::default() };
+        let report = ReplicaReport {
+            load: 0.9,
+            is_loaded: true,
+            has_backlog: true,
+            ..ReplicaReport::default()
+        };
         set.accept_report(replica, report, now);
         assert_eq!(set.list_servers(owner, now).unwrap().servers, [replica]);
         set.is_owner_loaded = true;

@@ -1,6 +1,5 @@
 //! Keeps a write that was delayed in a paused node from overwriting newer ones.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
@@ -9,24 +8,7 @@ use coldtier_engine::{OwnershipError, WriteGuard};
 use http::request::Parts;
 
 use super::forward::ForwardedWrite;
-
-/// A request extension that reports whether the sender still waits for the response.
-///
-/// The HTTP server cancels a request when it reads the end of the stream, but a resumed process
-/// may commit before it performs that read.
-#[derive(Clone)]
-pub struct ClientConnection(Arc<dyn Fn() -> bool + Send + Sync>);
-
-impl ClientConnection {
-    /// Wraps `is_open`, which must return the state of the connection at the time of its call.
-    pub fn new(is_open: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self(Arc::new(is_open))
-    }
-
-    pub(crate) fn is_open(&self) -> bool {
-        self.0()
-    }
-}
+use crate::net::socket::ClientConnection;
 
 /// A request extension with the result of [`Cluster::admit_write`] when the headers arrived.
 #[derive(Clone, Copy)]

@@ -17,14 +17,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, Cluster, PeerRejection, PeerRequest};
+use coldtier_cluster::{CONTROL_PATH, Cluster, ControlToken, PeerRejection, PeerRequest};
 use coldtier_engine::{Engine, NamespaceName};
 use coldtier_runtime::{Admission, FairQueue, Runtime, Ticket};
 use coldtier_storage::Storage;
@@ -35,16 +34,17 @@ use http::{Method, header};
 use tower::Service;
 
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route, WriteAttempt};
-use crate::replication::{PendingReads, Replicas};
+use crate::handover::Handover;
+use crate::net::listener::RequestService;
+use crate::replication::{PendingReads, Replicator};
+use crate::rpc::{PEER_PATH, PeerClient};
 use authentication::{
     create_rejection, has_peer_header, receive_message, reject_or_relay_request, serve_peer_request,
 };
 use forward::ForwardHeader;
 use guard::ArrivalState;
-pub use guard::ClientConnection;
 pub(crate) use ownership::ClusterOwnership;
-pub(crate) use peer::PeerMessage;
-use peer::{PEER_PATH, handle_peer_message};
+use peer::handle_peer_message;
 pub(crate) use read::create_resumed_read_queue;
 use write::{Pipelines, RoutedWrites};
 
@@ -53,8 +53,8 @@ use write::{Pipelines, RoutedWrites};
 pub(crate) struct RoutingMetrics {
     pub(crate) forward_count: AtomicU64,
     pub(crate) read_fallback_count: AtomicU64,
-    pub(crate) replica_read_count: AtomicU64,
-    pub(crate) inherited_read_count: AtomicU64,
+    pub(crate) replica_read_count: Arc<AtomicU64>,
+    pub(crate) inherited_read_count: Arc<AtomicU64>,
     pub(crate) unknown_outcome_count: AtomicU64,
 }
 
@@ -65,12 +65,13 @@ pub(crate) struct Routing {
     pub(crate) engine: Arc<Engine>,
     pub(crate) storage: Storage,
     pub(crate) admission: Arc<Admission>,
-    pub(crate) replicas: Arc<Replicas>,
+    pub(crate) peers: PeerClient,
+    pub(crate) replicator: Arc<Replicator>,
+    pub(crate) handover: Arc<Handover>,
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,
     pub(crate) routed_writes: RoutedWrites,
     pub(crate) pipelines: Arc<Pipelines>,
-    pub(crate) handover_timeout: Duration,
     pub(crate) metrics: Arc<RoutingMetrics>,
     pub(crate) api_state: ApiState,
 }
@@ -101,6 +102,20 @@ impl Service<Request> for NodeService {
                 _ => receive_request(routing, request, Some(peer)).boxed(),
             }
         }))
+    }
+}
+
+impl RequestService for NodeService {
+    fn is_peer_request(&self, request: &Parts) -> bool {
+        self.0.cluster.authenticate_request(request).is_ok()
+    }
+
+    fn accepts_control_token(&self, token: Option<ControlToken>) -> bool {
+        self.0.cluster.accepts_control_token(token)
+    }
+
+    fn has_api_key(&self, request: &Parts) -> bool {
+        self.0.api_state.has_api_key(&request.headers)
     }
 }
 

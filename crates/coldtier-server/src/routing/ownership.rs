@@ -12,8 +12,8 @@ use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 
-use super::peer::{PEER_PATH, PeerMessage};
 use crate::replication::Replicas;
+use crate::rpc::{PEER_PATH, PeerMessage};
 
 const OWNER_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 

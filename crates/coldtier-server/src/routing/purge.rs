@@ -11,8 +11,9 @@ use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use futures::future::{join_all, try_join};
 
-use super::{NamespaceRequest, PeerMessage, Routing};
+use super::{NamespaceRequest, Routing};
 use crate::api::{ApiError, AuditEntry, ErrorKind};
+use crate::rpc::PeerMessage;
 
 const ERASURE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -111,7 +112,7 @@ impl Routing {
     ) -> bool {
         let mut is_draining = peer.is_draining;
         loop {
-            if let Some(is_erased) = self.send_message(peer, message, deadline).await {
+            if let Some(is_erased) = self.peers.send_message(peer, message, deadline).await {
                 return is_erased;
             }
             self.runtime.sleep(RETRY_INTERVAL).await;

@@ -21,13 +21,11 @@ use http::StatusCode;
 use super::bucket_outage::FAILED_BUCKET_HEADER;
 use super::forward::{ForwardHeader, ForwardOutcome, create_refusal};
 use super::guard::ArrivalState;
-use super::{ClientConnection, NamespaceRequest, PeerMessage, Routing};
+use super::{NamespaceRequest, Routing};
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
+use crate::net::socket::ClientConnection;
 use crate::replication::{CheckOutcome, SERVERS_HEADER, ServerList};
-
-/// The interval at which the receiver of an unanswered read is probed. With the probe's 250 ms, a
-/// read leaves a paused node after 350 ms, so that a cold query still ends within 750 ms.
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+use crate::rpc::{PeerMessage, STALL_CHECK_INTERVAL};
 
 /// After this long without the owner's answer to a probe, its successor reads the head. It may show
 /// that head only 223 ms later, and the rest of the probe's timeout covers most of that.
@@ -214,15 +212,6 @@ impl Routing {
         }
         None
     }
-
-    pub(crate) async fn wait_until_unavailable(&self, peer: &Member) {
-        loop {
-            self.runtime.sleep(STALL_CHECK_INTERVAL).await;
-            if !self.cluster.is_available(peer).await {
-                return;
-            }
-        }
-    }
 }
 
 impl<'a> Read<'a> {
@@ -342,7 +331,11 @@ impl<'a> Read<'a> {
                 return Attempt::Unavailable(response);
             }
             _ => {
-                routing.replicas.directory.read_header(&request.name, response.headers(), now);
+                routing.replicator.replicas.directory.read_header(
+                    &request.name,
+                    response.headers(),
+                    now,
+                );
                 return Attempt::Answered(response);
             }
         }
@@ -381,7 +374,7 @@ impl<'a> Read<'a> {
                 Some(member) if member.incarnation != routing.cluster.get_incarnation() => {
                     let deadline = routing.runtime.now() + LEASE_DURATION;
                     let message = PeerMessage::PrefetchHead { name };
-                    routing.send_message::<()>(&member, &message, deadline).await;
+                    routing.peers.send_message::<()>(&member, &message, deadline).await;
                 }
                 _ => drop(routing.engine.confirm_head(&name).await),
             }
@@ -396,11 +389,12 @@ impl<'a> Read<'a> {
             self.routing.metrics.replica_read_count.fetch_add(1, Ordering::Relaxed);
             return Attempt::Answered(self.run_handler(Some(sequence)).await);
         }
-        let confirmed_sequence = match self.routing.wait_for_head_check(&self.request.name).await {
-            CheckOutcome::Confirmed(sequence) => Some(sequence),
-            CheckOutcome::Behind => return Attempt::Failed,
-            CheckOutcome::Failed => None,
-        };
+        let confirmed_sequence =
+            match self.routing.replicator.wait_for_head_check(&self.request.name).await {
+                CheckOutcome::Confirmed(sequence) => Some(sequence),
+                CheckOutcome::Behind => return Attempt::Failed,
+                CheckOutcome::Failed => None,
+            };
         Attempt::Answered(self.run_handler(confirmed_sequence).await)
     }
 
@@ -418,23 +412,23 @@ impl<'a> Read<'a> {
             let deadline = routing.runtime.now() + REFRESH_TIMEOUT;
             routing.cluster.refresh_map(header.tenure_epoch, deadline).await;
         }
-        self.run_handler(routing.inherit_head(&request.name, request.key_slot).await).await
+        self.run_handler(routing.handover.inherit_head(&request.name, request.key_slot).await).await
     }
 
     /// Without a lease or a `confirmed_sequence`, a strong read uses storage.
     async fn run_handler(&mut self, confirmed_sequence: Option<u64>) -> Response {
         let Self { routing, request, received, .. } = *self;
         let handler = routing.serve_locally(&request.parts, &request.body, confirmed_sequence);
-        if routing.replicas.bursts.has_burst(&request.name, self.started_at) {
+        if routing.replicator.replicas.bursts.has_burst(&request.name, self.started_at) {
             request.get_ticket().allow_burst();
         }
         let result = request.get_ticket().run_handler(handler).await;
         let mut response = result.map_err(ApiError::from).into_response();
-        if routing.is_namespace_hot(&request.name) {
-            routing.start_leader(&request.name);
+        if routing.replicator.is_namespace_hot(&request.name) {
+            routing.replicator.start_leader(&request.name);
         }
         if received.is_some() {
-            let (directory, now) = (&routing.replicas.directory, routing.runtime.now());
+            let (directory, now) = (&routing.replicator.replicas.directory, routing.runtime.now());
             directory.write_header(&request.name, response.headers_mut(), now);
             routing.add_failed_bucket_header(&mut response);
         }
@@ -454,7 +448,8 @@ impl<'a> Read<'a> {
     /// Returns the servers of a query to a hot namespace.
     fn get_server_list(&self) -> Option<Arc<ServerList>> {
         let Self { routing, request, .. } = self;
-        let list = routing.replicas.directory.get_list(&request.name, routing.runtime.now());
+        let list =
+            routing.replicator.replicas.directory.get_list(&request.name, routing.runtime.now());
         list.filter(|_| self.is_query())
     }
 
@@ -464,7 +459,7 @@ impl<'a> Read<'a> {
         self.get_server_list().is_some_and(|list| {
             !list.has_server(self.routing.cluster.get_incarnation())
                 && (header.is_fallback || self.is_owner())
-                && !self.routing.is_loaded_owner(&self.request.name)
+                && !self.routing.replicator.is_loaded_owner(&self.request.name)
         })
     }
 
@@ -474,9 +469,12 @@ impl<'a> Read<'a> {
         let Some(list) = self.get_server_list() else { return false };
         let (routing, name) = (self.routing, &self.request.name);
         let is_idle = |server| routing.pending_reads.count_reads(name, server) < SHORT_QUEUE_LENGTH;
-        (self.is_owner() || routing.is_follower(name))
-            && (!list.has_capacity(routing.cluster.get_incarnation(), routing.get_read_load(name))
-                || routing.has_read_backlog(name) && self.choose_server().is_some_and(is_idle))
+        (self.is_owner() || routing.replicator.is_follower(name))
+            && (!list.has_capacity(
+                routing.cluster.get_incarnation(),
+                routing.replicator.get_read_load(name),
+            ) || routing.replicator.has_read_backlog(name)
+                && self.choose_server().is_some_and(is_idle))
     }
 
     fn choose_server(&self) -> Option<&Member> {

@@ -20,16 +20,15 @@ use parking_lot::Mutex;
 use self::arrival::create_connection_error;
 use self::forwarded_arrival::ForwardedArrival;
 use self::owner_requests::EntryNode;
-pub(crate) use self::owner_requests::{OwnerRequest, RoutedWrites};
+pub(crate) use self::owner_requests::RoutedWrites;
 pub(crate) use self::pipeline::Pipelines;
-pub(crate) use self::request_polling::PolledReply;
 use super::forward::{
     CHECKED_TIME_HEADER, ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal,
 };
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, is_clone_request};
-use crate::socket::ClientConfirmation;
+use crate::net::socket::ClientConfirmation;
 
 /// The time in which a write gets its response, plus one second per `BODY_BYTES_PER_SECOND` up
 /// to `STAGING_TIME_MAX`. A bulk write may queue behind other builds and wait for a merge.

@@ -11,9 +11,9 @@ use coldtier_runtime::Instant;
 
 use super::forwarded_arrival::ForwardedArrival;
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
+use crate::net::socket::{ClientConfirmation, ClientProbe};
 use crate::routing::forward::{ForwardHeader, PipelineState, WriteAge};
 use crate::routing::{NamespaceRequest, Routing};
-use crate::socket::{ClientConfirmation, ClientProbe};
 
 /// After this time without the client's acknowledgement, a write is routed and its owner probes the
 /// client. Otherwise newer writes, which wait only for a routed one, would always overtake it.

@@ -8,25 +8,18 @@ use std::time::Duration;
 use async_trait::async_trait;
 use coldtier_engine::{OwnershipError, WriteOrigin};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use super::SharedDeadline;
 use super::request_polling::QueuedRequests;
+use crate::net::socket::ClientProbe;
 use crate::routing::forward::ForwardedWrite;
-use crate::routing::{NamespaceRequest, PeerMessage, Routing};
-use crate::socket::ClientProbe;
+use crate::routing::{NamespaceRequest, Routing};
+use crate::rpc::{OwnerRequest, PeerMessage};
 
 /// The longest wait for a client's acknowledgement, and for a forwarder's reply.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The reply tells whether the request has succeeded.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum OwnerRequest {
-    ProbeClient,
-    ExtendDeadline(Duration),
-}
 
 type RequestSender = mpsc::UnboundedSender<(OwnerRequest, oneshot::Sender<bool>)>;
 
@@ -98,7 +91,7 @@ impl EntryNode {
         let forwarder = map.find_member(write.forwarder).ok_or(OwnershipError::NotOwner)?;
         let message = PeerMessage::AskEntryNode { commit_id, request };
         let deadline = routing.runtime.now() + REPLY_TIMEOUT;
-        let reply = match routing.send_message(forwarder, &message, deadline).await {
+        let reply = match routing.peers.send_message(forwarder, &message, deadline).await {
             None if forwarder.is_draining => routing.queue_owner_request(commit_id, request).await,
             reply => reply,
         };

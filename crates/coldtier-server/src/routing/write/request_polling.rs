@@ -8,24 +8,17 @@ use std::time::Duration;
 
 use coldtier_cluster::Member;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
-use super::owner_requests::{OwnerRequest, REPLY_TIMEOUT};
-use crate::routing::{PeerMessage, Routing};
+use super::owner_requests::REPLY_TIMEOUT;
+use crate::routing::Routing;
+use crate::rpc::{OwnerRequest, PeerMessage, PolledReply};
 
 /// The delay before a poll that carries no reply. Most writes end before their first poll.
 const POLL_DELAY: Duration = Duration::from_millis(200);
 
 /// The longest time for which the owner holds a poll.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The forwarder's reply to the request with `number`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct PolledReply {
-    number: u64,
-    has_succeeded: bool,
-}
 
 struct QueuedRequest {
     number: u64,
@@ -104,7 +97,7 @@ impl Routing {
             }
             let message = PeerMessage::PollOwner { commit_id, reply: reply.take() };
             let deadline = self.runtime.now() + REPLY_TIMEOUT;
-            let request = self.send_message(owner, &message, deadline).await;
+            let request = self.peers.send_message(owner, &message, deadline).await;
             if let Some(Some((number, request))) = request {
                 let has_succeeded = self.routed_writes.answer_request(commit_id, request).await;
                 reply = Some(PolledReply { number, has_succeeded });

@@ -15,7 +15,6 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::ClientConnection;
 pub(crate) use client_probe::{ClientConfirmation, ClientProbe, ProbedStream};
 use tcp_state::read_tcp_state;
 
@@ -30,6 +29,24 @@ const YIELD_INTERVAL_BYTES: usize = 256 << 10;
 /// enlarges its buffer of 8 KiB whenever a read fills it, and no budget counts those buffers.
 const LONG_READ_CONNECTION_COUNT_MAX: usize = 2048;
 const SHORT_READ_BYTES: usize = 4 << 10;
+
+/// A request extension that reports whether the sender still waits for the response.
+///
+/// The HTTP server cancels a request when it reads the end of the stream, but a resumed process
+/// may commit before it performs that read.
+#[derive(Clone)]
+pub struct ClientConnection(Arc<dyn Fn() -> bool + Send + Sync>);
+
+impl ClientConnection {
+    /// Wraps `is_open`, which must return the state of the connection at the time of its call.
+    pub fn new(is_open: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self(Arc::new(is_open))
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.0()
+    }
+}
 
 /// The numbers of connections that a node may have open.
 #[derive(Clone, Copy)]

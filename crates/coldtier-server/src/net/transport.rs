@@ -27,8 +27,8 @@ use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::api::{BODY_BYTES_MAX, reserve_peer_response};
-use crate::socket::{ConnectionCounter, Socket};
-use crate::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
+use crate::net::socket::{ConnectionCounter, Socket};
+use crate::net::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
 use control_pool::ControlPool;
 use forwarding_pool::ForwardingPool;
 

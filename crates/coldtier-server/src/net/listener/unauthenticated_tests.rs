@@ -11,8 +11,8 @@ use tokio_rustls::TlsConnector;
 
 use super::*;
 use crate::api::ApiKeyArgs;
+use crate::net::transport::HttpTransport;
 use crate::routing::build_control_router;
-use crate::transport::HttpTransport;
 use crate::{Node, NodeConfig, TlsArgs};
 
 const CONNECTION_LIMIT: usize = 64;

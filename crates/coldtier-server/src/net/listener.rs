@@ -9,6 +9,9 @@
 //! one request, so idle ones cannot fill it. From thirteen sixteenths on, it also displaces the
 //! oldest unauthenticated one. The last eighth is reserved for membership messages.
 
+mod classification;
+#[cfg(test)]
+mod tests;
 mod unauthenticated;
 #[cfg(test)]
 mod unauthenticated_tests;
@@ -34,19 +37,15 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::server::{Accepted, Acceptor};
-use tokio_rustls::server::TlsStream;
-use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use tower::{Service, ServiceExt};
 
-use crate::socket::{ConnectionCounter, ProbedStream, Socket};
-use crate::tls::{CONTROL_PROTOCOL, decode_token_protocol};
-use crate::{ClientConnection, NodeService};
+use crate::net::socket::{ClientConnection, ConnectionCounter, ProbedStream, Socket};
+use classification::{PendingHandshake, starts_with_control_request};
 use unauthenticated::{Authentication, UnauthenticatedConnections};
 
 /// Closes an authenticated connection without a request. It exceeds the idle timeouts of common
@@ -93,20 +92,6 @@ pub(crate) trait RequestService:
     fn has_api_key(&self, request: &Parts) -> bool;
 }
 
-impl RequestService for NodeService {
-    fn is_peer_request(&self, request: &Parts) -> bool {
-        self.0.cluster.authenticate_request(request).is_ok()
-    }
-
-    fn accepts_control_token(&self, token: Option<ControlToken>) -> bool {
-        self.0.cluster.accepts_control_token(token)
-    }
-
-    fn has_api_key(&self, request: &Parts) -> bool {
-        self.0.api_state.has_api_key(&request.headers)
-    }
-}
-
 /// What a new connection gets if it is a client's. It depends on the number of open ones.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ServiceLevel {
@@ -122,50 +107,6 @@ struct ClientStream {
     counter: ConnectionCounter,
     level: ServiceLevel,
     authentication: Arc<Authentication>,
-}
-
-/// A TLS handshake of which only the client's hello has been read.
-struct PendingHandshake {
-    hello: Accepted,
-    config: Arc<ServerConfig>,
-}
-
-impl PendingHandshake {
-    async fn read_hello(stream: &mut TcpStream, config: Arc<ServerConfig>) -> io::Result<Self> {
-        let acceptor = LazyConfigAcceptor::new(Acceptor::default(), stream);
-        Ok(Self { hello: acceptor.await?.accepted, config })
-    }
-
-    fn offers_control_protocol(&self, router: &impl RequestService) -> bool {
-        self.hello.client_hello().alpn().into_iter().flatten().next() == Some(CONTROL_PROTOCOL)
-            && router.accepts_control_token(self.find_token())
-    }
-
-    fn find_token(&self) -> Option<ControlToken> {
-        decode_token_protocol(self.hello.client_hello().alpn()?.nth(1)?)
-    }
-
-    /// Returns the stream if it starts with a peer's membership message, and otherwise answers one
-    /// request.
-    async fn authenticate_peer(
-        self,
-        stream: Socket,
-        router: impl RequestService,
-        control_router: Router,
-    ) -> io::Result<Option<TlsStream<Socket>>> {
-        let mut stream = self.finish_handshake(stream).await?;
-        if is_control_request(stream.fill_buf().await?, &router) {
-            return Ok(Some(stream));
-        }
-        let service = TowerToHyperService::new(control_router);
-        let connection =
-            create_server().keep_alive(false).serve_connection(TokioIo::new(stream), service);
-        connection.await.map(|()| None).map_err(io::Error::other)
-    }
-
-    async fn finish_handshake(self, stream: Socket) -> io::Result<TlsStream<Socket>> {
-        StartHandshake::from_parts(self.hello, stream).into_stream(self.config).await
-    }
 }
 
 /// A listening socket and its connections.
@@ -358,31 +299,6 @@ async fn dispatch_connection(
     result.map_err(io::Error::other)
 }
 
-async fn starts_with_control_request(
-    stream: &TcpStream,
-    router: &impl RequestService,
-) -> io::Result<bool> {
-    let mut prefix = [0; 2048];
-    let length = stream.peek(&mut prefix).await?;
-    Ok(is_control_request(&prefix[..length], router))
-}
-
-fn is_control_request(bytes: &[u8], router: &impl RequestService) -> bool {
-    parse_control_request(bytes).is_some_and(|parts| router.is_peer_request(&parts))
-}
-
-/// Returns `None` unless `bytes` hold all headers of a membership message.
-fn parse_control_request(bytes: &[u8]) -> Option<Parts> {
-    bytes.strip_prefix(b"POST ")?.strip_prefix(CONTROL_PATH.as_bytes())?.strip_prefix(b" ")?;
-    let mut headers = [httparse::EMPTY_HEADER; 32];
-    let mut parsed = httparse::Request::new(&mut headers);
-    parsed.parse(bytes).ok().filter(httparse::Status::is_complete)?;
-    let request = (parsed.headers.iter()).fold(Request::post(CONTROL_PATH), |request, field| {
-        request.header(field.name, field.value)
-    });
-    Some(request.body(()).ok()?.into_parts().0)
-}
-
 async fn serve_client(
     ClientStream { socket, handshake, counter, level, authentication }: ClientStream,
     router: impl RequestService,
@@ -475,128 +391,4 @@ fn create_server() -> http1::Builder {
     builder.max_buf_size(CONNECTION_BUFFER_BYTES_MAX);
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     builder
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::{Read, Write};
-    use std::net::SocketAddr;
-
-    use axum::Extension;
-    use axum::routing::post;
-    use coldtier_runtime::SystemPlatform;
-
-    use super::*;
-
-    const CONNECTION_LIMIT: usize = 8;
-
-    impl RequestService for Router {
-        fn is_peer_request(&self, _: &Parts) -> bool {
-            true
-        }
-
-        fn accepts_control_token(&self, _: Option<ControlToken>) -> bool {
-            true
-        }
-
-        fn has_api_key(&self, _: &Parts) -> bool {
-            true
-        }
-    }
-
-    fn start_listener(runtime: &Runtime, router: Router) -> (Listener<Router>, SocketAddr) {
-        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        socket.set_nonblocking(true).unwrap();
-        let address = socket.local_addr().unwrap();
-        let control_router = Router::new().route(CONTROL_PATH, post(async || "healthy"));
-        (Listener::start(socket, runtime, router, control_router, None, CONNECTION_LIMIT), address)
-    }
-
-    fn send_request(address: SocketAddr, path: &str) -> StdTcpStream {
-        let mut stream = StdTcpStream::connect(address).unwrap();
-        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        let request = format!("POST {path} HTTP/1.1\r\nconnection: close\r\n\r\n");
-        stream.write_all(request.as_bytes()).unwrap();
-        stream
-    }
-
-    #[tokio::test]
-    async fn control_request_is_answered_while_the_request_thread_blocks() {
-        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
-        let (_listener, address) = start_listener(&runtime, Router::new());
-        let mut response = String::new();
-        send_request(address, CONTROL_PATH).read_to_string(&mut response).unwrap();
-        assert!(response.ends_with("healthy"), "{response}");
-    }
-
-    #[tokio::test]
-    async fn clients_cannot_take_the_connections_of_membership_messages() {
-        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
-        let router = Router::new()
-            .route("/pending", post(std::future::pending::<()>))
-            .fallback(async || "answered");
-        let (mut listener, address) = start_listener(&runtime, router);
-        let read_response = |mut stream: StdTcpStream| {
-            let mut response = String::new();
-            stream.read_to_string(&mut response).map_or(String::new(), |_| response)
-        };
-        let clients = tokio::task::spawn_blocking(move || {
-            let mut streams =
-                Vec::from_iter((1..CONNECTION_LIMIT).map(|_| send_request(address, "/pending")));
-            assert_eq!(read_response(send_request(address, "/query")), "");
-            assert!(read_response(send_request(address, CONTROL_PATH)).ends_with("healthy"));
-
-            // The last connection for clients is not kept alive.
-            streams.pop();
-            let response = (0..3000).find_map(|_| {
-                std::thread::sleep(Duration::from_millis(10));
-                let mut stream = StdTcpStream::connect(address).unwrap();
-                stream.write_all(b"POST /query HTTP/1.1\r\n\r\n").unwrap();
-                Some(read_response(stream)).filter(|response| response.ends_with("answered"))
-            });
-            assert!(response.unwrap().contains("connection: close"));
-        });
-        listener.serve_until(async { clients.await.unwrap() }).await.unwrap();
-    }
-
-    #[tokio::test]
-    async fn shutdown_waits_for_a_long_request() {
-        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
-        let (sender, mut events) = mpsc::unbounded_channel();
-        let handler = move || async move {
-            sender.send("started").unwrap();
-            sleep(10 * SHUTDOWN_TIMEOUT).await;
-            sender.send("finished").unwrap();
-        };
-        let (mut listener, address) = start_listener(&runtime, Router::new().fallback(handler));
-        let _stream = send_request(address, "/v2/namespaces/copy");
-        listener.serve_until(async { assert!(events.recv().await.is_some()) }).await.unwrap();
-        tokio::time::pause();
-        listener.shut_down().await;
-        assert_eq!(events.try_recv(), Ok("finished"));
-    }
-
-    #[tokio::test]
-    async fn closed_connection_is_visible_before_the_server_reads_it() {
-        let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
-        let (sender, mut connections) = mpsc::unbounded_channel();
-        let handler = move |Extension(connection): Extension<ClientConnection>| {
-            sender.send(connection).unwrap();
-            std::future::pending::<()>()
-        };
-        let (mut listener, address) = start_listener(&runtime, Router::new().fallback(handler));
-        let stream = send_request(address, "/v2/namespaces/repository");
-        let mut connection = None;
-        listener.serve_until(async { connection = connections.recv().await }).await.unwrap();
-        let connection = connection.unwrap();
-        assert!(connection.is_open());
-
-        // This thread never yields again, so the server cannot read the end of the stream.
-        drop(stream);
-        let is_closed = (0..3000).any(|_| {
-            std::thread::sleep(Duration::from_millis(10));
-            !connection.is_open()
-        });
-        assert!(is_closed);
-    }
 }

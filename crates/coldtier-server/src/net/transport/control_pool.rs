@@ -25,9 +25,9 @@ use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt};
 
 use super::{describe_error, read_response};
-use crate::listener::CONNECTION_BUFFER_BYTES_MAX;
-use crate::socket::ConnectionCounter;
-use crate::tls::parse_host;
+use crate::net::listener::CONNECTION_BUFFER_BYTES_MAX;
+use crate::net::socket::ConnectionCounter;
+use crate::net::tls::parse_host;
 
 /// Shorter than the listener's idle timeout, so that a request never races with a close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);

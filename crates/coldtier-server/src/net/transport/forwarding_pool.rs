@@ -16,8 +16,8 @@ use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpStream;
 
 use super::{Connector, describe_error, read_response};
-use crate::listener::{AUTHENTICATION_TIMEOUT, CONNECTION_BUFFER_BYTES_MAX};
-use crate::socket::count_retransmissions;
+use crate::net::listener::{AUTHENTICATION_TIMEOUT, CONNECTION_BUFFER_BYTES_MAX};
+use crate::net::socket::count_retransmissions;
 
 /// Shorter than the listener's timeout for a first request, since the pool also keeps connections
 /// that it opened and did not need.

@@ -1,0 +1,78 @@
+//! The messages about namespaces. Variants keep their indexes, which released nodes decode.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use coldtier_cluster::Incarnation;
+use coldtier_engine::{ActiveNamespace, HeadVersion, NamespaceName};
+use coldtier_index::plan::SegmentName;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    /// Asks for the active namespaces of slots that may move. The reply is a `Vec<ActiveNamespace>`.
+    ListNamespaces { slot_indexes: BTreeSet<usize> },
+    /// Announces that `namespaces` move to the receiver within `timeout`. The reply is `()`, and is sent
+    /// when they are cached.
+    Preload { namespaces: Vec<ActiveNamespace>, timeout: Duration },
+    /// Asks for the head as of the receiver's tenure `epoch`. The reply is an `Option<HeadUpdate>`.
+    InheritHead { name: NamespaceName, known: HeadVersion, epoch: u64 },
+    /// Asks for the cores that the receiver expects to keep busy. The reply is an `f64`.
+    GetLoad,
+    /// Asks the receiver to become a replica. The reply is `true` if it does.
+    Replicate { name: NamespaceName },
+    /// Asks for the current head. The reply is a `HeadCheckReply`.
+    CheckHead(HeadCheck),
+    /// Asks the receiver to erase the namespace's cached objects, except for `stored_keys`. The
+    /// reply is `true` if it has.
+    EraseCache { name: NamespaceName, stored_keys: Vec<String> },
+    /// Concerns a write that the receiver has forwarded. The reply is a `bool`.
+    AskEntryNode { commit_id: u128, request: OwnerRequest },
+    /// Announces a read that may fall back to the receiver. The reply is `()`.
+    PrefetchHead { name: NamespaceName },
+    /// Asks the owner which objects it has pinned. The reply is an `Option<Vec<String>>` of keys.
+    ListPinnedKeys { name: NamespaceName, incarnation: u64 },
+    /// Asks for the next request about a write that the draining sender has forwarded. The reply is
+    /// an `Option<(u64, OwnerRequest)>`.
+    PollOwner { commit_id: u128, reply: Option<PolledReply> },
+    /// Asks the owner to record branch index objects in its head. The reply is `true` if it has.
+    RecordIndexIds { name: NamespaceName, ids: BTreeSet<u64> },
+    /// Asks the owner to restart the grace period of objects that a copy reads. The reply is `()`.
+    RetainObjects { name: NamespaceName, incarnation: u64, keys: Vec<String> },
+}
+
+/// A replica's request for the current head.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HeadCheck {
+    pub(crate) name: NamespaceName,
+    pub(crate) known: HeadVersion,
+    pub(crate) replica: Incarnation,
+    pub(crate) report: ReplicaReport,
+}
+
+/// The state of a replica, as it reports in each check.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    /// The cores that the namespace's reads keep busy.
+    pub(crate) load: f64,
+    /// The replica has cached enough of its head to take queries.
+    pub(crate) is_loaded: bool,
+    /// The reads wait long for a core.
+    pub(crate) has_backlog: bool,
+    /// The staged objects whose commit need not wait for the replica.
+    pub(crate) loaded_names: Vec<SegmentName>,
+}
+
+/// The reply tells whether the request has succeeded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum OwnerRequest {
+    ProbeClient,
+    ExtendDeadline(Duration),
+}
+
+/// The forwarder's reply to the request with `number`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PolledReply {
+    pub(crate) number: u64,
+    pub(crate) has_succeeded: bool,
+}

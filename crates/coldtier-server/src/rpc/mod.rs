@@ -1,0 +1,64 @@
+//! The messages that nodes exchange on their request threads. `routing` dispatches them.
+
+mod message;
+
+use std::time::Duration;
+
+use coldtier_cluster::{Cluster, Member, create_peer_request, extract_reply};
+use coldtier_runtime::{Instant, Runtime};
+use serde::de::DeserializeOwned;
+
+pub(crate) use message::{HeadCheck, OwnerRequest, PeerMessage, PolledReply, ReplicaReport};
+
+/// The route of [`PeerMessage`].
+pub(crate) const PEER_PATH: &str = "/internal/namespaces";
+
+/// The interval at which the receiver of an unanswered read is probed. With the probe's 250 ms, a
+/// read leaves a paused node after 350 ms, so that a cold query still ends within 750 ms.
+pub(crate) const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Sends a [`PeerMessage`] and decodes its reply.
+#[derive(Clone)]
+pub(crate) struct PeerClient {
+    pub(crate) runtime: Runtime,
+    pub(crate) cluster: Cluster,
+}
+
+impl PeerClient {
+    /// Returns the reply of `peer` to `message`, or `None` if there is none by `deadline`.
+    pub(crate) async fn send_message<T: DeserializeOwned>(
+        &self,
+        peer: &Member,
+        message: &PeerMessage,
+        deadline: Instant,
+    ) -> Option<T> {
+        let exchange = async {
+            tokio::select! {
+                biased;
+                reply = self.fetch_reply(peer, message) => reply,
+                () = self.wait_until_unavailable(peer) => None,
+            }
+        };
+        self.runtime.run_until(deadline, exchange).await.ok()?
+    }
+
+    /// Like [`Self::send_message`], but also waits for a peer that answers no probe.
+    pub(crate) async fn fetch_reply<T: DeserializeOwned>(
+        &self,
+        peer: &Member,
+        message: &PeerMessage,
+    ) -> Option<T> {
+        let request = create_peer_request(PEER_PATH, message);
+        let response = self.cluster.send_request(peer, request).await.ok()?;
+        postcard::from_bytes(&extract_reply(&peer.address, response)?).ok()
+    }
+
+    pub(crate) async fn wait_until_unavailable(&self, peer: &Member) {
+        loop {
+            self.runtime.sleep(STALL_CHECK_INTERVAL).await;
+            if !self.cluster.is_available(peer).await {
+                return;
+            }
+        }
+    }
+}
