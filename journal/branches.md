@@ -37,7 +37,7 @@ A branch is not compacted before its first write. Otherwise each branch of a sou
 ## Simulation
 
 Random copies and deletions gave only 1,022 swaps of heads with shared segments in 6,000 seeds, since a destination is rarely empty. A client that
-replaces one namespace after another by a branch of the previous one gives 844 in 1,000. With it, five of six [weakened rules](../experiments/weakened-rules/README.md)
+replaces one namespace after another by a branch of the previous one gives 844 in 1,000. With it, five of six [weakened rules](../tests/mutations/README.md)
 fail within 150 seeds: `branch-no-reference.patch`, `branch-only-direct.patch`, `branch-ignores-cycle.patch`, `branch-commit-ignores-fence.patch` and
 `branch-collector-no-fence.patch`. The sixth, `branch-cached-source.patch`, has a direct test.
 

@@ -22,7 +22,7 @@ A copy inherits the times. Leaving out deleted rows would turn a copy inside the
 The default is 30 days. Each rewrite also ends the sharing of a branch, so with 7 days a branch would share for only 3.5 days after its first save.
 
 The sweep's step now comes from the wall clock. A node checks four times in each step for slots of this and the previous step that it has not swept. The interval is 23 hours, so that a
-cluster that stops every night does not always miss the same slots. A process also [makes up for missed turns](promise-5-extended-erasure-deadline.md).
+cluster that stops every night does not always miss the same slots. A process also [makes up for missed turns](bugs/promise-5-extended-erasure-deadline.md).
 
 ## The disk cache
 
@@ -37,7 +37,7 @@ Former owners and replicas hold blocks of objects whose deletion they never see.
 
 The cost is one reload of each cached namespace every 7.5 days. Each step punches holes in all space without a live record, which also covers removed
 and superseded ones. The top 40 bits of an object's id now come from its namespace, so that a purge finds objects whose keys nobody remembers. That
-makes the disk cache of 0.1.0 unusable, and the upgrade erases it. A node that misses a purge [finds its record](purge-skips-absent-node.md).
+makes the disk cache of 0.1.0 unusable, and the upgrade erases it. A node that misses a purge [finds its record](bugs/purge-skips-absent-node.md).
 
 ## Result
 

@@ -74,7 +74,7 @@ p99 of 543 ms. The three changes below have tests, but their gains were not meas
 ## Checks
 
 The simulation drains, joins and rejoins with preloads and inheritance: 14,000 seeds over three
-versions had no failure. With one condition removed (`experiments/weakened-rules`):
+versions had no failure. With one condition removed (`tests/mutations`):
 
 | Removed | First failing seed |
 |---|---|

@@ -4,9 +4,9 @@
 
 | Promise of 0.2.0 | Broken since the fix of | Why it is open | Expected failure |
 |---|---|---|---|
-| A write ends by its deadline. | [Deploys](deploy-during-slow-commit.md), [large patches](complete-patch-never-commits.md) and [concurrent copies](concurrent-copies-miss-deadline.md) | The alternative is a 503 for a write that can succeed, which breaks another promise. | `write_is_answered_by_its_deadline_despite_a_deploy`, `slow_complete_patch_is_answered_by_its_deadline`, `copy_behind_many_others_is_answered_by_its_deadline` |
-| A request that has started is never refused. | [The memory of patches](crash-6-patch-memory.md) | A write learns its memory only from the rows that it matches. A longer wait ends in a 503 at the deadline. | `started_patch_is_never_refused` |
-| `--handover-timeout` plus 35 s suffices for a shutdown. | [Aborted requests](drain-aborts-long-requests.md) | A node cannot pass on a client's connection, so it either waits or fails the request. | `long_request_outlasts_shutdown_time.py` |
+| A write ends by its deadline. | [Deploys](bugs/deploy-during-slow-commit.md), [large patches](bugs/complete-patch-never-commits.md) and [concurrent copies](bugs/concurrent-copies-miss-deadline.md) | The alternative is a 503 for a write that can succeed, which breaks another promise. | `write_is_answered_by_its_deadline_despite_a_deploy`, `slow_complete_patch_is_answered_by_its_deadline`, `copy_behind_many_others_is_answered_by_its_deadline` |
+| A request that has started is never refused. | [The memory of patches](bugs/crash-6-patch-memory.md) | A write learns its memory only from the rows that it matches. A longer wait ends in a 503 at the deadline. | `started_patch_is_never_refused` |
+| `--handover-timeout` plus 35 s suffices for a shutdown. | [Aborted requests](bugs/drain-aborts-long-requests.md) | A node cannot pass on a client's connection, so it either waits or fails the request. | `long_request_outlasts_shutdown_time.py` |
 | A warm strong query on the owner makes no storage request. | Monotonic strong reads | A swap of an earlier tenure may still apply until the head is fenced. | `second_query_after_a_restart_sends_no_storage_request`, `joining_node_answers_without_storage_after_200_ms` |
 
 The manual states each promise as before, and the README lists the exception. A later review looked for small fixes. It rejected these from the code and its tests, and built none:
@@ -19,4 +19,4 @@ The manual states each promise as before, and the README lists the exception. A 
 | No storage request | Fence at the first query | Every namespace that is read once would cost a PUT, and queries during that swap would still read the head |
 
 The shutdown time contradicts the 60 s that a body may take, so no node can keep both promises. `deploy/kubernetes.yaml` now delays SIGKILL
-beyond the longest ordinary write. A large patch [is no longer refused](large-patch-refused-after-its-start.md) once it reads rows.
+beyond the longest ordinary write. A large patch [is no longer refused](bugs/large-patch-refused-after-its-start.md) once it reads rows.

@@ -78,14 +78,14 @@ They and the three restored ones each passed three runs of a debug build, at a l
 | `restore_schema` (`wrong-16`) | `restored_namespace_has_the_inference_state_and_tokens_of_its_source`, `pin_has_the_restore_schema_under_format_version_2` |
 | The call of `stop_uploads` in `Node::leave` | The new `leaving_node_aborts_the_upload_of_its_merge`. The earlier test calls that method itself, so it cannot notice |
 
-Of the patches in `experiments/weakened-rules`, one did not apply, one applied outside its function and did not compile, and one changed a head
+Of the patches in `tests/mutations`, one did not apply, one applied outside its function and did not compile, and one changed a head
 after its swap and so had no effect. All three are repaired, and the simulation catches them.
 
 ## From 3304f09 to b189448
 
 | Change | Verdict | Now |
 |---|---|---|
-| b189448: the test of throttled writes accepts 429s | Weaker, and it hid [a regression](throttled-writes-test-depends-on-seed.md). | The limiter is fixed. The original test is back, with four more seeds |
+| b189448: the test of throttled writes accepts 429s | Weaker, and it hid [a regression](bugs/throttled-writes-test-depends-on-seed.md). | The limiter is fixed. The original test is back, with four more seeds |
 | feb3138, 8e82a4b: the simulation accepts a provisional marker | Needed, but too wide: 16 bytes could replace any unconfirmed marker. | Only a first marker, and only a pending or provisional one |
 | `forwarder_waits_for_a_large_patch` has a new workload | The old one was wrong: its patch took 0.4 s, since the fault did not delay it, and it passes without the extended deadline. | The new one fails without the extension on the owner or on the forwarder |
 | 97f9f74: two recall tests are pinned to format version 2 | Needed for replicated and projected codes, but the current format lost those workloads. | `recall_holds_with_shaped_codes` and `recall_holds_at_production_size` run them in it |
@@ -120,7 +120,7 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 
 | Change | Verdict | Now |
 |---|---|---|
-| aa40b52: `shared_fault_of_another_bucket_leaves_all_nodes_ready` replaces one of two nodes by two of two and two of four | Justified: the old case required [the bug](one-of-two-nodes-cannot-write.md). Two of four still checks exactly half. The assertions and times are the same. | |
+| aa40b52: `shared_fault_of_another_bucket_leaves_all_nodes_ready` replaces one of two nodes by two of two and two of four | Justified: the old case required [the bug](bugs/one-of-two-nodes-cannot-write.md). Two of four still checks exactly half. The assertions and times are the same. | |
 | aa40b52: that case moved to `one_of_two_nodes_that_cannot_write_is_evicted_until_it_can` | Less strict: it lost the hanging bucket, and allowed 20 s where the test of three nodes allows 12. | It has the hanging bucket, and the limits of that test |
 | d4acc7a: the test of throttled writes | Stricter: it accepts no 429, and has four more seeds. | |
 | 908dece: the recall of projected codes, the Turkish assertions and the simulation's check of markers | Stricter. | |
@@ -143,11 +143,11 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | The same file permitted a third round in a tenth of the queries | No longer needed. | The earlier assertion: two rounds in every query |
 | `engine/freshness.rs`: a burst reads the head twice | One read contradicts monotonic strong reads, since it starts before the other 19 queries arrive. | Exactly two requests, both GETs. A burst of eventual queries has the earlier assertion |
 | `peer_bugs/resources.rs`: under 8 requests for each throttled creation, instead of 4 | A lost bound, although the share of retries is equal. `docs/capacity.md` derived the rate of creations from one marker write. | Without throttling, exactly six requests, three of them for markers. Three and one are expected failures, and a known issue |
-| `processes/handover.rs` accepts a higher version | Equality contradicts [the fix of pages across a merge](wrong-7-pages-across-a-merge.md), but only with vectors. | The three interruptions also run without vectors, with the earlier assertion |
-| `storage/stripes.rs` permits GETs in a copy | A copy without GETs contradicts [its verification](loss-16-unverified-copy.md). But any number of GETs or PUTs passed. | The GETs of each member add up to its length. Within a bucket they read only the destination, and nothing is uploaded |
-| `api/transport.rs`: two tests use slow uploads for stalled ones | Their 429s required [the bug](security-4-stalled-bodies.md). But the 408 at the timeout of a stalled body went unchecked. | Both stalled workloads run again. They require that 408, and no 429 |
+| `processes/handover.rs` accepts a higher version | Equality contradicts [the fix of pages across a merge](bugs/wrong-7-pages-across-a-merge.md), but only with vectors. | The three interruptions also run without vectors, with the earlier assertion |
+| `storage/stripes.rs` permits GETs in a copy | A copy without GETs contradicts [its verification](bugs/loss-16-unverified-copy.md). But any number of GETs or PUTs passed. | The GETs of each member add up to its length. Within a bucket they read only the destination, and nothing is uploaded |
+| `api/transport.rs`: two tests use slow uploads for stalled ones | Their 429s required [the bug](bugs/security-4-stalled-bodies.md). But the 408 at the timeout of a stalled body went unchecked. | Both stalled workloads run again. They require that 408, and no 429 |
 | `engine/garbage.rs` permits a head record | `docs/cluster.md` said that only a tombstone stays. Without a second object, versions restart after the loss of that tombstone. | Exactly those two keys, and a record of 16 bytes |
-| `processes/cold_queries.rs` counts a cancelled read after a response as a hedge | [The old test was wrong](late-hedge-in-cold-query-test.md), and failed now and then. The exemption covers no answered read, and the node must have counted as many hedges. | Unchanged |
+| `processes/cold_queries.rs` counts a cancelled read after a response as a hedge | [The old test was wrong](bugs/late-hedge-in-cold-query-test.md), and failed now and then. The exemption covers no answered read, and the node must have counted as many hedges. | Unchanged |
 | The same file permitted 22 GETs and 4 MB for vector queries | Wider than needed. They take 10 GETs, or 18 with a filter, and up to 2.9 MB. The expected failure had no filter, and ended at the bytes. | 16 GETs again, 20 with a filter, and 3.2 MB. The filtered query has its own expected failure for 16 |
 | `test_operators.py` permits four rounds for `ANN` | A lost bound. | Three is an expected failure |
 | The history checker had lost its checks of final listings, unfiltered keyword queries and readiness | Less strict. | 319681c restored all three |
@@ -181,9 +181,9 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | The same file has 64 seeds for the lease gap | Stricter for each seed, with the same bound on the mean. | |
 | `vector/tests/recall.rs` | Stricter: the floor of 0.9 is 0.95, and it adds cases, a format version and divided thresholds. The seeds are equal. | |
 | `query/optional_indexes.rs` | Stricter: the worse of versions 2 and 3 counts. | |
-| `close_tracking.rs` is deleted, with one test each of `bench/promises.rs` and `bench/promise_rounds.rs` | They tested [an exemption](check-1-no-replay-exemption.md) that is gone. The rejections of replays are unchanged. | |
+| `close_tracking.rs` is deleted, with one test each of `bench/promises.rs` and `bench/promise_rounds.rs` | They tested [an exemption](bugs/check-1-no-replay-exemption.md) that is gone. The rejections of replays are unchanged. | |
 | `processes/security.rs` expects a 403 for the secret without a signature | Stricter. The earlier statuses are required of signed requests. | |
-| `s3/credentials.rs` expects an error without the store's text | The old test required [the bug](security-6-store-error-body.md). The text is exact. | |
+| `s3/credentials.rs` expects an error without the store's text | The old test required [the bug](bugs/security-6-store-error-body.md). The text is exact. | |
 | `s3/transport.rs` lost its test | It moved with its function, and has the same seven assertions. | |
 | `s3_faults.rs` | Stricter: it also checks the modification time. | |
 | `query/semantics.rs`, `storage/keys.rs` and `engine/branches.rs` | Equal: new parameters, and a message. | |
@@ -194,7 +194,7 @@ It reports 0 rows, and the row does not change again. That is the order of arriv
 | Change | Verdict | Now |
 |---|---|---|
 | 5f3aca3 deleted `row_of_many_elements_fails_export.py` | Looser: its replacement exports two arrays of booleans, not nine of strings. | The script is back, and must pass |
-| 5b1a201: `majority_corrects_a_clock_step_before_the_next_reading` has new clocks in each case | Needed, since its last case required [the bug](departure-expires-receipts.md) after the others. But the sequence was lost. | `median_outlasts_successive_clock_steps_and_the_departure_of_a_peer` runs it |
+| 5b1a201: `majority_corrects_a_clock_step_before_the_next_reading` has new clocks in each case | Needed, since its last case required [the bug](bugs/departure-expires-receipts.md) after the others. But the sequence was lost. | `median_outlasts_successive_clock_steps_and_the_departure_of_a_peer` runs it |
 | 5b1a201: `skipped_tenure_may_belong_to_a_member_with_an_unmeasured_clock` passes the wall clock | Equal: that time implies no forward step, and both results are unchanged. | |
 | 3037617: `applied_swap_with_an_error_response_keeps_its_segment_and_its_reference` | Stricter: the same three cases, and a denied read. | |
 | 63ae533: `owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecessor` has a separate predecessor | As strict: it still fails without the check of `has_swapped_head`. | |

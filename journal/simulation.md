@@ -95,7 +95,7 @@ still unreferenced object before the repeat. Nothing was lost, so that is now a 
 
 ## Weakened rules
 
-`experiments/weakened-rules` has 56 patches and the table of results. The simulation catches 49, and
+`tests/mutations` has 56 patches and the table of results. The simulation catches 49, and
 45 of those within 300 seeds. Five of the rest protect no promise. Two are real gaps of the fault
 schedule, missed in 2,000 seeds each: an activation delay without slack for clock drift, and the
 omission of the guards' last check before a swap. Both first appeared to be caught, as a replay, by the

@@ -46,7 +46,7 @@ true 1.4 s into an outage, so the limit is now 1 s; a healthy lease is at most a
 
 The cost: a store that stalls completely for 1.4 s now fails queries that would have succeeded later.
 If one of several buckets hangs, the forwarder's lease is fresh and it does try again, so the first
-errors took two timeouts, until [the forwarder probed the bucket itself](latency-5-hanging-bucket.md).
+errors took two timeouts, until [the forwarder probed the bucket itself](bugs/latency-5-hanging-bucket.md).
 
 ## Staleness of an idle head
 

@@ -36,7 +36,7 @@ All classes of the test now have at least 0.95. Two runs on data that had not be
 | Ten other distributions, and two of the above | 3,320 | 17 | 0.888 |
 
 Only that last class is below 0.9. Its queries are far from all rows, and so nearly equal: one missed row costs all of them 0.1.
-[Outliers](recall-of-outliers.md) and [scattered neighbors](recall-of-scattered-rows.md) now have rules of their own, which change the costs below.
+[Outliers](bugs/recall-of-outliers.md) and [scattered neighbors](bugs/recall-of-scattered-rows.md) now have rules of their own, which change the costs below.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Retried writes
 
-A [request history](loss-7-retry-applies-twice.md) has since replaced the check of conditions that this entry chose.
+A [request history](bugs/loss-7-retry-applies-twice.md) has since replaced the check of conditions that this entry chose.
 
 ## Problem
 

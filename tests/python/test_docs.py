@@ -32,7 +32,10 @@ def list_flags(command: str) -> set[str]:
 
 
 @pytest.mark.parametrize(
-    "name", list_documents([*MANUAL_PATTERNS, "journal/*.md", "experiments/**/README.md"])
+    "name",
+    list_documents(
+        [*MANUAL_PATTERNS, "journal/**/*.md", "experiments/**/README.md", "tests/*/README.md"]
+    ),
 )
 def test_relative_links_resolve(name: str) -> None:
     path = REPOSITORY_ROOT / name

@@ -1,5 +1,5 @@
 //! Commits overlapping writes in their order of arrival, so that a write whose client has left
-//! unnoticed cannot overwrite a newer one. See `journal/loss-8-abandoned-write.md`.
+//! unnoticed cannot overwrite a newer one. See `journal/bugs/loss-8-abandoned-write.md`.
 
 mod ambiguity;
 mod handover;

@@ -3,7 +3,7 @@
 //! A row that shares only its second subject with the query is in an unrelated cluster. Neither a score
 //! nor a distance in another cluster reveals it, so no rule can safely skip a cluster. A search therefore
 //! scans all codes, in batches that bound its memory.
-//! See `journal/recall-is-low-for-query-with-rare-and-common-topic.md`.
+//! See `journal/bugs/recall-is-low-for-query-with-rare-and-common-topic.md`.
 
 use fixedbitset::FixedBitSet;
 

@@ -1,7 +1,7 @@
 //! Proves that the sender of a request is still connected, although its close may have been lost.
 //!
 //! The probe is the start of the response, sent early. A waiting client's kernel acknowledges it,
-//! and a closed socket answers with a reset. See `journal/loss-8-abandoned-write.md`.
+//! and a closed socket answers with a reset. See `journal/bugs/loss-8-abandoned-write.md`.
 
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};

@@ -1,6 +1,6 @@
 # With one hanging bucket, a forwarded query failed after two timeouts
 
-- **Found by** calculation, in the [work on outages](storage-outage.md).
+- **Found by** calculation, in the [work on outages](../storage-outage.md).
 - **Symptom:** the 503 took up to 3 s instead of 2.
 - **Cause:** the owner failed after 1.4 s. The forwarder's lease was fresh, so it took the fault for the owner's own, and the successor waited another 1.4 s.
 - **Fix:** once a forwarded read has taken 500 ms, the forwarder probes its idle buckets. The owner's 503 names the bucket. The successor is still asked,

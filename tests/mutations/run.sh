@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
 # Applies each patch to a copy of HEAD, and prints the first simulation seed that catches it.
 #
-#   experiments/weakened-rules/run.sh [PATCH...]    # default: every patch
+#   tests/mutations/run.sh [PATCH...]    # default: every patch
 #
 # SEED_COUNT bounds the search, THREAD_COUNT sets its threads, and WORK_DIRECTORY holds the copy
 # and its build.
 set -euo pipefail
 
 root=$(git -C "$(dirname "$0")" rev-parse --show-toplevel)
-readonly work_directory=${WORK_DIRECTORY:-$root/target/weakened-rules}
-(($# > 0)) || set -- "$root"/experiments/weakened-rules/patches/*.patch
+readonly work_directory=${WORK_DIRECTORY:-$root/target/mutations}
+(($# > 0)) || set -- "$root"/tests/mutations/patches/*.patch
 mapfile -t patches < <(realpath "$@")
 
 [[ -d $work_directory/.git ]] || git clone --quiet --shared "$root" "$work_directory"

@@ -4,4 +4,4 @@ Found by a review of the journal. `few_near_matches_do_not_displace_the_far_ones
 
 **Cause.** The second pass started only if a test on the gaps between distances detected the cutoff, and those gaps were within chance.
 
-**Fix.** The [verification](verified-vector-search.md) needs no such detection. The test has that case, and a floor of 0.95 for all.
+**Fix.** The [verification](../verified-vector-search.md) needs no such detection. The test has that case, and a floor of 0.95 for all.

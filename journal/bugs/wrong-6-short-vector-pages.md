@@ -4,7 +4,7 @@ Found by the independent test of vector search. A page had 8 of 10 rows although
 
 **Cause.** The probe counted replicas as matches, and nothing read further after a short result.
 
-**Fix.** Replicas only weigh a cluster. While neighbors are missing, the [verification](verified-vector-search.md) doubles the probe by exact match counts, which also covers the rounded counts of the root.
+**Fix.** Replicas only weigh a cluster. While neighbors are missing, the [verification](../verified-vector-search.md) doubles the probe by exact match counts, which also covers the rounded counts of the root.
 After 10,000 neighbors, `limit.per` removes the rows of full keys by their columns, and searches the remaining matches until the page is full or none is left.
 An exact scan was rejected: a query with fewer keys than `total`, which was already complete, would read every vector.
 

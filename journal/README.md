@@ -1,0 +1,74 @@
+# Journal
+
+One entry for each design decision, with the options that were tried and their measurements. An entry describes
+the code of its time; the [manual](../README.md#documentation) describes today's. [bugs/](bugs/README.md) has the bug reports.
+`scripts/index_journal.py` writes this index.
+
+- [One admission point](admission.md)
+- [NEON kernels](arm.md)
+- [The baseline](baseline.md)
+- [Branches that share segments](branches.md)
+- [The cost of building a segment](build-cost.md)
+- [Bulk ingest](bulk-ingest.md)
+- [Surviving a cache loss](cache-loss.md)
+- [The block cache](cache.md)
+- [The second revision of the code tokenizer](code-tokenizer.md)
+- [Code width and noise shaping](code-width.md)
+- [Cold queries in large and edited namespaces](cold-queries.md)
+- [The heaviest cold queries, and large namespaces](cold-tail.md)
+- [The commit log is one swapped object](commit-log.md)
+- [Congestion control](congestion-control.md)
+- [Erasure](erasure.md)
+- [Exporting one snapshot](export.md)
+- [Losing a node at peak load](failover.md)
+- [Fairness between namespaces](fairness.md)
+- [Filtered vector search from the root](filtered-vector-search.md)
+- [Filters, orderings and aggregates](filters.md)
+- [Measuring the real shape: the fleet corpus, unattended runs and overload](fleet-benchmark.md)
+- [The fleet on real machines, step by step](fleet-machines.md)
+- [Full scale with the new read path and format](full-scale-version-2.md)
+- [What broke at full scale](full-scale.md)
+- [Stored bytes after churn](garbage-collection.md)
+- [Progress and refusals of the group commit](group-commit.md)
+- [Handover: a deploy without cold queries](handover.md)
+- [Types that the first write cannot determine](inferred-types.md)
+- [Rows and postings in format version 2](keyword-layout.md)
+- [Keyword search](keyword-search.md)
+- [Leases: strong reads without a storage request](lease.md)
+- [Load shedding](load-shedding.md)
+- [Membership and placement](membership.md)
+- [Bounding a node's memory](memory.md)
+- [The slowest operators](operators.md)
+- [Past figures](past-figures.md)
+- [Regular expressions, globs and substrings](pattern-search.md)
+- [Checking the promises from recorded histories](promise-check.md)
+- [Four fixes narrowed another promise](promises-that-fixes-narrowed.md)
+- [The read path: two classes, one loader, one client a bucket](read-path.md)
+- [The read planner](read-planner.md)
+- [Real clients, real files and a first user](real-clients.md)
+- [Read replicas and warm standbys](replicas.md)
+- [Replicas, shorter codes and better clusters](replicated-codes.md)
+- [Review of the tests that the fixes changed](review-of-changed-tests.md)
+- [The request scheduler](scheduler.md)
+- [TLS, tenant isolation, limits and fuzzing](security.md)
+- [Segment layout](segment-layout.md)
+- [Reading clusters and rows by their worth](selection-by-value.md)
+- [The simulated store](simulated-store.md)
+- [Deterministic simulation](simulation.md)
+- [Connections and credentials of the S3 client](storage-client.md)
+- [Storage outages and failing cache disks](storage-outage.md)
+- [Striping large segments](striping.md)
+- [The synthetic corpus](synthetic-corpus.md)
+- [Membership at 1,000 nodes](thousand-nodes.md)
+- [Throttling: when to trade bytes for requests](throttling.md)
+- [Token sequences of common words](token-pairs.md)
+- [Two rounds instead of three at 50,000 rows](two-rounds.md)
+- [Upgrading a running cluster to format version 2](upgrade.md)
+- [Usage by namespace and key](usage-accounting.md)
+- [The vector index](vector-index.md)
+- [Pages and ties of approximate vector search](vector-pages-and-ties.md)
+- [Verifying a vector search](verified-vector-search.md)
+- [Warm queries](warm-queries.md)
+- [The mix with writes on three nodes](warm-throughput.md)
+- [Parsing requests](wire-parsing.md)
+- [Retried writes](write-retries.md)
