@@ -1,16 +1,16 @@
 //! The `coldtier bench` command.
 
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::consistency::check::check_record;
+use crate::consistency::record::read_record;
 use crate::corpus::{Corpus, CorpusArgs, export_source};
 use crate::loader::{LoaderArgs, load_corpus};
 use crate::progress::create_progress_bar;
-use crate::promises::check::check_record;
-use crate::promises::record::read_record;
 use crate::target::{Target, TargetArgs};
 use crate::workloads::{Workload, run_workload};
 
@@ -122,24 +122,4 @@ async fn load_cluster(arguments: &LoadArgs) -> Result<()> {
 fn describe_corpus(corpus: &Corpus) -> String {
     let (row_count, prefix) = (corpus.count_shard_rows(), corpus.get_name_prefix());
     format!("{row_count} rows in {} namespaces {prefix}-*", corpus.get_shard_namespaces().count())
-}
-
-pub(crate) fn parse_positive(text: &str) -> Result<f64, String> {
-    let value = text.parse().ok().filter(|value: &f64| value.is_finite() && *value > 0.0);
-    value.ok_or_else(|| format!("expected a positive number, got `{text}`"))
-}
-
-pub(crate) fn parse_write_ratio(text: &str) -> Result<f64, String> {
-    parse_bounded(text, 0.25)
-}
-
-pub(crate) fn parse_bounded(text: &str, maximum: f64) -> Result<f64, String> {
-    let value = text.parse().ok().filter(|value| (0.0..=maximum).contains(value));
-    value.ok_or_else(|| format!("expected a number from 0 to {maximum}, got `{text}`"))
-}
-
-pub(crate) fn parse_future_time(text: &str) -> Result<SystemTime> {
-    let (time, now) = (humantime::parse_rfc3339_weak(text)?, SystemTime::now());
-    ensure!(time > now, "expected a time after {}", humantime::format_rfc3339_seconds(now));
-    Ok(time)
 }

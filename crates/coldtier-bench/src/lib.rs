@@ -8,9 +8,11 @@
 //! [`checker`] compares that history with the [`oracle`].
 
 mod affinity;
+mod arguments;
 pub mod checker;
 mod cli;
 pub mod client;
+pub mod consistency;
 pub mod corpus;
 mod driver;
 pub mod history;
@@ -19,10 +21,10 @@ mod local_cluster;
 pub mod model;
 pub mod oracle;
 mod progress;
-pub mod promises;
 pub mod queries;
 pub mod random;
 mod read_back;
+pub mod statistics;
 mod stores;
 pub mod summary;
 mod table;

@@ -135,3 +135,8 @@ impl fmt::Display for Query {
         write!(formatter, "ranking={ranking} top_k={} filter={:?}", self.top_k, self.filter)
     }
 }
+
+/// Returns the directories that contain `path`, outermost first.
+pub(crate) fn get_ancestors(path: &str) -> impl Iterator<Item = &str> {
+    path.match_indices('/').map(|(offset, _)| &path[..offset])
+}

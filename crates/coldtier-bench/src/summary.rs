@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::client::Performance;
 use crate::driver::FILE_SAVE_ROWS_MAX;
 use crate::history::{QueryRecord, WriteOutcome, WriteRecord};
+use crate::statistics::compute_mean;
 
 /// A histogram's resolution is 0.1 ms up to this latency, and 1 ms above it.
 const FINE_LATENCY_MAX_MS: f64 = 100.0;
@@ -62,13 +63,6 @@ pub fn summarize_send_delays(queries: &[&QueryRecord]) -> Latency {
     let delays =
         queries.iter().map(|query| query.timing.sent.saturating_sub(query.timing.scheduled));
     Latency::new(delays.map(|delay| delay.as_secs_f64() * 1e3))
-}
-
-/// Returns the mean, or NaN if there are no values.
-pub fn compute_mean(values: impl IntoIterator<Item = f64>) -> f64 {
-    let (sum, count) =
-        values.into_iter().fold((0.0, 0.0), |(sum, count), x| (sum + x, count + 1.0));
-    sum / count
 }
 
 /// Summarizes each whole second of `window`, from the scheduled time and latency of each request.

@@ -136,7 +136,6 @@ impl Node {
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
             storage: storage.clone(),
-            admission,
             peers,
             replicator: replicator.clone(),
             handover: handover.clone(),

@@ -7,9 +7,9 @@ use coldtier_cluster::TransportError;
 use futures::future::{FutureExt, join_all};
 use http::HeaderValue;
 
-use crate::environment::network::{ATTEMPT_HEADER, send_request};
 use crate::model::{Query, Read, Reply, RowWrite, Write};
 use crate::world::World;
+use crate::world::network::{ATTEMPT_HEADER, send_request};
 
 const SDK_TIMEOUT: Duration = Duration::from_secs(60);
 const ATTEMPT_COUNT_MAX: usize = 3;

@@ -8,12 +8,11 @@ mod checker;
 mod clients;
 mod environment;
 mod faults;
-mod host;
 mod model;
 mod random;
 mod recovery;
 mod scenario;
-mod store_reader;
+mod stability;
 mod violation;
 mod world;
 
@@ -80,7 +79,7 @@ async fn run_phases(world: Arc<World>) -> violation::Check {
     world.hosts.iter().for_each(|host| host.start_node(&world, DiskState::Empty));
     clients::start_clients(&world);
     world.spawn_task(faults::run_sweeps(world.clone()));
-    faults::check_stability(&world).await?;
+    stability::check_stability(&world).await?;
     faults::inject_faults(&world).await;
     // The traffic goes on for a moment, because a repair releases what was held up.
     world.executor.sleep_for(Duration::from_secs(1)).await;

@@ -18,7 +18,7 @@ use serde::Serialize;
 pub use self::directory::{DirectorySource, export_source};
 pub use self::source::{DELETED_REVISION, QueryInput, QueryKind, Source};
 pub use self::synthetic::SyntheticSource;
-use crate::cli::parse_positive;
+use crate::arguments::parse_positive;
 use crate::random::{Random, derive_seed};
 
 /// 2% of 40M namespaces, over 300 nodes.

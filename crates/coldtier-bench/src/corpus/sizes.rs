@@ -1,7 +1,7 @@
 //! The row counts of the namespaces of each corpus shape, largest groups first.
 
 use crate::random::Random;
-use crate::summary::compute_mean;
+use crate::statistics::compute_mean;
 
 /// The standard deviation of the logarithm of namespace sizes.
 const SIZE_SIGMA: f64 = 1.0;

@@ -5,8 +5,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::model::{Document, Filter, Write};
-use crate::queries::get_ancestors;
+use crate::model::{Document, Filter, Write, get_ancestors};
 
 /// The revision of an edit that deletes a directory.
 pub const DELETED_REVISION: u32 = u32::MAX;

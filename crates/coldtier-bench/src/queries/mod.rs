@@ -9,7 +9,7 @@ use serde::{Serialize, Serializer};
 
 pub use self::selectivity::PathCatalog;
 use crate::corpus::{QueryInput, QueryKind, Source};
-use crate::model::{Filter, Query, Ranking};
+use crate::model::{Filter, Query, Ranking, get_ancestors};
 use crate::random::Random;
 
 /// A ranking and a kind of filter.
@@ -180,9 +180,4 @@ fn sample_suffix_filter(source: &dyn Source, random: &mut Random) -> Filter {
     let name = path.rsplit('/').next().unwrap_or_default();
     let start = name.rfind('.').unwrap_or(0).saturating_sub(random.sample_index(3));
     Filter::PathEndsWith(name[name.floor_char_boundary(start)..].to_owned())
-}
-
-/// Returns the directories that contain `path`, outermost first.
-pub(crate) fn get_ancestors(path: &str) -> impl Iterator<Item = &str> {
-    path.match_indices('/').map(|(offset, _)| &path[..offset])
 }

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use super::get_ancestors;
 use crate::corpus::Source;
-use crate::model::Filter;
+use crate::model::{Filter, get_ancestors};
 use crate::oracle::compute_cosine_distance;
 use crate::random::Random;
 

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub use self::popularity::Popularity;
-use crate::cli::{parse_bounded, parse_future_time, parse_positive, parse_write_ratio};
+use crate::arguments::{parse_bounded, parse_future_time, parse_positive, parse_write_ratio};
 use crate::client::Performance;
 use crate::corpus::QueryKind;
 use crate::driver::{Driver, PlannedQuery};

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{CommonArgs, Headline, Measurement, Run};
-use crate::cli::parse_write_ratio;
+use crate::arguments::parse_write_ratio;
 use crate::client::RequestError;
 use crate::corpus::{Corpus, CorpusArgs, QueryKind, Shape};
 use crate::loader::{delete_corpus, write_corpus};

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::steady::EXPECTED_QUERY_RATE_PER_CONNECTION;
 use super::time_series::UsageSeries;
 use super::{CommonArgs, Headline, Measurement, Run};
-use crate::cli::parse_positive;
+use crate::arguments::parse_positive;
 use crate::history::{History, QueryRecord, Timing};
 use crate::summary::{Latency, WriteSummary};
 use crate::traffic::{Traffic, TrafficArgs};

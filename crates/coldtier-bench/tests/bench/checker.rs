@@ -2,13 +2,13 @@ use std::time::Duration;
 
 use coldtier_bench::checker::{CheckReport, check_history};
 use coldtier_bench::client::Performance;
+use coldtier_bench::consistency::write_recovery::WriteRecovery;
 use coldtier_bench::corpus::{Corpus, QueryKind};
 use coldtier_bench::history::{
     Answer, History, QueryRecord, Timing, WriteOutcome, WriteRecord, select_first_queries,
 };
 use coldtier_bench::model::{Query, Ranking};
 use coldtier_bench::oracle::Oracle;
-use coldtier_bench::promises::write_recovery::WriteRecovery;
 use coldtier_bench::queries::{QueryClass, Search};
 use coldtier_bench::summary::Latency;
 

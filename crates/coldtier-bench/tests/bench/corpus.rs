@@ -8,7 +8,7 @@ use coldtier_bench::model::Ranking;
 use coldtier_bench::oracle::{compute_cosine_distance, tokenize_code};
 use coldtier_bench::queries::{PathCatalog, QueryArgs, QueryClass, Search};
 use coldtier_bench::random::Random;
-use coldtier_bench::summary::compute_mean;
+use coldtier_bench::statistics::compute_mean;
 use coldtier_storage::keys::compute_slot;
 use indicatif::ProgressBar;
 

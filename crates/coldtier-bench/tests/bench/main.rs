@@ -1,10 +1,10 @@
 //! Tests of the corpus generator, oracle, checker and load generator.
 
 mod checker;
+mod consistency;
+mod consistency_rounds;
 mod corpus;
 mod oracle;
-mod promise_rounds;
-mod promises;
 mod traffic;
 
 use clap::Parser;

@@ -25,7 +25,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, Cluster, ControlToken, PeerRejection, PeerRequest};
 use coldtier_engine::{Engine, NamespaceName};
-use coldtier_runtime::{Admission, FairQueue, Runtime, Ticket};
+use coldtier_runtime::{FairQueue, Runtime, Ticket};
 use coldtier_storage::Storage;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -64,7 +64,6 @@ pub(crate) struct Routing {
     pub(crate) cluster: Cluster,
     pub(crate) engine: Arc<Engine>,
     pub(crate) storage: Storage,
-    pub(crate) admission: Arc<Admission>,
     pub(crate) peers: PeerClient,
     pub(crate) replicator: Arc<Replicator>,
     pub(crate) handover: Arc<Handover>,

@@ -199,7 +199,7 @@ pub struct LogEntry {
 
 /// An append to a named list in the store's memory, by which load generators coordinate.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ListAppend {
+pub(crate) struct ListAppend {
     pub name: String,
     pub values: Vec<u64>,
 }
@@ -304,5 +304,51 @@ impl Fault {
             access_key_id: None,
             remaining_count: None,
         }
+    }
+
+    /// Returns a message that names the first value that is out of range.
+    pub(crate) fn validate_values(&self) -> Result<(), String> {
+        const DELAY_MS_MAX: u64 = 86_400_000;
+        match (self.kind, self.probability) {
+            (_, Some(probability)) if !(0.0..=1.0).contains(&probability) => {
+                Err(format!("probability is {probability}, expected 0 to 1"))
+            }
+            (FaultKind::Error { status }, _) if !(400..600).contains(&status) => {
+                Err(format!("status is {status}, expected 400 to 599"))
+            }
+            (FaultKind::Delay { delay_ms } | FaultKind::LateWrite { delay_ms }, _)
+                if delay_ms > DELAY_MS_MAX =>
+            {
+                Err(format!("delay_ms is {delay_ms}, expected at most {DELAY_MS_MAX}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn matches_request(
+        &self,
+        operation: Operation,
+        key: &str,
+        access_key_id: Option<&str>,
+    ) -> bool {
+        let is_applicable = match self.kind {
+            FaultKind::LateWrite { .. } => !operation.is_read(),
+            FaultKind::TruncateBody | FaultKind::CorruptBody => operation == Operation::Get,
+            _ => true,
+        };
+        is_applicable
+            && (self.operations.is_empty() || self.operations.contains(&operation))
+            && self.key_contains.as_deref().is_none_or(|substring| key.contains(substring))
+            && self.access_key_id.as_deref().is_none_or(|id| access_key_id == Some(id))
+    }
+
+    pub(crate) fn try_trigger(&mut self) -> Option<FaultKind> {
+        if !self.probability.is_none_or(rand::random_bool) {
+            return None;
+        }
+        if let Some(count) = &mut self.remaining_count {
+            *count = count.checked_sub(1)?;
+        }
+        Some(self.kind)
     }
 }

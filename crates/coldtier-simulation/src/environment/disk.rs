@@ -61,7 +61,7 @@ impl Disk {
     }
 }
 
-pub(super) fn flip_bit(bytes: &mut [u8], random: &Random) {
+pub(crate) fn flip_bit(bytes: &mut [u8], random: &Random) {
     if !bytes.is_empty() {
         bytes[random.sample_range(0..bytes.len())] ^= 1 << random.sample_range(0..8);
     }

@@ -1,7 +1,5 @@
-//! What surrounds the nodes: processes, clocks, the network, the object store and the disks.
+//! What a node runs on: its process, its clocks and its disk.
 
 pub(crate) mod disk;
 pub(crate) mod executor;
-pub(crate) mod network;
 pub(crate) mod platform;
-pub(crate) mod store;

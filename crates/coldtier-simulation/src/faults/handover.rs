@@ -8,8 +8,8 @@ use futures::join;
 use super::incident::Incident;
 use crate::clients::{send_probes, send_stuck_write};
 use crate::environment::executor::PauseScope;
-use crate::environment::store::{FaultRule, RequestScope, StorageFault};
 use crate::world::World;
+use crate::world::store::{FaultRule, RequestScope, StorageFault};
 
 /// Covers a takeover.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);

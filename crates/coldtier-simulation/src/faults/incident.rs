@@ -3,23 +3,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+
 use coldtier_engine::STALENESS_MAX;
 
 use super::STORAGE_FAULTS;
 use crate::environment::disk::DiskState;
 use crate::environment::executor::PauseScope;
-use crate::environment::network::Link;
-use crate::environment::store::{FaultRule, RequestScope};
 use crate::world::World;
+use crate::world::network::Link;
+use crate::world::store::{FaultRule, RequestScope, StorageFault};
 
 /// The target and the length of one fault.
 #[derive(Clone, Copy)]
-pub(super) struct Incident<'a> {
-    pub(super) world: &'a Arc<World>,
+pub(crate) struct Incident<'a> {
+    pub(crate) world: &'a Arc<World>,
     /// The namespace that the fault aims at.
-    pub(super) namespace_index: usize,
-    pub(super) node_index: usize,
-    pub(super) duration: Duration,
+    pub(crate) namespace_index: usize,
+    pub(crate) node_index: usize,
+    pub(crate) duration: Duration,
 }
 
 impl Incident<'_> {
@@ -33,7 +35,7 @@ impl Incident<'_> {
         node.inspect(|node| node.platform.process.pause_tasks(scope, poll_count));
     }
 
-    pub(super) async fn pause_node(self, scope: PauseScope) {
+    pub(crate) async fn pause_node(self, scope: PauseScope) {
         let host = &self.world.hosts[self.node_index];
         let Ok(_guard) = host.process_lock.try_lock() else { return };
         self.pause_process(scope);
@@ -41,7 +43,7 @@ impl Incident<'_> {
         host.get_node().inspect(|node| node.platform.process.resume_tasks());
     }
 
-    pub(super) async fn crash_node(self) {
+    pub(crate) async fn crash_node(self) {
         let host = &self.world.hosts[self.node_index];
         let Ok(_guard) = host.process_lock.try_lock() else { return };
         // The pause selects the await point at which the process dies.
@@ -51,7 +53,7 @@ impl Incident<'_> {
         self.restart_node().await;
     }
 
-    pub(super) async fn drain_node(self) {
+    pub(crate) async fn drain_node(self) {
         let host = &self.world.hosts[self.node_index];
         let Ok(_guard) = host.process_lock.try_lock() else { return };
         host.drain_node(self.world).await;
@@ -69,24 +71,24 @@ impl Incident<'_> {
         self.world.hosts[self.node_index].start_node(self.world, disk_state);
     }
 
-    pub(super) fn drop_caches(self) {
+    pub(crate) fn drop_caches(self) {
         if let Some(node) = self.world.hosts[self.node_index].get_node() {
             let engine = node.node.get_engine().clone();
             drop(node.run_task(async move { engine.drop_caches().await }));
         }
     }
 
-    pub(super) fn list_links(self, is_included: impl Fn(Link) -> bool) -> Vec<Link> {
+    pub(crate) fn list_links(self, is_included: impl Fn(Link) -> bool) -> Vec<Link> {
         let indexes = 0..self.world.hosts.len();
         let links = indexes.clone().flat_map(|source| indexes.clone().map(move |t| (source, t)));
         links.filter(|&link| link.0 != link.1 && is_included(link)).collect()
     }
 
-    pub(super) fn list_node_links(self) -> Vec<Link> {
+    pub(crate) fn list_node_links(self) -> Vec<Link> {
         self.list_links(|link| link.0 == self.node_index || link.1 == self.node_index)
     }
 
-    pub(super) fn sample_partition(self) -> Vec<Link> {
+    pub(crate) fn sample_partition(self) -> Vec<Link> {
         let (random, other_index) = (&self.world.random, self.world.sample_node_index());
         let is_inside = |index| index == self.node_index;
         let sides = random.generate_u64();
@@ -101,14 +103,14 @@ impl Incident<'_> {
         })
     }
 
-    pub(super) async fn block_links(self, links: Vec<Link>) {
+    pub(crate) async fn block_links(self, links: Vec<Link>) {
         tracing::info!(?links, "blocking links");
         self.world.network.block_links(&links);
         self.wait_for_end().await;
         self.world.network.repair_links(&links);
     }
 
-    pub(super) fn sample_rule(self, node_index: Option<usize>) -> FaultRule {
+    pub(crate) fn sample_rule(self, node_index: Option<usize>) -> FaultRule {
         use RequestScope::*;
         let random = &self.world.random;
         FaultRule {
@@ -119,11 +121,11 @@ impl Incident<'_> {
         }
     }
 
-    pub(super) async fn apply_rule(self, rule: FaultRule) {
+    pub(crate) async fn apply_rule(self, rule: FaultRule) {
         self.apply_rule_during(rule, self.wait_for_end()).await;
     }
 
-    pub(super) async fn apply_rule_during(self, rule: FaultRule, future: impl Future) {
+    pub(crate) async fn apply_rule_during(self, rule: FaultRule, future: impl Future) {
         tracing::info!(?rule, "adding a storage fault");
         self.world.storage_rules.lock().push(rule);
         future.await;
@@ -132,7 +134,7 @@ impl Incident<'_> {
         rules.remove(index.expect("only this incident removes its rule"));
     }
 
-    pub(super) async fn stop_store(self) {
+    pub(crate) async fn stop_store(self) {
         let checker = &self.world.checker;
         if !checker.lock().is_storage_down() {
             checker.lock().set_outage_start(Some(self.world.executor.get_time()));
@@ -141,5 +143,37 @@ impl Incident<'_> {
             self.world.executor.sleep_for(self.duration + extension).await;
             checker.lock().set_outage_start(None);
         }
+    }
+
+    /// Blocks the node's links, and briefly all others when it has been evicted and requests a
+    /// takeover.
+    pub(crate) async fn isolate_during_short_partition(self) {
+        let World { network, executor, random, map_changed, .. } = &**self.world;
+        let block_all_links = async {
+            for _ in 0..2 {
+                executor.run_with_timeout(self.duration / 3, map_changed.notified()).await;
+            }
+            let links = self.list_links(|_| true);
+            network.block_links(&links);
+            executor.sleep_for(random.sample_duration(500.0..=2500.0)).await;
+            network.repair_links(&links);
+        };
+        futures::join!(self.block_links(self.list_node_links()), block_all_links);
+    }
+
+    /// Spares two nodes, whose reports would suffice for an eviction.
+    pub(crate) async fn fail_map_reads(self) {
+        use StorageFault::{LoseRequest, LoseResponse, Throttle};
+        let fault = self.world.random.choose_item(&[LoseRequest, LoseResponse, Throttle]);
+        let create_rule = |node_index| FaultRule {
+            node_index,
+            class: RequestScope::Map,
+            fault,
+            probability: 1.0,
+        };
+        join_all(
+            (2..self.world.hosts.len()).map(|index| self.apply_rule(create_rule(Some(index)))),
+        )
+        .await;
     }
 }

@@ -1,8 +1,7 @@
 //! Chooses and injects faults. Each seed enables a random subset of the kinds, and faults overlap.
 
 mod handover;
-mod incident;
-mod stability;
+pub(crate) mod incident;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +11,9 @@ use coldtier_storage::keys::MAP_KEY;
 use futures::future::{FutureExt, join_all};
 
 use self::incident::Incident;
-pub(crate) use self::stability::check_stability;
 use crate::environment::executor::PauseScope;
-use crate::environment::store::{FaultRule, RequestScope, StorageFault};
 use crate::world::World;
+use crate::world::store::{FaultRule, RequestScope, StorageFault};
 
 const STORAGE_FAULTS: [StorageFault; 11] = {
     use StorageFault::*;

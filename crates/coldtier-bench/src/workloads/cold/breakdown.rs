@@ -6,7 +6,7 @@ use std::time::Duration;
 use coldtier_simstore::{LogEntry, Profile};
 use serde::Serialize;
 
-use crate::summary::compute_mean;
+use crate::statistics::compute_mean;
 
 /// The parts of a latency, along the chain of reads that ends with the query's last one.
 #[derive(Clone, Copy, Default, Serialize)]

@@ -16,13 +16,13 @@ use futures::future::join_all;
 use serde::Serialize;
 
 use super::{CommonArgs, Measurement, Run};
-use crate::cli::parse_positive;
+use crate::arguments::parse_positive;
 use crate::corpus::DELETED_REVISION;
 use crate::driver::{Driver, PlannedQuery};
 use crate::progress::create_progress_bar;
 use crate::queries::{PathCatalog, QueryArgs, QueryClass, Search};
 use crate::random::Random;
-use crate::summary::compute_mean;
+use crate::statistics::compute_mean;
 
 /// The default rate makes the nodes prefetch this many rows a second, about 500 MB.
 const PREFETCHED_ROW_RATE: f64 = 250_000.0;

@@ -10,8 +10,9 @@ use super::attribution::attribute_reads;
 use super::breakdown::Breakdown;
 use crate::history::History;
 use crate::queries::{QueryClass, Search};
+use crate::statistics::compute_mean;
 use crate::stores::StoreUsage;
-use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary, compute_mean};
+use crate::summary::{Latency, QuerySummary, ReadCost, WriteSummary};
 use crate::table;
 use crate::workloads::{Headline, Measurement, Run};
 

@@ -11,6 +11,7 @@ use tokio_rustls::TlsConnector;
 
 use super::*;
 use crate::api::ApiKeyArgs;
+use crate::net::tls::CONTROL_PROTOCOL;
 use crate::net::transport::HttpTransport;
 use crate::routing::build_control_router;
 use crate::{Node, NodeConfig, TlsArgs};

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
-use crate::promises::lifecycle::model::{Contents, Operation, Reply};
-use crate::promises::lifecycle::{Call, Response};
-use crate::promises::record::{Exchange, Micros};
+use crate::consistency::lifecycle::model::{Contents, Operation, Reply};
+use crate::consistency::lifecycle::{Call, Response};
+use crate::consistency::record::{Exchange, Micros};
 
 /// Bounds the time and memory that one round takes.
 const CANDIDATE_COUNT_MAX: usize = 1_000_000;

@@ -8,12 +8,12 @@
 use rayon::prelude::*;
 
 use super::{Promise, Report};
-use crate::model::{Ranking, ResultRow};
-use crate::oracle::{Mismatch, Oracle};
-use crate::promises::operations::{generate_log_row, generate_query, generate_write};
-use crate::promises::record::{
+use crate::consistency::operations::{generate_log_row, generate_query, generate_write};
+use crate::consistency::record::{
     Answer, Micros, QueryEntry, QuerySource, WriteEntry, hash_attributes,
 };
+use crate::model::{Ranking, ResultRow};
+use crate::oracle::{Mismatch, Oracle};
 
 /// The recall of a vector query, `None` for another correct answer, or a description of the error.
 type Verdict = Result<Option<f64>, String>;

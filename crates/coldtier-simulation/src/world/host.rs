@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::environment::disk::{Disk, DiskState};
-use crate::environment::network::PeerClient;
 use crate::environment::platform::SimulatedPlatform;
-use crate::environment::store::StoreClient;
 use crate::world::World;
+use crate::world::network::PeerClient;
+use crate::world::store::StoreClient;
 
 /// The time in which a draining node finishes its requests.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(25);

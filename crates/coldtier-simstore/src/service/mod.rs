@@ -1,5 +1,7 @@
 //! The path of one request: receive, admit, apply, wait, respond.
 
+mod admin_routes;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,12 +1,12 @@
 //! The history checker accepts each permitted history of conditional writes, schema changes,
 //! clones and deletions, and rejects its falsified variant.
 
-use coldtier_bench::promises::check::{Promise, check_record};
-use coldtier_bench::promises::lifecycle::model::Operation::{self, *};
-use coldtier_bench::promises::lifecycle::model::Reply::{self, *};
-use coldtier_bench::promises::lifecycle::model::Row;
-use coldtier_bench::promises::lifecycle::{Call, Response, RoundEntry};
-use coldtier_bench::promises::record::{Entry, Exchange, Failure};
+use coldtier_bench::consistency::check::{Promise, check_record};
+use coldtier_bench::consistency::lifecycle::model::Operation::{self, *};
+use coldtier_bench::consistency::lifecycle::model::Reply::{self, *};
+use coldtier_bench::consistency::lifecycle::model::Row;
+use coldtier_bench::consistency::lifecycle::{Call, Response, RoundEntry};
+use coldtier_bench::consistency::record::{Entry, Exchange, Failure};
 
 type Attempt = Exchange<Response>;
 

@@ -6,9 +6,8 @@ use http::{HeaderValue, Response, StatusCode, header};
 use http_body_util::{BodyExt, Full};
 use serde::Serialize;
 
-use super::types::ListAppend;
-use super::{Counters, Fault};
-use crate::service::Service;
+use super::Service;
+use crate::admin::{Counters, Fault, ListAppend};
 use crate::simulation::ResponseBody;
 
 /// A JSON document, or a status and a message.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::history::History;
-use crate::summary::compute_mean;
+use crate::statistics::compute_mean;
 
 /// The percentage points by which the success rate may fall.
 const TOLERANCE_PERCENT: f64 = 1.0;

@@ -4,14 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-
-use super::incident::Incident;
-use crate::environment::store::{FaultRule, RequestScope, StorageFault};
-use crate::host::parse_address;
+use crate::faults::incident::Incident;
 use crate::recovery::{CONVERGENCE_TIMEOUT, wait_for_convergence};
 use crate::violation::{Check, ViolationKind};
 use crate::world::World;
+use crate::world::host::parse_address;
 
 /// Covers an eviction and a takeover.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(13);
@@ -44,39 +41,5 @@ pub(crate) async fn check_stability(world: &Arc<World>) -> Check {
             ViolationKind::UnjustifiedEviction.fail(format!("{fault} evicted {}", member.name))
         }
         None => Ok(()),
-    }
-}
-
-impl Incident<'_> {
-    /// Blocks the node's links, and briefly all others when it has been evicted and requests a
-    /// takeover.
-    async fn isolate_during_short_partition(self) {
-        let World { network, executor, random, map_changed, .. } = &**self.world;
-        let block_all_links = async {
-            for _ in 0..2 {
-                executor.run_with_timeout(self.duration / 3, map_changed.notified()).await;
-            }
-            let links = self.list_links(|_| true);
-            network.block_links(&links);
-            executor.sleep_for(random.sample_duration(500.0..=2500.0)).await;
-            network.repair_links(&links);
-        };
-        futures::join!(self.block_links(self.list_node_links()), block_all_links);
-    }
-
-    /// Spares two nodes, whose reports would suffice for an eviction.
-    async fn fail_map_reads(self) {
-        use StorageFault::{LoseRequest, LoseResponse, Throttle};
-        let fault = self.world.random.choose_item(&[LoseRequest, LoseResponse, Throttle]);
-        let create_rule = |node_index| FaultRule {
-            node_index,
-            class: RequestScope::Map,
-            fault,
-            probability: 1.0,
-        };
-        join_all(
-            (2..self.world.hosts.len()).map(|index| self.apply_rule(create_rule(Some(index)))),
-        )
-        .await;
     }
 }

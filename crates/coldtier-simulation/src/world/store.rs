@@ -9,7 +9,7 @@ use coldtier_storage::{Backend, BackendError, RequestClass};
 use futures::future::pending;
 use tokio::sync::oneshot;
 
-use super::disk::flip_bit;
+use crate::environment::disk::flip_bit;
 use crate::world::World;
 
 type Outcome = Result<Response, BackendError>;

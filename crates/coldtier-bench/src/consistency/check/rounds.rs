@@ -1,11 +1,11 @@
-//! Checks the [rounds](crate::promises::lifecycle) of one group of namespaces.
+//! Checks the [rounds](crate::consistency::lifecycle) of one group of namespaces.
 
 use std::collections::BTreeMap;
 
 use super::linearization::{State, Step, find_linearization, list_steps};
 use super::{Promise, Report};
-use crate::promises::lifecycle::model::{Operation, Reply};
-use crate::promises::lifecycle::{Call, RoundEntry};
+use crate::consistency::lifecycle::model::{Operation, Reply};
+use crate::consistency::lifecycle::{Call, RoundEntry};
 
 /// Stops at the first round without an order, because the state after it is undefined.
 pub(super) fn check_rounds(group_index: usize, rounds: &[&RoundEntry]) -> Report {

@@ -20,8 +20,8 @@ use tokio::sync::{Notify, oneshot};
 use tower::ServiceExt;
 
 use crate::checker::AttemptId;
-use crate::host::{RunningNode, parse_address};
 use crate::world::World;
+use crate::world::host::{RunningNode, parse_address};
 
 /// Carries the [`AttemptId`] of a write. Nodes pass it on with a forwarded request.
 pub(crate) const ATTEMPT_HEADER: &str = "x-request-id";

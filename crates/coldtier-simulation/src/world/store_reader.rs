@@ -14,11 +14,11 @@ use futures::future::pending;
 use http::{Request, Response};
 
 use crate::environment::executor::Executor;
-use crate::environment::network::call_router;
 use crate::environment::platform::{SimulatedPlatform, Timing};
 use crate::model::{Contents, Query, Read, Reply};
 use crate::random::Random;
 use crate::violation::{Check, ViolationKind};
+use crate::world::network::call_router;
 
 /// A node on an executor of its own. It never sees the map, so it reads the head for every query.
 pub(crate) struct StoreReader {

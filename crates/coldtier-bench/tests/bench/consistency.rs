@@ -1,11 +1,11 @@
 //! The history checker accepts a correct record, and rejects each way of falsifying it.
 
+use coldtier_bench::consistency::check::{Promise, check_record};
+use coldtier_bench::consistency::failover::{Failover, measure_failovers};
+use coldtier_bench::consistency::operations::{generate_log_row, generate_query, generate_write};
+use coldtier_bench::consistency::record::*;
 use coldtier_bench::model::{Filter, Query, Ranking};
 use coldtier_bench::oracle::Oracle;
-use coldtier_bench::promises::check::{Promise, check_record};
-use coldtier_bench::promises::failover::{Failover, measure_failovers};
-use coldtier_bench::promises::operations::{generate_log_row, generate_query, generate_write};
-use coldtier_bench::promises::record::*;
 use coldtier_bench::summary::Latency;
 
 const ALL_ROWS: usize = 1000;

@@ -1,5 +1,10 @@
 //! The shared state of one run.
 
+pub(crate) mod host;
+pub(crate) mod network;
+pub(crate) mod store;
+mod store_reader;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,15 +24,15 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::store_reader::StoreReader;
 use crate::checker::Checker;
 use crate::environment::executor::{Executor, Process};
-use crate::environment::network::Network;
-use crate::environment::store::FaultRule;
-use crate::host::{Host, parse_address};
 use crate::random::Random;
 use crate::scenario::Scenario;
-use crate::store_reader::StoreReader;
 use crate::violation::{Check, Violation, ViolationKind};
+use crate::world::host::{Host, parse_address};
+use crate::world::network::Network;
+use crate::world::store::FaultRule;
 
 pub(crate) struct World {
     pub(crate) random: Random,

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::promises::record::Failure;
+use crate::consistency::record::Failure;
 
 const EXAMPLE_COUNT_MAX: usize = 5;
 const PRINTED_FAILURE_COUNT: usize = 15;

@@ -1,7 +1,7 @@
 //! Checks the version and the time of each response, which needs no order of the writes.
 
 use super::{NamespaceRecord, Promise, Report};
-use crate::promises::record::{Consistency, Entry, FaultEntry, FaultKind, Micros, SECOND};
+use crate::consistency::record::{Consistency, Entry, FaultEntry, FaultKind, Micros, SECOND};
 
 /// A lease of 2 s on a clock that may run 10% slow.
 const LEASE_DURATION_MAX: Micros = 2 * SECOND + SECOND / 5;

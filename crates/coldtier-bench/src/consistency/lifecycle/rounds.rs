@@ -12,8 +12,8 @@ use super::model::{ATTRIBUTE_COUNT, Operation, Reply};
 use super::wire::{ROW_COUNT, decode_response, decode_version, encode_pinned_scan, encode_request};
 use super::{Call, Response, RoundEntry};
 use crate::client::RequestError;
-use crate::promises::record::Entry;
-use crate::promises::recorder::{
+use crate::consistency::record::Entry;
+use crate::consistency::recorder::{
     QUERY_TIMEOUT, RECOVERY_TIMEOUT, RETRY_INTERVAL, Recorder, WRITE_TIMEOUTS,
 };
 use crate::random::Random;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{NamespaceRecord, Promise, Report};
-use crate::promises::record::WriteEntry;
+use crate::consistency::record::WriteEntry;
 
 /// Returns the applied writes in order, or `None` if no order can explain the queries.
 pub(super) fn check_writes<'a>(
