@@ -4,27 +4,25 @@
 //! Every change is a compare-and-swap of the head (`commit`), so no clock or routing decision can
 //! lose a write. Leases only decide when a cached head may answer a query (`freshness`).
 
+mod build;
+mod catalog;
 mod commit;
 mod compaction;
 mod config;
 mod engine;
 mod error;
-mod fencing;
-mod freshness;
+mod gc;
 mod head;
 mod lifecycle;
-mod listing;
-mod lost_head;
 mod maintenance;
-mod markers;
-mod metadata;
 mod name;
 mod namespace;
+mod ordering;
 mod ownership;
 mod query;
-mod registry;
 mod replication;
-mod segment_writer;
+mod retention;
+mod snapshot;
 mod types;
 mod write;
 

@@ -9,7 +9,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
 
-pub use crate::commit::order::{OrderRegistration, WriteOrigin, WritePosition};
+pub use crate::ordering::{OrderRegistration, WriteOrigin, WritePosition};
 use crate::{NamespaceName, WriteGuard};
 
 /// The longest time by which an eventual query lags.

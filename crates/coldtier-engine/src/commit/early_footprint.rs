@@ -8,8 +8,8 @@ use coldtier_index::model::bind::bind_write;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestClass;
 
-use super::Footprint;
 use crate::engine::create_context;
+use crate::ordering::Footprint;
 use crate::{Engine, NamespaceName, Result, WriteOptions};
 
 impl Engine {

@@ -9,12 +9,12 @@ use futures::future::join_all;
 
 use super::swap::SwapResult;
 use super::{
-    Claimant, CommitError, CommitResult, CommitScope, Committed, Mutation, PendingCommit,
-    WritePosition, WriteStage, receipt,
+    Claimant, CommitError, CommitResult, CommitScope, Committed, Mutation, PendingCommit, receipt,
 };
 use crate::engine::create_context;
 use crate::head::{Contents, Head, StoredHead};
 use crate::namespace::Namespace;
+use crate::ordering::{WritePosition, WriteStage};
 use crate::{Engine, EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.

@@ -2,12 +2,10 @@
 //! while a swap is in flight share the next one.
 
 mod early_footprint;
-mod footprint;
 mod group;
 mod head_memory;
-pub(crate) mod order;
 mod queue;
-mod receipt;
+pub(crate) mod receipt;
 mod swap;
 
 use std::sync::{Arc, OnceLock};
@@ -18,13 +16,11 @@ use coldtier_runtime::{Instant, Ticket};
 use coldtier_storage::RequestContext;
 use tokio::sync::oneshot;
 
-pub(crate) use self::footprint::Footprint;
-pub(crate) use self::order::WriteOrder;
-use self::order::{WritePosition, WriteStage};
 pub(crate) use self::queue::CommitQueue;
 pub(crate) use self::receipt::get_history_expiry_ms;
 use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
+use crate::ordering::{Footprint, WritePosition, WriteStage};
 use crate::{
     Engine, EngineError, NamespaceName, OwnershipError, Result, WriteOptions, WriteOutcome,
 };

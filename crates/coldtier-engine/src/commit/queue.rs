@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
+use super::PendingCommit;
 use super::head_memory::HeadMemory;
-use super::{PendingCommit, WritePosition, WriteStage};
+use crate::ordering::{WritePosition, WriteStage};
 use crate::{EngineError, NamespaceName};
 
 /// Bounds the segments that one swap merges into the tail.

@@ -208,7 +208,7 @@ impl Engine {
 }
 
 /// Returns an upper bound on the time of the latest write of a tombstone with `log`.
-pub(super) fn get_latest_write_time_ms(log: &Log, now_ms: i64) -> i64 {
+pub(crate) fn get_latest_write_time_ms(log: &Log, now_ms: i64) -> i64 {
     let time_ms = find_latest_receipt_time_ms(log);
     // Those times trail the wall clock of an owner that has corrected it.
     let time_ms = time_ms.and(time_ms.max(find_deletion_time_ms(log)));
@@ -216,7 +216,7 @@ pub(super) fn get_latest_write_time_ms(log: &Log, now_ms: i64) -> i64 {
 }
 
 /// Returns the latest time of a receipt or a fingerprint in `log`.
-pub(super) fn find_latest_receipt_time_ms(log: &Log) -> Option<i64> {
+pub(crate) fn find_latest_receipt_time_ms(log: &Log) -> Option<i64> {
     let history_time_ms = log.request_history.as_ref().and_then(RequestHistory::get_latest_time_ms);
     log.list_receipts().map(get_time_ms).max().max(history_time_ms)
 }

@@ -1,10 +1,8 @@
 //! Compaction. A commit keeps the tail small and bounds the number of segment objects; background
 //! tasks flush the tail and merge objects by size tier.
 
-pub(crate) mod activity;
-mod compactor;
-mod merge;
-pub(crate) mod policy;
+pub(crate) mod admission;
+pub(crate) mod trim;
 mod upgrade;
 
 use std::collections::BTreeSet;
@@ -18,9 +16,10 @@ use coldtier_storage::{BackendError, RequestClass, StorageError};
 use futures::future::join;
 use tokio::sync::oneshot;
 
-pub(crate) use self::compactor::Compactor;
-use self::merge::Merge;
-use self::policy::{WriteKind, count_live_bytes};
+pub(crate) use self::admission::Compactor;
+use crate::build::merge::Merge;
+use crate::build::policy;
+use crate::build::policy::{WriteKind, count_live_bytes};
 use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite};
 use crate::engine::create_context;
 use crate::head::{Head, HeadSegment, ObjectName};
@@ -310,7 +309,7 @@ impl Compaction {
             policy::select_active_inputs(contents, &other_ids, write_kind, &self.engine.config);
         let input_ids = BTreeSet::from_iter(inputs.iter().map(|input| input.id));
         if input_ids.is_superset(&own_ids)
-            && compactor::fits_permit(count_live_bytes(&self.inputs), count_live_bytes(&inputs))
+            && admission::fits_permit(count_live_bytes(&self.inputs), count_live_bytes(&inputs))
         {
             compacting_ids.extend(input_ids);
             self.inputs = inputs.into_iter().cloned().collect();

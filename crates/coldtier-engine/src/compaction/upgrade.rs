@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use coldtier_index::segment::FormatVersion;
 
-use super::policy::count_live_bytes;
 use crate::Engine;
+use crate::build::policy::count_live_bytes;
 use crate::head::{Contents, HeadSegment};
 use crate::namespace::Namespace;
 

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{BranchPath, Contents, Head, HeadSegment, Log, ObjectName, RequestHistory};
 use crate::NamespaceName;
-use crate::maintenance::index_loss::IndexRecord;
+use crate::retention::index_loss::IndexRecord;
 
 pub(super) const MAGIC: &[u8] = b"CTHD";
 

@@ -19,8 +19,8 @@ pub(crate) use contents::{BranchPath, Contents, HeadSegment};
 pub(crate) use request_history::RequestHistory;
 pub use summary::HeadSummary;
 
-use crate::maintenance::index_loss::IndexRecord;
-use crate::query::executor::SegmentObjects;
+use crate::retention::index_loss::IndexRecord;
+use crate::snapshot::executor::SegmentObjects;
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
 /// The state of a namespace. The default value stands for an absent head object.

@@ -13,8 +13,8 @@ use super::clone::{PreparedClone, replace_segments};
 use crate::commit::CommitResult;
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, ObjectName, StoredHead};
-use crate::maintenance::branch_references::BranchReference;
 use crate::namespace::Namespace;
+use crate::retention::branch_references::BranchReference;
 use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
 
 /// Bounds the head. A segment with a longer path keeps every reference that it may have passed.

@@ -11,11 +11,12 @@ use tokio::sync::oneshot;
 
 use super::check_writable;
 use crate::commit::{
-    CommitError, CommitResult, CommitScope, Footprint, Mutation, PreparedMutation, check_generation,
+    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
 };
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment};
-use crate::maintenance::branch_references::BranchReference;
+use crate::ordering::Footprint;
+use crate::retention::branch_references::BranchReference;
 use crate::{
     CloneMode, Engine, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
     WriteOptions, WriteOutcome,

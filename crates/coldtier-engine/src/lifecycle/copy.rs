@@ -11,10 +11,11 @@ use futures::future::{FutureExt, join, join_all, try_join};
 use parking_lot::Mutex;
 
 use super::clone::{PreparedClone, check_empty, replace_segments};
-use crate::commit::{CommitError, CommitResult, Footprint};
+use crate::commit::{CommitError, CommitResult};
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
+use crate::ordering::Footprint;
 use crate::{Engine, NamespaceName, Result, WriteGuard, WriteOptions, WriteOutcome, WritePosition};
 
 const SHORT_COPY_DURATION_MAX: Duration = Duration::from_secs(1);

@@ -7,10 +7,10 @@ use coldtier_storage::{BackendError, ETag, GetOutcome, RequestContext, StorageEr
 use futures::future::try_join;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::gc::sweep::parse_segment_names;
 use crate::head::{Head, MisplacedHead, ObjectName, StoredHead};
-use crate::maintenance::branch_references::is_damaged_head;
-use crate::maintenance::sweep::parse_segment_names;
 use crate::namespace::Namespace;
+use crate::retention::branch_references::is_damaged_head;
 use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);

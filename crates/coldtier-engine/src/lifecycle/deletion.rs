@@ -13,8 +13,8 @@ use super::check_writable;
 use crate::commit::{CommitResult, CommitScope, Mutation, PreparedMutation};
 use crate::engine::create_context;
 use crate::head::{Head, ObjectName};
-use crate::maintenance::branch_references::is_damaged_head;
 use crate::namespace::Namespace;
+use crate::retention::branch_references::is_damaged_head;
 use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
 
 /// The retries of a marker's deletion last about until the garbage collection, which continues them.

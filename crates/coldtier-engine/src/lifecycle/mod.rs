@@ -6,7 +6,6 @@ mod copy;
 pub(crate) mod copy_queue;
 mod damaged_head;
 mod deletion;
-mod source_retention;
 
 use std::sync::Arc;
 

@@ -8,7 +8,7 @@ use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
 use crate::head::StoredHead;
-use crate::query::executor::count_distinct_bytes;
+use crate::snapshot::executor::count_distinct_bytes;
 use crate::{Engine, NamespaceName, Result};
 
 impl Engine {

@@ -1,10 +1,9 @@
 //! The query path: load a head, then run the query's plan on its snapshot.
 
 pub(crate) mod cost;
-pub(crate) mod executor;
 mod explain;
+pub(crate) mod metadata;
 mod recall;
-pub(crate) mod snapshot_pins;
 
 use std::sync::Arc;
 

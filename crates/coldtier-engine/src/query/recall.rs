@@ -16,7 +16,7 @@ use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
 
 use crate::head::StoredHead;
-use crate::write::rows::{split_rows, visit_documents};
+use crate::snapshot::rows::{split_rows, visit_documents};
 use crate::{Engine, NamespaceName, RecallRequest, RecallSample, Result};
 
 /// The memory of the concurrent comparisons of one request.

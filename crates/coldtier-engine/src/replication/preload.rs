@@ -5,7 +5,7 @@ use std::time::Duration;
 use coldtier_storage::{CachedObject, RequestClass};
 use serde::{Deserialize, Serialize};
 
-use crate::compaction::policy;
+use crate::build::policy;
 use crate::engine::create_context;
 use crate::head::HeadSegment;
 use crate::{Engine, NamespaceName, Result};

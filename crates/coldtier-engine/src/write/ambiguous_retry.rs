@@ -9,10 +9,10 @@ use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
 
 use super::resolve::Resolution;
-use super::rows::{count_rows, locate_ids, split_rows, visit_documents};
 use super::{PreparedWrite, create_snapshot};
 use crate::commit::CommitScope;
 use crate::head::{Head, HeadSegment};
+use crate::snapshot::rows::{count_rows, locate_ids, split_rows, visit_documents};
 use crate::{EngineError, Result};
 
 /// The stored bytes of the upserts that one plan compares.

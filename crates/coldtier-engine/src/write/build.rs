@@ -5,8 +5,8 @@ use coldtier_index::segment::SegmentBuilder;
 use coldtier_runtime::{BlockingClass, Ticket};
 use coldtier_storage::RequestContext;
 
+use crate::build::segment_writer::{MEMORY_OUTPUT_BYTES_MAX, NewSegment};
 use crate::namespace::Namespace;
-use crate::segment_writer::{MEMORY_OUTPUT_BYTES_MAX, NewSegment};
 use crate::{Engine, Result};
 
 /// No larger build would end within a write's deadline.

@@ -6,7 +6,6 @@ mod build;
 mod prebuild;
 mod resolve;
 mod rewrite;
-pub(crate) mod rows;
 mod serial;
 mod staging;
 mod widen;
@@ -30,16 +29,17 @@ use self::prebuild::PrebuildState;
 pub(crate) use self::resolve::unchanged_rows::UnchangedRowCache;
 use self::resolve::{Resolution, RowOperations};
 use self::serial::SerialWrite;
+use crate::build::policy::WriteKind;
+use crate::build::segment_writer::{NewSegment, SegmentOutput};
 use crate::commit::{
-    CommitError, CommitResult, CommitScope, Footprint, Mutation, PreparedMutation, check_generation,
+    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
 };
-use crate::compaction::activity::ActiveWrite;
-use crate::compaction::policy::WriteKind;
 use crate::engine::create_context;
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::lifecycle::check_writable;
 use crate::namespace::Namespace;
-use crate::segment_writer::{NewSegment, SegmentOutput};
+use crate::namespace::activity::ActiveWrite;
+use crate::ordering::Footprint;
 use crate::{
     Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome,
     WritePosition,

@@ -16,12 +16,12 @@ use super::PreparedWrite;
 use super::build::reserve_memory;
 use super::resolve::{RowEffect, RowOperations, Targets, stage_batches};
 use super::rewrite::run_with_scratch_fallback;
-use super::rows::{RowAddress, list_addresses};
 use super::staging::PatchStaging;
 use crate::commit::{CommitError, CommitResult, CommitScope};
 use crate::engine::create_context;
 use crate::head::HeadSegment;
 use crate::namespace::Namespace;
+use crate::snapshot::rows::{RowAddress, list_addresses};
 use crate::{Engine, EngineError, Result, WriteOptions};
 
 /// The most stored bytes that a commit patches itself. Compression may hide eight times as many. The

@@ -19,13 +19,13 @@ use roaring::RoaringBitmap;
 
 use self::unchanged_rows::{ChangeSearch, MATCH_BYTES_MAX};
 use super::prebuild::PrebuiltView;
-use super::rows::{
-    RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids, read_ids,
-    split_rows, visit_documents,
-};
 use super::staging::PatchStaging;
 use crate::WriteOutcome;
 use crate::query::cost::is_filter_expensive;
+use crate::snapshot::rows::{
+    RowAddress, RowSet, count_rows, find_rows, limit_rows, list_addresses, locate_ids, read_ids,
+    split_rows, visit_documents,
+};
 
 const DELETE_BY_FILTER_ROW_COUNT_MAX: u64 = 5_000_000;
 pub(super) const PATCH_BY_FILTER_ROW_COUNT_MAX: u64 = 50_000;

@@ -11,12 +11,12 @@ use coldtier_runtime::{BlockingClass, Instant};
 use super::build::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};
 use super::resolve::unchanged_rows::ChangeSearch;
 use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
-use super::rows::{count_rows, read_ids};
 use super::staging::PatchStaging;
 use super::{PreparedWrite, create_snapshot};
+use crate::build::policy::WriteKind;
 use crate::commit::{CommitResult, CommitScope};
-use crate::compaction::policy::WriteKind;
 use crate::head::HeadSegment;
+use crate::snapshot::rows::{count_rows, read_ids};
 use crate::{EngineError, Result};
 
 /// A partial patch stops at this cost, which is that of 50,000 rows with 768 dimensions and 1 KB of

@@ -9,7 +9,7 @@ use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 
 use super::resolve::RowOperations;
-use super::rows::find_rows;
+use crate::snapshot::rows::find_rows;
 
 /// Every integer up to this magnitude has an exact `f64`.
 const EXACT_FLOAT_MAX: i64 = 1 << f64::MANTISSA_DIGITS;

@@ -16,7 +16,7 @@ use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::apply_patch;
-use crate::write::rows::{RowSet, count_rows, split_rows, truncate_rows, visit_documents};
+use crate::snapshot::rows::{RowSet, count_rows, split_rows, truncate_rows, visit_documents};
 use crate::{Engine, NamespaceName};
 
 /// Above this many stored bytes, the unchanged matches could also use up the time of a patch.

@@ -1,0 +1,111 @@
+//! Deletes the objects of work that will not commit, and lets a purge wait for the end of that work.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::RequestClass;
+use parking_lot::Mutex;
+
+use crate::engine::create_context;
+use crate::maintenance::MaintenanceTimers;
+use crate::namespace::Namespace;
+use crate::{Engine, NamespaceName, OwnershipError, Result};
+
+const DELETION_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The running cleanups. Each lasts until every clone of its token has been dropped.
+#[derive(Default)]
+pub(crate) struct Cleanups(Mutex<Vec<(NamespaceName, Weak<()>)>>);
+
+impl Cleanups {
+    pub(crate) fn register_token(&self, name: &NamespaceName, token: &Arc<()>) {
+        let mut tokens = self.0.lock();
+        tokens.retain(|(_, token)| token.strong_count() > 0);
+        tokens.push((name.clone(), Arc::downgrade(token)));
+    }
+
+    /// Waits for those of namespace `name` that are running now.
+    async fn wait_for_tokens(&self, name: &NamespaceName, runtime: &Runtime) {
+        let tokens = self.0.lock().clone();
+        for (_, token) in tokens.iter().filter(|(other, _)| other == name) {
+            while token.strong_count() > 0 {
+                runtime.sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+}
+
+impl Engine {
+    /// Deletes the objects `keys` of namespace `name` after `delay`. No head may ever reference
+    /// them. What this misses is left to the sweep.
+    pub(crate) fn start_cleanup(
+        &self,
+        name: &NamespaceName,
+        keys: Vec<String>,
+        delay: Duration,
+        token: Arc<()>,
+    ) {
+        self.maintenance_timers.cleanups.register_token(name, &token);
+        keys.iter().for_each(|key| self.block_cache.remove(key));
+        let (storage, runtime, name) = (self.storage.clone(), self.runtime.clone(), name.clone());
+        self.runtime.spawn(async move {
+            let _token = token;
+            if !delay.is_zero() {
+                runtime.sleep(delay).await;
+            }
+            let deadline = runtime.now() + DELETION_TIMEOUT;
+            let context = create_context(&name, RequestClass::Bulk, deadline);
+            let deletions = keys.iter().map(|key| storage.delete(key, &context));
+            if let Err(error) = futures::future::try_join_all(deletions).await {
+                tracing::debug!(namespace = %name, %error, "cannot discard an unused segment");
+            }
+        });
+    }
+
+    /// Waits until the large patches of namespace `name` that are running have committed or failed.
+    /// Their segments may have rows that were deleted during the build.
+    pub(crate) async fn wait_for_prebuilds(
+        &self,
+        name: &NamespaceName,
+        deadline: Instant,
+    ) -> Result<()> {
+        let wait = self.maintenance_timers.prebuilds.wait_for_tokens(name, &self.runtime);
+        let message = "a large patch of the namespace has not ended; repeat the purge";
+        let result = self.runtime.run_until(deadline, wait).await;
+        result.map_err(|_| OwnershipError::Unavailable(message.into()).into())
+    }
+
+    /// Waits until the merges and patches of `namespace` that cannot commit have ended, and then for the
+    /// running cleanups. Afterwards this node stores no more rows of a segment that was replaced earlier.
+    pub(crate) async fn wait_for_cleanups(
+        &self,
+        namespace: &Namespace,
+        deadline: Instant,
+    ) -> Result<()> {
+        let wait = async {
+            let input_ids = namespace.compacting_ids.lock().clone();
+            while (input_ids.iter()).any(|id| {
+                let is_compacting = namespace.compacting_ids.lock().contains(id);
+                is_compacting && !self.may_replace_segment(namespace, *id)
+            }) {
+                self.runtime.sleep(POLL_INTERVAL).await;
+            }
+            let MaintenanceTimers { prebuilds, cleanups, .. } = &self.maintenance_timers;
+            if self.ownership.get_activation_time(namespace.slot).is_none() {
+                prebuilds.wait_for_tokens(&namespace.name, &self.runtime).await;
+            }
+            cleanups.wait_for_tokens(&namespace.name, &self.runtime).await;
+        };
+        let message = "a cancelled compaction of the namespace has not ended; repeat the purge";
+        let result = self.runtime.run_until(deadline, wait).await;
+        result.map_err(|_| OwnershipError::Unavailable(message.into()).into())
+    }
+
+    fn may_replace_segment(&self, namespace: &Namespace, id: u128) -> bool {
+        let stored = namespace.get_cached_head().stored;
+        self.ownership.get_activation_time(namespace.slot).is_some()
+            && stored.head.get_segments().iter().any(|segment| segment.id == id)
+    }
+}

@@ -1,0 +1,365 @@
+//! Stores, confirms and deletes the listing markers of a name.
+//!
+//! A marker is stored *pending* before the swap that creates its incarnation, which may never
+//! happen, and is *confirmed* afterwards. The confirmation is a swap of the marker, so a request
+//! that the store applies after a deletion can restore only a pending one. A creation that replaces
+//! a tombstone makes its marker *provisional* during its swap, which saves a round trip.
+//!
+//! Before format version 3, a marker is in the bucket of its shard, which may be *foreign* to its
+//! head. Since then it is in the head's bucket, and no request depends on a foreign one for long.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_index::segment::FormatVersion;
+use coldtier_storage::{
+    BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
+};
+use futures::future::{OptionFuture, join};
+
+use super::lost_head::HeadEvidence;
+use crate::gc::sweep::LIST_PAGE_SIZE;
+use crate::head::Head;
+use crate::namespace::Namespace;
+use crate::{Engine, EngineError, NamespaceName, Result};
+
+const CONFIRMED_BODY: Bytes = Bytes::from_static(b"1");
+const HEADLESS_BODY: Bytes = Bytes::from_static(b"00");
+const CONFIRMATION_INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+
+/// The time after which a request continues without an answer from a foreign bucket.
+const FOREIGN_BUCKET_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the length of a marker says about its incarnation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MarkerState {
+    /// Releases 0.1 and 0.2 store the marker empty, and leave it so after the commit.
+    Empty,
+    Confirmed,
+    Pending,
+    /// A head exists, but the incarnation may not be committed.
+    Provisional,
+    /// An empty marker that a sweep has kept for its segments, although it found no head.
+    Headless,
+}
+
+impl MarkerState {
+    pub(crate) fn from_length(length: u64) -> Self {
+        match length {
+            0 => Self::Empty,
+            1 => Self::Confirmed,
+            2 => Self::Headless,
+            16 => Self::Provisional,
+            _ => Self::Pending,
+        }
+    }
+}
+
+/// A listed marker.
+#[derive(Clone, Copy)]
+pub(crate) struct Marker {
+    pub(crate) incarnation: u64,
+    pub(crate) state: MarkerState,
+    pub(crate) modified_at_ms: Option<i64>,
+}
+
+/// The prefixes of the markers of one name.
+pub(crate) struct MarkerPrefixes {
+    /// In the bucket of the head.
+    pub(crate) home: String,
+    /// That of format versions 1 and 2, if it is in another bucket.
+    pub(crate) foreign: Option<String>,
+}
+
+/// What this node knows of the marker of a namespace.
+#[derive(Default)]
+pub(crate) struct MarkerProgress {
+    /// The key and ETag of the latest marker that this node has stored.
+    pending: Option<(String, ETag)>,
+    /// The incarnation whose marker this node has confirmed, or is confirming.
+    checked_incarnation: Option<u64>,
+}
+
+impl Engine {
+    pub(crate) fn get_marker_prefixes(&self, name: &NamespaceName) -> MarkerPrefixes {
+        let shard_prefix = keys::get_marker_key(name.as_str(), "");
+        let bucket_index = self.storage.select_bucket(&keys::get_head_key(name.as_str()));
+        if self.storage.select_bucket(&shard_prefix) == bucket_index {
+            return MarkerPrefixes { home: shard_prefix, foreign: None };
+        }
+        let bucket_count = self.storage.count_buckets();
+        let home = keys::get_home_marker_key(name.as_str(), bucket_index, bucket_count, "");
+        MarkerPrefixes { home, foreign: Some(shard_prefix) }
+    }
+
+    /// Returns `context` with the deadline of an optional request to a foreign bucket.
+    pub(crate) fn limit_foreign_wait(&self, context: &RequestContext) -> RequestContext {
+        let deadline = context.deadline.min(self.runtime.now() + FOREIGN_BUCKET_TIMEOUT);
+        RequestContext { deadline, ..context.clone() }
+    }
+
+    /// Stores the listing marker that a mutation needs before it may create the namespace.
+    pub(crate) async fn store_marker(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        context: &RequestContext,
+    ) -> Result<()> {
+        if head.contents.is_some() {
+            return Ok(());
+        }
+        let key = self.select_marker_key(name, head.log.incarnation);
+        // A concurrent first write may have confirmed the marker.
+        let put = self.storage.put_if_absent(&key, || self.create_pending_body(), context);
+        if let Some(etag) = put.await? {
+            self.registry.open_namespace(name).marker_progress.lock().pending = Some((key, etag));
+        }
+        Ok(())
+    }
+
+    /// Returns the key of a new marker.
+    fn select_marker_key(&self, name: &NamespaceName, incarnation: u64) -> String {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let foreign = foreign.filter(|_| self.ownership.get_write_version() < FormatVersion::V3);
+        format!("{}{incarnation}", foreign.unwrap_or(home))
+    }
+
+    /// Stores the marker of `incarnation` again, if that is live and the store has lost it.
+    pub(crate) async fn restore_marker(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let contains_marker = |prefix: String, context: RequestContext| async move {
+            let outcome = self.storage.get(&format!("{prefix}{incarnation}"), None, &context).await;
+            outcome.map(|outcome| outcome != GetOutcome::NotFound)
+        };
+        if contains_marker(home, context.clone()).await? {
+            return Ok(());
+        }
+        if let Some(prefix) = foreign
+            && contains_marker(prefix, self.limit_foreign_wait(context)).await?
+        {
+            return Ok(());
+        }
+        let is_live = || async move {
+            Ok(self.read_uncached_head(name, context).await?.head.is_live(incarnation))
+        };
+        if !is_live().await? {
+            return Ok(());
+        }
+        let key = self.select_marker_key(name, incarnation);
+        tracing::warn!(key, "the store has lost a listing marker, which is stored again");
+        self.storage.put_if_absent(&key, || self.create_pending_body(), context).await?;
+        self.confirm_marker(name, incarnation, None, is_live, context).await
+    }
+
+    /// Makes the first marker of `name`, which has no head, headless if its write may have failed.
+    /// Its age then no longer counts as evidence of a head.
+    pub(crate) async fn store_headless_marker(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let is_ambiguous = || async move {
+            let evidence = self.read_head_evidence(name, context).await?;
+            Ok(matches!(evidence, HeadEvidence::Ambiguous { .. }))
+        };
+        self.swap_marker(name, 0, None, HEADLESS_BODY, is_ambiguous, context).await.map(drop)
+    }
+
+    /// Returns random bytes, so that no two pending markers have the same ETag.
+    pub(crate) fn create_pending_body(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.runtime.generate_u64().to_le_bytes())
+    }
+
+    /// Records in the first marker that the head of `namespace` exists. It may be a tombstone.
+    /// Returns false if that marker is not the one that this node has stored, since a damaged read
+    /// could hide its confirmation.
+    pub(crate) async fn store_provisional_marker(
+        &self,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> Result<bool> {
+        let pending = namespace.marker_progress.lock().pending.take();
+        let body = Bytes::copy_from_slice(&self.runtime.generate_u128().to_le_bytes());
+        let swap = self.swap_marker(&namespace.name, 0, pending, body, async || Ok(false), context);
+        let stored = swap.await.map_err(|error| EngineError::UnknownOutcome(error.to_string()))?;
+        let is_stored = stored.is_some();
+        namespace.marker_progress.lock().pending = stored;
+        Ok(is_stored)
+    }
+
+    /// Confirms the first marker after the commit that has created `namespace`.
+    pub(crate) async fn confirm_new_marker(
+        &self,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let etag = namespace.marker_progress.lock().pending.take();
+        let result =
+            self.confirm_marker(&namespace.name, 0, etag, async || Ok(true), context).await;
+        result.map_err(|error| EngineError::UnknownOutcome(error.to_string()))?;
+        namespace.marker_progress.lock().checked_incarnation = Some(0);
+        Ok(())
+    }
+
+    /// Confirms the marker of the live `incarnation`, once and in the background.
+    pub(crate) fn start_marker_check(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        incarnation: u64,
+    ) {
+        let mut progress = namespace.marker_progress.lock();
+        if progress.checked_incarnation.replace(incarnation) == Some(incarnation) {
+            return;
+        }
+        let (engine, namespace, etag) = (self.clone(), namespace.clone(), progress.pending.take());
+        self.runtime.spawn(async move {
+            let is_live = || {
+                std::future::ready(Ok(namespace.get_cached_head().stored.head.is_live(incarnation)))
+            };
+            let (name, context) = (&namespace.name, engine.create_sweep_context());
+            if let Err(error) =
+                engine.confirm_marker(name, incarnation, etag, is_live, &context).await
+            {
+                tracing::debug!(namespace = %name, %error, "cannot confirm the marker");
+                namespace.marker_progress.lock().checked_incarnation = None;
+            }
+        });
+    }
+
+    /// Confirms the marker of `incarnation`, if it exists and `is_live` yields true after it was
+    /// read. `pending` is the key and ETag of a marker that was stored before the commit.
+    pub(crate) async fn confirm_marker<F: Future<Output = Result<bool>>>(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        pending: Option<(String, ETag)>,
+        is_live: impl Fn() -> F,
+        context: &RequestContext,
+    ) -> Result<()> {
+        self.swap_marker(name, incarnation, pending, CONFIRMED_BODY, is_live, context).await?;
+        Ok(())
+    }
+
+    /// Like [`Self::confirm_marker`], but stores `body`. Returns the key and ETag if it has done so.
+    async fn swap_marker<F: Future<Output = Result<bool>>>(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        mut pending: Option<(String, ETag)>,
+        body: Bytes,
+        is_live: impl Fn() -> F,
+        context: &RequestContext,
+    ) -> Result<Option<(String, ETag)>> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let home_key = format!("{home}{incarnation}");
+        let foreign_key = foreign.map(|prefix| format!("{prefix}{incarnation}"));
+        let marker_keys = Vec::from_iter([home_key].into_iter().chain(foreign_key.clone()));
+        pending.take_if(|(key, _)| !marker_keys.contains(key));
+        let mut backoff = CONFIRMATION_INITIAL_BACKOFF;
+        loop {
+            if pending.is_none() {
+                pending = self.find_unconfirmed_marker(&marker_keys, context).await?;
+                if pending.is_none() || !is_live().await? {
+                    return Ok(None);
+                }
+            }
+            let (key, etag) = pending.take().expect("a marker was found");
+            if Some(&key) == foreign_key.as_ref() {
+                // A missing head must be evident from its own bucket.
+                self.ensure_head_record(name, 0, context).await?;
+            }
+            match self.storage.swap(&key, body.clone(), Some(&etag), context).await {
+                SwapOutcome::Committed(etag) => return Ok(Some((key, etag))),
+                SwapOutcome::Rejected
+                | SwapOutcome::Unknown(_)
+                | SwapOutcome::NotApplied(StorageError::Unavailable {
+                    source: BackendError::Conflict,
+                    ..
+                }) => {}
+                SwapOutcome::NotApplied(error) => return Err(error.into()),
+            }
+            let retry_at = self.runtime.now() + self.runtime.add_jitter(backoff);
+            self.runtime.sleep_until(retry_at.min(context.deadline)).await;
+            backoff *= 2;
+        }
+    }
+
+    /// Returns the key and ETag of the first of `marker_keys` that exists, unless it is confirmed.
+    async fn find_unconfirmed_marker(
+        &self,
+        marker_keys: &[String],
+        context: &RequestContext,
+    ) -> Result<Option<(String, ETag)>> {
+        for key in marker_keys {
+            if let GetOutcome::Found { bytes, etag } = self.storage.get(key, None, context).await? {
+                return Ok((bytes != CONFIRMED_BODY).then(|| (key.clone(), etag)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the incarnation of each marker that [`Self::find_markers`] finds. A failed write
+    /// leaves its marker behind, and a delayed PUT can restore a collected one.
+    pub(crate) async fn list_markers(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<BTreeSet<u64>> {
+        let (markers, _) = self.find_markers(name, context).await?;
+        Ok(markers.iter().map(|marker| marker.incarnation).collect())
+    }
+
+    /// Returns the markers of `name`, and the prefix in a foreign bucket that has not answered.
+    pub(crate) async fn find_markers(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<(Vec<Marker>, Option<String>)> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        let foreign_context = self.limit_foreign_wait(context);
+        let list_foreign = foreign.as_ref().map(|p| self.list_marker_prefix(p, &foreign_context));
+        match join(self.list_marker_prefix(&home, context), OptionFuture::from(list_foreign)).await
+        {
+            (markers, Some(Ok(foreign_markers))) => {
+                Ok(([markers?, foreign_markers].concat(), None))
+            }
+            (markers, _) => Ok((markers?, foreign)),
+        }
+    }
+
+    pub(crate) async fn list_marker_prefix(
+        &self,
+        prefix: &str,
+        context: &RequestContext,
+    ) -> Result<Vec<Marker>> {
+        let entries = self.storage.list(prefix, None, LIST_PAGE_SIZE, context).await?;
+        Ok(Vec::from_iter(entries.iter().filter_map(|entry| {
+            let incarnation = keys::parse_marker_key(&entry.key)?.1.parse().ok()?;
+            let state = MarkerState::from_length(entry.length);
+            Some(Marker { incarnation, state, modified_at_ms: entry.modified_at_ms })
+        })))
+    }
+
+    /// Deletes the markers of past `incarnations`. Those in the head's bucket are last, since a
+    /// pending one there keeps the name unlisted.
+    pub(crate) async fn delete_markers(
+        &self,
+        name: &NamespaceName,
+        incarnations: &[u64],
+        context: &RequestContext,
+    ) -> Result<()> {
+        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
+        for prefix in foreign.into_iter().chain([home]) {
+            let keys = incarnations.iter().map(|incarnation| format!("{prefix}{incarnation}"));
+            self.delete_objects(keys.collect(), || context.clone()).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,273 @@
+//! The slow sweep, which finds what a failed node left behind: orphaned uploads, pending garbage
+//! and unfinished compaction. It also erases the rows that were deleted long ago.
+//!
+//! An orphan is deleted only after a swap has raised the head's upload generation above the
+//! orphan's. No later commit adds such an object, so a paused writer cannot publish a deleted one.
+//! The incarnation does the same for listing markers.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_index::plan::SegmentName;
+use coldtier_runtime::catch_panic;
+use coldtier_storage::{RequestClass, RequestContext, keys};
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+
+use super::garbage::{BranchUsage, CollectionLimits};
+use crate::build::policy;
+use crate::commit::{CommitResult, CommitScope, Mutation};
+use crate::head::{Head, ObjectName};
+use crate::retention::branch_references::BranchReference;
+use crate::retention::index_loss::IndexRecord;
+use crate::{Engine, NamespaceName, Result, WriteOutcome};
+
+pub(crate) const LIST_PAGE_SIZE: usize = 1000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The slots that are being swept.
+#[derive(Default)]
+pub(crate) struct RunningSweeps(Mutex<BTreeSet<u16>>);
+
+struct SweepGuard<'a>(&'a RunningSweeps, u16);
+
+impl RunningSweeps {
+    /// Returns `None` if `slot` is being swept.
+    fn register_sweep(&self, slot: u16) -> Option<SweepGuard<'_>> {
+        let is_new = self.0.lock().insert(slot);
+        is_new.then(|| SweepGuard(self, slot))
+    }
+}
+
+impl Drop for SweepGuard<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
+
+impl Engine {
+    /// Sweeps every namespace of `slot`, if this node owns it and is not sweeping it already.
+    /// Overlapping sweeps would repeat each other's deletions and starve compaction.
+    pub async fn sweep_slot(self: &Arc<Self>, slot: u16) -> Result<()> {
+        if self.ownership.get_activation_time(slot).is_none() {
+            return Ok(());
+        }
+        let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(()) };
+        let (prefix, mut listed_keys) = (keys::get_slot_prefix(slot), Vec::new());
+        let (mut has_striped_flag, mut permanent_keys) = (false, BTreeSet::new());
+        loop {
+            let context = self.create_sweep_context();
+            let start_after = listed_keys.last().map(String::as_str);
+            let page = self.storage.list(&prefix, start_after, LIST_PAGE_SIZE, &context).await?;
+            let is_last_page = page.len() < LIST_PAGE_SIZE;
+            listed_keys.extend(page.into_iter().map(|entry| entry.key));
+            has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));
+            permanent_keys
+                .extend(listed_keys.iter().filter(|key| keys::is_permanent_key(key)).cloned());
+            if is_last_page {
+                break;
+            }
+            // Each sweep of a source reads all its branches, so the last namespace waits for its other keys.
+            let last_name = listed_keys.last().and_then(|key| parse_namespace_name(key));
+            let is_earlier = |key: &String| parse_namespace_name(key) != last_name;
+            let key_count = listed_keys.iter().rposition(is_earlier).map_or(0, |index| index + 1);
+            self.sweep_namespaces(&listed_keys[..key_count], &permanent_keys).await;
+            listed_keys.drain(..key_count);
+        }
+        self.sweep_namespaces(&listed_keys, &permanent_keys).await;
+        if has_striped_flag {
+            let striped_keys =
+                self.storage.list_striped_keys(&prefix, &self.create_sweep_context()).await?;
+            self.sweep_namespaces(&Vec::from_iter(striped_keys), &BTreeSet::new()).await;
+        }
+        Ok(())
+    }
+
+    /// Also restores the references of each source whose branch index is in `permanent_keys`.
+    async fn sweep_namespaces(
+        self: &Arc<Self>,
+        listed_keys: &[String],
+        permanent_keys: &BTreeSet<String>,
+    ) {
+        for (name, listed_keys) in group_by_namespace(listed_keys) {
+            // The store may have lost the root, whose key is a prefix of those of the shards.
+            let root_key = keys::get_branch_index_key(name.as_str());
+            let next_key = permanent_keys.range(root_key.clone()..).next();
+            let has_index = next_key.is_some_and(|key| key.starts_with(&root_key));
+            let sweep = self.sweep_namespace(&name, listed_keys, has_index);
+            if let Ok(Err(error)) = catch_panic(sweep).await {
+                tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
+                if contains_reference(listed_keys)
+                    && let Err(error) = self.index_stored_references(&name).await
+                {
+                    tracing::warn!(namespace = %name, %error, "cannot index the branch references");
+                }
+            }
+            if has_index && let Err(error) = self.restore_references(&name, listed_keys).await {
+                tracing::warn!(namespace = %name, %error, "cannot restore the branch references");
+            }
+        }
+    }
+
+    /// Deletes the orphans among `listed_keys`, and resumes pending maintenance.
+    async fn sweep_namespace(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        listed_keys: &[String],
+        has_index: bool,
+    ) -> CommitResult<()> {
+        let context = self.create_sweep_context();
+        let stored = self.read_uncached_head(name, &context).await?;
+        let head = &stored.head;
+        if head.get_segments().is_empty()
+            && self.maintenance_timers.copy_destinations.lock().contains(name)
+        {
+            return Ok(());
+        }
+        let is_unsettled = (head.contents.iter())
+            .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
+        if is_unsettled || !head.log.garbage.is_empty() || self.get_trim_delay(head).is_some() {
+            // Maintenance uses the cached head, which a former owner's late swap may have outdated.
+            if !self.has_cached_head(name, head.log.sequence) {
+                self.read_head(&self.registry.open_namespace(name), &context).await?;
+            }
+            self.resume_maintenance(name);
+        }
+
+        let delete_markers = async {
+            if head.contents.is_some() && head.log.incarnation == 0 {
+                return Ok(());
+            }
+            if head.log.snapshot_version > 0 {
+                self.ensure_head_record(name, head.log.sequence, &context).await?;
+            }
+            let incarnations = self.list_markers(name, &context).await?;
+            self.delete_orphaned_markers(name, head, incarnations, &context).await
+        };
+        // A step that fails skips no other.
+        let (marker_result, grace_period) =
+            (delete_markers.await, self.config.garbage_grace_period);
+        let restore_marker = (head.contents.as_ref())
+            .map(|_| self.restore_marker(name, head.log.incarnation, &context));
+        let restore_result = OptionFuture::from(restore_marker).await.unwrap_or(Ok(()));
+        let marker_result = marker_result.and(restore_result.map_err(Into::into));
+        let segment_result =
+            self.delete_orphaned_segments(name, head, listed_keys, grace_period).await;
+        let erasure_result = self.erase_overdue_rows(name, head).await;
+        let record = &head.log.index_record;
+        let is_source =
+            has_index || contains_reference(listed_keys) || *record != IndexRecord::default();
+        let record_result =
+            if is_source { self.sweep_index_record(name, record).await } else { Ok(()) };
+        let paths = segment_result.iter().flat_map(|usage| &usage.origin_paths).cloned().collect();
+        let reference_result =
+            self.restore_origin_references(name, head, paths).await.map_err(Into::into);
+        marker_result
+            .and(segment_result)
+            .and(erasure_result)
+            .and(record_result)
+            .and(reference_result)
+    }
+
+    /// Deletes the segments and branch references among `listed_keys` that no namespace uses.
+    pub(crate) async fn delete_orphaned_segments(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        head: &Head,
+        listed_keys: &[String],
+        grace_period: Duration,
+    ) -> CommitResult<BranchUsage> {
+        let segments = parse_segment_names(listed_keys);
+        let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
+        if orphans.is_empty() && !contains_reference(listed_keys) {
+            return Ok(BranchUsage::default());
+        }
+        let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
+        Ok(self.delete_unshared_segments(name, &head.log.index_record, orphans, limits).await?)
+    }
+
+    pub(crate) async fn delete_orphaned_markers(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        head: &Head,
+        incarnations: BTreeSet<u64>,
+        context: &RequestContext,
+    ) -> CommitResult<()> {
+        let incarnations = Vec::from_iter(incarnations);
+        let orphans = self.select_orphans(name, head, incarnations, ObjectName::Marker).await?;
+        Ok(self.delete_markers(name, &orphans, context).await?)
+    }
+
+    /// Returns those `candidates` whose object neither `head` nor any of its successors references.
+    async fn select_orphans<T: Copy>(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        head: &Head,
+        mut candidates: Vec<T>,
+        get_object: fn(T) -> ObjectName,
+    ) -> CommitResult<Vec<T>> {
+        candidates.retain(|&candidate| !head.references_object(name, &get_object(candidate)));
+        if !candidates.iter().all(|&candidate| is_fenced(head, &get_object(candidate))) {
+            let namespace = self.registry.open_namespace(name);
+            let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
+            let is_orphan =
+                |object| is_fenced(&head, &object) && !head.references_object(name, &object);
+            candidates.retain(|&candidate| is_orphan(get_object(candidate)));
+        }
+        Ok(candidates)
+    }
+
+    pub(crate) fn create_sweep_context(&self) -> RequestContext {
+        RequestContext::new(RequestClass::Bulk, 0, self.runtime.now() + REQUEST_TIMEOUT)
+    }
+}
+
+/// Returns each namespace of the sorted `listed_keys` with its part of them.
+fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])> {
+    let groups = listed_keys
+        .chunk_by(|left, right| parse_namespace_name(left) == parse_namespace_name(right));
+    groups.filter_map(|group| Some((parse_namespace_name(&group[0])?, group))).collect()
+}
+
+fn contains_reference(listed_keys: &[String]) -> bool {
+    listed_keys.iter().any(|key| BranchReference::parse_key(key).is_some())
+}
+
+pub(crate) fn parse_namespace_name(key: &str) -> Option<NamespaceName> {
+    NamespaceName::parse(keys::parse_object_key(key)?.0).ok()
+}
+
+pub(crate) fn parse_segment_names(listed_keys: &[String]) -> Vec<SegmentName> {
+    listed_keys
+        .iter()
+        .filter_map(|key| SegmentName::parse(keys::parse_object_key(key)?.1))
+        .collect()
+}
+
+/// Reports whether no successor of `head` can add a reference to `object`.
+fn is_fenced(head: &Head, object: &ObjectName) -> bool {
+    match object {
+        ObjectName::Segment(segment) => segment.generation < head.log.upload_generation,
+        ObjectName::Marker(incarnation) => *incarnation < head.log.incarnation,
+        ObjectName::Shared(..) => false,
+    }
+}
+
+/// Raises the upload generation, and the incarnation of a tombstone.
+pub(crate) fn fence_orphans(head: &mut Head) {
+    head.log.upload_generation += 1;
+    head.log.incarnation += u64::from(head.contents.is_none());
+}
+
+/// Commits [`fence_orphans`]. Where there is no head, this creates a tombstone.
+struct OrphanFence;
+
+#[async_trait]
+impl Mutation for OrphanFence {
+    async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        fence_orphans(head);
+        Ok(WriteOutcome::default())
+    }
+}

@@ -1,0 +1,79 @@
+//! Recognizes the end of a bulk load, so that its namespace settles early.
+
+use std::time::Duration;
+
+use coldtier_runtime::{Instant, Runtime};
+use parking_lot::Mutex;
+
+use crate::build::policy::WriteKind;
+
+/// A client that has sent this many writes without a pause is unlikely to pause before its last.
+const CONTINUOUS_WRITE_COUNT_MIN: u64 = 8;
+
+/// A pause is a time without writes in flight, of at least the settle delay divided by this.
+const PAUSE_DIVISOR: u32 = 10;
+
+/// A premature merge holds up the rest of a load. The delay is at least a tenth of its duration.
+const MERGED_BYTES_PER_SECOND_OF_DELAY: f64 = 2e9;
+
+/// The writes to a namespace since it was last idle for the settle delay.
+#[derive(Default)]
+pub(crate) struct WriteActivity {
+    pub(crate) latest_kind: WriteKind,
+    write_count: u64,
+    in_flight_count: u64,
+    has_paused: bool,
+    last_ended_at: Option<Instant>,
+}
+
+/// Counts a write as in flight until it is dropped.
+pub(crate) struct ActiveWrite<'a> {
+    activity: &'a Mutex<WriteActivity>,
+    runtime: &'a Runtime,
+}
+
+impl WriteActivity {
+    pub(crate) fn is_idle(&self) -> bool {
+        self.in_flight_count == 0
+    }
+
+    /// Returns a shorter `settle_delay` if the writes are a bulk load without pauses.
+    pub(crate) fn shorten_delay(
+        &self,
+        settle_delay: Duration,
+        merged_bytes: u64,
+    ) -> Option<Duration> {
+        let is_continuous = self.latest_kind != WriteKind::Edit
+            && self.write_count >= CONTINUOUS_WRITE_COUNT_MIN
+            && !self.has_paused;
+        let delay = Duration::from_secs_f64(merged_bytes as f64 / MERGED_BYTES_PER_SECOND_OF_DELAY);
+        is_continuous.then(|| delay.clamp(2 * (settle_delay / PAUSE_DIVISOR), settle_delay))
+    }
+}
+
+impl<'a> ActiveWrite<'a> {
+    pub(crate) fn start(
+        activity: &'a Mutex<WriteActivity>,
+        runtime: &'a Runtime,
+        settle_delay: Duration,
+    ) -> Self {
+        let mut state = activity.lock();
+        let idle_since = state.last_ended_at.filter(|_| state.is_idle());
+        let idle_time = idle_since.map_or(Duration::ZERO, |time| runtime.now() - time);
+        state.has_paused |= idle_time >= settle_delay / PAUSE_DIVISOR;
+        if idle_time >= settle_delay {
+            (state.write_count, state.has_paused) = (0, false);
+        }
+        state.write_count += 1;
+        state.in_flight_count += 1;
+        Self { activity, runtime }
+    }
+}
+
+impl Drop for ActiveWrite<'_> {
+    fn drop(&mut self) {
+        let mut state = self.activity.lock();
+        state.in_flight_count -= 1;
+        state.last_ended_at = Some(self.runtime.now());
+    }
+}

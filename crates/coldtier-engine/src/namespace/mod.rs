@@ -1,0 +1,201 @@
+//! The in-memory state of one namespace.
+
+pub(crate) mod activity;
+pub(crate) mod registry;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+
+use coldtier_runtime::{Instant, MovingRate};
+use coldtier_storage::keys;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use self::activity::WriteActivity;
+use crate::NamespaceName;
+use crate::catalog::markers::MarkerProgress;
+use crate::commit::CommitQueue;
+use crate::head::StoredHead;
+use crate::retention::branch_index::BranchIndexQueue;
+use crate::snapshot::freshness::SharedRead;
+
+/// The memory of a namespace without its head.
+const OVERHEAD_BYTES: u64 = 2560;
+
+/// The memory of an opened segment beyond its stored root and inline data.
+const SEGMENT_OVERHEAD_BYTES: u64 = 2048;
+
+/// The memory that the handle of a segment's object retains in the block cache.
+const OBJECT_HANDLE_BYTES: u64 = 1536;
+
+/// The memory of an attribute in the schema or in a decoded root.
+const ATTRIBUTE_OVERHEAD_BYTES: u64 = 768;
+
+/// A namespace that this node has touched. Holding a reference pins it in the registry, so a slow
+/// response can never install an old head in the place of an evicted newer one.
+pub(crate) struct Namespace {
+    pub(crate) name: NamespaceName,
+    pub(crate) slot: u16,
+    cached: Mutex<CachedHead>,
+    invalidation_count: AtomicU64,
+    /// The sequence that this node's latest swap with an unknown outcome produces, or 0.
+    unknown_sequence: AtomicU64,
+    pub(crate) swap_state: Mutex<SwapState>,
+    /// Held by the task that fences earlier tenures.
+    pub(crate) fence_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the task that reads the head for eventual queries.
+    pub(crate) refresh_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Orders the namespaces of a handover.
+    pub(crate) query_rate: Mutex<MovingRate<300>>,
+    /// The latest read of the head, while it is in flight.
+    pub(crate) shared_read: Mutex<Option<SharedRead>>,
+    /// Signalled when a newer head is installed.
+    pub(crate) head_changed: Notify,
+    /// Signalled when a write finds the object limit reached.
+    pub(crate) write_blocked: Notify,
+    pub(crate) commit_queue: Mutex<CommitQueue>,
+    /// Held for the duration of a group commit, and while choosing compaction inputs.
+    pub(crate) commit_lock: tokio::sync::Mutex<()>,
+    /// The ids of the inputs of running compactions.
+    pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
+    pub(crate) write_activity: Mutex<WriteActivity>,
+    pub(crate) branch_index_queue: BranchIndexQueue,
+    pub(crate) marker_progress: Mutex<MarkerProgress>,
+    /// Whether a name without a head may have had one. `None` until that is read.
+    pub(crate) is_name_used: Mutex<Option<bool>>,
+    /// The failures of maintenance since its last success, except for transient ones.
+    pub(crate) maintenance_failure_count: AtomicU32,
+    /// The reference bit of the registry's CLOCK eviction.
+    pub(crate) was_accessed: AtomicBool,
+    /// The memory of all namespaces of the registry.
+    total_bytes: Arc<AtomicU64>,
+}
+
+/// The latest swap since a namespace entered the registry.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum SwapState {
+    #[default]
+    NotSent,
+    Sent(Instant),
+    /// Its head is cached, it was rejected, or its unknown outcome is recorded.
+    Finished,
+}
+
+/// The newest known head.
+#[derive(Clone, Default)]
+pub(crate) struct CachedHead {
+    pub(crate) stored: Arc<StoredHead>,
+    /// The head includes every write that was acknowledged before this instant.
+    pub(crate) confirmed_at: Option<Instant>,
+}
+
+impl Namespace {
+    pub(crate) fn new(name: NamespaceName, total_bytes: Arc<AtomicU64>) -> Self {
+        total_bytes.fetch_add(estimate_memory(&StoredHead::default()), Ordering::Relaxed);
+        Self {
+            slot: name.compute_slot(),
+            name,
+            cached: Mutex::default(),
+            invalidation_count: AtomicU64::new(0),
+            unknown_sequence: AtomicU64::new(0),
+            swap_state: Mutex::default(),
+            fence_lock: Arc::default(),
+            refresh_lock: Arc::default(),
+            query_rate: Mutex::default(),
+            shared_read: Mutex::default(),
+            head_changed: Notify::new(),
+            write_blocked: Notify::new(),
+            commit_queue: Mutex::default(),
+            commit_lock: tokio::sync::Mutex::default(),
+            compacting_ids: Mutex::default(),
+            write_activity: Mutex::default(),
+            branch_index_queue: BranchIndexQueue::default(),
+            marker_progress: Mutex::default(),
+            is_name_used: Mutex::default(),
+            maintenance_failure_count: AtomicU32::new(0),
+            was_accessed: AtomicBool::new(false),
+            total_bytes,
+        }
+    }
+
+    pub(crate) fn get_head_key(&self) -> String {
+        keys::get_head_key(self.name.as_str())
+    }
+
+    pub(crate) fn get_cached_head(&self) -> CachedHead {
+        self.cached.lock().clone()
+    }
+
+    /// Records that `stored` was current at some time after `sent_at`, and returns the newest head.
+    pub(crate) fn install_head(
+        &self,
+        stored: Arc<StoredHead>,
+        sent_at: Instant,
+    ) -> Arc<StoredHead> {
+        let mut cached = self.cached.lock();
+        cached.confirmed_at = cached.confirmed_at.max(Some(sent_at));
+        if stored.head.log.sequence > cached.stored.head.log.sequence {
+            self.replace_head(&mut cached, stored);
+        }
+        cached.stored.clone()
+    }
+
+    /// Adopts the ETag of a head that was stored again without a swap, as by a re-encryption.
+    /// `known` was cached before the read of `stored`, so a slow read cannot restore an old ETag.
+    pub(crate) fn adopt_etag(&self, known: &Arc<StoredHead>, stored: &Arc<StoredHead>) {
+        let mut cached = self.cached.lock();
+        if Arc::ptr_eq(&cached.stored, known)
+            && stored.head.log.sequence == known.head.log.sequence
+            && stored.etag != known.etag
+        {
+            self.replace_head(&mut cached, stored.clone());
+        }
+    }
+
+    fn replace_head(&self, cached: &mut CachedHead, stored: Arc<StoredHead>) {
+        self.total_bytes.fetch_add(estimate_memory(&stored), Ordering::Relaxed);
+        self.total_bytes.fetch_sub(estimate_memory(&cached.stored), Ordering::Relaxed);
+        cached.stored = stored;
+        self.head_changed.notify_waiters();
+    }
+
+    /// Reports whether a swap of this node may have replaced the cached head, or may still do so.
+    pub(crate) fn is_head_in_doubt(&self) -> bool {
+        self.unknown_sequence.load(Ordering::SeqCst) > self.cached.lock().stored.head.log.sequence
+    }
+
+    /// Records a swap to `sequence` with an unknown outcome. Returns whether it is the first.
+    pub(crate) fn record_unknown_swap(&self, sequence: u64) -> bool {
+        self.unknown_sequence.fetch_max(sequence, Ordering::SeqCst) < sequence
+    }
+
+    /// Makes the next request read the whole head. The head stays only to reject older ones.
+    pub(crate) fn invalidate_head(&self) {
+        self.cached.lock().confirmed_at = None;
+        self.invalidation_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn count_invalidations(&self) -> u64 {
+        self.invalidation_count.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for Namespace {
+    fn drop(&mut self) {
+        let bytes = estimate_memory(&self.cached.get_mut().stored);
+        self.total_bytes.fetch_sub(bytes, Ordering::Relaxed);
+    }
+}
+
+fn estimate_memory(stored: &StoredHead) -> u64 {
+    let segment_count = stored.head.get_segments().len() as u64;
+    let attribute_count =
+        stored.head.contents.as_ref().map_or(0, |c| c.schema.attributes.len() as u64);
+    let segment_bytes = SEGMENT_OVERHEAD_BYTES + attribute_count * ATTRIBUTE_OVERHEAD_BYTES;
+    let object_count = stored.head.contents.as_ref().map_or(0, |c| c.count_objects() as u64);
+    OVERHEAD_BYTES
+        + segment_count * segment_bytes
+        + object_count * OBJECT_HANDLE_BYTES
+        + stored.encoded_length * 5 / 4
+}

@@ -1,0 +1,68 @@
+//! Describes a namespace from its head alone.
+
+use std::sync::Arc;
+
+use crate::build::policy;
+use crate::compaction::trim::estimate_trimmable_bytes;
+use crate::head::{HeadSegment, StoredHead};
+use crate::{Consistency, Engine, NamespaceMetadata, NamespaceName, Result, SegmentMetadata};
+
+impl Engine {
+    /// Describes the current state of namespace `name`.
+    pub async fn get_metadata(self: &Arc<Self>, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        let stored = self.get_current_head(name).await?;
+        self.describe_head(name, &stored)
+    }
+
+    pub(crate) fn describe_head(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        stored: &StoredHead,
+    ) -> Result<NamespaceMetadata> {
+        let (log, contents) = (&stored.head.log, stored.head.get_contents(name)?);
+        let unsettled = policy::select_idle_inputs(contents, &self.config);
+        if !unsettled.is_empty() {
+            // The client may be waiting for a compaction that died with an earlier owner.
+            self.resume_maintenance(name);
+        }
+        Ok(NamespaceMetadata {
+            schema: contents.schema.clone(),
+            snapshot_version: log.snapshot_version,
+            head_sequence: log.sequence,
+            head_bytes: stored.encoded_length,
+            row_count: contents.count_rows(),
+            live_bytes: contents.segments.iter().map(HeadSegment::estimate_live_bytes).sum(),
+            created_at_ms: contents.created_at_ms,
+            updated_at_ms: contents.updated_at_ms,
+            read_only: contents.read_only,
+            unsettled_row_count: unsettled.iter().map(|s| s.count_live_rows()).sum(),
+            unsettled_bytes: unsettled.iter().map(|s| s.estimate_live_bytes()).sum(),
+            segments: contents.segments.iter().map(describe_segment).collect(),
+            garbage_count: log.garbage.len(),
+            trimmable_bytes: estimate_trimmable_bytes(&stored.head),
+        })
+    }
+
+    /// Returns the current head of namespace `name`, on behalf of a reader.
+    pub(crate) async fn get_current_head(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+    ) -> Result<Arc<StoredHead>> {
+        let namespace = self.registry.open_namespace(name);
+        let context = self.create_query_context(name);
+        let stored = self.load_head(&namespace, Consistency::default(), &context).await?.stored;
+        self.wait_until_visible(&namespace, &stored).await;
+        Ok(stored)
+    }
+}
+
+fn describe_segment(segment: &HeadSegment) -> SegmentMetadata {
+    SegmentMetadata {
+        name: segment.get_name().map(|name| name.to_string()),
+        row_count: segment.count_rows(),
+        deleted_row_count: segment.live.deleted.len(),
+        format_version: segment.live.segment.get_format_version().get_number(),
+        root_bytes: segment.live.segment.get_root_length() as u64,
+        data_bytes: segment.live.segment.get_data_length(),
+    }
+}

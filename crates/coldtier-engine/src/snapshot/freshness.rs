@@ -1,0 +1,375 @@
+//! Decides whether a cached head may answer a read, and otherwise reads the head from storage.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
+use futures::future::{BoxFuture, FutureExt, OptionFuture, WeakShared, join, pending};
+
+use crate::build::policy;
+use crate::catalog::lost_head::HeadEvidence;
+use crate::head::{Head, StoredHead};
+use crate::namespace::{CachedHead, Namespace, SwapState};
+use crate::{Consistency, Engine, EngineError, NamespaceName, Result, STALENESS_MAX};
+
+/// This node's clock may run 10% slower than the one on which a client measures staleness.
+pub(crate) const CLOCK_RATE_MIN: f64 = 0.9;
+
+/// Overlapping reads of one head start at least this far apart. Without a lease, each query of a
+/// burst would otherwise transfer the whole head. See `journal/failover.md`.
+const HEAD_READ_INTERVAL: Duration = Duration::from_millis(25);
+
+/// With `validate_reads`, eventual queries rely on the lease only until a read has confirmed the head.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A read of the head that later requests may share. It is cancelled when its last waiter is.
+pub(crate) struct SharedRead {
+    /// The request is not sent before this time, which may be in the future.
+    sent_at: Instant,
+    future: WeakShared<BoxFuture<'static, Result<Arc<StoredHead>>>>,
+}
+
+/// A head that satisfies a [`Consistency`].
+pub(crate) struct LoadedHead {
+    pub(crate) stored: Arc<StoredHead>,
+    /// The sequential storage requests that loading it waited for.
+    pub(crate) round_trip_count: u64,
+}
+
+impl Engine {
+    /// Returns a head that includes every write acknowledged before this call. It serves as the base
+    /// of a swap, but may lack an unacknowledged write that a strong read has shown.
+    pub(crate) async fn load_current_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let get_activation = || self.get_leased_activation(namespace);
+        let load =
+            self.load_leased_head(namespace, get_activation, Consistency::default(), context);
+        let is_absence_likely = self.registry.was_last_head_absent.load(Ordering::Relaxed)
+            && namespace.get_cached_head().stored.etag.is_none();
+        let prefetch_record =
+            is_absence_likely.then(|| Box::pin(self.is_name_used(namespace, context)));
+        let mut stored = join(load, OptionFuture::from(prefetch_record)).await.0?.stored;
+        while stored.etag.is_none() && Box::pin(self.is_name_used(namespace, context)).await? {
+            Box::pin(self.replace_absent_head(&namespace.name, context)).await?;
+            stored = self.read_head(namespace, context).await?;
+        }
+        Ok(stored)
+    }
+
+    /// Under a lease, only this node acknowledges writes, and it installs their head first. So a head
+    /// that was confirmed after the returned time is current, if it is read after this call.
+    fn get_leased_activation(&self, namespace: &Namespace) -> Option<Instant> {
+        let activated_at = self.ownership.get_activation_time(namespace.slot);
+        activated_at.filter(|_| !self.config.validate_reads && !namespace.is_head_in_doubt())
+    }
+
+    /// Like [`Self::get_leased_activation`], if the cached head also has every unacknowledged write
+    /// that a strong read has shown.
+    fn get_fenced_activation(&self, namespace: &Namespace) -> Option<Instant> {
+        self.get_leased_activation(namespace).filter(|&activated_at| {
+            !self.has_overdue_swap(namespace)
+                && self.is_fenced(&namespace.get_cached_head().stored, activated_at)
+        })
+    }
+
+    /// Like [`Self::confirm_head`], but returns `None` instead of reading storage.
+    pub fn confirm_leased_head(&self, name: &NamespaceName) -> Option<u64> {
+        let namespace = self.registry.open_namespace(name);
+        let activated_at = self.get_fenced_activation(&namespace)?;
+        let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
+        (confirmed_at? > activated_at).then_some(stored.head.log.sequence)
+    }
+
+    /// Reports whether a read with this `confirmed_sequence` needs no head from storage.
+    pub fn has_cached_head(&self, name: &NamespaceName, confirmed_sequence: u64) -> bool {
+        let cached = self.registry.open_namespace(name).get_cached_head();
+        cached.confirmed_at.is_some() && cached.stored.head.log.sequence >= confirmed_sequence
+    }
+
+    /// Returns a head that satisfies `consistency` for a request that arrived before this call. A
+    /// strong read must call [`Self::wait_until_visible`] before it answers.
+    pub(crate) async fn load_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        consistency: Consistency,
+        context: &RequestContext,
+    ) -> Result<LoadedHead> {
+        let get_activation = || {
+            self.get_fenced_activation(namespace).or_else(|| {
+                self.start_fence(namespace);
+                consistency.max_staleness.and(self.get_leased_activation(namespace))
+            })
+        };
+        let loaded = self.load_leased_head(namespace, get_activation, consistency, context).await?;
+        if loaded.round_trip_count > 0 {
+            if policy::is_unsettled(&loaded.stored.head, &self.config)
+                && self.ownership.get_confirmed_period(namespace.slot).is_some()
+                && *namespace.swap_state.lock() == SwapState::NotSent
+            {
+                self.resume_maintenance(&namespace.name);
+            }
+        } else if self.config.validate_reads {
+            self.start_head_refresh(namespace);
+        }
+        Ok(loaded)
+    }
+
+    /// Reads the head in the background if its confirmation is older than [`REFRESH_INTERVAL`].
+    fn start_head_refresh(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+        let confirmed_at = namespace.get_cached_head().confirmed_at.unwrap_or_default();
+        if self.runtime.now() - confirmed_at > REFRESH_INTERVAL
+            && let Ok(refresh_guard) = namespace.refresh_lock.clone().try_lock_owned()
+        {
+            let (engine, namespace) = (self.clone(), namespace.clone());
+            self.runtime.spawn(async move {
+                let context = engine.create_query_context(&namespace.name);
+                if engine.read_head(&namespace, &context).await.is_err() {
+                    engine.runtime.sleep(REFRESH_INTERVAL).await;
+                }
+                drop(refresh_guard);
+            });
+        }
+    }
+
+    /// Like [`Self::load_head`], where a head that was confirmed after `get_activation()` is current.
+    async fn load_leased_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        get_activation: impl FnOnce() -> Option<Instant>,
+        consistency: Consistency,
+        context: &RequestContext,
+    ) -> Result<LoadedHead> {
+        let arrived_at = self.runtime.now();
+        let activated_at = get_activation();
+        let is_current = |confirmed_at: Instant| confirmed_at > activated_at.unwrap_or(arrived_at);
+        let is_recent = |confirmed_at: Instant| {
+            consistency.max_staleness.is_some_and(|staleness| {
+                arrived_at - confirmed_at < staleness.min(STALENESS_MAX).mul_f64(CLOCK_RATE_MIN)
+            })
+        };
+
+        // Without a lease, an idle head is as recent as the last confirmation of its tenure. Every
+        // write that was acknowledged until then is installed, so read the period first.
+        let confirmed_period = activated_at
+            .is_none()
+            .then(|| self.ownership.get_confirmed_period(namespace.slot))
+            .flatten();
+        let extend_confirmation = |time: Instant| match &confirmed_period {
+            Some(period) if time > period.start => time.max(period.end),
+            _ => time,
+        };
+
+        let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
+        let is_confirmed_by_peer = consistency
+            .confirmed_sequence
+            .is_some_and(|minimum| stored.head.log.sequence >= minimum);
+        let mut loaded = match confirmed_at {
+            // Renewing the confirmation lets eventual reads outlast the lease.
+            Some(time) if activated_at.is_some() && is_current(time) => LoadedHead {
+                stored: namespace.install_head(stored, arrived_at),
+                round_trip_count: 0,
+            },
+            Some(time) if is_confirmed_by_peer || is_recent(extend_confirmation(time)) => {
+                LoadedHead { stored, round_trip_count: 0 }
+            }
+            _ => {
+                let is_shareable = |sent_at| is_current(sent_at) || is_recent(sent_at);
+                let stored = match self.share_head_read(namespace, is_shareable, context).await {
+                    // An earlier read may have spent its deadline in an outage that is now over.
+                    (Err(_), sent_at) if sent_at < arrived_at => {
+                        let is_shareable = |sent_at| sent_at > arrived_at;
+                        self.share_head_read(namespace, is_shareable, context).await.0?
+                    }
+                    (result, _) => result?,
+                };
+                LoadedHead { stored, round_trip_count: 1 }
+            }
+        };
+
+        let requested = consistency.min_snapshot_version;
+        if loaded.stored.head.log.snapshot_version < requested {
+            loaded.stored = self.read_head(namespace, context).await?;
+            loaded.round_trip_count += 1;
+        }
+        match loaded.stored.head.log.snapshot_version {
+            current if current < requested => {
+                Err(EngineError::VersionNotReached { requested, current })
+            }
+            _ => Ok(loaded),
+        }
+    }
+
+    /// Joins the read in flight if `is_shareable` accepts its send time, or else starts one. Returns
+    /// the result and that send time.
+    async fn share_head_read(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        is_shareable: impl Fn(Instant) -> bool,
+        context: &RequestContext,
+    ) -> (Result<Arc<StoredHead>>, Instant) {
+        let (future, sent_at) = {
+            let mut shared_read = namespace.shared_read.lock();
+            let in_flight =
+                shared_read.as_ref().and_then(|read| Some((read.future.upgrade()?, read.sent_at)));
+            match in_flight {
+                Some((future, sent_at)) if is_shareable(sent_at) => (future, sent_at),
+                previous => {
+                    let earliest = previous.map(|(_, sent_at)| sent_at + HEAD_READ_INTERVAL);
+                    let sent_at = self.runtime.now().max(earliest.unwrap_or_default());
+                    let (engine, namespace, context) =
+                        (self.clone(), namespace.clone(), context.clone());
+                    let future = async move {
+                        while engine.runtime.now() < sent_at {
+                            engine.runtime.sleep_until(sent_at).await;
+                        }
+                        engine.read_head(&namespace, &context).await
+                    };
+                    let future = future.boxed().shared();
+                    *shared_read = future.downgrade().map(|future| SharedRead { sent_at, future });
+                    (future, sent_at)
+                }
+            }
+        };
+        // A commit may have followed the shared read and preceded this request.
+        (future.await.map(|_| namespace.get_cached_head().stored), sent_at)
+    }
+
+    /// Reads the head with a request that is sent after this call begins.
+    pub(crate) async fn read_head(
+        &self,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let is_absence_likely = context.class == RequestClass::Foreground
+            && self.registry.was_last_head_absent.load(Ordering::Relaxed);
+        self.read_head_and_markers(namespace, is_absence_likely, context).await
+    }
+
+    /// Like [`Self::read_head`]. An absent head needs its [`HeadEvidence`], which
+    /// `is_absence_likely` moves into the same round trip.
+    pub(crate) async fn read_head_and_markers(
+        &self,
+        namespace: &Namespace,
+        is_absence_likely: bool,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let (name, known) = (&namespace.name, namespace.get_cached_head());
+        let (sent_at, is_first_read) = (self.runtime.now(), known.stored.etag.is_none());
+        let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
+        let stored = tokio::select! {
+            biased;
+            result = self.fetch_verified_head(name, &known, evidence.clone(), context) => result?,
+            never = evidence.clone().then(|_| pending()), if is_absence_likely && is_first_read => never,
+        };
+        if stored.etag.is_none() && matches!(evidence.await?, HeadEvidence::Ambiguous { .. }) {
+            *namespace.is_name_used.lock() = Some(true);
+        }
+        if is_first_read {
+            self.registry.was_last_head_absent.store(stored.etag.is_none(), Ordering::Relaxed);
+        }
+        namespace.adopt_etag(&known.stored, &stored);
+        Ok(namespace.install_head(stored, sent_at))
+    }
+
+    /// Reads the head without the registry, so that idle namespaces do not evict active ones. The
+    /// result serves as the base of a swap.
+    pub(crate) async fn read_uncached_head(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        loop {
+            let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
+            let known = CachedHead::default();
+            let stored = self.fetch_verified_head(name, &known, evidence.clone(), context).await?;
+            if stored.etag.is_some() {
+                return Ok(stored);
+            }
+            match evidence.await? {
+                HeadEvidence::Absent if self.read_head_record(name, context).await?.is_none() => {
+                    return Ok(stored);
+                }
+                // They may have acknowledged rows, so only a client may replace the head.
+                HeadEvidence::Ambiguous { has_segments: true } => {
+                    let key = keys::get_head_key(name.as_str());
+                    return Err(StorageError::NotFound { key }.into());
+                }
+                _ => Box::pin(self.replace_absent_head(name, context)).await?,
+            }
+        }
+    }
+
+    /// Reads the head again if it may have been damaged in transit, or created after the first read.
+    /// An absent head is an error if `evidence` says that it is lost.
+    async fn fetch_verified_head(
+        &self,
+        name: &NamespaceName,
+        known: &CachedHead,
+        evidence: impl Future<Output = Result<HeadEvidence>>,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        match self.fetch_head(name, known, context).await {
+            Ok(stored) => {
+                if stored.etag.is_some() || evidence.await? != HeadEvidence::Lost {
+                    return Ok(stored);
+                }
+            }
+            Err(EngineError::CorruptHead { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let stored = self.fetch_head(name, known, context).await?;
+        let key = keys::get_head_key(name.as_str());
+        if stored.etag.is_some() { Ok(stored) } else { Err(StorageError::NotFound { key }.into()) }
+    }
+
+    /// Sends one GET of the head, without using or changing the cache.
+    async fn fetch_head(
+        &self,
+        name: &NamespaceName,
+        known: &CachedHead,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let key = &keys::get_head_key(name.as_str());
+        let known_etag = known.confirmed_at.and(known.stored.etag.as_ref());
+        let known_head = &known.stored.head;
+        let (bytes, etag) = match self.storage.get(key, known_etag, context).await? {
+            GetOutcome::Found { bytes, etag } => (bytes, etag),
+            GetOutcome::NotModified => return Ok(known.stored.clone()),
+            GetOutcome::NotFound if known.stored.etag.is_none() => return Ok(Arc::default()),
+            GetOutcome::NotFound => return Err(StorageError::NotFound { key: key.into() }.into()),
+        };
+        let create_error = |reason| EngineError::CorruptHead { key: key.into(), reason };
+        let head = Head::decode(name, &bytes, known_head.get_segments())
+            .map_err(|error| create_error(error.to_string()))?;
+        let (sequence, known_sequence) = (head.log.sequence, known_head.log.sequence);
+        if sequence < known_sequence {
+            return Err(create_error(format!("sequence fell from {known_sequence} to {sequence}")));
+        }
+        Ok(Arc::new(StoredHead {
+            head,
+            etag: Some(etag),
+            encoded_length: bytes.len() as u64,
+            fetched_at: Some(self.runtime.now()),
+            ..StoredHead::default()
+        }))
+    }
+
+    /// Reports whether `error` came from a segment that was collected after `stored` was replaced.
+    /// If so, the newer head is cached and the caller starts again.
+    pub(crate) async fn reload_if_collected(
+        &self,
+        namespace: &Namespace,
+        stored: &StoredHead,
+        error: &EngineError,
+        context: &RequestContext,
+    ) -> Result<bool> {
+        Ok(matches!(error, EngineError::Storage(StorageError::NotFound { .. }))
+            && self.read_head(namespace, context).await?.head.log.sequence
+                > stored.head.log.sequence)
+    }
+}
