@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod fixture_file;
+pub mod format;
 pub mod model;
 pub mod plan;
 pub mod query;

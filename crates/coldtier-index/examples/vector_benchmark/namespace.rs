@@ -8,7 +8,8 @@ use bytes::Bytes;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, Plan, Reader, Round, SegmentCache, SegmentName};
 use coldtier_index::query::{execute_query, find_matches};
-use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::format::{FormatVersion};
 use coldtier_index::vector::{VectorSearch, search_vectors};
 use half::f16;
 

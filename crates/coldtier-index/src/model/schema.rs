@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 
 /// The name under which filters and sort keys refer to the document id.
 pub const ID_ATTRIBUTE: &str = "id";

@@ -33,7 +33,6 @@ mod term_block;
 mod tests;
 mod token_pairs;
 mod unpack;
-mod version;
 mod word_keys;
 
 pub(crate) use build::invert_permutation;
@@ -59,7 +58,7 @@ pub(crate) use row_block::RowSection;
 pub use snapshot::{LiveSegment, Snapshot};
 pub use term_block::Term;
 pub(crate) use token_pairs::CommonTokens;
-pub use version::FormatVersion;
+pub use crate::format::FormatVersion;
 pub(crate) use word_keys::{
     encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key,
 };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::FormatVersion;
+use crate::format::{FormatVersion};
 use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
 use super::key::KeyConversion;

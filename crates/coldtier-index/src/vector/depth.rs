@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 use crate::size_threshold::resolve_threshold;
 
 /// A search reads up to this many bytes of a segment's codes at once. In a larger segment, it starts

@@ -22,7 +22,7 @@ use super::rotation::rotate_vector;
 use super::space::{add_scaled, get_padded_dimension_count};
 use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 
 /// The description of an index. Positions are in the order clustered, unclustered, zero.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use crate::model::limits::SCORE_PARAMETER_MAX;
 use crate::model::{
     FullTextChange, FullTextOptions, Language, Result, TokenizerKind, ValueType, quote_text,
 };
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 
 /// An omitted setting keeps its value. Only a new index gets the defaults of its tokenizer.
 pub(super) fn apply_full_text_change(

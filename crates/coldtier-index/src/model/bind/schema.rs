@@ -8,7 +8,7 @@ use crate::model::{
     Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, ID_ATTRIBUTE, Result,
     ScalarType, Schema, VECTOR_ATTRIBUTE, ValueType, VectorType, WriteRequest, quote_text,
 };
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 
 /// Returns the schema after `request`.
 pub(super) fn evolve_schema(

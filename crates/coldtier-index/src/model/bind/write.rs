@@ -14,7 +14,7 @@ use crate::model::{
     BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, Result, ScalarType, Schema,
     UntypedRow, Value, WriteConditions, WriteRequest, quote_text,
 };
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 
 /// Returns the schema after `request`, and the request's operations bound to it. `current` is
 /// `None` when the namespace does not exist. Binding again to the returned schema gives the same

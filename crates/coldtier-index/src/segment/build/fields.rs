@@ -8,7 +8,7 @@ use super::run::{Run, merge_runs, split_keys};
 use super::spill::SpillBuffer;
 use super::threads::run_pipeline;
 use crate::model::{IndexError, Result};
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 use crate::segment::encoding::{Decoder, write_slice, write_varint};
 use crate::segment::field::{FieldLayout, FieldTotals};
 use crate::segment::key::KeyRange;

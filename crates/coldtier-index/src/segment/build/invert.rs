@@ -9,9 +9,8 @@ use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
 use crate::segment::postings::Posting;
 use crate::segment::token_pairs::{CommonTokens, encode_pair_key};
-use crate::segment::{
-    FormatVersion, encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key,
-};
+use crate::segment::{encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key};
+use crate::format::{FormatVersion};
 use crate::text::{Revision, TokenRole, Tokenizer};
 
 /// The table of a text field starts with room for the typical number of distinct terms.

@@ -44,7 +44,7 @@ use self::spill::SpillBuffer;
 use self::staging::StagedRows;
 use self::threads::run_on_private_pool;
 use self::vectors::{ClusteredColumn, VectorColumn};
-use super::FormatVersion;
+use crate::format::{FormatVersion};
 use super::field::EMPTY_FIELD;
 use super::postings::END_ORDINAL;
 use super::root::{Root, VectorSection, needs_value_field};

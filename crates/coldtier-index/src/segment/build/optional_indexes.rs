@@ -9,7 +9,8 @@ use super::SegmentBuilder;
 use crate::model::{Attribute, AttributeId, FullTextOptions, Result};
 use crate::segment::root::needs_value_field;
 use crate::segment::token_pairs::{CommonTokens, EXACT_PAIRS_MARKER};
-use crate::segment::{FormatVersion, get_lossless_key_type};
+use crate::segment::{get_lossless_key_type};
+use crate::format::{FormatVersion};
 use crate::text::Tokenizer;
 
 /// All rows of a smaller segment are cheap to read.

@@ -10,7 +10,7 @@ use super::output::DataWriter;
 use super::rows::RowWriter;
 use super::spill::SpillBuffer;
 use crate::model::{Attribute, AttributeId, Result, Value};
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 use crate::segment::patterns::PatternLayout;
 
 /// Short or repeated strings, such as paths, are matched in their dictionary, which is exact.

@@ -14,7 +14,7 @@ use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use super::threads::run_pipeline;
 use crate::model::{AttributeId, Id, Result};
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 use crate::segment::compression::SymbolTable;
 use crate::segment::encoding::{PackedArray, encode_offset};
 use crate::segment::interpolated_array::InterpolatedArray;

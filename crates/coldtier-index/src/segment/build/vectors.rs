@@ -6,7 +6,7 @@ use super::staging::StagedRows;
 use crate::model::{
     AttributeId, Document, ElementType, IndexError, Result, Schema, Value, Vector, VectorType,
 };
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 use crate::segment::root::VectorSection;
 use crate::segment::row::Row;
 use crate::vector::{

@@ -1,7 +1,7 @@
 //! Encodes posting lists.
 
 use super::{BLOCK_LENGTH, Packing, Posting, SkipEntry};
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 use crate::segment::encoding::write_varint;
 
 /// Appends `postings`, which ascend by ordinal.

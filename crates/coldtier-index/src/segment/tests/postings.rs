@@ -6,7 +6,8 @@ use proptest::sample::select;
 
 use crate::segment::postings::END_ORDINAL;
 use crate::segment::postings::{Posting, write_postings};
-use crate::segment::{BLOCK_LENGTH, FormatVersion, Postings};
+use crate::segment::{BLOCK_LENGTH, Postings};
+use crate::format::{FormatVersion};
 
 /// Generates values of up to `bit_count` bits, and a few larger ones that need patches.
 fn generate_value(bit_count: u32) -> impl Strategy<Value = u32> {

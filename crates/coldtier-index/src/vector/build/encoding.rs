@@ -6,7 +6,7 @@ use super::loader::VectorLoader;
 use super::shaping::NoiseShaper;
 use super::subspace::SubspaceEncoder;
 use crate::model::Result;
-use crate::segment::FormatVersion;
+use crate::format::{FormatVersion};
 use crate::size_threshold::resolve_threshold;
 use crate::vector::codes::{
     BlockWriter, ErrorSample, ShapedCode, get_block_length, quantize_to_bytes,

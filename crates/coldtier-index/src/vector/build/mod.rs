@@ -31,7 +31,8 @@ use super::distance::get_stored_length;
 use super::index::{Header, HeaderExtensions};
 use super::space::VectorClass;
 use crate::model::{IndexError, Result, VectorType};
-use crate::segment::{FormatVersion, invert_permutation};
+use crate::segment::{invert_permutation};
+use crate::format::{FormatVersion};
 use crate::size_threshold::resolve_threshold;
 
 /// A column of at most this many bytes and rows gets no codes: scoring it takes a few microseconds.

@@ -11,9 +11,8 @@ use super::mask::BitMask;
 use super::{Neighbor, VectorSearch};
 use crate::model::{DistanceMetric, IndexError, Result, VectorType};
 use crate::plan::{DataLocation, Reader, SegmentReader};
-use crate::segment::{
-    FormatVersion, LiveSegment, Segment, Snapshot, is_probably_cached, request_uncached_range,
-};
+use crate::segment::{LiveSegment, Segment, Snapshot, is_probably_cached, request_uncached_range};
+use crate::format::{FormatVersion};
 use crate::vector::compute_digest;
 use crate::vector::distance::ExactScorer;
 use crate::vector::index::VectorIndex;

@@ -20,7 +20,8 @@ use super::{FilterSummary, KeyFilter, Neighbor, VectorSearch, search_filtered_ve
 use crate::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Round, SegmentName};
-use crate::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
+use crate::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
+use crate::format::{FormatVersion};
 use crate::size_threshold::run_with_divided_thresholds;
 
 /// Holds the vectors, and determines the order of the rows.

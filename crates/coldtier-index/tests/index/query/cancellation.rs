@@ -7,7 +7,7 @@ use std::time::Duration;
 use coldtier_index::model::*;
 use coldtier_index::plan::{EmptyCache, Plan, Reader};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::{FormatVersion};
 use rand::prelude::*;
 
 use super::fixture::*;

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader, Round, SegmentName};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::format::{FormatVersion};
 
 pub(super) const DIMENSION_COUNT: usize = 32;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use coldtier_index::model::*;
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::{FormatVersion};
 use coldtier_index::vector::{VectorSearch, search_vectors};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

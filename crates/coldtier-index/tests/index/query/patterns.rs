@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use coldtier_index::model::*;
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::{FormatVersion};
 use rand::prelude::*;
 
 use super::fixture::*;

@@ -2,7 +2,7 @@
 
 use coldtier_index::model::*;
 use coldtier_index::query::Condition;
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::{FormatVersion};
 use rand::prelude::*;
 
 use super::fixture::*;

@@ -3,7 +3,7 @@
 use coldtier_index::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use coldtier_index::model::*;
 use coldtier_index::query::find_matches;
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::{FormatVersion};
 use rayon::prelude::*;
 
 use super::fixture::*;

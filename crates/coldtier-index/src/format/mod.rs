@@ -1,0 +1,5 @@
+//! Definitions of the stored format that every other module shares.
+
+mod version;
+
+pub use version::FormatVersion;
