@@ -1,8 +1,8 @@
 """Promise: mean recall@10 is at least 0.9, also under filters.
 
 Trigger: `["language", "Eq", "csv"]` selects a tenth of the rows, which resemble each other, through an ordered copy.
-Cause: vector/search/copy_scan.rs estimates the centroid's distance from its one-bit code. That error is common
-to a cluster's rows and exceeds their own, but the candidate bounds and vector/search/rerank.rs treat it as
+Cause: vector_search/copy_scan.rs estimates the centroid's distance from its one-bit code. That error is common
+to a cluster's rows and exceeds their own, but the candidate bounds and vector_search/rerank.rs treat it as
 independent for each row, so whole clusters of neighbors are dropped.
 Control: the same matches, selected by id, which reads the clusters and their stored centroids.
 """

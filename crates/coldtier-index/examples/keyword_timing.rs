@@ -11,11 +11,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use coldtier_index::build::SegmentBuilder;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
-use coldtier_index::format::{FormatVersion};
+use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
 use rand::prelude::*;
 use roaring::RoaringBitmap;
 use serde::Deserialize;

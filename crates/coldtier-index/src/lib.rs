@@ -1,5 +1,9 @@
 //! Data model, segment format and query plans, without I/O.
+//!
+//! A module imports only those before it in this order: `format`, `simd`, `text`, `model`, `plan`,
+//! `vector`, `segment`, `build`, `query`.
 
+pub mod build;
 #[cfg(test)]
 mod fixture_file;
 pub mod format;
@@ -7,6 +11,6 @@ pub mod model;
 pub mod plan;
 pub mod query;
 pub mod segment;
-mod size_threshold;
+mod simd;
 pub mod text;
 pub mod vector;

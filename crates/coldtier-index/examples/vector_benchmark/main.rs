@@ -12,9 +12,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::EmptyCache;
-use coldtier_index::format::{FormatVersion};
 use rayon::prelude::*;
 use regex::Regex;
 use xxhash_rust::xxh3::xxh3_64;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use coldtier_index::build::SegmentBuilder;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, Plan, Reader, Round, SegmentCache, SegmentName};
-use coldtier_index::query::{execute_query, find_matches};
-use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
-use coldtier_index::format::{FormatVersion};
-use coldtier_index::vector::{VectorSearch, search_vectors};
+use coldtier_index::query::{VectorSearch, execute_query, find_matches, search_vectors};
+use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
 use half::f16;
 
 use crate::corpus::{Corpus, get_language, get_random_value};

@@ -1,4 +1,4 @@
-use super::Value;
+use super::{TextQuery, Value};
 
 const TEXT_BYTES_PER_OPERATOR: usize = 128;
 
@@ -82,32 +82,4 @@ pub enum Comparison {
     Lte,
     Gt,
     Gte,
-}
-
-/// The operand of a full-text filter or score.
-#[derive(Clone, Debug, PartialEq)]
-pub struct TextQuery {
-    /// The text or tokens.
-    pub input: TextInput,
-    /// Matches every token that starts with the last one.
-    pub last_as_prefix: bool,
-}
-
-/// Query text in one of its two forms.
-#[derive(Clone, Debug, PartialEq)]
-pub enum TextInput {
-    /// Text for the attribute's tokenizer.
-    Text(String),
-    /// Tokens that the client has split.
-    Tokens(Vec<String>),
-}
-
-impl TextInput {
-    /// Returns the strings to tokenize.
-    pub fn get_texts(&self) -> &[String] {
-        match self {
-            Self::Text(text) => std::slice::from_ref(text),
-            Self::Tokens(tokens) => tokens,
-        }
-    }
 }

@@ -22,3 +22,6 @@ pub use schema::*;
 pub use text_form::*;
 pub use value::*;
 pub use write::*;
+
+pub use crate::query::{QueryResponse, QueryResult, ResultRow};
+pub use crate::text::{FullTextOptions, Language, TextInput, TextQuery, TokenizerKind};

@@ -197,13 +197,6 @@ pub struct GroupKey {
     pub for_each_unique: bool,
 }
 
-/// One result for each subquery, or a single one after fusion.
-#[derive(Clone, Debug, PartialEq)]
-pub struct QueryResponse {
-    /// The results.
-    pub results: Vec<QueryResult>,
-}
-
 /// Values with their names or labels.
 pub type NamedValues = Vec<(String, Value)>;
 
@@ -214,32 +207,4 @@ pub fn measure_named_values(values: &NamedValues) -> usize {
         _ => name.len() + value.get_logical_size(),
     });
     sizes.sum()
-}
-
-/// The result of a subquery.
-#[derive(Clone, Debug, PartialEq)]
-pub enum QueryResult {
-    /// Ranked rows.
-    Rows(Vec<ResultRow>),
-    /// Aggregates over all matching rows.
-    Aggregates(NamedValues),
-    /// For each group, its key and then its aggregates.
-    Groups(Vec<NamedValues>),
-}
-
-/// A returned row.
-#[derive(Clone, Debug, PartialEq)]
-pub struct ResultRow {
-    /// The id.
-    pub id: super::Id,
-    /// The distance or score; `None` when ordering by attributes.
-    pub score: Option<f64>,
-    /// The projected attributes that the row has, then the computed ones.
-    pub attributes: NamedValues,
-    /// In a result of very many values, this holds all of them but the vectors.
-    pub packed_attributes: Option<crate::segment::PackedValues>,
-    /// Further attributes: the arrays that would take too much memory if they were decoded.
-    pub packed_arrays: Vec<crate::segment::PackedArray>,
-    /// The result of each [`ComputedAttribute::Highlight`], with its label.
-    pub highlights: Vec<(String, Vec<super::Fragment>)>,
 }

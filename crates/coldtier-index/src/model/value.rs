@@ -74,6 +74,14 @@ impl Value {
         }
     }
 
+    /// Yields a string, or each string of an array.
+    pub fn iter_strings(&self) -> impl Iterator<Item = &str> {
+        self.get_elements().iter().filter_map(|element| match element {
+            Self::String(text) => Some(text.as_str()),
+            _ => None,
+        })
+    }
+
     /// Converts integers that were stored before their attribute was widened to `scalar_type`. The
     /// conversion keeps their order, and is exact for live rows.
     pub fn widen_integers(&mut self, scalar_type: ScalarType) {

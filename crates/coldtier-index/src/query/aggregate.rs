@@ -9,10 +9,9 @@ use super::grouping::{KeyColumn, for_each_group};
 use super::row_set::RowSet;
 use super::value_column::ValueColumn;
 use crate::model::limits::WORKING_BYTES_MAX;
-use crate::model::{
-    Aggregate, AggregateQuery, NamedValues, QueryResult, Result, ScalarType, Value,
-};
+use crate::model::{Aggregate, AggregateQuery, NamedValues, Result, ScalarType, Value};
 use crate::plan::{Reader, try_join_all};
+use crate::query::QueryResult;
 use crate::segment::{LiveSegment, decode_key};
 
 /// The number of rows whose values are added at once.

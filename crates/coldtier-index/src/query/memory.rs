@@ -8,9 +8,11 @@ use super::context::{AttributeRef, Context};
 use super::score::SharedColumns;
 use crate::model::bind::ExpressionSize;
 use crate::model::limits::{RESULT_BYTES_MAX, RESULT_OVERHEAD_BYTES_MAX, WORKING_BYTES_MAX};
-use crate::model::{IndexError, NamedValues, Result, ResultRow, Value};
+use crate::model::{IndexError, NamedValues, Result, Value};
 use crate::plan::try_join_all;
-use crate::segment::{PackedArray, PackedValues, Row, ValuePacker};
+use crate::query::ResultRow;
+use crate::query::packed_values::{PackedArray, PackedValues, ValuePacker};
+use crate::segment::Row;
 
 /// Raises [`WORKING_BYTES_MAX`], so that a few columns or 256 row sets fit in any namespace.
 const WORKING_BYTES_PER_ROW: usize = 32;

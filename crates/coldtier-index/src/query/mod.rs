@@ -21,28 +21,31 @@ mod highlight;
 mod hits;
 mod memory;
 mod neighbors;
+mod packed_values;
 mod projection;
 mod query_tokens;
 mod ranking;
+mod response;
 mod row_set;
 mod score;
 mod sort;
 mod stored_values;
 mod value_column;
 mod values;
+mod vector_search;
 
 use roaring::RoaringBitmap;
 
 use self::context::Context;
 use self::filter::CompiledFilter;
 use self::memory::RequestMemory;
+pub use self::packed_values::{PackedArray, PackedValues};
 use self::projection::Projector;
+pub use self::response::{QueryResponse, QueryResult, ResultRow};
 use self::row_set::RowSet;
+pub use self::vector_search::{Neighbor, VectorSearch, find_rows_with_vectors, search_vectors};
 use crate::model::bind::bind_query;
-use crate::model::{
-    Document, Filter, Query, QueryRequest, QueryResponse, QueryResult, Ranking, Result, ResultRow,
-    RowQuery, Schema,
-};
+use crate::model::{Document, Filter, Query, QueryRequest, Ranking, Result, RowQuery, Schema};
 use crate::plan::Reader;
 use crate::segment::Snapshot;
 

@@ -17,7 +17,8 @@ use super::row_set::RowSet;
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, Result, VectorQuery};
 use crate::plan::try_join_all;
-use crate::vector::{FilterSummary, KeyFilter, Neighbor, VectorSearch, search_filtered_vectors};
+use crate::query::vector_search::{Neighbor, VectorSearch, search_filtered_vectors};
+use crate::vector::{FilterSummary, KeyFilter};
 
 /// Beyond this many surplus ties, their order comes from the id column instead of from their rows.
 const DECODED_TIE_COUNT_MAX: usize = 1024;

@@ -9,11 +9,13 @@ use super::ranking::is_vector_ranking;
 use super::score::Scorer;
 use super::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
 use crate::model::{
-    AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Ranking, Result, ResultRow,
-    RowQuery, Schema, Value, ValueType, VectorType,
+    AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Ranking, Result, RowQuery,
+    Schema, Value, ValueType, VectorType,
 };
 use crate::plan::try_join_all;
-use crate::segment::{Row, ValuePacker};
+use crate::query::ResultRow;
+use crate::query::packed_values::ValuePacker;
+use crate::segment::Row;
 use crate::vector::ExactScorer;
 
 /// Returns [`IdSource::Index`] if `query` should be answered without reading the rows of its hits.

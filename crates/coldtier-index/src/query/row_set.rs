@@ -8,7 +8,7 @@ use roaring::RoaringBitmap;
 
 use crate::model::Result;
 use crate::segment::{ColumnValues, LiveSegment, Postings};
-use crate::vector::{Simd, compute_mask, iterate_set_bits};
+use crate::simd::{Simd, compute_mask, iterate_set_bits};
 
 /// The number of rows in a word of a set.
 pub(super) const WORD_ROW_COUNT: usize = 64;

@@ -10,7 +10,7 @@ use super::values::{compare_tuples, read_sort_tuples, request_small_fields};
 use crate::model::{Filter, Result, SortKey};
 use crate::plan::try_join_all;
 use crate::segment::ColumnValues;
-use crate::vector::{Simd, compute_mask, iterate_set_bits};
+use crate::simd::{Simd, compute_mask, iterate_set_bits};
 
 /// Returns at least the first `count` matching rows among `allowed_rows`, in order. The `score` of a hit only
 /// identifies its group of ties.

@@ -14,16 +14,16 @@ const SPARSE_READ_SPACING: u64 = 1 << 10;
 
 /// The location of a packed array in the data.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct StoredArray {
-    pub(super) start: u64,
-    pub(super) length: u32,
-    pub(super) bit_width: u8,
+pub(crate) struct StoredArray {
+    pub(crate) start: u64,
+    pub(crate) length: u32,
+    pub(crate) bit_width: u8,
 }
 
 impl StoredArray {
-    pub(super) const EMPTY: Self = Self { start: 0, length: 0, bit_width: 0 };
+    pub(crate) const EMPTY: Self = Self { start: 0, length: 0, bit_width: 0 };
 
-    pub(super) fn validate(&self, length: u32, data_length: u64) -> Result<()> {
+    pub(crate) fn validate(&self, length: u32, data_length: u64) -> Result<()> {
         let size = self.get_bit_offset(self.length).div_ceil(8);
         if self.length != length
             || self.bit_width > PackedArray::BIT_WIDTH_MAX
@@ -36,12 +36,12 @@ impl StoredArray {
         Ok(())
     }
 
-    pub(super) fn get_byte_range(&self) -> Range<u64> {
+    pub(crate) fn get_byte_range(&self) -> Range<u64> {
         self.locate_elements(0..self.length)
     }
 
     /// Reads the elements at `indexes` in at most one round.
-    pub(super) async fn read_elements(
+    pub(crate) async fn read_elements(
         &self,
         data: SegmentReader<'_>,
         indexes: &[u32],
@@ -82,8 +82,8 @@ impl StoredArray {
 /// An optional integer for each row; see [`Field::column`](super::Field::get_column).
 #[derive(Clone, Copy)]
 pub struct Column<'a> {
-    pub(super) data: SegmentReader<'a>,
-    pub(super) array: StoredArray,
+    pub(crate) data: SegmentReader<'a>,
+    pub(crate) array: StoredArray,
 }
 
 impl Column<'_> {

@@ -20,9 +20,9 @@ struct Symbol {
 pub(crate) struct SymbolTable(Vec<Symbol>);
 
 impl SymbolTable {
-    pub(super) const EMPTY: Self = Self(Vec::new());
+    pub(crate) const EMPTY: Self = Self(Vec::new());
 
-    pub(super) fn from_compressor(compressor: &Compressor) -> Self {
+    pub(crate) fn from_compressor(compressor: &Compressor) -> Self {
         let symbols = compressor.symbol_table().iter().zip(compressor.symbol_lengths());
         let symbols = symbols.take(compressor.n_symbols());
         Self(
@@ -40,7 +40,7 @@ impl SymbolTable {
 
     /// Decompresses `codes` into exactly `length` bytes. The library's decoder is not used because
     /// it panics on invalid input.
-    pub(super) fn decompress(&self, codes: &[u8], length: usize) -> Result<Vec<u8>> {
+    pub(crate) fn decompress(&self, codes: &[u8], length: usize) -> Result<Vec<u8>> {
         self.decode_symbols(codes, length).ok_or_else(|| {
             create_corruption_error(format!(
                 "{} codes do not decompress to {length} bytes",

@@ -22,7 +22,7 @@ const LOG_LENGTH_MAX: usize = 2048;
 
 /// Counts by attribute and term rank. They outlive a write, which deletes few rows.
 #[derive(Debug, Default)]
-pub(super) struct DeletedPostingCache {
+pub(crate) struct DeletedPostingCache {
     /// The rows that were deleted since the cache was created, in the order of deletion.
     log: Vec<u32>,
     counts: Mutex<FxHashMap<(AttributeId, u32), CachedCount>>,
@@ -37,7 +37,7 @@ struct CachedCount {
 
 impl DeletedPostingCache {
     /// Returns the cache of the snapshot that also deletes `ordinals`, which are live in this one.
-    pub(super) fn create_successor(&self, ordinals: &RoaringBitmap) -> Self {
+    pub(crate) fn create_successor(&self, ordinals: &RoaringBitmap) -> Self {
         let counts = self.counts.lock();
         if counts.is_empty() || self.log.len() + ordinals.len() as usize > LOG_LENGTH_MAX {
             return Self::default();
@@ -47,7 +47,7 @@ impl DeletedPostingCache {
     }
 
     /// Returns the number of postings of `term` that belong to the deleted rows of `live`.
-    pub(super) fn count_postings(
+    pub(crate) fn count_postings(
         &self,
         live: &LiveSegment,
         attribute_id: AttributeId,

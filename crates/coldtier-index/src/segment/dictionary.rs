@@ -9,7 +9,7 @@ use crate::model::Result;
 
 /// All or some term blocks of a field; see [`Field::read_dictionary`](super::Field::read_dictionary).
 #[derive(Default)]
-pub(crate) struct Dictionary(pub(super) Vec<TermBlock>);
+pub(crate) struct Dictionary(pub(crate) Vec<TermBlock>);
 
 impl Dictionary {
     /// Returns the number of distinct keys.
@@ -51,12 +51,12 @@ impl Dictionary {
 /// The postings of each term of a field, without its key.
 #[derive(Default)]
 pub(crate) struct PostingLists {
-    pub(super) bytes: Bytes,
-    pub(super) row_count: u32,
+    pub(crate) bytes: Bytes,
+    pub(crate) row_count: u32,
 }
 
 impl PostingLists {
-    pub(super) fn append_list(bytes: &mut Vec<u8>, postings: &Postings) {
+    pub(crate) fn append_list(bytes: &mut Vec<u8>, postings: &Postings) {
         write_varint(bytes, postings.get_document_count().into());
         write_slice(bytes, postings.get_bytes());
     }

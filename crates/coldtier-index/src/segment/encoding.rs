@@ -7,7 +7,7 @@ use crate::model::{IndexError, Result};
 
 /// Returns the error for stored bytes that violate the format.
 #[cold]
-pub(super) fn create_corruption_error(message: impl Into<String>) -> IndexError {
+pub(crate) fn create_corruption_error(message: impl Into<String>) -> IndexError {
     IndexError::Corrupt(message.into())
 }
 
@@ -17,7 +17,7 @@ fn create_overflow_error(value: u64) -> IndexError {
 }
 
 /// Appends `value` in LEB128.
-pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;
@@ -27,60 +27,60 @@ pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
 
 /// Maps integers of small magnitude to small codes.
 #[inline]
-pub(super) fn encode_zigzag(value: i64) -> u64 {
+pub(crate) fn encode_zigzag(value: i64) -> u64 {
     (value << 1 ^ value >> 63).cast_unsigned()
 }
 
 #[inline]
-pub(super) fn decode_zigzag(code: u64) -> i64 {
+pub(crate) fn decode_zigzag(code: u64) -> i64 {
     (code >> 1).cast_signed() ^ -(code & 1).cast_signed()
 }
 
 /// Appends the length of `bytes`, then `bytes`.
-pub(super) fn write_slice(output: &mut Vec<u8>, bytes: &[u8]) {
+pub(crate) fn write_slice(output: &mut Vec<u8>, bytes: &[u8]) {
     write_varint(output, bytes.len() as u64);
     output.extend_from_slice(bytes);
 }
 
 /// Reads element `index` of an array of little-endian `u32` offsets at the start of `bytes`.
 #[inline]
-pub(super) fn read_offset(bytes: &[u8], index: usize) -> Result<usize> {
+pub(crate) fn read_offset(bytes: &[u8], index: usize) -> Result<usize> {
     let offset = Decoder::open_at(bytes, index * size_of::<u32>())?.read_array()?;
     Ok(u32::from_le_bytes(offset) as usize)
 }
 
 /// Returns `offset` as a little-endian `u32`.
-pub(super) fn encode_offset(offset: usize) -> Result<[u8; 4]> {
+pub(crate) fn encode_offset(offset: usize) -> Result<[u8; 4]> {
     let encoded = u32::try_from(offset).map(u32::to_le_bytes);
     encoded.map_err(|_| IndexError::Io(format!("block offset {offset} exceeds 32 bits")))
 }
 
 /// A bounds-checked cursor over stored bytes.
 #[derive(Clone, Copy)]
-pub(super) struct Decoder<'a> {
-    pub(super) remaining: &'a [u8],
+pub(crate) struct Decoder<'a> {
+    pub(crate) remaining: &'a [u8],
 }
 
 impl<'a> Decoder<'a> {
-    pub(super) fn new(bytes: &'a [u8]) -> Self {
+    pub(crate) fn new(bytes: &'a [u8]) -> Self {
         Self { remaining: bytes }
     }
 
     /// Returns a cursor at `offset` of `bytes`.
     #[inline]
-    pub(super) fn open_at(bytes: &'a [u8], offset: usize) -> Result<Self> {
+    pub(crate) fn open_at(bytes: &'a [u8], offset: usize) -> Result<Self> {
         let mut decoder = Self::new(bytes);
         decoder.read_bytes(offset)?;
         Ok(decoder)
     }
 
     #[inline]
-    pub(super) fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+    pub(crate) fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
         self.remaining.split_off(..length).ok_or_else(|| self.truncation_error(length))
     }
 
     #[inline]
-    pub(super) fn read_array<const N: usize>(&mut self) -> Result<[u8; N]> {
+    pub(crate) fn read_array<const N: usize>(&mut self) -> Result<[u8; N]> {
         let (array, remaining) =
             self.remaining.split_first_chunk().ok_or_else(|| self.truncation_error(N))?;
         self.remaining = remaining;
@@ -88,7 +88,7 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn read_varint(&mut self) -> Result<u64> {
+    pub(crate) fn read_varint(&mut self) -> Result<u64> {
         if let [byte @ ..0x80, remaining @ ..] = self.remaining {
             self.remaining = remaining;
             return Ok((*byte).into());
@@ -113,14 +113,14 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn read_varint_u32(&mut self) -> Result<u32> {
+    pub(crate) fn read_varint_u32(&mut self) -> Result<u32> {
         let value = self.read_varint()?;
         u32::try_from(value).map_err(move |_| create_overflow_error(value))
     }
 
     /// Reads the output of [`write_slice`].
     #[inline(always)]
-    pub(super) fn read_slice(&mut self) -> Result<&'a [u8]> {
+    pub(crate) fn read_slice(&mut self) -> Result<&'a [u8]> {
         let length = self.read_varint_u32()?;
         self.read_bytes(length as usize)
     }
@@ -133,19 +133,19 @@ impl<'a> Decoder<'a> {
 
 /// Integers of one bit width, least significant bit first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct PackedArray {
-    pub(super) bit_width: u8,
-    pub(super) bytes: Bytes,
+pub(crate) struct PackedArray {
+    pub(crate) bit_width: u8,
+    pub(crate) bytes: Bytes,
 }
 
 impl PackedArray {
     /// The widest element that one unaligned 64-bit load covers.
-    pub(super) const BIT_WIDTH_MAX: u8 = 56;
+    pub(crate) const BIT_WIDTH_MAX: u8 = 56;
 
-    pub(super) const EMPTY: Self = Self { bit_width: 0, bytes: Bytes::new() };
+    pub(crate) const EMPTY: Self = Self { bit_width: 0, bytes: Bytes::new() };
 
     /// Packs `values`, which must fit in [`Self::BIT_WIDTH_MAX`] bits.
-    pub(super) fn pack<T: Copy + Into<u64>>(values: &[T]) -> Self {
+    pub(crate) fn pack<T: Copy + Into<u64>>(values: &[T]) -> Self {
         let all_bits = values.iter().fold(0, |bits, &value| bits | value.into());
         let bit_width = u64::BITS - all_bits.leading_zeros();
         debug_assert!(bit_width <= u32::from(Self::BIT_WIDTH_MAX));
@@ -167,7 +167,7 @@ impl PackedArray {
     }
 
     /// Checks that the array has `length` elements.
-    pub(super) fn validate(&self, length: u64) -> Result<()> {
+    pub(crate) fn validate(&self, length: u64) -> Result<()> {
         let (bit_width, byte_count) = (self.bit_width, self.bytes.len() as u64);
         if bit_width > Self::BIT_WIDTH_MAX
             || byte_count != (length * u64::from(bit_width)).div_ceil(8)
@@ -181,14 +181,14 @@ impl PackedArray {
 
     /// Returns element `index`, or 0 beyond the end.
     #[inline]
-    pub(super) fn get(&self, index: u32) -> u64 {
+    pub(crate) fn get(&self, index: u32) -> u64 {
         read_bits(&self.bytes, u64::from(index) * u64::from(self.bit_width), self.bit_width)
     }
 }
 
 /// Reads `bit_width` bits at `bit_offset`. Bits beyond the end of `bytes` are 0.
 #[inline]
-pub(super) fn read_bits(bytes: &[u8], bit_offset: u64, bit_width: u8) -> u64 {
+pub(crate) fn read_bits(bytes: &[u8], bit_offset: u64, bit_width: u8) -> u64 {
     let start = (bit_offset / 8) as usize;
     let word = match bytes.get(start..start + 8).and_then(<[u8]>::as_array) {
         Some(word) => u64::from_le_bytes(*word),
@@ -199,7 +199,7 @@ pub(super) fn read_bits(bytes: &[u8], bit_offset: u64, bit_width: u8) -> u64 {
 
 /// Returns the first index in `0..length` for which `is_before` is false.
 #[inline]
-pub(super) fn find_partition_point(
+pub(crate) fn find_partition_point(
     length: u32,
     mut is_before: impl FnMut(u32) -> Result<bool>,
 ) -> Result<u32> {

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::column::{Column, StoredArray};
 use super::dictionary::{Dictionary, PostingLists};
-use super::key::KeyRange;
 use super::prefetch::{is_probably_cached, request_uncached_range};
 use super::term_block::{BlockIndex, Term, TermBlock, TermCursor};
+use crate::format::KeyRange;
 use crate::model::Result;
 use crate::plan::{Reader, SegmentReader};
 
@@ -27,21 +27,21 @@ pub(crate) struct FieldTotals {
 
 /// The root's description of a field.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct FieldLayout {
-    pub(super) blocks: BlockIndex,
-    pub(super) column: StoredArray,
-    pub(super) totals: FieldTotals,
+pub(crate) struct FieldLayout {
+    pub(crate) blocks: BlockIndex,
+    pub(crate) column: StoredArray,
+    pub(crate) totals: FieldTotals,
 }
 
 /// The field of an attribute that no row of the segment has.
-pub(super) static EMPTY_FIELD: FieldLayout = FieldLayout {
+pub(crate) static EMPTY_FIELD: FieldLayout = FieldLayout {
     blocks: BlockIndex::EMPTY,
     column: StoredArray::EMPTY,
     totals: FieldTotals { document_count: 0, token_count: 0 },
 };
 
 impl FieldLayout {
-    pub(super) fn validate(&self, row_count: u32, data_length: u64) -> Result<()> {
+    pub(crate) fn validate(&self, row_count: u32, data_length: u64) -> Result<()> {
         self.blocks.validate(data_length)?;
         self.column.validate(row_count, data_length)
     }
@@ -59,9 +59,9 @@ impl FieldLayout {
 /// deleted rows.
 #[derive(Clone, Copy)]
 pub struct Field<'a> {
-    pub(super) data: SegmentReader<'a>,
-    pub(super) layout: &'a FieldLayout,
-    pub(super) row_count: u32,
+    pub(crate) data: SegmentReader<'a>,
+    pub(crate) layout: &'a FieldLayout,
+    pub(crate) row_count: u32,
 }
 
 impl<'a> Field<'a> {
@@ -109,7 +109,7 @@ impl<'a> Field<'a> {
     }
 
     /// Reports whether the term blocks and the column are probably cached.
-    pub(super) fn is_probably_cached(&self) -> bool {
+    pub(crate) fn is_probably_cached(&self) -> bool {
         is_probably_cached(self.data, &self.layout.get_byte_range())
     }
 

@@ -10,7 +10,7 @@ const GROUP_LENGTH: u32 = 32;
 
 /// Each group has its own bit width, so an irregular gap enlarges only its group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct InterpolatedArray {
+pub(crate) struct InterpolatedArray {
     /// The first element of each group, and an extrapolated one after the last.
     anchors: PackedArray,
     /// For each group and for the end, the sum of the bit widths of the earlier groups.
@@ -21,7 +21,7 @@ pub(super) struct InterpolatedArray {
 
 impl InterpolatedArray {
     /// Packs `values`, which ascend and are below 2^50.
-    pub(super) fn pack(values: &[u64]) -> Self {
+    pub(crate) fn pack(values: &[u64]) -> Self {
         let last = values.last().copied().unwrap_or(0);
         let mean_gap = last / (values.len().max(2) - 1) as u64;
         let padding = (1..).map(|count| last + count * mean_gap);
@@ -46,7 +46,7 @@ impl InterpolatedArray {
     }
 
     /// Checks that the array has the groups of `length` elements.
-    pub(super) fn validate(&self, length: u32) -> Result<()> {
+    pub(crate) fn validate(&self, length: u32) -> Result<()> {
         let anchor_count = u64::from(length.div_ceil(GROUP_LENGTH)) + 1;
         self.anchors.validate(anchor_count)?;
         self.width_sums.validate(anchor_count)
@@ -54,7 +54,7 @@ impl InterpolatedArray {
 
     /// Returns element `index`, which is arbitrary if the array is corrupt.
     #[inline]
-    pub(super) fn get(&self, index: u32) -> u64 {
+    pub(crate) fn get(&self, index: u32) -> u64 {
         let (group, position) = (index / GROUP_LENGTH, index % GROUP_LENGTH);
         let [start, end] = [group, group + 1].map(|group| self.width_sums.get(group));
         let bit_width = end.wrapping_sub(start).min(PackedArray::BIT_WIDTH_MAX.into());

@@ -1,8 +1,7 @@
 //! Order-preserving keys: values of one type compare like the bytes of their keys.
 
-use std::ops::Bound;
-
 use super::encoding::{Decoder, create_corruption_error};
+use crate::format::KeyRange;
 use crate::model::{Id, Result, ScalarType, Value, ValueType};
 
 const SIGN_BIT: u64 = 1 << 63;
@@ -24,7 +23,7 @@ pub(crate) fn encode_key(value: &Value) -> Option<Vec<u8>> {
 }
 
 /// Returns the dictionary key of `id`, which is that of the equal [`Value`].
-pub(super) fn encode_id_key(id: &Id) -> Vec<u8> {
+pub(crate) fn encode_id_key(id: &Id) -> Vec<u8> {
     match id {
         Id::Uint(value) => value.to_be_bytes().to_vec(),
         Id::String(value) => value.as_bytes().to_vec(),
@@ -104,57 +103,16 @@ impl KeyConversion {
     }
 }
 
-pub(super) fn decode_string(bytes: Vec<u8>) -> Result<String> {
+pub(crate) fn decode_string(bytes: Vec<u8>) -> Result<String> {
     String::from_utf8(bytes)
         .map_err(|error| create_corruption_error(format!("stored string: {error}")))
 }
 
-pub(super) fn convert_to_id(value: Value) -> Result<Id> {
+pub(crate) fn convert_to_id(value: Value) -> Result<Id> {
     match value {
         Value::Uint(value) => Ok(Id::Uint(value)),
         Value::String(value) => Ok(Id::String(value)),
         Value::Uuid(value) => Ok(Id::Uuid(value)),
         value => Err(create_corruption_error(format!("stored id {value:?} has no id type"))),
-    }
-}
-
-/// A half-open range of keys. The default is every key.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct KeyRange {
-    /// The smallest key in the range.
-    pub start: Vec<u8>,
-    /// The smallest key after the range, if there is one.
-    pub end: Option<Vec<u8>>,
-}
-
-impl KeyRange {
-    /// Returns the keys between `lower` and `upper`.
-    pub(crate) fn from_bounds(lower: Bound<&[u8]>, upper: Bound<&[u8]>) -> Self {
-        let get_successor = |key: &[u8]| [key, &[0]].concat();
-        let start = match lower {
-            Bound::Included(key) => key.to_vec(),
-            Bound::Excluded(key) => get_successor(key),
-            Bound::Unbounded => Vec::new(),
-        };
-        let end = match upper {
-            Bound::Included(key) => Some(get_successor(key)),
-            Bound::Excluded(key) => Some(key.to_vec()),
-            Bound::Unbounded => None,
-        };
-        Self { start, end }
-    }
-
-    /// Returns the keys that start with `prefix`.
-    pub(crate) fn from_prefix(prefix: &[u8]) -> Self {
-        let last_incrementable = prefix.iter().rposition(|&byte| byte < u8::MAX);
-        let end = last_incrementable.map(|index| [&prefix[..index], &[prefix[index] + 1]].concat());
-        Self { start: prefix.to_vec(), end }
-    }
-
-    /// Reports whether `key` is in the range.
-    pub(crate) fn contains(&self, key: &[u8]) -> bool {
-        // `memcmp` takes 100 ns or more on the dangling pointer of an empty vector.
-        (self.start.is_empty() || *self.start <= *key)
-            && self.end.as_deref().is_none_or(|end| key < end)
     }
 }

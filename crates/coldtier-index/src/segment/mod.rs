@@ -7,36 +7,33 @@
 //! ```
 //!
 //! The root locates every term block, column value and row block, so each is one read away.
-//! [`SegmentBuilder`] writes a segment and [`Segment`] reads it: rows as [`Row`]s, and the indexes
+//! [`SegmentBuilder`](crate::build::SegmentBuilder) writes a segment and [`Segment`] reads it: rows as [`Row`]s, and the indexes
 //! of ids, attribute values and tokens as [`Field`]s.
 
-mod build;
-mod column;
-mod compression;
+pub(crate) mod column;
+pub(crate) mod compression;
 mod deleted_postings;
 mod dictionary;
-mod encoding;
-mod field;
-mod interpolated_array;
-mod key;
-mod packed_values;
-mod patterns;
-mod postings;
+pub(crate) mod encoding;
+pub(crate) mod field;
+pub(crate) mod interpolated_array;
+pub(crate) mod key;
+pub(crate) mod patterns;
+pub(crate) mod postings;
 mod prefetch;
 mod reader;
-mod root;
-mod row;
-mod row_block;
+pub(crate) mod root;
+pub(crate) mod row;
+pub(crate) mod row_block;
 mod snapshot;
-mod term_block;
+pub(crate) mod term_block;
 #[cfg(test)]
 mod tests;
-mod token_pairs;
+pub(crate) mod token_pairs;
 mod unpack;
 mod word_keys;
 
-pub(crate) use build::invert_permutation;
-pub use build::{BuiltSegment, SegmentBuilder};
+pub use crate::format::FormatVersion;
 pub use column::Column;
 pub(crate) use column::ColumnValues;
 pub(crate) use compression::SymbolTable;
@@ -44,9 +41,7 @@ pub(crate) use dictionary::{Dictionary, PostingLists};
 pub use field::Field;
 pub(crate) use field::FieldTotals;
 pub(crate) use field::TERM_BATCH_SIZE;
-pub(crate) use key::{KeyConversion, KeyRange, decode_key, encode_key, get_lossless_key_type};
-pub(crate) use packed_values::ValuePacker;
-pub use packed_values::{PackedArray, PackedValues};
+pub(crate) use key::{KeyConversion, decode_key, encode_key, get_lossless_key_type};
 pub(crate) use patterns::{encode_trigram, normalize_character};
 pub use postings::Postings;
 pub(crate) use postings::{BLOCK_LENGTH, SuspendedCursor};
@@ -58,7 +53,9 @@ pub(crate) use row_block::RowSection;
 pub use snapshot::{LiveSegment, Snapshot};
 pub use term_block::Term;
 pub(crate) use token_pairs::CommonTokens;
-pub use crate::format::FormatVersion;
 pub(crate) use word_keys::{
     encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key,
 };
+
+pub use crate::build::{BuiltSegment, SegmentBuilder};
+pub use crate::query::{PackedArray, PackedValues};

@@ -9,16 +9,16 @@ use crate::model::Result;
 
 /// The root's description of a pattern index.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct PatternLayout {
+pub(crate) struct PatternLayout {
     /// The offset of `rows` in the data.
-    pub(super) rows_start: u64,
+    pub(crate) rows_start: u64,
     /// Rows that have only this attribute, and the id 0.
-    pub(super) rows: RowLayout,
-    pub(super) trigrams: FieldLayout,
+    pub(crate) rows: RowLayout,
+    pub(crate) trigrams: FieldLayout,
 }
 
 impl PatternLayout {
-    pub(super) fn validate(&self, row_count: u32, data_length: u64) -> Result<()> {
+    pub(crate) fn validate(&self, row_count: u32, data_length: u64) -> Result<()> {
         self.rows.validate(data_length.saturating_sub(self.rows_start))?;
         self.trigrams.validate(row_count, data_length)
     }
@@ -45,7 +45,7 @@ pub(crate) fn encode_trigram(trigram: [u8; 3]) -> [u8; 4] {
 }
 
 /// Calls `visit` with the key of each trigram of `text`, with repetitions.
-pub(super) fn for_each_trigram(text: &str, mut visit: impl FnMut(&[u8])) {
+pub(crate) fn for_each_trigram(text: &str, mut visit: impl FnMut(&[u8])) {
     let normalized =
         (!text.is_ascii()).then(|| String::from_iter(text.chars().map(normalize_character)));
     let trigrams = normalized.as_deref().unwrap_or(text).as_bytes().array_windows();

@@ -7,7 +7,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use crate::format::{FormatVersion};
 use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout, TERM_BATCH_SIZE};
 use super::key::{KeyConversion, convert_to_id, decode_key, encode_id_key};
@@ -19,6 +18,7 @@ use super::row_block::{BlockOffsets, RowSection};
 use super::term_block::Term;
 use super::token_pairs::CommonTokens;
 use super::word_keys::OmittedWordScan;
+use crate::format::FormatVersion;
 use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Schema};
 use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::vector::VectorIndex;
@@ -32,7 +32,7 @@ const SCATTERED_ROW_COST: u64 = 32 << 10;
 /// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
 pub struct Segment {
     root_length: usize,
-    pub(super) root: Root,
+    pub(crate) root: Root,
     vector_indexes: Vec<(AttributeId, VectorIndex)>,
     location: DataLocation,
     omitted_word_scans: Mutex<BTreeMap<AttributeId, OmittedWordScan>>,
@@ -366,7 +366,7 @@ impl Segment {
 }
 
 /// Returns the attribute ids of `schema` in ascending order.
-pub(super) fn collect_attribute_ids(schema: &Schema) -> Vec<AttributeId> {
+pub(crate) fn collect_attribute_ids(schema: &Schema) -> Vec<AttributeId> {
     let mut ids: Vec<_> = schema.attributes.values().map(|attribute| attribute.id).collect();
     ids.sort_unstable();
     ids

@@ -6,60 +6,60 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::format::{FormatVersion};
 use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
 use super::key::KeyConversion;
 use super::patterns::PatternLayout;
 use super::row_block::RowLayout;
 use super::token_pairs::CommonTokens;
+use crate::format::FormatVersion;
 use crate::model::{Attribute, AttributeId, FullTextOptions, Result, ScalarType, Schema};
 
 /// The root is stored as the format version, a checksum and this structure in postcard encoding.
 /// From version 2 on, the [`AttributeExtensions`] of each attribute follow, and then the id and
 /// `integer_type` of each attribute that has one.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Root {
+pub(crate) struct Root {
     #[serde(skip)]
-    pub(super) version: FormatVersion,
-    pub(super) data_length: u64,
-    pub(super) rows: RowLayout,
-    pub(super) id_type: ScalarType,
-    pub(super) ids: FieldLayout,
+    pub(crate) version: FormatVersion,
+    pub(crate) data_length: u64,
+    pub(crate) rows: RowLayout,
+    pub(crate) id_type: ScalarType,
+    pub(crate) ids: FieldLayout,
     /// The attributes that some row has. A tree node has room for 11 values, used or not.
-    pub(super) attributes: BTreeMap<AttributeId, Box<AttributeLayout>>,
+    pub(crate) attributes: BTreeMap<AttributeId, Box<AttributeLayout>>,
 }
 
 /// The indexes of one attribute.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct AttributeLayout {
-    pub(super) values: Option<FieldLayout>,
-    pub(super) text: Option<(FullTextOptions, FieldLayout)>,
-    pub(super) vector: Option<VectorSection>,
+pub(crate) struct AttributeLayout {
+    pub(crate) values: Option<FieldLayout>,
+    pub(crate) text: Option<(FullTextOptions, FieldLayout)>,
+    pub(crate) vector: Option<VectorSection>,
     #[serde(skip)]
-    pub(super) extensions: AttributeExtensions,
+    pub(crate) extensions: AttributeExtensions,
     /// The type of the keys of `values`, if they are integers. The schema's type may be wider.
     #[serde(skip)]
-    pub(super) integer_type: Option<ScalarType>,
+    pub(crate) integer_type: Option<ScalarType>,
 }
 
 /// The optional indexes that version 2 adds to an attribute. Version 1 implies the defaults.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct AttributeExtensions {
-    pub(super) patterns: Option<Box<PatternLayout>>,
-    pub(super) common_tokens: CommonTokens,
+pub(crate) struct AttributeExtensions {
+    pub(crate) patterns: Option<Box<PatternLayout>>,
+    pub(crate) common_tokens: CommonTokens,
 }
 
 /// The index of a vector column.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct VectorSection {
-    pub(super) root: Bytes,
+pub(crate) struct VectorSection {
+    pub(crate) root: Bytes,
     /// The offset of the section in the data.
-    pub(super) start: u64,
+    pub(crate) start: u64,
 }
 
 /// Reports whether `attribute` has a dictionary of its values, unless a pattern index replaces it.
-pub(super) fn needs_value_field(attribute: &Attribute) -> bool {
+pub(crate) fn needs_value_field(attribute: &Attribute) -> bool {
     use crate::model::ValueType::{Array, Scalar};
     matches!(attribute.value_type, Scalar(_) | Array(_))
         && (attribute.filterable || attribute.glob || attribute.regex)
@@ -67,38 +67,38 @@ pub(super) fn needs_value_field(attribute: &Attribute) -> bool {
 
 impl AttributeLayout {
     /// Returns the full-text field, if it has the tokens that `options` produce.
-    pub(super) fn get_text_field(&self, options: &FullTextOptions) -> Option<&FieldLayout> {
+    pub(crate) fn get_text_field(&self, options: &FullTextOptions) -> Option<&FieldLayout> {
         let (built_options, field) = self.text.as_ref()?;
         built_options.has_same_tokens(options).then_some(field)
     }
 
     /// Returns `None` if the keys of `values` have the type of `attribute`.
-    pub(super) fn get_key_conversion(&self, attribute: &Attribute) -> Option<KeyConversion> {
+    pub(crate) fn get_key_conversion(&self, attribute: &Attribute) -> Option<KeyConversion> {
         let (stored_type, widened_type) =
             (self.integer_type?, attribute.value_type.get_scalar_type()?);
         (stored_type != widened_type).then_some(KeyConversion { stored_type, widened_type })
     }
 
-    pub(super) fn is_built_for(&self, attribute: &Attribute) -> bool {
+    pub(crate) fn is_built_for(&self, attribute: &Attribute) -> bool {
         self.has_value_index(attribute)
             && self.get_key_conversion(attribute).is_none()
             && self.has_text_index(attribute)
     }
 
     /// Reports whether the values are indexed, if `attribute` needs that.
-    pub(super) fn has_value_index(&self, attribute: &Attribute) -> bool {
+    pub(crate) fn has_value_index(&self, attribute: &Attribute) -> bool {
         let replaces_values = self.extensions.patterns.is_some() && !attribute.filterable;
         self.values.is_some() || replaces_values || !needs_value_field(attribute)
     }
 
     /// Reports whether the tokens are indexed, if `attribute` needs that.
-    pub(super) fn has_text_index(&self, attribute: &Attribute) -> bool {
+    pub(crate) fn has_text_index(&self, attribute: &Attribute) -> bool {
         attribute.full_text.iter().all(|options| self.get_text_field(options).is_some())
     }
 }
 
 impl Root {
-    pub(super) fn record_integer_types(&mut self, schema: &Schema) {
+    pub(crate) fn record_integer_types(&mut self, schema: &Schema) {
         for attribute in schema.attributes.values() {
             if let integer_type @ Some(ScalarType::Int | ScalarType::Uint) =
                 attribute.value_type.get_scalar_type()
@@ -110,7 +110,7 @@ impl Root {
         }
     }
 
-    pub(super) fn encode(&self) -> Bytes {
+    pub(crate) fn encode(&self) -> Bytes {
         let body = self.encode_body().expect("a Vec accepts any root");
         let checksum = xxh3_64(&body).to_le_bytes();
         [&[self.version.get_number()][..], &checksum, &body].concat().into()
@@ -129,7 +129,7 @@ impl Root {
         Ok(body)
     }
 
-    pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut decoder = Decoder::new(bytes);
         let [number] = decoder.read_array()?;
         let version = FormatVersion::from_number(number).ok_or_else(|| {

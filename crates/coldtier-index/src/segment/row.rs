@@ -12,9 +12,9 @@ use super::compression::SymbolTable;
 use super::encoding::{Decoder, create_corruption_error, decode_zigzag};
 use super::key::{convert_to_id, decode_string};
 use crate::model::{AttributeId, Document, Id, Result, Value, Vector};
-use crate::vector::prefetch_bytes;
+use crate::simd::prefetch_bytes;
 
-pub(super) mod tag {
+pub(crate) mod tag {
     pub(crate) const NULL: u8 = 0;
     pub(crate) const BOOL: u8 = 1;
     pub(crate) const INT: u8 = 2;
@@ -54,12 +54,12 @@ impl StoredString<'_> {
 /// A stored row. Attributes are decoded on demand.
 #[derive(Clone)]
 pub struct Row<'a> {
-    pub(super) bytes: Bytes,
-    pub(super) symbols: &'a SymbolTable,
+    pub(crate) bytes: Bytes,
+    pub(crate) symbols: &'a SymbolTable,
 }
 
 impl Row<'_> {
-    pub(super) fn from_uncompressed(bytes: Bytes) -> Self {
+    pub(crate) fn from_uncompressed(bytes: Bytes) -> Self {
         Self { bytes, symbols: const { &SymbolTable::EMPTY } }
     }
 
@@ -104,7 +104,7 @@ impl Row<'_> {
     }
 
     /// Returns the encoded elements of `attribute_id`, if it is an array with over `length_min` of them.
-    pub(super) fn find_long_array(
+    pub(crate) fn find_long_array(
         &self,
         attribute_id: AttributeId,
         length_min: usize,
@@ -178,7 +178,7 @@ impl Row<'_> {
     }
 
     /// Decodes any value but an array, since arrays do not nest.
-    pub(super) fn decode_element(&self, bytes: &[u8]) -> Result<Value> {
+    pub(crate) fn decode_element(&self, bytes: &[u8]) -> Result<Value> {
         let mut decoder = Decoder::new(bytes);
         let [tag] = decoder.read_array()?;
         let payload = decoder.remaining;
@@ -205,7 +205,7 @@ impl Row<'_> {
 }
 
 /// Splits the `payload` of an array into its encoded elements.
-pub(super) fn iter_slices(payload: &[u8]) -> impl Iterator<Item = Result<&[u8]>> {
+pub(crate) fn iter_slices(payload: &[u8]) -> impl Iterator<Item = Result<&[u8]>> {
     let mut decoder = Decoder::new(payload);
     std::iter::from_fn(move || (!decoder.remaining.is_empty()).then(|| decoder.read_slice()))
 }
@@ -224,7 +224,7 @@ fn parse_string(value: &[u8]) -> Result<Option<StoredString<'_>>> {
     })
 }
 
-pub(super) fn read_attribute<'a>(
+pub(crate) fn read_attribute<'a>(
     decoder: &mut Decoder<'a>,
 ) -> Result<Option<(AttributeId, &'a [u8])>> {
     if decoder.remaining.is_empty() {

@@ -15,7 +15,7 @@ use super::prefetch::request_uncached_range;
 use super::row::Row;
 use crate::model::Result;
 use crate::plan::{DataLocation, Reader, SegmentReader};
-use crate::vector::prefetch_bytes;
+use crate::simd::prefetch_bytes;
 
 /// The most row bytes that a scan reads from a segment in one round.
 const SCAN_BATCH_SIZE: u64 = 32 << 20;
@@ -25,7 +25,7 @@ const PREFETCHED_ROW_BYTES: usize = 128;
 
 /// The offset of each row block, and of the end of the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum BlockOffsets {
+pub(crate) enum BlockOffsets {
     Root(PackedArray),
     /// In a large segment, where reading rows takes a round more.
     Data(StoredArray),
@@ -35,22 +35,22 @@ pub(super) enum BlockOffsets {
 
 /// The root's description of the rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct RowLayout {
-    pub(super) row_count: u32,
-    pub(super) rows_per_block: u32,
+pub(crate) struct RowLayout {
+    pub(crate) row_count: u32,
+    pub(crate) rows_per_block: u32,
     /// The size of all blocks in bytes.
-    pub(super) size: u64,
-    pub(super) offsets: BlockOffsets,
-    pub(super) symbols: SymbolTable,
+    pub(crate) size: u64,
+    pub(crate) offsets: BlockOffsets,
+    pub(crate) symbols: SymbolTable,
 }
 
 /// The rows of a segment, or a copy of them with fewer attributes.
 #[derive(Clone, Copy)]
 pub(crate) struct RowSection<'a> {
-    pub(super) location: &'a DataLocation,
+    pub(crate) location: &'a DataLocation,
     /// The offset in the data to which the offsets of `layout` are relative.
-    pub(super) start: u64,
-    pub(super) layout: &'a RowLayout,
+    pub(crate) start: u64,
+    pub(crate) layout: &'a RowLayout,
 }
 
 impl<'a> RowSection<'a> {
@@ -87,7 +87,7 @@ impl<'a> RowSection<'a> {
 }
 
 impl RowLayout {
-    pub(super) fn validate(&self, data_length: u64) -> Result<()> {
+    pub(crate) fn validate(&self, data_length: u64) -> Result<()> {
         let Self { row_count, rows_per_block, size, .. } = *self;
         if rows_per_block == 0 || size > data_length || u64::from(row_count) > size {
             return Err(create_corruption_error(format!(
@@ -102,11 +102,11 @@ impl RowLayout {
         }
     }
 
-    pub(super) fn get_block_count(&self) -> u32 {
+    pub(crate) fn get_block_count(&self) -> u32 {
         self.row_count.div_ceil(self.rows_per_block)
     }
 
-    pub(super) fn check_ordinals(&self, ordinals: &[u32]) -> Result<()> {
+    pub(crate) fn check_ordinals(&self, ordinals: &[u32]) -> Result<()> {
         match ordinals.iter().find(|&&ordinal| ordinal >= self.row_count) {
             None => Ok(()),
             Some(ordinal) => Err(create_corruption_error(format!(
@@ -117,7 +117,7 @@ impl RowLayout {
     }
 
     /// Splits ascending `ordinals` into batches whose blocks have about [`SCAN_BATCH_SIZE`] bytes.
-    pub(super) fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
+    pub(crate) fn split_scan<'a>(&self, ordinals: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
         let get_block = |ordinal: &u32| ordinal / self.rows_per_block;
         let mut size =
             ordinals.first().map_or(0, |first| self.estimate_block_size(get_block(first)));
@@ -146,7 +146,7 @@ impl RowLayout {
         end.saturating_sub(start).min(self.size)
     }
 
-    pub(super) async fn read_rows(
+    pub(crate) async fn read_rows(
         &self,
         data: SegmentReader<'_>,
         section_start: u64,
@@ -176,7 +176,7 @@ impl RowLayout {
         Ok(rows.map(|bytes| Row { bytes, symbols: &self.symbols }).collect())
     }
 
-    pub(super) async fn locate_blocks(
+    pub(crate) async fn locate_blocks(
         &self,
         data: SegmentReader<'_>,
         section_start: u64,

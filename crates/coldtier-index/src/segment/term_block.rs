@@ -15,29 +15,29 @@ use super::encoding::{
 };
 use super::postings::Postings;
 use crate::model::Result;
-use crate::vector::prefetch_bytes;
+use crate::simd::prefetch_bytes;
 
-pub(super) const RESTART_INTERVAL: u32 = 16;
+pub(crate) const RESTART_INTERVAL: u32 = 16;
 
 /// A lookup prefetches this much of a restart interval, which has the postings of its terms.
 const PREFETCHED_INTERVAL_BYTES: usize = 512;
 
 /// The sparse index of one dictionary. Each array has an element per block and one for the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct BlockIndex {
-    pub(super) block_count: u32,
+pub(crate) struct BlockIndex {
+    pub(crate) block_count: u32,
     /// The offset of the first block in the data.
-    pub(super) start: u64,
+    pub(crate) start: u64,
     /// Block offsets, relative to `start`.
-    pub(super) offsets: PackedArray,
-    pub(super) first_ranks: PackedArray,
-    pub(super) separator_offsets: PackedArray,
+    pub(crate) offsets: PackedArray,
+    pub(crate) first_ranks: PackedArray,
+    pub(crate) separator_offsets: PackedArray,
     /// For each block, a key that exceeds all earlier blocks' keys and none of its own.
-    pub(super) separators: Bytes,
+    pub(crate) separators: Bytes,
 }
 
 impl BlockIndex {
-    pub(super) const EMPTY: Self = Self {
+    pub(crate) const EMPTY: Self = Self {
         block_count: 0,
         start: 0,
         offsets: PackedArray::EMPTY,
@@ -47,7 +47,7 @@ impl BlockIndex {
     };
 
     /// Checks the invariants on which the other methods rely.
-    pub(super) fn validate(&self, data_length: u64) -> Result<()> {
+    pub(crate) fn validate(&self, data_length: u64) -> Result<()> {
         let arrays = [&self.offsets, &self.first_ranks, &self.separator_offsets];
         arrays.iter().try_for_each(|array| array.validate(u64::from(self.block_count) + 1))?;
         let is_ordered = (0..self.block_count).all(|block| {
@@ -71,16 +71,16 @@ impl BlockIndex {
         Ok(())
     }
 
-    pub(super) fn get_first_rank(&self, block: u32) -> u32 {
+    pub(crate) fn get_first_rank(&self, block: u32) -> u32 {
         self.first_ranks.get(block) as u32
     }
 
-    pub(super) fn get_byte_range(&self, blocks: Range<u32>) -> Range<u64> {
+    pub(crate) fn get_byte_range(&self, blocks: Range<u32>) -> Range<u64> {
         self.start + self.offsets.get(blocks.start)..self.start + self.offsets.get(blocks.end)
     }
 
     /// Returns the only block that can hold `key`. The dictionary must not be empty.
-    pub(super) fn find_block(&self, key: &[u8]) -> Result<u32> {
+    pub(crate) fn find_block(&self, key: &[u8]) -> Result<u32> {
         let end = find_partition_point(self.block_count, |block| {
             let [start, end] = [block, block + 1].map(|i| self.separator_offsets.get(i) as usize);
             Ok(compare_keys(&self.separators[start..end], key).1.is_le())
@@ -89,7 +89,7 @@ impl BlockIndex {
     }
 
     /// Returns the block that holds the term with `rank`.
-    pub(super) fn find_block_by_rank(&self, rank: u32) -> Result<u32> {
+    pub(crate) fn find_block_by_rank(&self, rank: u32) -> Result<u32> {
         let block =
             find_partition_point(self.block_count, |i| Ok(self.get_first_rank(i + 1) <= rank))?;
         if block == self.block_count {
@@ -140,16 +140,16 @@ pub struct Term {
 }
 
 /// The bytes of a block and the ranks of its terms.
-pub(super) struct TermBlock {
-    pub(super) bytes: Bytes,
-    pub(super) ranks: Range<u32>,
-    pub(super) row_count: u32,
+pub(crate) struct TermBlock {
+    pub(crate) bytes: Bytes,
+    pub(crate) ranks: Range<u32>,
+    pub(crate) row_count: u32,
 }
 
 impl TermBlock {
     /// Returns the term of each key in its block. The binary searches advance in lockstep, so that
     /// their cache misses overlap.
-    pub(super) fn find_terms(lookups: &[(&Self, &[u8])]) -> Result<Vec<Option<Term>>> {
+    pub(crate) fn find_terms(lookups: &[(&Self, &[u8])]) -> Result<Vec<Option<Term>>> {
         lookups.iter().for_each(|(block, _)| block.prefetch_range(0, block.get_entries_start()));
         let mut searches: Vec<_> = lookups
             .iter()
@@ -204,7 +204,7 @@ impl TermBlock {
     }
 
     /// Returns a cursor at the first term whose key is at least `key`.
-    pub(super) fn seek_key(&self, key: &[u8]) -> Result<TermCursor<'_>> {
+    pub(crate) fn seek_key(&self, key: &[u8]) -> Result<TermCursor<'_>> {
         let mut restarts = 0..self.get_restart_count();
         while restarts.len() > 1 {
             self.bisect_restarts(&mut restarts, key)?;
@@ -217,7 +217,7 @@ impl TermBlock {
     }
 
     /// Returns the key of the term with `rank`, which must be in the block.
-    pub(super) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
+    pub(crate) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
         let mut cursor = self.open_cursor((rank - self.ranks.start) / RESTART_INTERVAL)?;
         while cursor.rank < rank {
             cursor.advance()?;
@@ -228,7 +228,7 @@ impl TermBlock {
     /// Calls `visit` with each key, in a block whose keys all have 8 bytes. The key stays in a
     /// register, which is several times faster than a cursor.
     #[inline]
-    pub(super) fn for_each_word_key(
+    pub(crate) fn for_each_word_key(
         &self,
         mut visit: impl FnMut([u8; 8]) -> Result<()>,
     ) -> Result<()> {
@@ -287,7 +287,7 @@ impl TermBlock {
         Decoder::open_at(&self.bytes, self.locate_restart(restart)?)
     }
 
-    pub(super) fn open_cursor(&self, restart: u32) -> Result<TermCursor<'_>> {
+    pub(crate) fn open_cursor(&self, restart: u32) -> Result<TermCursor<'_>> {
         let mut cursor = TermCursor {
             block: self,
             decoder: self.decode_restart(restart)?,
@@ -302,10 +302,10 @@ impl TermBlock {
 }
 
 /// A forward cursor over the terms of a block.
-pub(super) struct TermCursor<'a> {
+pub(crate) struct TermCursor<'a> {
     block: &'a TermBlock,
     decoder: Decoder<'a>,
-    pub(super) rank: u32,
+    pub(crate) rank: u32,
     key: Vec<u8>,
     document_count: u32,
     postings: &'a [u8],
@@ -313,16 +313,16 @@ pub(super) struct TermCursor<'a> {
 
 impl TermCursor<'_> {
     /// Returns the current key, or `None` after the last term.
-    pub(super) fn get_key(&self) -> Option<&[u8]> {
+    pub(crate) fn get_key(&self) -> Option<&[u8]> {
         (self.rank < self.block.ranks.end).then_some(&self.key)
     }
 
-    pub(super) fn get_term(&self) -> Result<Term> {
+    pub(crate) fn get_term(&self) -> Result<Term> {
         self.block.create_term(self.rank, self.document_count, self.postings)
     }
 
     #[inline]
-    pub(super) fn advance(&mut self) -> Result<()> {
+    pub(crate) fn advance(&mut self) -> Result<()> {
         self.rank += 1;
         if self.rank < self.block.ranks.end { self.read_entry() } else { Ok(()) }
     }

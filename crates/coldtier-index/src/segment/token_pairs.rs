@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 const PAIR_MARKER: u8 = 0xff;
 
 /// Starts the common tokens of a field whose pairs are exact. No token is empty.
-pub(super) const EXACT_PAIRS_MARKER: &str = "";
+pub(crate) const EXACT_PAIRS_MARKER: &str = "";
 
 /// The tokens whose pairs a text field has, in ascending order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct CommonTokens(pub(super) Vec<String>);
+pub(crate) struct CommonTokens(pub(crate) Vec<String>);
 
 impl CommonTokens {
     /// Returns `false` if a pair may span a token above `max_token_length`, as in segments of 0.2.0.
@@ -31,6 +31,6 @@ impl CommonTokens {
 }
 
 /// Returns the key of the common tokens with the given indexes.
-pub(super) fn encode_pair_key(first_index: u8, second_index: u8) -> [u8; 3] {
+pub(crate) fn encode_pair_key(first_index: u8, second_index: u8) -> [u8; 3] {
     [PAIR_MARKER, first_index, second_index]
 }

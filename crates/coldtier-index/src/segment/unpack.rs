@@ -5,7 +5,7 @@ use super::encoding::PackedArray;
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
 impl PackedArray {
     /// Writes the low 32 bits of the element at each of `indexes`.
-    pub(super) fn gather_elements(&self, indexes: &[u32], output: &mut [u32]) {
+    pub(crate) fn gather_elements(&self, indexes: &[u32], output: &mut [u32]) {
         let mut decoded_count = 0;
         #[cfg(target_arch = "x86_64")]
         if avx2::is_applicable(self) {
@@ -18,7 +18,7 @@ impl PackedArray {
     }
 
     /// Fills `output` with the low 32 bits of the elements from index `8 * first_group` on.
-    pub(super) fn unpack_elements(&self, first_group: u32, output: &mut [u32]) {
+    pub(crate) fn unpack_elements(&self, first_group: u32, output: &mut [u32]) {
         let mut decoded_count = 0;
         #[cfg(target_arch = "x86_64")]
         if avx2::is_applicable(self) {
@@ -45,7 +45,7 @@ mod avx2 {
     /// Bit offsets in an array of this length fit in an `i32`.
     const BYTE_COUNT_MAX: usize = 1 << 27;
 
-    pub(super) fn is_applicable(array: &PackedArray) -> bool {
+    pub(crate) fn is_applicable(array: &PackedArray) -> bool {
         (1..=BIT_WIDTH_MAX).contains(&array.bit_width)
             && (4..=BYTE_COUNT_MAX).contains(&array.bytes.len())
             && is_x86_feature_detected!("avx2")
@@ -55,7 +55,7 @@ mod avx2 {
     ///
     /// [`is_applicable`] must be true for `array`.
     #[target_feature(enable = "avx2")]
-    pub(super) unsafe fn gather_elements(
+    pub(crate) unsafe fn gather_elements(
         array: &PackedArray,
         indexes: &[u32],
         output: &mut [u32],
@@ -85,7 +85,7 @@ mod avx2 {
     ///
     /// [`is_applicable`] must be true for `array`.
     #[target_feature(enable = "avx2")]
-    pub(super) unsafe fn unpack_elements(
+    pub(crate) unsafe fn unpack_elements(
         array: &PackedArray,
         first_group: u32,
         output: &mut [u32],

@@ -2,10 +2,10 @@
 
 use unicode_segmentation::UnicodeSegmentation;
 
+use super::TokenizerKind;
 use super::split::{is_ideograph, split_grapheme_runs};
 use super::{TokenRole, locate_slice};
-use crate::model::TokenizerKind;
-use crate::vector::{Simd, iterate_set_bits};
+use crate::simd::{Simd, iterate_set_bits};
 
 /// After this many uppercase letters, `As` and `Is` are words: `URLAsText`, but `APIsByName`.
 const ACRONYM_LENGTH_MIN: usize = 3;

@@ -1,8 +1,8 @@
 //! The identifiers of a text, with their parts and symbols, for the filters of the `code` tokenizer.
 
+use super::TokenizerKind;
 use super::code::{self, Symbols};
 use super::{TokenRole, Tokenizer, locate_slice};
-use crate::model::TokenizerKind;
 
 /// Stands for a trailing symbol among parts, so that it differs from the leading `#` of the next identifier.
 pub(crate) const TRAILING_SYMBOL_PART: &str = "+";

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use rust_stemmers::{Algorithm, Stemmer};
 use rustc_hash::FxHashSet;
 
-use crate::model::Language;
+use super::Language;
 
 /// The Snowball list. The `stop-words` crate has the NLTK list, which also drops words such as
 /// `can`, `now` and `will`.

@@ -7,7 +7,9 @@ mod code;
 mod identifiers;
 mod language;
 mod operands;
+mod options;
 mod prefix;
+mod query;
 mod revisions;
 mod search;
 mod split;
@@ -23,10 +25,11 @@ use rust_stemmers::Stemmer;
 pub(crate) use self::code::Symbols;
 pub(crate) use self::identifiers::TRAILING_SYMBOL_PART;
 pub(crate) use self::operands::revise_operand;
+pub use self::options::{FullTextOptions, Language, TokenizerKind};
 pub(crate) use self::prefix::Prefix;
+pub use self::query::{TextInput, TextQuery};
 pub(crate) use self::revisions::{Revision, WordVariants};
 pub use self::stemming::is_stemming;
-use crate::model::{FullTextOptions, Language, TokenizerKind, Value};
 
 /// [`Tokenizer::split_chunks`] ends a chunk at the first whitespace after this many bytes.
 const CHUNK_BYTES_MIN: usize = 16 << 10;
@@ -160,13 +163,13 @@ impl Tokenizer {
         }
     }
 
-    /// Calls `emit` with each token of a string, or of each element of an array of strings.
-    pub fn for_each_value_token(&self, value: &Value, mut emit: impl FnMut(&str)) {
-        for element in value.get_elements() {
-            if let Value::String(text) = element {
-                self.for_each_token(text, &mut emit);
-            }
-        }
+    /// Calls `emit` with each token of `texts`, the strings of one value.
+    pub fn for_each_value_token<'a>(
+        &self,
+        texts: impl Iterator<Item = &'a str>,
+        mut emit: impl FnMut(&str),
+    ) {
+        texts.for_each(|text| self.for_each_token(text, &mut emit));
     }
 
     /// Returns the stemmed and folded `token`, or an empty string for a stop word.

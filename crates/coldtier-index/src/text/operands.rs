@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use super::{FullTextOptions, TextInput, TextQuery, TokenizerKind};
 use super::{Revision, TokenRole, locate_slice};
-use crate::model::{FullTextOptions, TextInput, TextQuery, TokenizerKind};
 
 /// Returns `query` in a spelling of which `options` and their revision drop the same words.
 /// `is_disjunction` states that any one token matches, so that a further one only adds rows.

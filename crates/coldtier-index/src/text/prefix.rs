@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use super::Language;
 use super::Tokenizer;
 use super::stemming::stem_word;
-use crate::model::Language;
 
 /// A stemmer only normalizes the letters of a word with this ending.
 const NEUTRAL_ENDING: &str = "a01";
@@ -165,7 +165,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::model::{FullTextOptions, TokenizerKind};
+    use crate::text::{FullTextOptions, TokenizerKind};
 
     const ENGLISH_WORD: &str = "[a-z]{1,5}(s|es|ed|ing|ly|ies|eed|'s|y|e|ational|ency|izer|ization|\
         ator|alism|ality|fulness|ously|iveness|ivity|ability|ibility|logy|lessly|icate|ative|ical|\

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use super::{FullTextOptions, Language, TokenizerKind};
 use super::{Prefix, Tokenizer, code::LEADING_SYMBOLS};
-use crate::model::{FullTextOptions, Language, TokenizerKind, Value};
 
 /// The last letters of a Turkish stem that change before a suffix.
 const ALTERNATING_CONSONANTS: [char; 4] = ['p', 'ç', 't', 'k'];
@@ -65,13 +65,14 @@ impl Revision {
 
     /// Calls `emit` with the revised token and the unstemmed form of each word that the stored tokenizer
     /// drops only for its capitals, as overlong or as a stop word.
-    pub(crate) fn for_each_omitted_word(&self, value: &Value, mut emit: impl FnMut(&str)) {
+    pub(crate) fn for_each_omitted_word<'a>(
+        &self,
+        texts: impl Iterator<Item = &'a str>,
+        mut emit: impl FnMut(&str),
+    ) {
         let has_capitals = |text: &str| text.contains('I') || text.contains('İ');
-        for element in value.get_elements() {
-            if let Value::String(text) = element
-                && self.changes_case()
-                && has_capitals(text)
-            {
+        for text in texts {
+            if self.changes_case() && has_capitals(text) {
                 self.revised.split_text(text, |word, _| {
                     if has_capitals(word)
                         && self.stored.convert_token(word).is_none()
@@ -85,9 +86,9 @@ impl Revision {
         }
     }
 
-    pub(crate) fn has_omitted_word(&self, value: &Value) -> bool {
+    pub(crate) fn has_omitted_word<'a>(&self, texts: impl Iterator<Item = &'a str>) -> bool {
         let mut has_word = false;
-        self.for_each_omitted_word(value, |_| has_word = true);
+        self.for_each_omitted_word(texts, |_| has_word = true);
         has_word
     }
 

@@ -1,8 +1,8 @@
 //! Finds where a token may occur in a text, many times faster than tokenizing it.
 
 use super::Tokenizer;
-use crate::model::{Language, TokenizerKind};
-use crate::vector::{Simd, iterate_set_bits};
+use super::{Language, TokenizerKind};
+use crate::simd::{Simd, iterate_set_bits};
 
 /// The number of offsets that are tested at once.
 const CHUNK_LENGTH: usize = 64;

@@ -1,5 +1,4 @@
 use super::*;
-use crate::model::Language;
 
 fn join_tokens(options: &FullTextOptions, text: &str) -> String {
     let mut tokens = Vec::new();

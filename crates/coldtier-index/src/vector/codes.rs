@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::simd::{
+use crate::simd::{
     BLOCK_ROW_COUNT, Block, ScoreCoefficients, Simd, TABLE_ENTRY_MAX, TableGroup, round_to_byte,
 };
 
@@ -29,25 +29,25 @@ const UNREPRESENTED_FRACTION: f32 = 1.0 - std::f32::consts::FRAC_2_PI;
 const OFFSET_ERROR_RATIO: f32 = 4e-6;
 
 /// Returns the number of bytes of a block of codes with `bit_count` bits.
-pub(super) fn get_block_length(bit_count: usize) -> usize {
+pub(crate) fn get_block_length(bit_count: usize) -> usize {
     2 * FACTORS_LENGTH + bit_count / 8 * BLOCK_ROW_COUNT
 }
 
 /// Iterates over the whole blocks in `bytes`.
-pub(super) fn iterate_blocks(bytes: &[u8], bit_count: usize) -> impl Iterator<Item = Block<'_>> {
+pub(crate) fn iterate_blocks(bytes: &[u8], bit_count: usize) -> impl Iterator<Item = Block<'_>> {
     bytes.chunks_exact(get_block_length(bit_count)).map(open_block)
 }
 
 /// Wraps the `bytes` of one block.
 #[inline(always)]
-pub(super) fn open_block(bytes: &[u8]) -> Block<'_> {
+pub(crate) fn open_block(bytes: &[u8]) -> Block<'_> {
     let chunks = bytes.as_chunks().0;
     Block { offsets: &chunks[0], scales: &chunks[1], codes: &chunks[2..] }
 }
 
 /// Copies row `source_index` of `source` to row `target_index` of the block `target`, and adds
 /// `addend` to its estimates.
-pub(super) fn copy_code(
+pub(crate) fn copy_code(
     source: Block<'_>,
     source_index: usize,
     target: &mut [u8],
@@ -78,19 +78,19 @@ fn write_code(
 
 /// Returns the scale of row `row_index` of `block`.
 #[inline(always)]
-pub(super) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
+pub(crate) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
     f32::from_le_bytes(block.scales.as_chunks().0[row_index])
 }
 
 /// Returns the offsets and the scales of `block`.
 #[inline(always)]
-pub(super) fn decode_factors(block: Block<'_>) -> [[f32; BLOCK_ROW_COUNT]; 2] {
+pub(crate) fn decode_factors(block: Block<'_>) -> [[f32; BLOCK_ROW_COUNT]; 2] {
     [block.offsets, block.scales]
         .map(|bytes| std::array::from_fn(|lane| f32::from_le_bytes(bytes.as_chunks().0[lane])))
 }
 
 /// Returns bounds on `|r|^2` of row `row_index` of `block`. `centroid` is projected.
-pub(super) fn compute_squared_residual(
+pub(crate) fn compute_squared_residual(
     block: Block<'_>,
     row_index: usize,
     centroid: &[f32],
@@ -111,22 +111,22 @@ pub(super) fn compute_squared_residual(
 }
 
 /// Returns the length to which each of the signs of `residual` is scaled in an estimate.
-pub(super) fn compute_sign_magnitude(residual: &[f32]) -> f32 {
+pub(crate) fn compute_sign_magnitude(residual: &[f32]) -> f32 {
     let simd = Simd::detect();
     let absolute_sum = simd.sum_terms(residual, residual, |x, _| x.abs());
     simd.compute_dot_product(residual, residual) / absolute_sum.max(f32::MIN_POSITIVE)
 }
 
 /// A noise-shaped code, which represents a residual by `magnitude * signs`.
-pub(super) struct ShapedCode {
+pub(crate) struct ShapedCode {
     /// Each is 1 or -1.
-    pub(super) signs: Vec<i8>,
-    pub(super) magnitude: f32,
+    pub(crate) signs: Vec<i8>,
+    pub(crate) magnitude: f32,
 }
 
 impl ShapedCode {
     /// Returns the code of `residual` without shaping: its own signs.
-    pub(super) fn from_signs(residual: &[f32]) -> Self {
+    pub(crate) fn from_signs(residual: &[f32]) -> Self {
         let mut signs = vec![0; residual.len()];
         Simd::detect().vectorize(
             #[inline(always)]
@@ -143,32 +143,32 @@ impl ShapedCode {
 /// The quantization errors of a few noise-shaped codes. They give the standard error for any
 /// query, which is larger than without shaping for one that resembles no row.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct ErrorSample {
+pub(crate) struct ErrorSample {
     /// One byte per element, in units of [`Self::STEP`] standard errors of an unshaped code.
     elements: Bytes,
 }
 
 impl ErrorSample {
     /// This many errors determine the standard error within 13%.
-    pub(super) const ERROR_COUNT: usize = 32;
+    pub(crate) const ERROR_COUNT: usize = 32;
     const STEP: f32 = 1.0 / 16.0;
 
     /// Returns the stored form of the error of representing `residual` by `magnitude * direction`.
-    pub(super) fn encode_error(residual: &[f32], direction: &[f32], magnitude: f32) -> Vec<u8> {
+    pub(crate) fn encode_error(residual: &[f32], direction: &[f32], magnitude: f32) -> Vec<u8> {
         let unit = Self::STEP * magnitude * UNREPRESENTED_FRACTION.sqrt();
         let errors = residual.iter().zip(direction).map(|(value, x)| magnitude * x - value);
         errors.map(|error| round_to_byte((error / unit).clamp(-127.0, 127.0))).collect()
     }
 
     /// Selects evenly spaced `errors`, which are results of [`Self::encode_error`].
-    pub(super) fn new(errors: &[Vec<u8>]) -> Self {
+    pub(crate) fn new(errors: &[Vec<u8>]) -> Self {
         let stride = errors.len().div_ceil(Self::ERROR_COUNT).max(1);
         Self { elements: errors.iter().step_by(stride).flatten().copied().collect() }
     }
 
     /// Returns the standard error for `query`, rotated and minus a centroid, relative to that of
     /// unshaped codes, or `None` if the codes are not shaped.
-    pub(super) fn compute_error_factor(&self, query: &[f32]) -> Option<f32> {
+    pub(crate) fn compute_error_factor(&self, query: &[f32]) -> Option<f32> {
         let simd = Simd::detect();
         let errors = self.elements.chunks_exact(query.len());
         let norm = (errors.len() as f32 * simd.compute_dot_product(query, query)).sqrt();
@@ -183,7 +183,7 @@ impl ErrorSample {
 
 /// Encodes a sequence of residuals as blocks.
 #[derive(Default)]
-pub(super) struct BlockWriter {
+pub(crate) struct BlockWriter {
     bytes: Vec<u8>,
     row_count: usize,
 }
@@ -191,7 +191,7 @@ pub(super) struct BlockWriter {
 impl BlockWriter {
     /// Appends the code of `residual`: `shaped`, or its own signs. `centroid` is projected, and
     /// `penalty` is added to every estimate of the distance.
-    pub(super) fn add_residual(
+    pub(crate) fn add_residual(
         &mut self,
         residual: &[f32],
         shaped: Option<&ShapedCode>,
@@ -220,13 +220,13 @@ impl BlockWriter {
     }
 
     /// Returns the blocks. The last one is padded with zero rows.
-    pub(super) fn into_bytes(self) -> Vec<u8> {
+    pub(crate) fn into_bytes(self) -> Vec<u8> {
         self.bytes
     }
 }
 
 /// The products of a rotated query with each combination of four signs, quantized.
-pub(super) struct LookupTables {
+pub(crate) struct LookupTables {
     groups: Vec<TableGroup>,
     /// `<q, s> = 2 * step * table_sum - absolute_sum`.
     step: f32,
@@ -235,7 +235,7 @@ pub(super) struct LookupTables {
 
 impl LookupTables {
     /// Builds the tables of `query`, whose length is a multiple of 64.
-    pub(super) fn new(query: &[f32]) -> Self {
+    pub(crate) fn new(query: &[f32]) -> Self {
         let simd = Simd::detect();
         let quadruples = query.as_chunks::<4>().0;
         let entry_max = TABLE_ENTRY_MAX.min(usize::from(u16::MAX) / quadruples.len());
@@ -261,21 +261,21 @@ impl LookupTables {
     }
 
     /// Returns the tables in the layout of [`Simd::score_block`].
-    pub(super) fn get_groups(&self) -> &[TableGroup] {
+    pub(crate) fn get_groups(&self) -> &[TableGroup] {
         &self.groups
     }
 
     /// Returns the standard error of an estimate, divided by the row's scale, in a cluster whose
     /// centroid is at squared distance `centroid_distance` from the query.
     #[inline(always)]
-    pub(super) fn compute_unit_error(&self, centroid_distance: f32) -> f32 {
+    pub(crate) fn compute_unit_error(&self, centroid_distance: f32) -> f32 {
         // Each of the 8 tables of a group is rounded to a multiple of `2 * step`.
         let rounding_variance = (self.groups.len() * 8) as f32 * self.step * self.step / 3.0;
         (UNREPRESENTED_FRACTION * centroid_distance + rounding_variance).sqrt()
     }
 
     /// Returns the coefficients with which a row's score is `estimate - margin * scale`.
-    pub(super) fn get_coefficients(
+    pub(crate) fn get_coefficients(
         &self,
         centroid_distance: f32,
         margin: f32,
@@ -302,7 +302,7 @@ fn build_table(values: [f32; 4], factor: f32) -> [u8; 16] {
 }
 
 /// Quantizes `vector` to elements in `-element_max..=element_max`, and returns the value of one unit.
-pub(super) fn quantize_to_bytes(vector: &[f32], element_max: i8, output: &mut [i8]) -> f32 {
+pub(crate) fn quantize_to_bytes(vector: &[f32], element_max: i8, output: &mut [i8]) -> f32 {
     Simd::detect().vectorize(
         #[inline(always)]
         || {

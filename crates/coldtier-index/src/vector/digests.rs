@@ -24,15 +24,15 @@ pub(crate) fn compute_digest(stored: &[u8]) -> u32 {
 
 /// The tables of the vectors that have a code.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct DigestTables {
+pub(crate) struct DigestTables {
     /// The digests that several vectors of the segment have.
-    pub(super) repeated: DigestTable,
+    pub(crate) repeated: DigestTable,
     /// The others. Only a vector of another segment can equal one of these.
-    pub(super) unique: DigestTable,
+    pub(crate) unique: DigestTable,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct DigestTable {
+pub(crate) struct DigestTable {
     /// Relative to the data of the index.
     start: u64,
     entry_count: u32,
@@ -42,7 +42,7 @@ pub(super) struct DigestTable {
 
 impl DigestTables {
     /// Writes the tables for the digest of each position. The index starts at `data_offset` of `output`.
-    pub(super) fn write(
+    pub(crate) fn write(
         digests: impl Iterator<Item = u32>,
         data_offset: u64,
         output: &mut dyn IndexOutput,
@@ -75,7 +75,7 @@ impl DigestTable {
     }
 
     /// Returns the bytes of the table, in an index that starts at `data_offset`.
-    pub(super) fn get_range(self, data_offset: u64) -> Range<u64> {
+    pub(crate) fn get_range(self, data_offset: u64) -> Range<u64> {
         self.locate_entries(0..self.entry_count, data_offset)
     }
 
@@ -86,7 +86,7 @@ impl DigestTable {
     }
 
     /// Returns the positions that have each of the ascending `digests`, in at most one round.
-    pub(super) async fn find_positions(
+    pub(crate) async fn find_positions(
         self,
         data: SegmentReader<'_>,
         data_offset: u64,

@@ -16,18 +16,18 @@ use super::codes::{
     iterate_blocks, open_block,
 };
 use super::projection::{CodeSize, compute_omitted_share, project_vector};
-use super::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 use crate::model::{IndexError, Result};
+use crate::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 
 const BOUNDARY_LENGTH: usize = 8;
 
 /// With weight 0, clusters rank by their centroid's distance, which favors diffuse ones; with
 /// weight 1, by their members' mean distance, which ignores that diffuse ones have nearer members.
 /// A search derives the variances of stored clusters from this weight.
-pub(super) const RANKING_VARIANCE_WEIGHT: f32 = 0.5;
+pub(crate) const RANKING_VARIANCE_WEIGHT: f32 = 0.5;
 
 /// The length of the positions of a replica block.
-pub(super) const POSITIONS_LENGTH: usize = 4 * BLOCK_ROW_COUNT;
+pub(crate) const POSITIONS_LENGTH: usize = 4 * BLOCK_ROW_COUNT;
 
 /// A replica counts as this share of a row, since its own cluster often ranks higher.
 const REPLICA_WEIGHT: f32 = 0.5;
@@ -36,7 +36,7 @@ const REPLICA_WEIGHT: f32 = 0.5;
 const PREFETCH_DISTANCE: usize = 4;
 
 /// Returns the number of bytes of a directory.
-pub(super) fn get_directory_length(
+pub(crate) fn get_directory_length(
     cluster_count: usize,
     has_replicas: bool,
     size: CodeSize,
@@ -47,7 +47,7 @@ pub(super) fn get_directory_length(
 }
 
 /// Returns the number of bytes of `cluster_count` clusters with the given numbers of blocks in total.
-pub(super) fn get_clusters_length(
+pub(crate) fn get_clusters_length(
     cluster_count: u32,
     block_count: u32,
     replica_block_count: u32,
@@ -60,7 +60,7 @@ pub(super) fn get_clusters_length(
 }
 
 /// Serializes a cluster.
-pub(super) fn encode_cluster(centroid_step: f32, centroid: &[i8], blocks: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_cluster(centroid_step: f32, centroid: &[i8], blocks: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(4 + centroid.len() + blocks.len());
     bytes.extend(centroid_step.to_le_bytes());
     bytes.extend(centroid.iter().map(|element| element.cast_unsigned()));
@@ -70,13 +70,13 @@ pub(super) fn encode_cluster(centroid_step: f32, centroid: &[i8], blocks: &[u8])
 
 /// Splits `cluster`, the bytes of a range that [`Directory::get_byte_range`] returned, into its
 /// centroid and its row blocks.
-pub(super) fn split_cluster(cluster: &[u8], dimension_count: usize) -> (&[u8], &[u8]) {
+pub(crate) fn split_cluster(cluster: &[u8], dimension_count: usize) -> (&[u8], &[u8]) {
     cluster.split_at(4 + dimension_count)
 }
 
 /// Returns the squared distance from `query` to the centroid of `cluster`.
 #[inline(always)]
-pub(super) fn compute_centroid_distance(cluster: &[u8], query: &[f32]) -> f32 {
+pub(crate) fn compute_centroid_distance(cluster: &[u8], query: &[f32]) -> f32 {
     let step = f32::from_le_bytes(cluster.as_chunks().0[0]);
     Simd::detect().sum_terms(query, &cluster[4..][..query.len()], move |x, element| {
         let difference = x - step * f32::from(element.cast_signed());
@@ -85,7 +85,7 @@ pub(super) fn compute_centroid_distance(cluster: &[u8], query: &[f32]) -> f32 {
 }
 
 /// Returns `query` minus the centroid of `cluster`.
-pub(super) fn subtract_centroid(cluster: &[u8], query: &[f32]) -> Vec<f32> {
+pub(crate) fn subtract_centroid(cluster: &[u8], query: &[f32]) -> Vec<f32> {
     let step = f32::from_le_bytes(cluster.as_chunks().0[0]);
     let subtract = |(x, element): (&f32, &u8)| x - step * f32::from(element.cast_signed());
     query.iter().zip(&cluster[4..]).map(subtract).collect()
@@ -93,7 +93,7 @@ pub(super) fn subtract_centroid(cluster: &[u8], query: &[f32]) -> Vec<f32> {
 
 /// Builds a directory, one cluster at a time.
 #[derive(Default)]
-pub(super) struct DirectoryWriter {
+pub(crate) struct DirectoryWriter {
     boundaries: Vec<u8>,
     centroids: BlockWriter,
     position_count: u32,
@@ -104,7 +104,7 @@ pub(super) struct DirectoryWriter {
 
 impl DirectoryWriter {
     /// Appends a cluster. Clusters are ranked by the distance to `centroid` plus `penalty`.
-    pub(super) fn add_cluster(
+    pub(crate) fn add_cluster(
         &mut self,
         row_count: u32,
         centroid: &[f32],
@@ -118,7 +118,7 @@ impl DirectoryWriter {
     }
 
     /// Records the number of replicas of the last cluster.
-    pub(super) fn add_replicas(&mut self, replica_count: usize) {
+    pub(crate) fn add_replicas(&mut self, replica_count: usize) {
         let start = self.replica_ends.last().unwrap_or(&0);
         self.replica_ends.push(start + replica_count.div_ceil(BLOCK_ROW_COUNT) as u32);
     }
@@ -129,7 +129,7 @@ impl DirectoryWriter {
     }
 
     /// Returns the directory and the numbers of row blocks and of replica blocks.
-    pub(super) fn finish(mut self, projection: &[u8]) -> (Vec<u8>, u32, u32) {
+    pub(crate) fn finish(mut self, projection: &[u8]) -> (Vec<u8>, u32, u32) {
         self.add_boundary();
         self.boundaries.extend(self.centroids.into_bytes());
         self.boundaries.extend(projection);
@@ -143,7 +143,7 @@ impl DirectoryWriter {
 }
 
 /// A view of a stored directory.
-pub(super) struct Directory<'a> {
+pub(crate) struct Directory<'a> {
     boundaries: &'a [[[u8; 4]; 2]],
     centroid_blocks: &'a [u8],
     projection: &'a [u8],
@@ -153,7 +153,7 @@ pub(super) struct Directory<'a> {
 
 impl<'a> Directory<'a> {
     /// Wraps `bytes`, whose length is [`get_directory_length`].
-    pub(super) fn new(bytes: &'a [u8], cluster_count: usize, size: CodeSize) -> Self {
+    pub(crate) fn new(bytes: &'a [u8], cluster_count: usize, size: CodeSize) -> Self {
         let (bytes, replicas) = bytes.split_at(get_directory_length(cluster_count, false, size));
         let (bytes, projection) = bytes.split_at(bytes.len() - size.get_projection_length());
         let (boundaries, centroid_blocks) = bytes.split_at((cluster_count + 1) * BOUNDARY_LENGTH);
@@ -168,17 +168,17 @@ impl<'a> Directory<'a> {
     }
 
     /// Returns the tables with which the codes of centroids and rows are scored for a rotated `query`.
-    pub(super) fn create_tables(&self, query: &[f32]) -> LookupTables {
+    pub(crate) fn create_tables(&self, query: &[f32]) -> LookupTables {
         LookupTables::new(&project_vector(self.projection, self.size, query))
     }
 
     /// Returns the rotated `vector` in the space of the codes' signs.
-    pub(super) fn project_vector(&self, vector: &[f32]) -> Vec<f32> {
+    pub(crate) fn project_vector(&self, vector: &[f32]) -> Vec<f32> {
         project_vector(self.projection, self.size, vector).to_vec()
     }
 
     /// Like [`compute_omitted_share`], and 0 without a projection.
-    pub(super) fn compute_omitted_share(&self, vector: &[f32], share_min: f32) -> f32 {
+    pub(crate) fn compute_omitted_share(&self, vector: &[f32], share_min: f32) -> f32 {
         match self.projection.is_empty() {
             true => 0.0,
             false => compute_omitted_share(self.projection, self.size, vector, share_min),
@@ -190,7 +190,7 @@ impl<'a> Directory<'a> {
     }
 
     /// Returns the positions of a cluster, after checking them against its blocks and the totals.
-    pub(super) fn get_positions(
+    pub(crate) fn get_positions(
         &self,
         cluster_index: u32,
         position_count: u32,
@@ -215,7 +215,7 @@ impl<'a> Directory<'a> {
     }
 
     /// Returns the cluster of a clustered `position`.
-    pub(super) fn find_cluster(&self, position: u32) -> usize {
+    pub(crate) fn find_cluster(&self, position: u32) -> usize {
         let ends = &self.boundaries[1..self.boundaries.len() - 1];
         ends.partition_point(|[end, _]| u32::from_le_bytes(*end) <= position)
     }
@@ -225,14 +225,14 @@ impl<'a> Directory<'a> {
     }
 
     /// Returns the number of rows that would hold as many neighbors as the replicas of a cluster.
-    pub(super) fn weigh_replicas(&self, cluster_index: u32) -> f32 {
+    pub(crate) fn weigh_replicas(&self, cluster_index: u32) -> f32 {
         let [start, end] =
             [0, 1].map(|offset| self.get_first_replica_block(cluster_index + offset));
         REPLICA_WEIGHT * BLOCK_ROW_COUNT as f32 * end.saturating_sub(start) as f32
     }
 
     /// Returns the bytes of a cluster, given the offset of the first cluster.
-    pub(super) fn get_byte_range(&self, cluster_index: u32, data_offset: u64) -> Range<u64> {
+    pub(crate) fn get_byte_range(&self, cluster_index: u32, data_offset: u64) -> Range<u64> {
         let get_offset = |index| {
             data_offset
                 + get_clusters_length(
@@ -247,7 +247,7 @@ impl<'a> Directory<'a> {
 
     /// Returns the score of each cluster for the query of `tables`: the estimated squared distance
     /// to its centroid, plus its penalty, minus the query's squared norm.
-    pub(super) fn score_clusters(&self, tables: &LookupTables) -> Vec<f32> {
+    pub(crate) fn score_clusters(&self, tables: &LookupTables) -> Vec<f32> {
         let simd = Simd::detect();
         let coefficients = tables.get_coefficients(0.0, 0.0);
         let mut scores = vec![0.0; self.boundaries.len().next_multiple_of(BLOCK_ROW_COUNT)];
@@ -275,21 +275,21 @@ impl<'a> Directory<'a> {
     /// Iterates over the offsets and the scales of each block of centroid codes. An offset is the
     /// centroid's squared norm plus its penalty.
     #[inline(always)]
-    pub(super) fn iterate_centroid_factors(
+    pub(crate) fn iterate_centroid_factors(
         &self,
     ) -> impl Iterator<Item = [[f32; BLOCK_ROW_COUNT]; 2]> {
         iterate_blocks(self.centroid_blocks, self.size.bit_count).map(decode_factors)
     }
 
     /// Returns the offset and the scale of one centroid's code.
-    pub(super) fn get_centroid_factors(&self, cluster_index: u32) -> [f32; 2] {
+    pub(crate) fn get_centroid_factors(&self, cluster_index: u32) -> [f32; 2] {
         let (index, block_length) = (cluster_index as usize, get_block_length(self.size.bit_count));
         let block = open_block(&self.centroid_blocks[index / BLOCK_ROW_COUNT * block_length..]);
         decode_factors(block).map(|factors| factors[index % BLOCK_ROW_COUNT])
     }
 
     /// Returns `factor` times the scale of each centroid's code.
-    pub(super) fn list_scales(&self, factor: f32) -> Vec<f32> {
+    pub(crate) fn list_scales(&self, factor: f32) -> Vec<f32> {
         let get_scales = |block| -> [f32; BLOCK_ROW_COUNT] {
             std::array::from_fn(|row_index| factor * get_scale(block, row_index))
         };
@@ -301,7 +301,7 @@ impl<'a> Directory<'a> {
 /// Packs `score` and `index` into an integer that orders by score and then by index.
 /// The low 32 bits are `index`.
 #[inline(always)]
-pub(super) fn pack_key(score: f32, index: u32) -> u64 {
+pub(crate) fn pack_key(score: f32, index: u32) -> u64 {
     let bits = score.to_bits();
     let ordered_bits = if score.is_sign_negative() { !bits } else { bits | 1 << 31 };
     u64::from(ordered_bits) << 32 | u64::from(index)
@@ -316,14 +316,14 @@ fn unpack_key(key: u64) -> (u32, f32) {
 }
 
 /// Cluster indexes with their scores, in ascending order, sorted only as far as they are consumed.
-pub(super) struct ClusterRanking {
+pub(crate) struct ClusterRanking {
     keys: Vec<u64>,
     sorted_count: usize,
     next_index: usize,
 }
 
 impl ClusterRanking {
-    pub(super) fn new(scores: &[f32]) -> Self {
+    pub(crate) fn new(scores: &[f32]) -> Self {
         let mut keys = vec![0; scores.len()];
         Simd::detect().vectorize(
             #[inline(always)]

@@ -1,13 +1,13 @@
 //! Exact distances between a query and stored vectors.
 
-use super::simd::Simd;
 use crate::model::{DistanceMetric, ElementType, IndexError, Result, VectorType};
+use crate::simd::Simd;
 
 /// Below this, an `f32` sum of squares may have lost terms to underflow.
 const ACCURATE_SUM_MIN: f32 = 1e-28;
 
 /// The cosine distance between a zero vector and any vector.
-pub(super) const ZERO_VECTOR_DISTANCE: f64 = 1.0;
+pub(crate) const ZERO_VECTOR_DISTANCE: f64 = 1.0;
 
 /// Returns the number of bytes of a stored vector.
 pub(crate) fn get_stored_length(vector_type: VectorType) -> usize {
@@ -20,7 +20,7 @@ pub(crate) fn get_stored_length(vector_type: VectorType) -> usize {
 }
 
 /// Converts the little-endian elements of a stored vector.
-pub(super) fn decode_elements(element_type: ElementType, bytes: &[u8], output: &mut [f32]) {
+pub(crate) fn decode_elements(element_type: ElementType, bytes: &[u8], output: &mut [f32]) {
     let simd = Simd::detect();
     match element_type {
         ElementType::F32 => {
@@ -41,7 +41,7 @@ pub(super) fn decode_elements(element_type: ElementType, bytes: &[u8], output: &
 }
 
 /// Computes the squared norm of a finite vector without overflow or underflow.
-pub(super) fn compute_squared_norm(vector: &[f32]) -> f64 {
+pub(crate) fn compute_squared_norm(vector: &[f32]) -> f64 {
     let sum = Simd::detect().compute_dot_product(vector, vector);
     if is_accurate(sum) { f64::from(sum) } else { sum_terms_in_f64(vector, vector, |x, y| x * y) }
 }

@@ -20,52 +20,52 @@ use super::ordered_copy::{CopyLayout, get_copy_block_length};
 use super::projection::CodeSize;
 use super::rotation::rotate_vector;
 use super::space::{add_scaled, get_padded_dimension_count};
+use crate::format::FormatVersion;
 use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
-use crate::format::{FormatVersion};
 
 /// The description of an index. Positions are in the order clustered, unclustered, zero.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Header {
-    pub(super) vector_type: VectorType,
+pub(crate) struct Header {
+    pub(crate) vector_type: VectorType,
     /// The number of vectors that have a code.
-    pub(super) clustered_count: u32,
+    pub(crate) clustered_count: u32,
     /// The number of vectors that every search scores exactly.
-    pub(super) unclustered_count: u32,
+    pub(crate) unclustered_count: u32,
     /// The number of zero vectors, under the cosine distance.
-    pub(super) zero_count: u32,
-    pub(super) cluster_count: u32,
-    pub(super) block_count: u32,
+    pub(crate) zero_count: u32,
+    pub(crate) cluster_count: u32,
+    pub(crate) block_count: u32,
     /// The length of a code.
-    pub(super) bit_count: u32,
-    pub(super) has_ordinals: bool,
-    pub(super) is_directory_in_root: bool,
-    pub(super) depths: ProbeDepths,
+    pub(crate) bit_count: u32,
+    pub(crate) has_ordinals: bool,
+    pub(crate) is_directory_in_root: bool,
+    pub(crate) depths: ProbeDepths,
     /// Only a segment with cluster structure has one.
-    pub(super) neighbor_model: Option<NeighborModel>,
+    pub(crate) neighbor_model: Option<NeighborModel>,
     /// The point that is subtracted from every vector before the rotation.
-    pub(super) center: Vec<f32>,
+    pub(crate) center: Vec<f32>,
     /// Empty unless the codes are noise-shaped.
-    pub(super) error_sample: ErrorSample,
+    pub(crate) error_sample: ErrorSample,
     #[serde(skip)]
-    pub(super) extensions: HeaderExtensions,
+    pub(crate) extensions: HeaderExtensions,
     /// They follow the extensions from version 3 on, and are empty before.
     #[serde(skip)]
-    pub(super) digest_tables: DigestTables,
+    pub(crate) digest_tables: DigestTables,
 }
 
 /// What version 2 adds to a header. Version 1 implies the defaults.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct HeaderExtensions {
-    pub(super) has_packed_axes: bool,
-    pub(super) replica_block_count: u32,
+pub(crate) struct HeaderExtensions {
+    pub(crate) has_packed_axes: bool,
+    pub(crate) replica_block_count: u32,
     /// The temperature of the neighbor model for a search that finds rows by their replicas too.
-    pub(super) replica_temperature: Option<f32>,
-    pub(super) copy_layout: Option<CopyLayout>,
+    pub(crate) replica_temperature: Option<f32>,
+    pub(crate) copy_layout: Option<CopyLayout>,
 }
 
 impl Header {
-    pub(super) fn encode(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
+    pub(crate) fn encode(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
         let mut bytes = postcard::to_stdvec(self)?;
         if version >= FormatVersion::V2 {
             bytes = postcard::to_extend(&self.extensions, bytes)?;
@@ -92,8 +92,8 @@ impl Header {
 /// The index of one vector column of a segment.
 #[derive(Clone, Debug)]
 pub(crate) struct VectorIndex {
-    pub(super) header: Header,
-    pub(super) data_offset: u64,
+    pub(crate) header: Header,
+    pub(crate) data_offset: u64,
     root_directory: Bytes,
 }
 
@@ -146,7 +146,7 @@ impl VectorIndex {
         self.header.clustered_count + self.header.unclustered_count + self.header.zero_count
     }
 
-    pub(super) fn get_code_size(&self) -> CodeSize {
+    pub(crate) fn get_code_size(&self) -> CodeSize {
         let dimension_count =
             get_padded_dimension_count(self.header.vector_type.dimension_count as usize);
         CodeSize {
@@ -157,7 +157,7 @@ impl VectorIndex {
     }
 
     /// Returns the normalized `vector` minus the center, rotated.
-    pub(super) fn rotate_vector(&self, vector: &[f32]) -> Vec<f32> {
+    pub(crate) fn rotate_vector(&self, vector: &[f32]) -> Vec<f32> {
         let dimension_count = self.get_code_size().dimension_count;
         let mut rotated = vec![0.0; dimension_count];
         rotated[..vector.len()].copy_from_slice(vector);
@@ -172,7 +172,7 @@ impl VectorIndex {
     }
 
     /// Returns the length of the clusters without their replicas, from which prices are derived.
-    pub(super) fn get_codes_length(&self) -> u64 {
+    pub(crate) fn get_codes_length(&self) -> u64 {
         get_clusters_length(
             self.header.cluster_count,
             self.header.block_count,
@@ -181,7 +181,7 @@ impl VectorIndex {
         )
     }
 
-    pub(super) fn get_clusters_length(&self) -> u64 {
+    pub(crate) fn get_clusters_length(&self) -> u64 {
         let Header { cluster_count, block_count, .. } = self.header;
         get_clusters_length(
             cluster_count,
@@ -192,30 +192,30 @@ impl VectorIndex {
     }
 
     /// Returns the length of the nearest clusters that every search scans first.
-    pub(super) fn get_scanned_length(&self) -> u64 {
+    pub(crate) fn get_scanned_length(&self) -> u64 {
         compute_scanned_length(self.get_clusters_length())
     }
 
-    pub(super) fn get_clusters_range(&self) -> Range<u64> {
+    pub(crate) fn get_clusters_range(&self) -> Range<u64> {
         self.data_offset..self.data_offset + self.get_clusters_length()
     }
 
     /// Returns the range of the ordinals, which is empty if they equal the positions.
-    pub(super) fn get_ordinals_range(&self) -> Range<u64> {
+    pub(crate) fn get_ordinals_range(&self) -> Range<u64> {
         let start = self.get_clusters_range().end;
         let count = if self.header.has_ordinals { self.get_vector_count() } else { 0 };
         start..start + 4 * u64::from(count)
     }
 
     /// Returns the range of the directory, unless it is in the root.
-    pub(super) fn get_directory_range(&self) -> Option<Range<u64>> {
+    pub(crate) fn get_directory_range(&self) -> Option<Range<u64>> {
         let start = self.get_ordinals_range().end;
         let range = start..start + self.get_directory_length() as u64;
         (!self.header.is_directory_in_root).then_some(range)
     }
 
     /// Returns the range of `blocks` of the ordered copies.
-    pub(super) fn get_copy_range(&self, blocks: Range<u64>) -> Range<u64> {
+    pub(crate) fn get_copy_range(&self, blocks: Range<u64>) -> Range<u64> {
         let start = self.get_directory_range().unwrap_or(self.get_ordinals_range()).end;
         let block_length = get_copy_block_length(self.header.bit_count as usize) as u64;
         start + blocks.start * block_length..start + blocks.end * block_length
@@ -232,11 +232,11 @@ impl VectorIndex {
     }
 
     /// Wraps the result of [`Self::read_directory`].
-    pub(super) fn open_directory<'a>(&self, bytes: &'a [u8]) -> Directory<'a> {
+    pub(crate) fn open_directory<'a>(&self, bytes: &'a [u8]) -> Directory<'a> {
         Directory::new(bytes, self.header.cluster_count as usize, self.get_code_size())
     }
 
-    pub(super) async fn read_directory(&self, reader: SegmentReader<'_>) -> Result<Bytes> {
+    pub(crate) async fn read_directory(&self, reader: SegmentReader<'_>) -> Result<Bytes> {
         match self.get_directory_range() {
             Some(range) => reader.read_range(range).await,
             None => Ok(self.root_directory.clone()),

@@ -1,7 +1,7 @@
 //! What a filter says about ranges of keys, before any of its bytes are read.
 
+use crate::format::KeyRange;
 use crate::model::AttributeId;
-use crate::segment::KeyRange;
 
 /// What a search knows about a filter in its first round.
 pub(crate) struct FilterSummary {
@@ -33,14 +33,14 @@ pub(crate) struct KeyCondition {
 
 /// Which rows of a set match. `And` is the minimum, and `Or` the maximum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Coverage {
+pub(crate) enum Coverage {
     None,
     Unknown,
     All,
 }
 
 impl Coverage {
-    pub(super) fn negate(self) -> Self {
+    pub(crate) fn negate(self) -> Self {
         [Self::All, Self::Unknown, Self::None][self as usize]
     }
 }
@@ -53,7 +53,7 @@ pub(crate) fn find_bucket(separators: &[Vec<u8>], key: Option<&[u8]>) -> usize {
 
 impl KeyCondition {
     /// Returns the coverage of each bucket; see [`find_bucket`].
-    pub(super) fn cover_buckets(&self, separators: &[Vec<u8>]) -> Vec<Coverage> {
+    pub(crate) fn cover_buckets(&self, separators: &[Vec<u8>]) -> Vec<Coverage> {
         let mut buckets = vec![Coverage::None; separators.len() + 2];
         if self.matches_missing {
             buckets[0] = Coverage::All;

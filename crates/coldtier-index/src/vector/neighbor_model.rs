@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::depth::{NEIGHBOR_COUNTS, ProbeDepths};
 
 /// The number of neighbors for which a model is fitted.
-pub(super) const FITTED_NEIGHBOR_COUNT: usize = NEIGHBOR_COUNTS[0];
+pub(crate) const FITTED_NEIGHBOR_COUNT: usize = NEIGHBOR_COUNTS[0];
 
 /// Prose is up to this much farther from the center than rows, at the same temperature.
 const TYPICAL_NORM_RATIO_MAX: f32 = 1.15;
@@ -23,17 +23,17 @@ const TEMPERATURES_PER_DEPTH: f32 = 2.5;
 
 /// The parameters that were fitted to a segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct NeighborModel {
+pub(crate) struct NeighborModel {
     /// The increase of the score that divides the odds by e.
-    pub(super) temperature: f32,
+    pub(crate) temperature: f32,
     /// The median distance of the sample queries from the center.
-    pub(super) query_norm: f32,
+    pub(crate) query_norm: f32,
 }
 
 impl NeighborModel {
     /// Returns a model for one query, in a segment of `row_count` rows that release 0.1.0 built without
     /// one. It returns `None` if the segment has no cluster structure.
-    pub(super) fn derive(
+    pub(crate) fn derive(
         depths: ProbeDepths,
         row_count: u32,
         cluster_scores: &[f32],
@@ -52,7 +52,7 @@ impl NeighborModel {
 
     /// Returns the temperature of a query at `query_norm` from the center, whose neighbors are one
     /// in `matches_per_neighbor` of its matches, in a segment of `row_count` rows.
-    pub(super) fn compute_temperature(
+    pub(crate) fn compute_temperature(
         self,
         query_norm: f32,
         matches_per_neighbor: f32,
@@ -69,6 +69,6 @@ impl NeighborModel {
 
 /// Approximates `exp(-exponent)` for `exponent >= 0`. Unlike `f32::exp`, it has the same result on
 /// every platform.
-pub(super) fn compute_decay(exponent: f32) -> f32 {
+pub(crate) fn compute_decay(exponent: f32) -> f32 {
     (0..10).fold((1.0 - exponent / 1024.0).max(0.0), |power, _| power * power)
 }

@@ -16,61 +16,61 @@ use serde::{Deserialize, Serialize};
 
 use super::codes::get_block_length;
 use super::key_filter::{Coverage, KeyFilter};
-use super::simd::BLOCK_ROW_COUNT;
 use crate::model::AttributeId;
+use crate::simd::BLOCK_ROW_COUNT;
 
 /// The length of the positions and cluster indexes of a copy block.
-pub(super) const LOCATIONS_LENGTH: usize = 8 * BLOCK_ROW_COUNT;
+pub(crate) const LOCATIONS_LENGTH: usize = 8 * BLOCK_ROW_COUNT;
 
 /// The counts of one cluster. Byte `i` has group `i` in its low half, and group `i + COUNTS_LENGTH`
 /// in its high half.
-pub(super) const COUNTS_LENGTH: usize = 32;
-pub(super) const GROUP_COUNT: usize = 2 * COUNTS_LENGTH;
+pub(crate) const COUNTS_LENGTH: usize = 32;
+pub(crate) const GROUP_COUNT: usize = 2 * COUNTS_LENGTH;
 
 /// Counts are in units of one row for each this many rows of a mean cluster.
 const CLUSTER_ROWS_PER_COUNT_UNIT: usize = 160;
 
 /// The root's description of the copies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct CopyLayout {
-    pub(super) attributes: Vec<CopyAttribute>,
+pub(crate) struct CopyLayout {
+    pub(crate) attributes: Vec<CopyAttribute>,
     /// The number of rows of each cell.
-    pub(super) cell_sizes: Vec<u32>,
+    pub(crate) cell_sizes: Vec<u32>,
     /// The cells of each copy, in stored order. A copy starts at a block, and may omit cells.
-    pub(super) copies: Vec<Vec<u32>>,
+    pub(crate) copies: Vec<Vec<u32>>,
     /// The number of cells of each group.
-    pub(super) group_sizes: Vec<u32>,
+    pub(crate) group_sizes: Vec<u32>,
     /// Empty in a large column, where a broad filter is read before the clusters.
-    pub(super) counts: Bytes,
+    pub(crate) counts: Bytes,
 }
 
 /// An attribute that orders a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct CopyAttribute {
-    pub(super) attribute_id: AttributeId,
+pub(crate) struct CopyAttribute {
+    pub(crate) attribute_id: AttributeId,
     /// See [`find_bucket`](super::key_filter::find_bucket).
-    pub(super) separators: Vec<Vec<u8>>,
-    pub(super) cell_buckets: Vec<u16>,
+    pub(crate) separators: Vec<Vec<u8>>,
+    pub(crate) cell_buckets: Vec<u16>,
 }
 
-pub(super) fn get_copy_block_length(bit_count: usize) -> usize {
+pub(crate) fn get_copy_block_length(bit_count: usize) -> usize {
     LOCATIONS_LENGTH + get_block_length(bit_count)
 }
 
 /// Returns the rows in one unit of the counts of `cluster_count` clusters with `row_count` rows.
-pub(super) fn compute_count_unit(row_count: usize, cluster_count: usize) -> usize {
+pub(crate) fn compute_count_unit(row_count: usize, cluster_count: usize) -> usize {
     row_count.div_ceil(CLUSTER_ROWS_PER_COUNT_UNIT * cluster_count.max(1))
 }
 
 /// Returns the unit count that a four-bit `code` represents: exactly up to 3, and at most 120.
 #[inline(always)]
-pub(super) fn decode_count(code: u8) -> u16 {
+pub(crate) fn decode_count(code: u8) -> u16 {
     let code = u16::from(code);
     code + code * code * code / 32
 }
 
 impl CopyLayout {
-    pub(super) fn validate(&self, row_count: u32, cluster_count: u32) -> Result<(), String> {
+    pub(crate) fn validate(&self, row_count: u32, cluster_count: u32) -> Result<(), String> {
         let sum_sizes = |sizes: &[u32]| sizes.iter().map(|&size| size as usize).sum::<usize>();
         let cell_count = self.cell_sizes.len();
         let has_valid_buckets = |CopyAttribute { separators, cell_buckets, .. }: &CopyAttribute| {
@@ -95,14 +95,14 @@ impl CopyLayout {
     }
 
     /// Iterates over the cells of a copy, with their rows in it.
-    pub(super) fn iterate_cells(&self, copy: &[u32]) -> impl Iterator<Item = (usize, Range<u32>)> {
+    pub(crate) fn iterate_cells(&self, copy: &[u32]) -> impl Iterator<Item = (usize, Range<u32>)> {
         copy.iter().map(|&cell| cell as usize).scan(0, |end, cell| {
             Some((cell, std::mem::replace(end, *end + self.cell_sizes[cell])..*end))
         })
     }
 
     /// Returns, for each copy that has all possible matches, the blocks that hold them.
-    pub(super) fn locate_matches(&self, bounds: &MatchBounds<'_>) -> Vec<Vec<Range<u64>>> {
+    pub(crate) fn locate_matches(&self, bounds: &MatchBounds<'_>) -> Vec<Vec<Range<u64>>> {
         let (mut alternatives, mut first_block, size) = (Vec::new(), 0, BLOCK_ROW_COUNT as u64);
         for copy in &self.copies {
             let (mut runs, mut match_count, mut end) = (Vec::<Range<u64>>::new(), 0, first_block);
@@ -124,7 +124,7 @@ impl CopyLayout {
     }
 
     /// Returns what the root tells about the matches of `filter`.
-    pub(super) fn bound_matches(&self, filter: &KeyFilter) -> MatchBounds<'_> {
+    pub(crate) fn bound_matches(&self, filter: &KeyFilter) -> MatchBounds<'_> {
         let counts = self.counts.as_chunks().0;
         let row_count = self.cell_sizes.iter().sum::<u32>() as usize;
         let mut bounds = MatchBounds {
@@ -188,12 +188,12 @@ impl CopyLayout {
 const FULL_SHARE: u16 = 64;
 
 /// Bounds on the rows that match a filter, deleted rows included.
-pub(super) struct MatchBounds<'a> {
+pub(crate) struct MatchBounds<'a> {
     cells: Vec<Coverage>,
     /// The number of rows in the cells that may have a match.
-    pub(super) possible_count: usize,
+    pub(crate) possible_count: usize,
     /// The number of rows in the groups that match entirely.
-    pub(super) certain_count: usize,
+    pub(crate) certain_count: usize,
     certain_shares: [u16; GROUP_COUNT],
     possible_shares: [u16; GROUP_COUNT],
     counts: &'a [[u8; COUNTS_LENGTH]],
@@ -201,13 +201,13 @@ pub(super) struct MatchBounds<'a> {
 }
 
 impl MatchBounds<'_> {
-    pub(super) fn has_counts(&self) -> bool {
+    pub(crate) fn has_counts(&self) -> bool {
         !self.counts.is_empty()
     }
 
     /// Estimates how many rows of a cluster certainly match, and how many may match.
     #[inline(always)]
-    pub(super) fn count_matches(&self, cluster_index: u32) -> [f32; 2] {
+    pub(crate) fn count_matches(&self, cluster_index: u32) -> [f32; 2] {
         let mut counts = [0; GROUP_COUNT];
         for (index, byte) in self.counts[cluster_index as usize].into_iter().enumerate() {
             counts[index] = decode_count(byte & 15);

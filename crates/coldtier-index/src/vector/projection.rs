@@ -12,11 +12,11 @@
 
 use std::borrow::Cow;
 
-use super::simd::Simd;
 use super::space::add_scaled;
+use crate::simd::Simd;
 
 /// The share of a column's variance that its axes must span.
-pub(super) const RETAINED_VARIANCE_SHARE_MIN: f32 = 0.93;
+pub(crate) const RETAINED_VARIANCE_SHARE_MIN: f32 = 0.93;
 
 /// The axes are well conditioned, so each step removes most of the excess of a residual.
 const DESCENT_STEP_COUNT: usize = 4;
@@ -29,10 +29,10 @@ const PACKED_STEP: f32 = 0.335;
 
 /// The lengths of a column's rotated vectors and codes. Both are multiples of 64.
 #[derive(Clone, Copy)]
-pub(super) struct CodeSize {
-    pub(super) dimension_count: usize,
-    pub(super) bit_count: usize,
-    pub(super) has_packed_axes: bool,
+pub(crate) struct CodeSize {
+    pub(crate) dimension_count: usize,
+    pub(crate) bit_count: usize,
+    pub(crate) has_packed_axes: bool,
 }
 
 impl CodeSize {
@@ -41,7 +41,7 @@ impl CodeSize {
     }
 
     /// Returns the number of bytes of the projection, which is 0 if a bit is a dimension.
-    pub(super) fn get_projection_length(self) -> usize {
+    pub(crate) fn get_projection_length(self) -> usize {
         let is_projected = self.bit_count < self.dimension_count;
         if is_projected { self.bit_count * self.get_axis_length() } else { 0 }
     }
@@ -49,7 +49,7 @@ impl CodeSize {
 
 /// Returns the products of the rotated `vector` and the axes of `projection`. If that is empty, the
 /// axes are the coordinate axes.
-pub(super) fn project_vector<'a>(
+pub(crate) fn project_vector<'a>(
     projection: &[u8],
     size: CodeSize,
     vector: &'a [f32],
@@ -101,7 +101,7 @@ fn sum_axes(projection: &[u8], size: CodeSize, weights: &[f32]) -> Vec<f32> {
 
 /// Returns the share of the squared norm of the rotated `vector` that the axes of `projection` do not
 /// span. It solves the least-squares problem by steepest descent, and stops below `share_min`.
-pub(super) fn compute_omitted_share(
+pub(crate) fn compute_omitted_share(
     projection: &[u8],
     size: CodeSize,
     vector: &[f32],
@@ -123,7 +123,7 @@ pub(super) fn compute_omitted_share(
 }
 
 /// Returns the packed form of `axis`, and rounds `axis` to it.
-pub(super) fn pack_axis(axis: &mut [f32]) -> Vec<u8> {
+pub(crate) fn pack_axis(axis: &mut [f32]) -> Vec<u8> {
     let variance = Simd::detect().compute_dot_product(axis, axis) / axis.len() as f32;
     let step = (PACKED_STEP * variance.sqrt()).max(1e-30);
     let round_element = |element: &mut f32| {

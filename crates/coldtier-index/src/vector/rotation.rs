@@ -4,7 +4,7 @@
 use std::f32::consts::FRAC_1_SQRT_2;
 use std::sync::LazyLock;
 
-use super::simd::Simd;
+use crate::simd::Simd;
 
 const FACTOR_COUNT: usize = 4096;
 
@@ -18,7 +18,7 @@ static FACTORS: LazyLock<Vec<f32>> = LazyLock::new(|| {
 });
 
 /// Returns output `index` of the SplitMix64 generator with seed 0.
-pub(super) fn hash_integer(index: u64) -> u64 {
+pub(crate) fn hash_integer(index: u64) -> u64 {
     let state = index.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let state = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let state = (state ^ (state >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -29,7 +29,7 @@ pub(super) fn hash_integer(index: u64) -> u64 {
 ///
 /// Each stage is a butterfly with random signs followed by a perfect shuffle. After log2(n) stages
 /// every input has reached every output, whether or not n is a power of two; twice as many are run.
-pub(super) fn rotate_vector(vector: &mut [f32], scratch: &mut [f32]) {
+pub(crate) fn rotate_vector(vector: &mut [f32], scratch: &mut [f32]) {
     let factors = FACTORS.as_chunks::<CHUNK_LENGTH>().0;
     Simd::detect().vectorize(
         #[inline(always)]

@@ -1,8 +1,8 @@
 //! The space in which the index works: every metric becomes the squared Euclidean distance.
 
 use super::distance::{compute_squared_norm, decode_elements};
-use super::simd::Simd;
 use crate::model::{DistanceMetric, VectorType};
+use crate::simd::Simd;
 
 /// The largest squared norm for which distance estimates cannot overflow an `f32`.
 const SQUARED_NORM_MAX: f64 = 1e30;
@@ -19,7 +19,7 @@ pub(crate) enum VectorClass {
 }
 
 /// Returns the length of a rotated vector, which is also the number of bits of a code.
-pub(super) fn get_padded_dimension_count(dimension_count: usize) -> usize {
+pub(crate) fn get_padded_dimension_count(dimension_count: usize) -> usize {
     dimension_count.next_multiple_of(64)
 }
 
@@ -31,7 +31,7 @@ pub(crate) fn classify_vector(vector_type: VectorType, stored: &[u8]) -> VectorC
 }
 
 /// Classifies `vector`, and scales it to unit length if `metric` ignores length.
-pub(super) fn normalize_vector(metric: DistanceMetric, vector: &mut [f32]) -> VectorClass {
+pub(crate) fn normalize_vector(metric: DistanceMetric, vector: &mut [f32]) -> VectorClass {
     let squared_norm = compute_squared_norm(vector);
     match metric {
         DistanceMetric::CosineDistance if squared_norm == 0.0 => VectorClass::Zero,
@@ -51,7 +51,7 @@ pub(super) fn normalize_vector(metric: DistanceMetric, vector: &mut [f32]) -> Ve
 }
 
 /// Converts a distance of `metric` to the squared distance in the space of the index.
-pub(super) fn convert_to_squared_distance(metric: DistanceMetric, distance: f64) -> f32 {
+pub(crate) fn convert_to_squared_distance(metric: DistanceMetric, distance: f64) -> f32 {
     match metric {
         DistanceMetric::CosineDistance => 2.0 * distance as f32,
         DistanceMetric::EuclideanSquared => distance as f32,
@@ -59,7 +59,7 @@ pub(super) fn convert_to_squared_distance(metric: DistanceMetric, distance: f64)
 }
 
 /// Adds `factor * addend` to `vector`, up to the length of the shorter one.
-pub(super) fn add_scaled<T: Copy + Into<f32>>(vector: &mut [f32], factor: f32, addend: &[T]) {
+pub(crate) fn add_scaled<T: Copy + Into<f32>>(vector: &mut [f32], factor: f32, addend: &[T]) {
     Simd::detect().vectorize(
         #[inline(always)]
         || vector.iter_mut().zip(addend).for_each(|(value, &x)| *value += factor * x.into()),
@@ -68,7 +68,7 @@ pub(super) fn add_scaled<T: Copy + Into<f32>>(vector: &mut [f32], factor: f32, a
 
 /// Like [`add_scaled`] for each of `addends` in turn, in one pass over `vector`. All have the same
 /// length, a multiple of 64.
-pub(super) fn add_scaled_rows<T: Copy + Into<f32>>(vector: &mut [f32], addends: &[(f32, &[T])]) {
+pub(crate) fn add_scaled_rows<T: Copy + Into<f32>>(vector: &mut [f32], addends: &[(f32, &[T])]) {
     Simd::detect().vectorize(
         #[inline(always)]
         || {

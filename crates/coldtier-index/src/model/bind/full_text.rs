@@ -4,11 +4,11 @@ use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 
 use super::check_range;
+use crate::format::FormatVersion;
 use crate::model::limits::SCORE_PARAMETER_MAX;
 use crate::model::{
     FullTextChange, FullTextOptions, Language, Result, TokenizerKind, ValueType, quote_text,
 };
-use crate::format::{FormatVersion};
 
 /// An omitted setting keeps its value. Only a new index gets the defaults of its tokenizer.
 pub(super) fn apply_full_text_change(

@@ -3,12 +3,12 @@
 use super::full_text::{apply_full_text_change, check_full_text_options};
 use super::inference::{infer_attribute_types, infer_id_type, update_inference_state, widen_type};
 use super::{add_context, check_limit, check_name};
+use crate::format::FormatVersion;
 use crate::model::limits::{ATTRIBUTE_COUNT_MAX, DIMENSION_COUNT_MAX, VECTOR_COLUMN_COUNT_MAX};
 use crate::model::{
     Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, ID_ATTRIBUTE, Result,
     ScalarType, Schema, VECTOR_ATTRIBUTE, ValueType, VectorType, WriteRequest, quote_text,
 };
-use crate::format::{FormatVersion};
 
 /// Returns the schema after `request`.
 pub(super) fn evolve_schema(

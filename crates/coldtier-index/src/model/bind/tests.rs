@@ -1,6 +1,6 @@
 use super::bind_write;
+use crate::format::FormatVersion;
 use crate::model::*;
-use crate::format::{FormatVersion};
 
 fn create_request(attributes: &[(&str, Value)]) -> WriteRequest {
     let attributes = attributes.iter().map(|(name, value)| ((*name).into(), value.clone()));

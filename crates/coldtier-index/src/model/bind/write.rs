@@ -9,12 +9,12 @@ use super::expression::{ExpressionBinder, FilterUsage};
 use super::schema::evolve_schema;
 use super::value::{coerce_attribute_value, coerce_id};
 use super::{add_context, check_limit};
+use crate::format::FormatVersion;
 use crate::model::limits::DOCUMENT_BYTES_MAX;
 use crate::model::{
     BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, Result, ScalarType, Schema,
     UntypedRow, Value, WriteConditions, WriteRequest, quote_text,
 };
-use crate::format::{FormatVersion};
 
 /// Returns the schema after `request`, and the request's operations bound to it. `current` is
 /// `None` when the namespace does not exist. Binding again to the returned schema gives the same

@@ -29,7 +29,10 @@ pub(super) async fn scan_omitted_words(
         reader.charge_work(byte_count * SCANNED_BYTE_COST).await;
         for (row, &ordinal) in rows.iter().zip(ordinals) {
             reader.check_cancellation()?;
-            if row.get_value(attribute_id)?.is_some_and(|value| revision.has_omitted_word(&value)) {
+            if row
+                .get_value(attribute_id)?
+                .is_some_and(|value| revision.has_omitted_word(value.iter_strings()))
+            {
                 lock_scan().rows.insert(ordinal);
             }
         }

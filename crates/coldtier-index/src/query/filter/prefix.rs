@@ -8,11 +8,12 @@ use super::revised::compile_with_revision;
 use super::tokens::TokenMode;
 use super::values::{read_key_rows, scan_key_rows};
 use super::{Candidates, CompiledFilter};
+use crate::format::KeyRange;
 use crate::model::{FullTextOptions, Result, Value};
 use crate::plan::{Reader, try_join_all};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::row_set::RowSet;
-use crate::segment::{Field, KeyRange, Segment, encode_unstemmed_word_key};
+use crate::segment::{Field, Segment, encode_unstemmed_word_key};
 use crate::text::{Prefix, Tokenizer};
 
 pub(in crate::query) struct PrefixCondition {

@@ -9,11 +9,12 @@ use super::prefix::PrefixCondition;
 use super::tokens::{STRING_OVERHEAD_BYTES, TokenCondition, TokenMode};
 use super::values::read_key_rows;
 use super::{CompiledFilter, try_any};
+use crate::format::KeyRange;
 use crate::model::{FullTextOptions, Result, Value};
 use crate::plan::{Reader, try_join_all};
 use crate::query::context::AttributeRef;
 use crate::query::row_set::RowSet;
-use crate::segment::{KeyRange, Segment, encode_omitted_word_key};
+use crate::segment::{Segment, encode_omitted_word_key};
 use crate::text::{Revision, WordVariants};
 
 /// A token filter with the revised tokenizer, for the rows that have a variant of one of its words.
@@ -127,8 +128,8 @@ pub(super) fn compile_with_revision<'a>(
 impl RevisedCondition {
     pub(super) fn matches_value(&self, reader: &Reader, value: &Value) -> Result<bool> {
         let mut has_variant = self.variants.iter().any(|word| word.may_lack_key)
-            || self.revision.has_omitted_word(value);
-        self.revision.stored.for_each_value_token(value, |key| {
+            || self.revision.has_omitted_word(value.iter_strings());
+        self.revision.stored.for_each_value_token(value.iter_strings(), |key| {
             has_variant =
                 has_variant || self.variants.iter().any(|word| self.revision.is_variant(word, key));
         });

@@ -249,7 +249,9 @@ impl TokenCondition {
     pub(super) fn matches_value(&self, reader: &Reader, value: &Value) -> Result<bool> {
         let tokens = LazyCell::new(|| {
             let mut tokens = FxHashSet::default();
-            self.tokenizer.for_each_value_token(value, |token| _ = tokens.insert(token.to_owned()));
+            self.tokenizer.for_each_value_token(value.iter_strings(), |token| {
+                _ = tokens.insert(token.to_owned())
+            });
             tokens
         });
         let has_tokens = |expected: &[String]| expected.iter().all(|token| tokens.contains(token));
@@ -294,7 +296,7 @@ impl TokenCondition {
             Value::String(text) => sequence.scan_text(&self.sequence_tokenizer, text, &mut matcher),
             _ => self
                 .sequence_tokenizer
-                .for_each_value_token(value, |token| matcher.add_token(token)),
+                .for_each_value_token(value.iter_strings(), |token| matcher.add_token(token)),
         }
         matcher.is_match
     }

@@ -4,10 +4,11 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use super::pattern::{KeyMatcher, Matcher};
 use super::try_any;
+use crate::format::KeyRange;
 use crate::model::{Comparison, Result, Value, ValueType};
 use crate::plan::Reader;
 use crate::query::row_set::RowSet;
-use crate::segment::{Field, KeyConversion, KeyRange, encode_key};
+use crate::segment::{Field, KeyConversion, encode_key};
 use crate::vector::KeyCondition;
 
 /// A range is evaluated on the column unless its term blocks are this many times smaller, since

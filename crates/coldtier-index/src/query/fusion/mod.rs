@@ -17,8 +17,9 @@ use super::memory::RequestMemory;
 use super::projection::{Projector, read_result_rows, select_id_source};
 use super::ranking::{order_ties_with_prefetch, rank_rows};
 use crate::model::bind::ExpressionSize;
-use crate::model::{RankFusion, Result, ResultRow, RowQuery};
+use crate::model::{RankFusion, Result, RowQuery};
 use crate::plan::try_join_all;
+use crate::query::ResultRow;
 
 /// Ranks `queries` and fuses their pages. A row has the attributes that any subquery selects.
 pub(super) async fn execute_fusion(

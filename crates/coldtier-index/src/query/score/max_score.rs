@@ -14,7 +14,7 @@ use crate::model::Result;
 use crate::plan::Reader;
 use crate::query::hits::{Hit, retain_best_hits};
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
-use crate::vector::{Simd, compute_mask, iterate_set_bits};
+use crate::simd::{Simd, compute_mask, iterate_set_bits};
 
 /// Inflates the remaining weight by more than the rounding error of any sum.
 const ROUNDING_MARGIN: f64 = 1.0 + 1e-9;

@@ -68,7 +68,7 @@ impl MissedWords {
             for (row, &ordinal) in rows.iter().zip(ordinals) {
                 let Some(value) = row.get_value(attribute_id)? else { continue };
                 let mut entry_count = 0;
-                self.revision.revised.for_each_value_token(&value, |token| {
+                self.revision.revised.for_each_value_token(value.iter_strings(), |token| {
                     for &index in self.token_indexes.get(token).into_iter().flatten() {
                         let frequency =
                             frequencies.entry(index).or_default().entry(ordinal).or_default();

@@ -31,7 +31,7 @@ use super::row_set::RowSet;
 use super::value_column::{LARGE_INTEGER_MIN, Number, ValueColumn};
 use crate::model::{Curve, Result, Score};
 use crate::plan::{Reader, try_join_all};
-use crate::vector::Simd;
+use crate::simd::Simd;
 
 /// The number of rows that exhaustive scoring evaluates at once.
 const BATCH_ROW_COUNT: usize = 8192;

@@ -7,7 +7,7 @@ use super::partial_scores::{PartialScores, WINDOW_ROW_COUNT};
 use crate::model::Result;
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
 use crate::segment::{BLOCK_LENGTH, ColumnValues, Postings, SuspendedCursor};
-use crate::vector::Simd;
+use crate::simd::Simd;
 
 /// Rows that are on average closer than this are scored by a scan of the postings, not by seeks.
 const DENSE_SPACING_MAX: usize = 4;

@@ -15,17 +15,17 @@ use bytes::Bytes;
 
 pub(crate) use self::cursor::{PostingCursor, SuspendedCursor};
 use self::packing::Packing;
-pub(super) use self::writer::{write_postings, write_varint_postings};
+pub(crate) use self::writer::{write_postings, write_varint_postings};
 use super::FormatVersion;
 use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
-use crate::vector::prefetch_bytes;
+use crate::simd::prefetch_bytes;
 
 /// The number of postings in a full block.
 pub(crate) const BLOCK_LENGTH: usize = BitPacker4x::BLOCK_LEN;
 
 /// The ordinal of an exhausted cursor. It exceeds every row's ordinal.
-pub(super) const END_ORDINAL: u32 = u32::MAX;
+pub(crate) const END_ORDINAL: u32 = u32::MAX;
 
 /// The number of bytes by which prefetching precedes decoding. Most lists end before the hardware
 /// prefetcher starts.
@@ -36,9 +36,9 @@ type BlockValues = [u32; BLOCK_LENGTH];
 
 /// The occurrences of a term in one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Posting {
-    pub(super) ordinal: u32,
-    pub(super) frequency: u32,
+pub(crate) struct Posting {
+    pub(crate) ordinal: u32,
+    pub(crate) frequency: u32,
 }
 
 /// The description of a full block.
@@ -69,7 +69,7 @@ impl SkipEntry {
 
 /// Reads the posting after the one with `previous_ordinal`, which is 0 for the first.
 #[inline(always)]
-pub(super) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) -> Result<Posting> {
+pub(crate) fn read_varint_posting(decoder: &mut Decoder, previous_ordinal: u32) -> Result<Posting> {
     // The lengths are unpredictable, so a code of up to 4 bytes and a frequency of 1 byte are
     // decoded without branching on them.
     if let Some(word) = decoder.remaining.first_chunk().copied().map(u64::from_le_bytes) {
@@ -101,7 +101,7 @@ pub struct Postings {
 }
 
 impl Postings {
-    pub(super) fn new(bytes: Bytes, document_count: u32, row_count: u32) -> Result<Self> {
+    pub(crate) fn new(bytes: Bytes, document_count: u32, row_count: u32) -> Result<Self> {
         let postings = Self { bytes, document_count, row_count };
         if !(1..=row_count).contains(&document_count)
             || postings.bytes.len() < postings.get_skip_table_size()
@@ -138,7 +138,7 @@ impl Postings {
         Self::new(bytes.into(), postings.len() as u32, row_count)
     }
 
-    pub(super) fn get_bytes(&self) -> &[u8] {
+    pub(crate) fn get_bytes(&self) -> &[u8] {
         &self.bytes
     }
 

@@ -9,7 +9,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 #[cfg(target_arch = "x86_64")]
 use super::avx512::Avx512;
 use super::{BLOCK_LENGTH, BlockValues};
-use crate::format::{FormatVersion};
+use crate::format::FormatVersion;
 
 /// The lowest code with patches. From it, a code has the bit width in its low 4 bits, and each
 /// step of its high 4 bits adds two patches.

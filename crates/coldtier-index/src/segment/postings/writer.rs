@@ -1,15 +1,11 @@
 //! Encodes posting lists.
 
 use super::{BLOCK_LENGTH, Packing, Posting, SkipEntry};
-use crate::format::{FormatVersion};
+use crate::format::FormatVersion;
 use crate::segment::encoding::write_varint;
 
 /// Appends `postings`, which ascend by ordinal.
-pub(in crate::segment) fn write_postings(
-    output: &mut Vec<u8>,
-    postings: &[Posting],
-    version: FormatVersion,
-) {
+pub(crate) fn write_postings(output: &mut Vec<u8>, postings: &[Posting], version: FormatVersion) {
     let (full_blocks, partial_block) = postings.as_chunks::<BLOCK_LENGTH>();
     let mut packed_blocks = Vec::new();
     let mut previous_ordinal = None;
@@ -27,7 +23,7 @@ pub(in crate::segment) fn write_postings(
 }
 
 /// Appends each ordinal gap, with a flag in its lowest bit for a frequency other than 1.
-pub(in crate::segment) fn write_varint_postings(
+pub(crate) fn write_varint_postings(
     output: &mut Vec<u8>,
     postings: &[Posting],
     previous_ordinal: Option<u32>,

@@ -3,7 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
-use crate::segment::KeyRange;
+use crate::format::KeyRange;
 
 /// The size of the root's version and checksum.
 const ROOT_HEADER_SIZE: usize = 9;

@@ -6,8 +6,9 @@ use std::ops::{Bound, RangeBounds};
 use proptest::prelude::{any, prop_assert_eq, proptest};
 
 use super::*;
+use crate::format::KeyRange;
 use crate::segment::postings::END_ORDINAL;
-use crate::segment::{Field, KeyRange, Term, decode_key, encode_key};
+use crate::segment::{Field, Term, decode_key, encode_key};
 
 /// Term frequencies by key and ordinal.
 type ReferenceIndex = BTreeMap<Vec<u8>, BTreeMap<u32, u32>>;

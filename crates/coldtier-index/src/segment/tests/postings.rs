@@ -4,10 +4,10 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 
+use crate::format::FormatVersion;
 use crate::segment::postings::END_ORDINAL;
 use crate::segment::postings::{Posting, write_postings};
 use crate::segment::{BLOCK_LENGTH, Postings};
-use crate::format::{FormatVersion};
 
 /// Generates values of up to `bit_count` bits, and a few larger ones that need patches.
 fn generate_value(bit_count: u32) -> impl Strategy<Value = u32> {

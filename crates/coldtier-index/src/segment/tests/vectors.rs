@@ -1,8 +1,8 @@
 //! Vector indexes address the rows that the builder wrote.
 
 use super::*;
+use crate::query::{VectorSearch, search_vectors};
 use crate::segment::{LiveSegment, Snapshot};
-use crate::vector::{VectorSearch, search_vectors};
 
 /// Checks that the nearest neighbor of a stored vector is its own row.
 fn assert_rows_find_themselves(fixture: &Fixture, name: &str) {

@@ -11,10 +11,10 @@ use super::matrix::PointMatrix;
 use super::points::Points;
 use super::temperature::{ScoreHistogram, fit_temperature};
 use crate::model::Result;
+use crate::simd::{Simd, iterate_set_bits};
 use crate::vector::depth::{DEPTH_MIN, NEIGHBOR_COUNTS, ProbeDepths};
 use crate::vector::directory::{ClusterRanking, Directory, pack_key};
 use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel};
-use crate::vector::simd::{Simd, iterate_set_bits};
 use crate::vector::space::add_scaled;
 
 /// A multiple of 64.

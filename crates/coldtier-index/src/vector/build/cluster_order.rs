@@ -8,7 +8,7 @@ use kodama::{MethodChain, nnchain};
 use super::kmeans::Centroids;
 use super::matrix::PointMatrix;
 use super::points::Points;
-use crate::vector::simd::Simd;
+use crate::simd::Simd;
 
 /// The most clusters of one dendrogram, whose distances then take 32 MiB.
 const LEAF_COUNT_MAX: usize = 4096;

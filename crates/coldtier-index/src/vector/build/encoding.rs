@@ -5,16 +5,16 @@ use std::iter::repeat;
 use super::loader::VectorLoader;
 use super::shaping::NoiseShaper;
 use super::subspace::SubspaceEncoder;
+use crate::format::FormatVersion;
+use crate::format::size_threshold::resolve_threshold;
 use crate::model::Result;
-use crate::format::{FormatVersion};
-use crate::size_threshold::resolve_threshold;
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::vector::codes::{
     BlockWriter, ErrorSample, ShapedCode, get_block_length, quantize_to_bytes,
 };
 use crate::vector::depth::has_plain_codes;
 use crate::vector::directory::{RANKING_VARIANCE_WEIGHT, encode_cluster};
 use crate::vector::projection::{CodeSize, project_vector};
-use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::vector::space::add_scaled;
 
 /// The rows of a smaller column are within a few requests, however many a search reranks.

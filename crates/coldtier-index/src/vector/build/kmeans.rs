@@ -3,8 +3,8 @@
 use super::loader::{Parallelism, select_sample};
 use super::matrix::{PointMatrix, find_minimum};
 use super::points::{Point, Points, sum_points};
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::vector::directory::pack_key;
-use crate::vector::simd::{BLOCK_ROW_COUNT, Simd};
 
 const TRAINING_POINTS_PER_CENTROID: usize = 64;
 const TRAINING_ITERATION_COUNT: usize = 6;

@@ -1,7 +1,7 @@
 //! Points that are packed for products with many other points.
 
 use super::points::{Point, Points};
-use crate::vector::simd::{PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, Simd};
+use crate::simd::{PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, Simd};
 
 /// A matrix whose columns are points.
 pub(super) struct PointMatrix {

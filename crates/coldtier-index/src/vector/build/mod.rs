@@ -30,10 +30,9 @@ use super::directory::{Directory, DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
 use super::index::{Header, HeaderExtensions};
 use super::space::VectorClass;
+use crate::format::FormatVersion;
+use crate::format::size_threshold::resolve_threshold;
 use crate::model::{IndexError, Result, VectorType};
-use crate::segment::{invert_permutation};
-use crate::format::{FormatVersion};
-use crate::size_threshold::resolve_threshold;
 
 /// A column of at most this many bytes and rows gets no codes: scoring it takes a few microseconds.
 const UNCLUSTERED_LENGTH_MAX: usize = 64 << 10;
@@ -279,4 +278,10 @@ impl VectorLayout {
         };
         Ok((header, directory, clusters))
     }
+}
+
+pub(crate) fn invert_permutation(permutation: &[u32]) -> Vec<u32> {
+    let mut inverse = vec![0; permutation.len()];
+    (0..).zip(permutation).for_each(|(index, &value)| inverse[value as usize] = index);
+    inverse
 }

@@ -10,12 +10,12 @@ use rustc_hash::FxHashMap;
 
 use super::{IndexOutput, WrittenCluster};
 use crate::model::{AttributeId, Result};
+use crate::simd::BLOCK_ROW_COUNT;
 use crate::vector::codes::{copy_code, iterate_blocks};
 use crate::vector::ordered_copy::{
     COUNTS_LENGTH, CopyAttribute, CopyLayout, GROUP_COUNT, LOCATIONS_LENGTH, compute_count_unit,
     decode_count, get_copy_block_length,
 };
-use crate::vector::simd::BLOCK_ROW_COUNT;
 
 /// Groups do not span runs, so rare buckets of the category share one.
 const RUN_COUNT_MAX: usize = 12;
@@ -229,7 +229,7 @@ fn form_groups(cell_sizes: &BTreeMap<Cell, u32>, row_count: usize) -> Vec<u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::segment::KeyRange;
+    use crate::format::KeyRange;
     use crate::vector::{KeyCondition, KeyFilter};
 
     #[test]

@@ -1,7 +1,7 @@
 //! Vectors at one byte per element: a quarter of the memory, and integer dot products.
 
+use crate::simd::{PRODUCT_ELEMENT_MAX, Simd};
 use crate::vector::codes::quantize_to_bytes;
-use crate::vector::simd::{PRODUCT_ELEMENT_MAX, Simd};
 use crate::vector::space::add_scaled_rows;
 
 /// The points that one pass adds to a sum. Their cache misses overlap.

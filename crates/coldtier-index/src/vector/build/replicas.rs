@@ -8,8 +8,8 @@ use super::matrix::{PointMatrix, find_minimum};
 use super::points::Points;
 use super::reassignment::Clustering;
 use crate::model::Result;
+use crate::simd::BLOCK_ROW_COUNT;
 use crate::vector::directory::pack_key;
-use crate::vector::simd::BLOCK_ROW_COUNT;
 
 /// The share of the points that get a replica. See `journal/replicated-codes.md`.
 const REPLICATED_SHARE: f32 = 0.4;

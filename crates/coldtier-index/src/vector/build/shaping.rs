@@ -9,8 +9,8 @@ use super::loader::{VectorLoader, select_sample};
 use super::matrix::PointMatrix;
 use super::points::Points;
 use crate::model::Result;
+use crate::simd::{PRODUCT_ELEMENT_MAX, Simd, round_to_byte, round_to_i16};
 use crate::vector::codes::ShapedCode;
-use crate::vector::simd::{PRODUCT_ELEMENT_MAX, Simd, round_to_byte, round_to_i16};
 use crate::vector::space::{add_scaled, add_scaled_rows};
 
 /// The vectors from which the covariance is estimated; a multiple of 64.

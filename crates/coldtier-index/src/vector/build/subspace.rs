@@ -9,12 +9,12 @@ use super::loader::{Parallelism, VectorLoader, select_sample};
 use super::matrix::PointMatrix;
 use super::points::{Points, sum_points};
 use super::shaping::{NoiseShaper, compute_covariance, compute_direction_weight};
+use crate::format::size_threshold::resolve_threshold;
 use crate::model::Result;
-use crate::size_threshold::resolve_threshold;
+use crate::simd::Simd;
 use crate::vector::codes::ShapedCode;
 use crate::vector::projection::{RETAINED_VARIANCE_SHARE_MIN, pack_axis};
 use crate::vector::rotation::rotate_vector;
-use crate::vector::simd::Simd;
 use crate::vector::space::{add_scaled, add_scaled_rows};
 
 /// The vectors from which the components are estimated; a multiple of 64.

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use crate::simd::Simd;
 use crate::vector::neighbor_model::compute_decay;
-use crate::vector::simd::Simd;
 
 /// The fit makes this predicted share of the neighbors, in the last clusters, equal the true one.
 const FITTED_TAIL_SHARE: f32 = 0.05;

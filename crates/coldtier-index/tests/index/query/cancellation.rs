@@ -4,10 +4,10 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{EmptyCache, Plan, Reader};
 use coldtier_index::query::execute_query;
-use coldtier_index::format::{FormatVersion};
 use rand::prelude::*;
 
 use super::fixture::*;

@@ -1,7 +1,7 @@
 //! Words that an index of an earlier tokenizer revision has under another token, or lacks.
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
-use coldtier_index::format::{FormatVersion};
 
 use super::fixture::*;
 

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use coldtier_index::build::SegmentBuilder;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader, Round, SegmentName};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::{LiveSegment, Segment, SegmentBuilder, Snapshot};
-use coldtier_index::format::{FormatVersion};
+use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
 
 pub(super) const DIMENSION_COUNT: usize = 32;
 

@@ -3,8 +3,8 @@
 
 use std::ops::RangeInclusive;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
-use coldtier_index::format::{FormatVersion};
 use rand::prelude::*;
 
 use super::fixture::{DIMENSION_COUNT, Namespace, create_document, create_filter};

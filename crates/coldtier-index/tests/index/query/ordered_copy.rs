@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldtier_index::model::*;
-use coldtier_index::vector::{VectorSearch, search_vectors};
+use coldtier_index::query::{VectorSearch, search_vectors};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
-use coldtier_index::format::{FormatVersion};
-use coldtier_index::vector::{VectorSearch, search_vectors};
+use coldtier_index::query::{VectorSearch, search_vectors};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

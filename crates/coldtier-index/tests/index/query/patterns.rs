@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
-use coldtier_index::format::{FormatVersion};
 use rand::prelude::*;
 
 use super::fixture::*;

@@ -1,8 +1,8 @@
 //! Token filters, prefixes and highlights, with expectations from `docs/api.md`.
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::query::Condition;
-use coldtier_index::format::{FormatVersion};
 use rand::prelude::*;
 
 use super::fixture::*;

@@ -1,9 +1,9 @@
 //! Recall@10 against brute force, over seeded distributions that break the assumptions of the index.
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use coldtier_index::model::*;
 use coldtier_index::query::find_matches;
-use coldtier_index::format::{FormatVersion};
 use rayon::prelude::*;
 
 use super::fixture::*;

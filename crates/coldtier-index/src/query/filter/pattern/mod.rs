@@ -14,11 +14,12 @@ pub(super) use self::expression::Expression;
 use self::text_matcher::TextMatcher;
 use super::bounds::{Check, IndexResult};
 use super::values::ValueCondition;
+use crate::format::KeyRange;
 use crate::model::Result;
 use crate::model::pattern::{create_pattern_error, translate_glob};
 use crate::plan::Reader;
 use crate::query::context::AttributeRef;
-use crate::segment::{KeyRange, Segment};
+use crate::segment::Segment;
 
 /// A set of strings, in a form for dictionaries and in one for pattern indexes.
 pub(in crate::query) struct Pattern {

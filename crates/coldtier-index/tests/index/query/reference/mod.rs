@@ -68,7 +68,7 @@ impl Reference<'_> {
     fn tokenize_value(&self, name: &str, value: &Value) -> Vec<String> {
         let mut tokens = Vec::new();
         Tokenizer::new(self.schema.attributes[name].full_text.as_ref().unwrap())
-            .for_each_value_token(value, |token| tokens.push(token.to_owned()));
+            .for_each_value_token(value.iter_strings(), |token| tokens.push(token.to_owned()));
         tokens
     }
 

@@ -1,0 +1,70 @@
+//! Writes the pattern indexes, in a pass of their own over the rows.
+
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::SegmentBuilder;
+use super::fields::write_field;
+use super::invert::FieldSource;
+use super::output::DataWriter;
+use super::rows::RowWriter;
+use super::spill::SpillBuffer;
+use crate::format::FormatVersion;
+use crate::model::{Attribute, AttributeId, Result, Value};
+use crate::segment::patterns::PatternLayout;
+
+/// Short or repeated strings, such as paths, are matched in their dictionary, which is exact.
+const DISTINCT_BYTES_PER_ROW_MIN: u64 = 128;
+
+/// A dictionary of fewer bytes is cheaper to read than the trigrams of a literal.
+const TOTAL_SIZE_MIN: u64 = 256 << 10;
+
+/// One in this many distinct values is sampled.
+const SAMPLING_INTERVAL: u64 = 16;
+
+/// Estimates the number of distinct strings, or arrays of strings.
+#[derive(Default)]
+pub(super) struct DistinctValues {
+    pub(super) sampled_hashes: FxHashSet<u64>,
+}
+
+impl DistinctValues {
+    pub(super) fn add_value(&mut self, value: &Value) {
+        let hash = value.get_elements().iter().fold(0, |hash, element| match element {
+            Value::String(text) => xxh3_64_with_seed(text.as_bytes(), hash),
+            _ => hash,
+        });
+        self.sampled_hashes.extend(hash.is_multiple_of(SAMPLING_INTERVAL).then_some(hash));
+    }
+
+    fn estimate_count(&self) -> u64 {
+        (self.sampled_hashes.len() as u64 + 1) * SAMPLING_INTERVAL
+    }
+}
+
+impl SegmentBuilder {
+    pub(super) fn needs_pattern_index(&self, attribute: &Attribute) -> bool {
+        let Some(distinct) = self.distinct_values.get(&attribute.id) else { return false };
+        let totals = self.value_totals[&attribute.id];
+        let mean_size = totals.byte_count / totals.row_count.max(1);
+        let distinct_size = mean_size * distinct.estimate_count().min(totals.row_count);
+        self.version >= FormatVersion::V2
+            && distinct_size >= TOTAL_SIZE_MIN.max(totals.row_count * DISTINCT_BYTES_PER_ROW_MIN)
+    }
+
+    pub(super) fn write_pattern_index(
+        &self,
+        output: &mut DataWriter,
+        attribute_id: AttributeId,
+        order: &[u32],
+    ) -> Result<PatternLayout> {
+        let (rows_start, row_count) = (output.get_offset(), self.rows.get_row_count());
+        let mut spill = SpillBuffer::new(self.scratch_directory.clone());
+        let source = FieldSource::Trigrams(attribute_id);
+        let (rows, runs) = RowWriter::new(self.version, &self.rows, order, &[source])?
+            .select_attribute(attribute_id, self.value_totals[&attribute_id].byte_count)?
+            .write(&mut DataWriter::new(output), &mut spill)?;
+        let trigrams = write_field(output, self.version, source, &spill, &runs[0], row_count)?;
+        Ok(PatternLayout { rows_start, rows, trigrams })
+    }
+}

@@ -1,0 +1,39 @@
+//! The results of a request.
+
+use super::packed_values::{PackedArray, PackedValues};
+use crate::model::{Fragment, Id, NamedValues};
+
+/// One result for each subquery, or a single one after fusion.
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueryResponse {
+    /// The results.
+    pub results: Vec<QueryResult>,
+}
+
+/// The result of a subquery.
+#[derive(Clone, Debug, PartialEq)]
+pub enum QueryResult {
+    /// Ranked rows.
+    Rows(Vec<ResultRow>),
+    /// Aggregates over all matching rows.
+    Aggregates(NamedValues),
+    /// For each group, its key and then its aggregates.
+    Groups(Vec<NamedValues>),
+}
+
+/// A returned row.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ResultRow {
+    /// The id.
+    pub id: Id,
+    /// The distance or score; `None` when ordering by attributes.
+    pub score: Option<f64>,
+    /// The projected attributes that the row has, then the computed ones.
+    pub attributes: NamedValues,
+    /// In a result of very many values, this holds all of them but the vectors.
+    pub packed_attributes: Option<PackedValues>,
+    /// Further attributes: the arrays that would take too much memory if they were decoded.
+    pub packed_arrays: Vec<PackedArray>,
+    /// The result of each [`ComputedAttribute::Highlight`](crate::model::ComputedAttribute), with its label.
+    pub highlights: Vec<(String, Vec<Fragment>)>,
+}

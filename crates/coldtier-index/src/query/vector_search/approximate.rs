@@ -1,0 +1,586 @@
+//! Selects candidates from the codes of all segments together, reranks them, and verifies the result.
+//!
+//! The first probe and the first candidates are predictions. A search ends only when the exact
+//! distance of its last neighbor confirms both: no unscored estimate is near that distance, and the
+//! [unread clusters](super::miss_estimate) are expected to hold almost no row within it. Until then,
+//! each round reads more clusters and rows. That distance then selects the candidates of any
+//! [remaining clusters](super::scan_depth).
+
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use super::candidates::{
+    Candidate, CandidateCollector, CollectorLimits, FURTHER_CANDIDATE_COUNT_MAX,
+};
+use super::column::{Column, MatchingRows};
+use super::equal_codes::{CopySearch, read_neighbor_vectors};
+use super::match_counts::MatchCounts;
+use super::outlier_queries::{bound_omitted_error, is_query_outlier};
+use super::probe::Probe;
+use super::scan_depth::{list_cluster_batches, scan_batches};
+use super::ties::SURPLUS_TIE_COUNT_MAX;
+use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
+use crate::model::{DistanceMetric, Result};
+use crate::plan::try_join_all;
+use crate::vector::depth::NEIGHBOR_COUNTS;
+use crate::vector::space::convert_to_squared_distance;
+
+/// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
+const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
+
+/// An unscored estimate within this many standard errors of the median neighbor's distance, or of the
+/// last neighbor's, starts a further round. Rows at just those distances are then scored with
+/// probabilities of 97% and 84%, whose mean is the worst case.
+const MEDIAN_ERROR_COUNT: f32 = 1.9;
+const LAST_ERROR_COUNT: f32 = 1.0;
+
+/// From this many candidates per neighbor, the least estimates are partly the largest errors. The
+/// predicted distance then rises by this many standard errors, and again with each doubling.
+const DENSE_CANDIDATE_RATIO: usize = 6;
+const DENSE_EXTRA_ERROR_COUNT: f32 = 0.3;
+
+/// The errors of ten neighbors seldom exceed this multiple of their standard errors by chance.
+const CHANCE_ERROR_FACTOR_MAX: f32 = 1.8;
+
+/// The most standard errors that one neighbor contributes to the error factor.
+const ERROR_FACTOR_MAX: f32 = 100.0;
+
+/// If the unread clusters are expected to hold more than the first share of the neighbors, the search
+/// reads as many as leave the second.
+const MISSED_SHARE_MAX: f32 = 0.04;
+const EXTENDED_MISSED_SHARE: f32 = 0.01;
+
+/// Equal vectors may lie in any cluster, and only their ids order them. So a result in which this
+/// share or this number of the distances repeat gets wider bounds, and a far deeper probe.
+const TIED_SHARE_MIN: f32 = 0.4;
+const TIED_COUNT_MIN: f32 = 32.0;
+const TIED_EXTRA_ERROR_COUNT: f32 = 2.2;
+const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
+
+/// The candidates of the remaining clusters that are scored first, to exclude most of any others.
+const LEADING_CANDIDATE_COUNT: usize = 512;
+
+/// A storage request for one row costs about as much as this many consecutive rows.
+const ROWS_PER_REQUEST: u32 = 64;
+
+/// The rounding error of an estimated distance, relative to it.
+const ROUNDING_ERROR_RATIO: f32 = 2e-5;
+
+/// The rounding error of an exact cosine distance, as a squared distance.
+const COSINE_ROUNDING_ERROR: f32 = 5e-7;
+
+/// Estimates of smaller squared distances lose their precision to underflow.
+const ESTIMATED_DISTANCE_MIN: f32 = 1e-30;
+
+/// Reads the codes of a filtered search in the filter's own round, if the root can choose them.
+pub(super) async fn probe_by_bounds<'a>(
+    column: &Column<'a>,
+    search: &VectorSearch<'_>,
+    query: &[f32],
+) -> Result<Option<Probe<'a>>> {
+    let Some(copy) = column.copy.as_ref().filter(|copy| copy.is_sufficient) else {
+        return Ok(None);
+    };
+    let live_mask = (!copy.is_preferred).then(|| column.get_live_mask()).flatten();
+    let counts = MatchCounts::Bounded(&copy.bounds, live_mask.as_ref());
+    let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
+    Probe::read(column, counts, query, neighbor_count).await.map(Some)
+}
+
+/// A search whose matches are known.
+pub(super) struct ApproximateSearch<'a> {
+    pub(super) rows: &'a [MatchingRows<'a>],
+    pub(super) search: &'a VectorSearch<'a>,
+    /// The normalized query.
+    pub(super) query: &'a [f32],
+}
+
+/// The probe of each column that has one.
+type Probes<'a> = Vec<Option<Probe<'a>>>;
+
+/// What the rounds so far have found.
+struct Progress {
+    neighbor_count: usize,
+    /// The nearest scored rows and their ties.
+    neighbors: Vec<Neighbor>,
+    /// The estimate and the standard error of those that were candidates.
+    estimates: Vec<(Neighbor, Candidate)>,
+    /// The positions of each column that were scored, or are surplus copies of a neighbor.
+    scored: Vec<RoaringBitmap>,
+    has_many_ties: bool,
+    /// The result of [`is_query_outlier`] for the first candidates.
+    is_query_outlier: Option<bool>,
+    /// The true error of an estimate, relative to its standard error.
+    error_factor: f32,
+    are_projections_checked: bool,
+}
+
+impl<'a> ApproximateSearch<'a> {
+    /// Returns at least the nearest rows and their ties, zero vectors excepted. `probes` are the
+    /// results of [`probe_by_bounds`], if there is a filter.
+    pub(super) async fn find_neighbors(&self, probes: Probes<'a>) -> Result<Vec<Neighbor>> {
+        let Self { rows, search, .. } = *self;
+        let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
+        let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
+        if match_count / 2 <= neighbor_count {
+            let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
+            return score_positions(rows, positions.collect(), search).await;
+        }
+        let mut probes = self.complete_probes(probes, neighbor_count).await?;
+        let mut unscanned = Vec::from_iter(rows.iter().zip(&probes).map(|(rows, probe)| {
+            let scanned_count = probe.as_ref().map(|_| rows.column.index.header.clustered_count);
+            rows.list_scored_positions(scanned_count.unwrap_or(0))
+        }));
+        let mut progress = Progress {
+            neighbor_count,
+            neighbors: Vec::new(),
+            estimates: Vec::new(),
+            scored: vec![RoaringBitmap::new(); rows.len()],
+            has_many_ties: false,
+            is_query_outlier: None,
+            error_factor: 1.0,
+            are_projections_checked: false,
+        };
+        loop {
+            let (candidates, threshold) = self.select_candidates(&probes, &progress);
+            let mut distances = Vec::from_iter(self.iterate_squared_distances(&progress));
+            distances.extend(candidates.iter().map(|candidate| candidate.estimate));
+            if progress.detect_ties(distances) {
+                continue;
+            }
+            if progress.is_query_outlier.is_none() {
+                let is_outlier = is_query_outlier(rows, &probes, &candidates, neighbor_count);
+                progress.is_query_outlier = Some(is_outlier);
+                if is_outlier {
+                    continue;
+                }
+            }
+            // The unscanned rows may complete the neighbors.
+            let is_threshold_pending =
+                threshold.is_infinite() && unscanned.iter().any(|positions| !positions.is_empty());
+            let clusters = match is_threshold_pending {
+                true => vec![Vec::new(); rows.len()],
+                false => self.select_unread_clusters(&probes, &progress, threshold)?,
+            };
+            let is_extended = clusters.iter().any(|clusters| !clusters.is_empty());
+            let is_extension_free = (rows.iter().zip(&clusters))
+                .all(|(rows, clusters)| clusters.is_empty() || rows.column.are_clusters_free());
+            self.request_digests(&probes, &candidates);
+            if progress.neighbors.is_empty() {
+                for (rows, probe) in self.iterate_probes_without_digests(&probes) {
+                    rows.request_compared_codes(&probe.query)?;
+                }
+            }
+            let extensions = (probes.iter_mut().zip(rows).zip(clusters)).filter_map(
+                |((probe, rows), clusters)| {
+                    Some(probe.as_mut()?.read_clusters(rows.column, clusters))
+                },
+            );
+            let extension = try_join_all(Vec::from_iter(extensions));
+            if is_extended && is_extension_free {
+                extension.await?;
+                continue;
+            }
+            let may_have_many_copies =
+                progress.has_many_ties && candidates.len() > SURPLUS_TIE_COUNT_MAX;
+            let is_unchanged = candidates.is_empty() && unscanned.iter().all(Vec::is_empty);
+            let positions = unscanned.iter_mut().map(std::mem::take).collect();
+            futures::try_join!(
+                extension,
+                self.score_candidates(&mut progress, candidates, positions)
+            )?;
+            if may_have_many_copies {
+                self.add_equal_vectors(&probes, &mut progress, None).await?;
+            }
+
+            let is_verified = !(is_extended || is_threshold_pending)
+                && (is_unchanged || self.compute_distance_bound(&progress) < threshold);
+            if is_verified && !std::mem::replace(&mut progress.are_projections_checked, true) {
+                let candidates = self.select_misprojected_candidates(&probes, &progress);
+                self.score_candidates(&mut progress, candidates, vec![Vec::new(); rows.len()])
+                    .await?;
+            }
+            let distances = self.iterate_squared_distances(&progress).collect();
+            if is_verified
+                && !progress.detect_ties(distances)
+                && !self.detect_large_errors(&mut progress)
+            {
+                self.search_remaining_clusters(&mut probes, &mut progress).await?;
+                let lacks_digests = self.iterate_probes_without_digests(&probes).next().is_some();
+                let vectors = match lacks_digests {
+                    true => read_neighbor_vectors(rows, &progress.neighbors, search).await?,
+                    false => None,
+                };
+                let copy_search = CopySearch {
+                    vectors: vectors.as_deref(),
+                    distance_max: self.compute_distance_bound(&progress),
+                    error_factor: progress.error_factor,
+                };
+                self.add_equal_vectors(&probes, &mut progress, Some(copy_search)).await?;
+                return Ok(progress.neighbors);
+            }
+        }
+    }
+
+    /// Lets the digests that `candidates` may need share the round of their rows.
+    fn request_digests(&self, probes: &Probes<'a>, candidates: &[Candidate]) {
+        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+            if probe.is_some() && !candidates.is_empty() {
+                rows.request_digests(candidates.iter().any(|c| c.column_index != column_index));
+            }
+        }
+    }
+
+    fn iterate_probes_without_digests<'b>(
+        &self,
+        probes: &'b Probes<'a>,
+    ) -> impl Iterator<Item = (&'a MatchingRows<'a>, &'b Probe<'a>)> {
+        let columns = self.rows.iter().zip(probes).filter(|(rows, _)| !rows.column.has_digests());
+        columns.filter_map(|(rows, probe)| Some((rows, probe.as_ref()?)))
+    }
+
+    /// Scores the unscored copies of the neighbors. A column without a probe has none, and one without
+    /// digests needs `copy_search`.
+    async fn add_equal_vectors(
+        &self,
+        probes: &Probes<'a>,
+        progress: &mut Progress,
+        copy_search: Option<CopySearch<'_>>,
+    ) -> Result<()> {
+        let (neighbors, neighbor_count) = (&progress.neighbors, progress.neighbor_count);
+        let mut lookups = Vec::new();
+        for ((rows, probe), scored) in self.rows.iter().zip(probes).zip(&mut progress.scored) {
+            lookups.push(async move {
+                match (probe, copy_search) {
+                    (Some(_), _) if rows.column.has_digests() => {
+                        rows.select_equal_vectors(neighbors, neighbor_count, scored).await
+                    }
+                    (Some(probe), Some(search)) => {
+                        rows.find_equal_codes(&probe.query, scored, search).await
+                    }
+                    _ => Ok(Vec::new()),
+                }
+            });
+        }
+        let positions = try_join_all(lookups).await?;
+        self.score_candidates(progress, Vec::new(), positions).await
+    }
+
+    /// Probes the columns that have more than a few matches, but no element of `probes`.
+    async fn complete_probes(
+        &self,
+        mut probes: Probes<'a>,
+        neighbor_count: usize,
+    ) -> Result<Probes<'a>> {
+        probes.resize_with(self.rows.len(), || None);
+        let mut reads = Vec::with_capacity(probes.len());
+        for (rows, probe) in self.rows.iter().zip(probes) {
+            reads.push(async move {
+                if probe.is_some()
+                    || rows.count_clustered_matches() == 0
+                    || rows.may_score_directly()
+                {
+                    return Ok(probe);
+                }
+                let counts = MatchCounts::Exact(rows);
+                Probe::read(rows.column, counts, self.query, neighbor_count).await.map(Some)
+            });
+        }
+        try_join_all(reads).await
+    }
+
+    fn iterate_squared_distances(&self, progress: &Progress) -> impl Iterator<Item = f32> {
+        let metric = self.search.metric;
+        progress.neighbors.iter().map(move |n| convert_to_squared_distance(metric, n.distance))
+    }
+
+    /// Returns the squared distance of the last neighbor plus its rounding error, or infinity while
+    /// neighbors are missing.
+    fn compute_distance_bound(&self, progress: &Progress) -> f32 {
+        let last = self.iterate_squared_distances(progress).nth(progress.neighbor_count - 1);
+        last.map_or(f32::INFINITY, |distance| distance + self.compute_rounding_error(distance))
+    }
+
+    /// Returns how far an estimate without quantization error may be from the exact squared `distance`.
+    fn compute_rounding_error(&self, distance: f32) -> f32 {
+        let error_min = match self.search.metric {
+            DistanceMetric::CosineDistance => COSINE_ROUNDING_ERROR,
+            DistanceMetric::EuclideanSquared => ESTIMATED_DISTANCE_MIN,
+        };
+        ROUNDING_ERROR_RATIO * distance + error_min
+    }
+
+    /// Returns the unscored rows to score next, and the squared distance up to which they suffice.
+    fn select_candidates(&self, probes: &Probes<'a>, progress: &Progress) -> (Vec<Candidate>, f32) {
+        let is_first = progress.scored.iter().all(RoaringBitmap::is_empty);
+        let mut limits = if is_first { CollectorLimits::FIRST } else { CollectorLimits::FURTHER };
+        limits.lower_error_count = progress.widen_bound(limits.lower_error_count);
+        let bound = self.compute_distance_bound(progress);
+        let scan_probes = |limits| {
+            let mut collector =
+                CandidateCollector::new(progress.neighbor_count, limits, bound, &progress.scored);
+            for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+                probe.iter().for_each(|probe| probe.scan_codes(rows, column_index, &mut collector));
+            }
+            collector.finish()
+        };
+        let (mut candidates, mut threshold) = scan_probes(limits);
+        let density = candidates.len() / (DENSE_CANDIDATE_RATIO * progress.neighbor_count);
+        if is_first && density > 0 && !progress.is_strict() {
+            limits.upper_error_count += DENSE_EXTRA_ERROR_COUNT * (2 * density).ilog2() as f32;
+            (candidates, threshold) = scan_probes(limits);
+        }
+        let median = self.iterate_squared_distances(progress).nth(progress.neighbor_count / 2 - 1);
+        let is_excluded = |&Candidate { estimate, error, .. }: &Candidate| {
+            estimate - progress.widen_bound(LAST_ERROR_COUNT) * error > bound
+                && Some(estimate - progress.widen_bound(MEDIAN_ERROR_COUNT) * error) > median
+        };
+        if threshold == bound && candidates.iter().all(is_excluded) {
+            candidates.clear();
+        }
+        (candidates, threshold)
+    }
+
+    /// Returns the unscored rows that the directions which a projection omits can bring nearest.
+    fn select_misprojected_candidates(
+        &self,
+        probes: &Probes<'a>,
+        progress: &Progress,
+    ) -> Vec<Candidate> {
+        let (bound, mut candidates) = (self.compute_distance_bound(progress), Vec::new());
+        for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
+            let Some(probe) = probe else { continue };
+            let Some(lower_error_count) = bound_omitted_error(&probe.query) else { continue };
+            let limits = CollectorLimits::create_one_sided(lower_error_count);
+            let mut collector =
+                CandidateCollector::new(progress.neighbor_count, limits, bound, &progress.scored);
+            probe.scan_codes(rows, column_index, &mut collector);
+            candidates.extend(collector.finish().0);
+        }
+        candidates
+    }
+
+    /// Adds the neighbors in the clusters that `probes` have not read, and releases their codes.
+    async fn search_remaining_clusters(
+        &self,
+        probes: &mut Probes<'a>,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let probed =
+            Vec::from_iter(probes.iter_mut().map(|probe| probe.as_mut()?.release_clusters()));
+        for (column_index, (rows, probe)) in self.rows.iter().zip(&*probes).enumerate() {
+            let (Some(Probe { query, .. }), Some(probed)) = (probe, &probed[column_index]) else {
+                continue;
+            };
+            let batches = list_cluster_batches(query, rows, probed)?;
+            if batches.is_empty() {
+                continue;
+            }
+            let mut limits = CollectorLimits::FURTHER;
+            limits.lower_error_count = progress.widen_bound(limits.lower_error_count);
+            let mut projection_limits =
+                bound_omitted_error(query).map(CollectorLimits::create_one_sided);
+            loop {
+                // A row and its replica count separately if their batches differ.
+                let (count, bound) =
+                    (2 * progress.neighbor_count, self.compute_distance_bound(progress));
+                let mut collectors =
+                    Vec::from_iter(std::iter::once(limits).chain(projection_limits.take()).map(
+                        |limits| CandidateCollector::new(count, limits, bound, &progress.scored),
+                    ));
+                scan_batches(query, &batches, rows, column_index as u32, &mut collectors).await?;
+                let (candidate_lists, thresholds): (Vec<_>, Vec<_>) =
+                    collectors.into_iter().map(CandidateCollector::finish).unzip();
+                for candidates in candidate_lists {
+                    self.score_leading_candidates_first(progress, candidates).await?;
+                }
+                if self.compute_distance_bound(progress) <= thresholds[0] {
+                    break;
+                }
+                self.add_equal_vectors(probes, progress, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Scores the `candidates` with the least lower bounds, then those that can still be neighbors.
+    async fn score_leading_candidates_first(
+        &self,
+        progress: &mut Progress,
+        mut candidates: Vec<Candidate>,
+    ) -> Result<()> {
+        candidates.sort_by(|a, b| a.lower_bound.total_cmp(&b.lower_bound));
+        let trailing = candidates.split_off(candidates.len().min(LEADING_CANDIDATE_COUNT));
+        for mut part in [candidates, trailing] {
+            let bound = self.compute_distance_bound(progress);
+            part.retain(|c| {
+                c.lower_bound <= bound
+                    && !progress.scored[c.column_index as usize].contains(c.position)
+            });
+            part.sort_unstable_by_key(|candidate| candidate.position);
+            self.score_candidates(progress, part, vec![Vec::new(); self.rows.len()]).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the clusters of each column that are needed for the matches within the squared `distance`.
+    fn select_unread_clusters(
+        &self,
+        probes: &Probes<'a>,
+        progress: &Progress,
+        distance: f32,
+    ) -> Result<Vec<Vec<u32>>> {
+        let (mut selected, mut unread) = (vec![Vec::new(); probes.len()], Vec::new());
+        for (column_index, (rows, probe)) in self.rows.iter().zip(probes).enumerate() {
+            let Some(probe) = probe else { continue };
+            if distance.is_infinite() {
+                selected[column_index] =
+                    probe.list_next_clusters(rows, 2 * probe.get_clusters_length() + 1)?;
+                continue;
+            }
+            let clusters = probe.list_unread_clusters(rows, distance.max(0.0))?;
+            unread.extend(clusters.into_iter().map(|cluster| (column_index, cluster)));
+        }
+        let factor = if progress.is_strict() { TIED_MISSED_SHARE_FACTOR } else { 1.0 };
+        let count_unit = factor * progress.neighbor_count as f32;
+        let miss_count: f32 = unread.iter().map(|(_, cluster)| cluster.miss_count).sum();
+        if miss_count > MISSED_SHARE_MAX * count_unit {
+            unread.sort_by(|a, b| a.1.miss_count.total_cmp(&b.1.miss_count));
+            let mut spare_count = EXTENDED_MISSED_SHARE * count_unit;
+            for (column_index, cluster) in unread {
+                spare_count -= cluster.miss_count;
+                if spare_count < 0.0 {
+                    selected[column_index].push(cluster.cluster_index);
+                }
+            }
+        }
+        for clusters in &mut selected {
+            clusters.sort_unstable();
+            clusters.dedup();
+        }
+        Ok(selected)
+    }
+
+    /// Returns the columns in which a full pass has not sufficed, and whose sorted `candidates` are so
+    /// many and so scattered that each further pass would cost as much as scoring all rows.
+    fn select_scanned_columns(&self, progress: &Progress, candidates: &[Candidate]) -> Vec<u32> {
+        let is_scan_cheaper = |candidates: &&[Candidate]| {
+            let column_index = candidates[0].column_index as usize;
+            let row_count = self.rows[column_index].column.index.header.clustered_count;
+            let requests = candidates
+                .chunk_by(|a, b| a.position / ROWS_PER_REQUEST == b.position / ROWS_PER_REQUEST);
+            // A row and its replica share the capacity of a pass.
+            2 * candidates.len().min(progress.scored[column_index].len() as usize)
+                >= FURTHER_CANDIDATE_COUNT_MAX
+                && 2 * requests.count() >= (row_count / ROWS_PER_REQUEST) as usize
+        };
+        let columns = candidates.chunk_by(|a, b| a.column_index == b.column_index);
+        columns.filter(is_scan_cheaper).map(|candidates| candidates[0].column_index).collect()
+    }
+
+    /// Scores all unscored matches in the clusters of a column, in their stored order.
+    async fn score_remaining_rows(
+        &self,
+        progress: &mut Progress,
+        column_index: usize,
+    ) -> Result<()> {
+        let (rows, scored) = (&self.rows[column_index], &mut progress.scored[column_index]);
+        let search = &VectorSearch { top_k: progress.neighbor_count, ..*self.search };
+        let row_count = rows.column.index.header.clustered_count;
+        // The positions of a further vector column are not in the order of the rows.
+        let step = if rows.column.index.header.has_ordinals {
+            row_count
+        } else {
+            FURTHER_CANDIDATE_COUNT_MAX as u32
+        };
+        for start in (0..row_count).step_by(step as usize) {
+            let range = start..row_count.min(start.saturating_add(step));
+            let mut positions = rows.list_positions(range.clone());
+            positions.retain(|&position| !scored.contains(position));
+            scored.insert_range(range);
+            progress.neighbors.extend(rows.score_rows(positions, search).await?);
+            retain_nearest(&mut progress.neighbors, progress.neighbor_count);
+        }
+        Ok(())
+    }
+
+    /// Scores `candidates` and the further `positions` of each column.
+    async fn score_candidates(
+        &self,
+        progress: &mut Progress,
+        mut candidates: Vec<Candidate>,
+        mut positions: Vec<Vec<u32>>,
+    ) -> Result<()> {
+        for column_index in self.select_scanned_columns(progress, &candidates) {
+            candidates.retain(|candidate| candidate.column_index != column_index);
+            Box::pin(self.score_remaining_rows(progress, column_index as usize)).await?;
+        }
+        for candidate in &candidates {
+            positions[candidate.column_index as usize].push(candidate.position);
+            progress.scored[candidate.column_index as usize].insert(candidate.position);
+        }
+        let reads = self.rows.iter().zip(positions).map(|(rows, some)| rows.read_ordinals(some));
+        let mut ordinals = try_join_all(reads).await?;
+        let search = &VectorSearch { top_k: progress.neighbor_count, ..*self.search };
+        let reads = self
+            .rows
+            .iter()
+            .zip(&ordinals)
+            .map(|(rows, some)| rows.score_ordinals(some.clone(), search));
+        progress.neighbors.extend(try_join_all(reads).await?.concat());
+        retain_nearest(&mut progress.neighbors, progress.neighbor_count);
+
+        let nearest = progress.neighbors.iter().take(progress.neighbor_count);
+        let nearest = FxHashMap::from_iter(nearest.map(|n| ((n.segment_index, n.ordinal), *n)));
+        progress.estimates.retain(|(n, _)| nearest.contains_key(&(n.segment_index, n.ordinal)));
+        progress.estimates.extend(candidates.into_iter().rev().filter_map(|candidate| {
+            let column_index = candidate.column_index as usize;
+            let row = (self.rows[column_index].column.segment_index, ordinals[column_index].pop()?);
+            Some((*nearest.get(&row)?, candidate))
+        }));
+        Ok(())
+    }
+
+    /// Compares the estimates of the neighbors with their exact distances, and reports whether that
+    /// has raised the error factor.
+    fn detect_large_errors(&self, progress: &mut Progress) -> bool {
+        let square_error = |(neighbor, candidate): &(Neighbor, Candidate)| {
+            let distance = convert_to_squared_distance(self.search.metric, neighbor.distance);
+            let error = candidate.error + self.compute_rounding_error(distance);
+            ((candidate.estimate - distance) / error).abs().min(ERROR_FACTOR_MAX).powi(2)
+        };
+        let sum: f32 = progress.estimates.iter().map(square_error).sum();
+        let factor = (sum / progress.neighbor_count as f32).sqrt();
+        let is_raised = factor > CHANCE_ERROR_FACTOR_MAX * progress.error_factor;
+        if is_raised {
+            progress.error_factor = factor;
+        }
+        is_raised
+    }
+}
+
+impl Progress {
+    /// Reports whether the search must exclude almost any miss.
+    fn is_strict(&self) -> bool {
+        self.has_many_ties || self.is_query_outlier == Some(true)
+    }
+
+    /// Adapts a bound of `error_count` standard errors to the observed errors and ties.
+    fn widen_bound(&self, error_count: f32) -> f32 {
+        let extra_count = if self.is_strict() { TIED_EXTRA_ERROR_COUNT } else { 0.0 };
+        self.error_factor * (error_count + extra_count)
+    }
+
+    /// Reports whether the nearest of the exact or estimated `distances` are the first to show many ties.
+    fn detect_ties(&mut self, mut distances: Vec<f32>) -> bool {
+        if self.has_many_ties {
+            return false;
+        }
+        distances.sort_unstable_by(f32::total_cmp);
+        let last = distances.get(self.neighbor_count - 1).copied().unwrap_or(f32::INFINITY);
+        let ties = distances.windows(2).filter(|pair| pair[0] == pair[1] && pair[0] <= last);
+        let count_min = TIED_COUNT_MIN.min(TIED_SHARE_MIN * self.neighbor_count as f32);
+        self.has_many_ties = ties.count() as f32 >= count_min;
+        self.has_many_ties
+    }
+}
