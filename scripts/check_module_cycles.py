@@ -2,7 +2,7 @@
 """Fails if the top-level modules of a crate depend on each other in a cycle.
 
 A module depends on those that it names, directly or through a re-export of the crate's root. It
-also depends on a module that adds inherent methods to one of its types, since it can call them
+also depends on a module that adds visible methods to one of its types, since it can call them
 without an import. Tests are exempt.
 """
 
@@ -19,7 +19,7 @@ Graph = dict[str, dict[str, str]]
 COMMENT_OR_STRING = re.compile(r"""//[^\n]*|'"'|"(?:\\.|[^"\\])*\"""", re.DOTALL)
 TEST_MODULE = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod \w+ \{$.*?^\}$", re.M | re.DOTALL)
 TYPE_DEFINITION = re.compile(r"^pub\S* (?:struct|enum|trait|type|const|(?:async )?fn) (\w+)", re.M)
-INHERENT_IMPL = re.compile(r"^impl(?:<[^{]*?>)? (\w+)(?:<[^{]*>)? \{", re.M)
+INHERENT_IMPL = re.compile(r"^impl(?:<[^{]*?>)? (\w+)(?:<[^{]*>)? \{$(.*?)^\}", re.M | re.DOTALL)
 
 
 def read_code(path: Path) -> str:
@@ -71,7 +71,10 @@ def build_graph(source_directory: Path) -> Graph:
         dependencies = {module_by_name[name] for name in names if name in module_by_name}
         for dependency in dependencies - {module}:
             graph[module].setdefault(dependency, str(path))
-        for type_name in INHERENT_IMPL.findall(code):
+        visibility = r"\bpub |\bpub\(crate\)" + (r"|\bpub\(super\)" if depth == 1 else "")
+        for type_name, body in INHERENT_IMPL.findall(code):
+            if not re.search(visibility, body):
+                continue
             if type_name in definitions[module] or re.search(rf"(struct|enum) {type_name}\b", code):
                 continue
             for owner in dependencies - {module}:
