@@ -8,7 +8,7 @@ use super::edit_log::{EditLog, LogHeader};
 use super::{FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
 use crate::wire::encode_message;
 
-const LATEST_FORMAT_VERSION: u8 = 3;
+const LATEST_FORMAT_VERSION: u8 = 4;
 
 /// The failure of [`RoutingMap::decode`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

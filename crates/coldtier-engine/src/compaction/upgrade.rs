@@ -16,7 +16,7 @@ const UPGRADED_BYTES_PER_SECOND: f64 = 4e6;
 
 /// The tail is rewritten by later writes, and a branch keeps sharing its source's objects.
 fn is_outdated(segment: &HeadSegment, version: FormatVersion) -> bool {
-    segment.live.segment.get_format_version() < version
+    segment.live.segment.get_format_version() < version.get_segment_version()
         && !segment.is_inline()
         && segment.origin.is_none()
 }

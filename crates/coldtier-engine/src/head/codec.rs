@@ -16,7 +16,9 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{BranchPath, Contents, Head, HeadSegment, Log, ObjectName, RequestHistory};
+use super::{
+    BranchPath, Contents, Head, HeadSegment, Log, LogExtension, ObjectName, RequestHistory,
+};
 use crate::NamespaceName;
 use crate::retention::index_loss::IndexRecord;
 
@@ -56,7 +58,8 @@ struct ExtensionRecord {
     inference: InferenceState,
 }
 
-/// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, unless that is empty.
+/// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, which
+/// version 3 omits if it is empty. Version 4 then has the [`LogExtension`].
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
@@ -77,8 +80,11 @@ fn hash_name(name: &NamespaceName) -> [u8; 8] {
 
 impl Head {
     /// Encodes the head in `write_version`, or in a later version if its contents require that.
-    pub(crate) fn encode(&self, name: &NamespaceName, write_version: FormatVersion) -> Bytes {
-        let version = write_version.max(self.get_required_version());
+    /// It records that version in the log.
+    pub(crate) fn encode(&mut self, name: &NamespaceName, write_version: FormatVersion) -> Bytes {
+        // A node with an outdated map must not drop the records of a later version.
+        let version = write_version.max(self.log.format_version).max(self.get_required_version());
+        self.log.format_version = version;
         let contents = self.contents.as_ref().map(|contents| ContentsRecord {
             schema: contents.schema.clone(),
             segments: contents.segments.iter().map(encode_segment).collect(),
@@ -92,8 +98,8 @@ impl Head {
         let extension = match version {
             FormatVersion::V1 => Vec::new(),
             FormatVersion::V2 => self.encode_extension(),
-            FormatVersion::V3 => {
-                [self.encode_extension(), self.encode_log_extension(name)].concat()
+            FormatVersion::V3 | FormatVersion::V4 => {
+                [self.encode_extension(), self.encode_log_extension(name, version)].concat()
             }
         };
         header.reserve_exact(record_size + extension.len() + size_of::<u64>());
@@ -134,7 +140,7 @@ impl Head {
         postcard::to_stdvec(&record.unwrap_or_default()).expect("a Vec accepts any record")
     }
 
-    fn encode_log_extension(&self, name: &NamespaceName) -> Vec<u8> {
+    fn encode_log_extension(&self, name: &NamespaceName, version: FormatVersion) -> Vec<u8> {
         let history = self.log.request_history.as_ref();
         let request_history = history.map(RequestHistory::select_stored_requests);
         let contents = self.contents.as_ref();
@@ -145,6 +151,9 @@ impl Head {
             has_only_inherited_rows: contents.is_some_and(|c| c.has_only_inherited_rows),
         };
         let bytes = match &self.log.index_record {
+            index_record if version >= FormatVersion::V4 => {
+                postcard::to_stdvec(&(record, index_record, &self.log.extension))
+            }
             index_record if *index_record == IndexRecord::default() => postcard::to_stdvec(&record),
             index_record => postcard::to_stdvec(&(record, index_record)),
         };
@@ -166,25 +175,29 @@ impl Head {
             .and_then(<[u8]>::split_first_chunk)
             .ok_or("the object is not a head")?;
         let number = u32::from_le_bytes(*version);
+        let Some(version) = u8::try_from(number).ok().and_then(FormatVersion::from_number) else {
+            let latest = FormatVersion::LATEST;
+            return Err(format!("format version is {number}, expected 1 to {latest}").into());
+        };
         let mut index_record = IndexRecord::default();
+        let mut latest_extension = LogExtension::default();
         let ((record, extension), log_extension): ((HeadRecord, _), LogExtensionRecord) =
-            match u8::try_from(number).ok().and_then(FormatVersion::from_number) {
-                Some(FormatVersion::V1) => {
+            match version {
+                FormatVersion::V1 => {
                     ((postcard::from_bytes(body)?, ExtensionRecord::default()), Default::default())
                 }
-                Some(FormatVersion::V2) => (postcard::from_bytes(body)?, Default::default()),
-                Some(FormatVersion::V3) => {
+                FormatVersion::V2 => (postcard::from_bytes(body)?, Default::default()),
+                FormatVersion::V3 => {
                     let (records, remainder) = postcard::take_from_bytes(body)?;
                     if !remainder.is_empty() {
                         index_record = postcard::from_bytes(remainder)?;
                     }
                     records
                 }
-                None => {
-                    let latest = FormatVersion::LATEST;
-                    return Err(
-                        format!("format version is {number}, expected 1 to {latest}").into()
-                    );
+                FormatVersion::V4 => {
+                    let records;
+                    (records, index_record, latest_extension) = postcard::from_bytes(body)?;
+                    records
                 }
             };
         let LogExtensionRecord {
@@ -211,7 +224,14 @@ impl Head {
             contents.has_only_inherited_rows = has_only_inherited_rows || is_backup;
             contents.branch_paths = branch_paths;
         }
-        Ok(Self { log: Log { request_history, index_record, ..record.log.into_owned() }, contents })
+        let log = Log {
+            request_history,
+            index_record,
+            extension: latest_extension,
+            format_version: version,
+            ..record.log.into_owned()
+        };
+        Ok(Self { log, contents })
     }
 }
 

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::Instant;
 use coldtier_storage::{ETag, keys};
@@ -55,7 +56,17 @@ pub(crate) struct Log {
     /// Stored since version 3.
     #[serde(skip)]
     pub(crate) index_record: IndexRecord,
+    /// Stored since version 4.
+    #[serde(skip)]
+    pub(crate) extension: LogExtension,
+    /// The version in which the head was last decoded or encoded. No successor has a lower one.
+    #[serde(skip)]
+    pub(crate) format_version: FormatVersion,
 }
+
+/// The fields that format version 4 adds to the log. A head of an earlier version has the defaults.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LogExtension {}
 
 /// The result of a recent write, so that a repeat of it is not applied again.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! The upgrade of stored segments to the current format version.
 
-use coldtier_engine::Consistency;
+use coldtier_engine::{Consistency, HeadSummary};
 use coldtier_index::model::Value;
 use coldtier_index::segment::FormatVersion;
+use coldtier_storage::keys;
 
 use crate::harness::*;
 
@@ -92,4 +93,34 @@ async fn version_1_stores_no_row_without_one_of_its_vectors() {
     for (node, request) in writes {
         node.write_rows(request).await.unwrap();
     }
+}
+
+fn get_head_version(node: &TestNode) -> u8 {
+    let bytes = node.store.objects.get_object(&keys::get_head_key(node.name.as_str())).unwrap();
+    HeadSummary::decode(&node.name, &bytes).unwrap().format_version
+}
+
+#[tokio::test(start_paused = true)]
+async fn switch_to_version_4_rewrites_no_segment() {
+    let node = TestNode::start_owner().await;
+    node.set_write_version(FormatVersion::V3);
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    let segment_keys = node.store.list_segment_keys();
+    assert_eq!((segment_keys.len(), get_head_version(&node)), (1, 3));
+
+    node.set_write_version(FormatVersion::V4);
+    node.write_rows(create_upsert(300..301)).await.unwrap();
+    node.assert_ids(0..301).await;
+    sleep_seconds(2 * create_config().sweep_interval.as_secs()).await;
+    assert_eq!((node.store.list_segment_keys(), get_head_version(&node)), (segment_keys, 4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_outdated_map_does_not_lower_the_version_of_a_head() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    let node = node.fail_over().await;
+    node.set_write_version(FormatVersion::V3);
+    node.write_rows(create_upsert(1..2)).await.unwrap();
+    assert_eq!(get_head_version(&node), 4);
 }

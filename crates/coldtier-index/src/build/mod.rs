@@ -116,7 +116,7 @@ impl SegmentBuilder {
             rows: StagedRows::new(scratch_directory.clone()),
             vector_columns,
             schema,
-            version,
+            version: version.get_segment_version(),
             scratch_directory,
         }
     }

@@ -149,7 +149,7 @@ impl<'a> RowWriter<'a> {
             FormatVersion::V1 if is_within(V1_ROWS_WITH_ROOT_OFFSETS_MAX) => {
                 BlockOffsets::Root(PackedArray::pack(block_offsets))
             }
-            FormatVersion::V2 | FormatVersion::V3 if is_within(ROWS_WITH_ROOT_OFFSETS_MAX) => {
+            version if version > FormatVersion::V1 && is_within(ROWS_WITH_ROOT_OFFSETS_MAX) => {
                 BlockOffsets::Interpolated(InterpolatedArray::pack(block_offsets))
             }
             _ => BlockOffsets::Data(output.write_array(block_offsets)?),

@@ -14,18 +14,26 @@ pub enum FormatVersion {
     V2 = 2,
     /// The format of release 0.3.
     V3 = 3,
+    /// The format of release 0.4. It extends heads, and keeps the segments of version 3.
+    V4 = 4,
 }
 
 impl FormatVersion {
     /// The newest version that this build reads and writes.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
-    /// Every version that this build reads and writes, in ascending order.
+    /// Every version that a segment can have, in ascending order.
     pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
 
     /// Returns the version with `number`, or `None` if this build does not know it.
     pub fn from_number(number: u8) -> Option<Self> {
-        Self::ALL.into_iter().find(|version| version.get_number() == number)
+        [Self::V1, Self::V2, Self::V3, Self::V4].into_iter().find(|v| v.get_number() == number)
+    }
+
+    /// Returns the version of the segments that a cluster of this version builds. A switch of the
+    /// cluster's version that leaves it unchanged rewrites no segment.
+    pub fn get_segment_version(self) -> Self {
+        self.min(Self::V3)
     }
 
     /// Returns the number that identifies the version in stored data.

@@ -132,11 +132,10 @@ impl Root {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut decoder = Decoder::new(bytes);
         let [number] = decoder.read_array()?;
-        let version = FormatVersion::from_number(number).ok_or_else(|| {
-            create_corruption_error(format!(
-                "format version is {number}, expected 1 to {}",
-                FormatVersion::LATEST
-            ))
+        let latest = FormatVersion::LATEST.get_segment_version();
+        let version = FormatVersion::from_number(number).filter(|&version| version <= latest);
+        let version = version.ok_or_else(|| {
+            create_corruption_error(format!("format version is {number}, expected 1 to {latest}"))
         })?;
         if u64::from_le_bytes(decoder.read_array()?) != xxh3_64(decoder.remaining) {
             return Err(create_corruption_error("the root does not match its checksum"));

@@ -59,7 +59,7 @@ fn parse_tokenizer(name: &str, version: FormatVersion) -> Result<TokenizerKind> 
         return Ok(match version {
             FormatVersion::V1 => TokenizerKind::CodeV1,
             FormatVersion::V2 => TokenizerKind::Code,
-            FormatVersion::V3 => TokenizerKind::CodeV3,
+            FormatVersion::V3 | FormatVersion::V4 => TokenizerKind::CodeV3,
         });
     }
     let Ok(tokenizer) = TokenizerKind::deserialize(StrDeserializer::<Error>::new(name)) else {

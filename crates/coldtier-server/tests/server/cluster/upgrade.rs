@@ -46,11 +46,11 @@ async fn format_version_rises_when_the_last_node_is_upgraded() {
         cluster.kill_node(index);
         cluster.start_nodes(index..index + 1);
         cluster.wait_until_converged().await;
-        expected_versions[index] = Some(3);
+        expected_versions[index] = Some(4);
         assert_eq!(list_member_versions(&cluster), expected_versions);
         assert_eq!(client.read_value().await, Ok(1));
     }
-    assert_eq!(cluster.read_map().get_format_version(), 3);
+    assert_eq!(cluster.read_map().get_format_version(), 4);
 }
 
 #[tokio::test(start_paused = true)]
@@ -68,7 +68,7 @@ async fn format_version_2_lasts_until_the_last_node_is_upgraded() {
         assert_eq!(client.read_value().await, Ok(1));
         client.write_value(2).await.unwrap();
     }
-    assert_eq!(cluster.read_map().get_format_version(), 3);
+    assert_eq!(cluster.read_map().get_format_version(), 4);
 }
 
 #[tokio::test(start_paused = true)]
@@ -80,7 +80,7 @@ async fn older_node_does_not_join_an_upgraded_cluster_and_reports_why() {
         cluster.start_nodes(2..3);
         cluster.assert_stable(Duration::from_secs(25)).await;
         let reason = cluster.get_cluster(2).check_readiness().unwrap_err().to_string();
-        assert!(reason.contains("format version 3"), "{reason}");
+        assert!(reason.contains("format version 4"), "{reason}");
     }
 }
 

@@ -382,7 +382,7 @@ async fn secret_alone_authenticates_only_a_heartbeat_under_format_version_3() {
     let (mut cluster, secret) = start_and_record_secret().await;
     cluster.kill_node(0);
     cluster.kill_node(1);
-    cluster.wait_until(|| cluster.get_cluster(2).get_map().get_format_version() == 3).await;
+    cluster.wait_until(|| cluster.get_cluster(2).get_map().get_format_version() >= 3).await;
 
     let (heartbeat, refresh) = (&[0][..], &[1, 1][..]);
     for (path, body, expected_status) in [
