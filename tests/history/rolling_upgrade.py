@@ -1,11 +1,12 @@
 """Deploys a sequence of coldtier binaries one node at a time under load, and checks every response against a model.
 
     rolling_upgrade.py --ports 24000-24199 OLD NEW                 # upgrade
-    rolling_upgrade.py --ports 24000-24199 OLD NEW:2 OLD NEW       # rollback under --max-format-version 2, then upgrade
+    rolling_upgrade.py --ports 24000-24199 OLD NEW:3 OLD NEW       # rollback under --max-format-version 3, then upgrade
 
 A stage is BINARY[:MAX_FORMAT_VERSION]. After the last one, all nodes restart with empty caches and every namespace
 is read back. Exits with 1 and "BROKEN" for a wrong answer or a failed request, and with 2 if the set-up failed.
-A purge through a 0.2.0 node can get a 503 during a deploy (promise-9 of that release); --no-purge omits purges.
+Every second worker writes with the turbopuffer SDK, without its retries. After each stage, the cluster must write the
+newest format version that the stage permits.
 With --kill, nodes get SIGKILL instead of SIGTERM, and only wrong answers count.
 """
 
@@ -31,7 +32,9 @@ from pathlib import Path
 from typing import Any
 
 import aiohttp
+import httpx2
 import orjson
+import turbopuffer
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("stages", nargs="+")
@@ -45,7 +48,6 @@ parser.add_argument("--buckets", type=int, default=1)
 parser.add_argument("--minio", help="the MinIO binary, instead of the simulated store")
 parser.add_argument("--store-faults", help="JSON list for /_admin/faults, active under load")
 parser.add_argument("--node-option", action="append", default=[])
-parser.add_argument("--no-purge", action="store_true")
 parser.add_argument(
     "--garbage-timeout", type=float, help="finally delete all namespaces, and expect only heads after these seconds"
 )
@@ -57,7 +59,6 @@ for flag in (
     "--kill",
     "--keep",
     "--unkeyed",
-    "--format-1",
     "--damage-caches",
     "--interrupt-store",
     "--pause-nodes",
@@ -66,7 +67,7 @@ for flag in (
     parser.add_argument(flag, action="store_true")
 args = parser.parse_args()
 os.environ["COLDTIER_PORTS"] = args.ports
-sys.path.append(str(Path(__file__).parents[2] / "tests/faults"))
+sys.path.append(str(Path(__file__).parents[1] / "faults"))
 import harness
 import minio_support
 
@@ -79,19 +80,17 @@ SCHEMA = {
     "vector": {"type": "[8]f32", "ann": True},
 }
 directory = Path(tempfile.mkdtemp(prefix="coldtier-upgrade-"))
-counts, failures, violations = collections.Counter(), [], []
-started_at, phase, is_running, ready_nodes, nodes, slowest = time.time(), "start", True, set(), [], collections.Counter()
+started_at, phase, is_running = time.time(), "start", True
+counts: collections.Counter[str] = collections.Counter()
+failures: list[tuple[str, int]] = []
+violations: list[str] = []
+nodes: list["Node"] = []
+ready_nodes: set["Node"] = set()
+slowest: dict[str, float] = collections.defaultdict(float)
+session: aiohttp.ClientSession
 are_failures_expected = args.kill or args.pause_nodes or args.interrupt_store or bool(args.store_faults)
 Row = dict[str, Any]
-
-
-def get_release(binary: str) -> str:
-    return subprocess.run([binary, "--version"], capture_output=True, text=True).stdout.split()[-1]
-
-
 stages = [(os.path.abspath(s.split(":")[0]), s.partition(":")[2]) for s in args.stages]
-has_release_01 = args.format_1 or any(get_release(binary).startswith("0.1") for binary, _ in stages)
-are_new_routes_usable = not has_release_01
 
 
 def log(message: str) -> None:
@@ -105,14 +104,24 @@ def report_violation(message: str) -> None:
 
 
 class Node:
-    def __init__(self, index: int) -> None:
-        self.name, self.port, self.process = f"node-{index}", harness.allocate_port(), None
+    process: subprocess.Popen[bytes]
+
+    def __init__(self, index: int, tls_context: ssl.SSLContext | None) -> None:
+        self.name, self.port = f"node-{index}", harness.allocate_port()
         self.url = f"{'https' if args.tls else 'http'}://127.0.0.1:{self.port}"
+        http_client = httpx2.AsyncClient(verify=tls_context or True, trust_env=False)
+        self.client = turbopuffer.AsyncTurbopuffer(base_url=self.url, api_key=API_KEY, max_retries=0, http_client=http_client)
+
+    async def send_sdk_write(self, name: str, body: Any, headers: dict[str, str]) -> tuple[int, bytes]:
+        try:
+            response = await self.client.namespace(name).write(**body, extra_headers=headers)
+        except turbopuffer.APIStatusError as error:
+            return error.status_code, error.response.content
+        return 200, orjson.dumps(response.to_dict())
 
     def start_process(self, stage: tuple[str, str]) -> None:
         binary, max_version = stage
         self.label = Path(binary).name[-7:] + (f":{max_version}" if max_version else "")
-        is_01 = get_release(binary).startswith("0.1")
         command = [
             binary,
             "serve",
@@ -126,7 +135,7 @@ class Node:
             *(f"--store=s3://bucket{i}" for i in range(args.buckets)),
             *args.node_option,
         ]
-        if args.buckets > 1 and not is_01:
+        if args.buckets > 1:
             command += ["--stripe-size=16KiB", "--stripe-threshold=256KiB"]
         if max_version:
             command.append(f"--max-format-version={max_version}")
@@ -146,12 +155,12 @@ class Node:
             "AWS_SECRET_ACCESS_KEY": "unused",
             "AWS_EC2_METADATA_DISABLED": "true",
         }
+        if args.minio:
+            environment.update(minio_support.CREDENTIALS)
         with open(directory / f"{self.name}.log", "ab") as output:
             output.write(f"=== {self.label}\n".encode())
             output.flush()
-            self.process = subprocess.Popen(
-                command, stdout=output, stderr=output, env=environment | (minio_support.CREDENTIALS if args.minio else {})
-            )
+            self.process = subprocess.Popen(command, stdout=output, stderr=output, env=environment)
 
     async def stop_process(self, signal_number: int) -> None:
         self.process.send_signal(signal_number)
@@ -180,21 +189,30 @@ class Node:
 
 
 async def send_request(
-    kind: str, method: str, path: str, body: Any = None, expected: tuple[int, ...] = (200,), is_write: bool = False
+    kind: str,
+    method: str,
+    path: str,
+    body: Any = None,
+    expected: tuple[int, ...] = (200,),
+    is_write: bool = False,
+    uses_sdk: bool = False,
 ) -> tuple[int, Any]:
     """Retries until there is a definite answer, and records each failed attempt."""
     headers = {"Authorization": f"Bearer {API_KEY}"}
-    if is_write and not args.unkeyed:
+    if is_write and not args.unkeyed and (are_failures_expected or not uses_sdk):
         headers["Idempotency-Key"] = uuid.uuid4().hex
     for _attempt in range(40):
         while not ready_nodes:
             await asyncio.sleep(0.1)
         node, sent_at = random.choice(list(ready_nodes)), time.time()
         try:
-            async with session.request(
-                method, node.url + path, data=None if body is None else orjson.dumps(body), headers=headers
-            ) as response:
-                status, content = response.status, await response.read()
+            if uses_sdk:
+                counts["sdk_write"] += 1
+                status, content = await node.send_sdk_write(path.rpartition("/")[2], body, headers)
+            else:
+                data = None if body is None else orjson.dumps(body)
+                async with session.request(method, node.url + path, data=data, headers=headers) as response:
+                    status, content = response.status, await response.read()
         except Exception as error:
             status, content = 0, repr(error).encode()
         counts[kind] += 1
@@ -205,7 +223,7 @@ async def send_request(
             await asyncio.sleep(0.3)
             continue
         failures.append((kind, status))
-        message = f"{kind} {path} via {node.name} {node.label} after {time.time() - sent_at:.1f} s: {status} {content[:330]}"
+        message = f"{kind} {path} via {node.name} {node.label} after {time.time() - sent_at:.1f} s: {status} {content[:330]!r}"
         if len(failures) < 40 and not are_failures_expected:
             log("FAILED " + message)
         if status not in (0, 429, 503):
@@ -230,9 +248,12 @@ class Worker:
 
     def __init__(self, index: int) -> None:
         self.rng, self.prefix = random.Random(args.seed * 1000 + index), f"w{index}-"
-        self.models, self.versions, self.read_only, self.pins, self.name_count = {}, collections.Counter(), set(), [], 4
-        self.index = index
-        self.history = collections.deque(maxlen=12)
+        self.index, self.name_count = index, 4
+        self.models: dict[str, dict[int, Row]] = {}
+        self.versions: collections.Counter[str] = collections.Counter()
+        self.read_only: set[str] = set()
+        self.pins: list[tuple[str, int, dict[int, Row]]] = []
+        self.history: collections.deque[tuple[str, str, str]] = collections.deque(maxlen=12)
 
     def check_version(self, name: str, response: Any) -> None:
         if response["snapshot_version"] < self.versions[name]:
@@ -241,7 +262,9 @@ class Worker:
 
     async def send_write(self, kind: str, name: str, body: Any, affected_count: int | None = None) -> None:
         self.history.append((kind, name, phase))
-        _, response = await send_request(kind, "POST", f"/v2/namespaces/{name}", body, is_write=True)
+        _, response = await send_request(
+            kind, "POST", f"/v2/namespaces/{name}", body, is_write=True, uses_sdk=self.index % 2 == 0
+        )
         self.check_version(name, response)
         if affected_count is not None and response["rows_affected"] != affected_count:
             report_violation(f"{kind} {name}: {response}, expected {affected_count}")
@@ -339,10 +362,10 @@ class Worker:
             for i in matches:
                 del model[i]
         elif kind == "patch_by_filter":
-            matches, value = [row for row in model.values() if row["tag"] == tag], rng.randrange(1000)
+            matches, value = [i for i, row in model.items() if row["tag"] == tag], rng.randrange(1000)
             await self.send_write(kind, name, {kind: {"filters": ["tag", "Eq", tag], "patch": {"n": value}}}, len(matches))
-            for row in matches:
-                row["n"] = value
+            for i in matches:
+                model[i]["n"] = value
         elif kind == "condition":
             rows = [create_row(rng, i, 50) for i in ids]
             applied = [row for row in rows if row["id"] not in model or model[row["id"]]["n"] < row["n"]]
@@ -363,10 +386,10 @@ class Worker:
                 kind, "PATCH", f"/v1/namespaces/{name}/metadata", {"read_only": name not in self.read_only}, is_write=True
             )
             self.read_only ^= {name}
-        elif kind == "purge" and are_new_routes_usable and not args.no_purge:
+        elif kind == "purge":
             self.history.append((kind, name, phase))
             await send_request(kind, "POST", path + "/purge")
-        elif kind == "pin" and are_new_routes_usable:
+        elif kind == "pin":
             _, response = await send_request(kind, "POST", path + "/pin_snapshot")
             self.pins.append((name, response["snapshot_version"], copy.deepcopy(model)))
             if len(self.pins) > 1:
@@ -424,14 +447,16 @@ async def search_namespace(rng: random.Random, name: str, model: dict[int, Row])
         report_violation(f"{name}: wrong sum")
 
 
-counters = collections.Counter()
+counters: collections.Counter[int] = collections.Counter()
 
 
 async def increment_counter(row_id: int) -> None:
     """Writes its own row of the namespace `hot`, concurrently with others."""
     while is_running:
-        row = create_row(random, row_id, 10) | {"n": counters[row_id] + 1}
-        await send_request("counter", "POST", "/v2/namespaces/hot", {"upsert_rows": [row]}, is_write=True)
+        row = create_row(random.Random(), row_id, 10) | {"n": counters[row_id] + 1}
+        await send_request(
+            "counter", "POST", "/v2/namespaces/hot", {"upsert_rows": [row]}, is_write=True, uses_sdk=row_id % 2 == 0
+        )
         counters[row_id] += 1
         await asyncio.sleep(0.05)
 
@@ -520,30 +545,40 @@ async def check_garbage(workers: list[Worker]) -> None:
             return report_violation(f"{len(keys)} objects remain: {keys[:8]}") if keys else None
 
 
+async def check_format_version(stage: tuple[str, str]) -> None:
+    status = (await send_request("status", "GET", "/admin/status"))[1]["node"]
+    expected = int(stage[1] or status["max_format_version"])
+    versions = [status["format_version"], *(member["max_format_version"] for member in status["members"])]
+    log(f"format version {versions[0]}")
+    if versions != [expected] * (args.nodes + 1):
+        report_violation(f"the cluster and its members have format versions {versions}, expected {expected}")
+
+
 async def run_stages() -> None:
-    global session, phase, is_running, are_new_routes_usable
+    global session, phase, is_running
     context = ssl.create_default_context(cafile=directory / "ca.pem") if args.tls else None
     if context:
         context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     session = aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=context or True, limit=0), timeout=aiohttp.ClientTimeout(total=90)
     )
-    nodes.extend(Node(i) for i in range(args.nodes))
+    nodes.extend(Node(i, context) for i in range(args.nodes))
     probes = [asyncio.create_task(node.probe_readiness()) for node in nodes]
     for node in nodes:
         node.start_process(stages[0])
     for node in nodes:
         await node.wait_until_ready()
-    rows = [create_row(random, i, 10) | {"n": 0} for i in range(20000)]
+    rng = random.Random(args.seed)
+    rows = [create_row(rng, i, 10) | {"n": 0} for i in range(20000)]
     await send_request(
         "create", "POST", "/v2/namespaces/hot", {"upsert_rows": rows, "schema": SCHEMA, "distance_metric": "euclidean_squared"}
     )
     if args.store_faults:
         cluster.set_faults(json.loads(args.store_faults))
     workers = [Worker(i) for i in range(args.workers)]
-    tasks = [worker.run_operations() for worker in workers] + [increment_counter(i) for i in range(3)]
-    tasks += [damage_caches(), interrupt_store(), pause_nodes()]
-    tasks = [asyncio.create_task(task) for task in tasks + [read_counters() for _ in range(args.hot_readers)]]
+    loops = [worker.run_operations() for worker in workers] + [increment_counter(i) for i in range(3)]
+    loops += [damage_caches(), interrupt_store(), pause_nodes()]
+    tasks = [asyncio.create_task(loop) for loop in loops + [read_counters() for _ in range(args.hot_readers)]]
     await asyncio.sleep(args.step_seconds * 1.5)
     for index, stage in enumerate(stages[1:], 1):
         for node in random.Random(args.seed + index).sample(nodes, len(nodes)):
@@ -564,9 +599,7 @@ async def run_stages() -> None:
             await node.wait_until_ready()
             log(f"{node.label}: exit {exited_at - stopped_at:.1f} s, ready {time.time() - exited_at:.1f} s")
             await asyncio.sleep(args.step_seconds)
-        status = (await send_request("status", "GET", "/admin/status"))[1]
-        log("versions: " + str(re.findall(r'"(\w*format_version)": (\w+)', json.dumps(status))))
-    are_new_routes_usable = not get_release(stages[-1][0]).startswith("0.1")
+        await check_format_version(stage)
     phase = "last stage"
     await asyncio.sleep(args.step_seconds * 1.5)
     is_running = False
@@ -596,6 +629,9 @@ async def run_stages() -> None:
     for result in await asyncio.gather(*checks, return_exceptions=True):
         if result is not None:
             report_violation(repr(result))
+    for kind in ("sdk_write", "branch", "copy", "purge"):
+        if not counts[kind]:
+            report_violation(f"the load has sent no {kind} request")
     if args.garbage_timeout:
         await check_garbage(workers)
     for probe in probes:
@@ -646,7 +682,7 @@ try:
 except Exception:
     traceback.print_exc()
 finally:
-    for process in [node.process for node in nodes if node.process] + [server.process for server in cluster.servers]:
+    for process in [node.process for node in nodes if hasattr(node, "process")] + [server.process for server in cluster.servers]:
         process.kill()
         process.wait()
     for path in directory.iterdir():
