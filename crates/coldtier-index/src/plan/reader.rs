@@ -145,13 +145,21 @@ impl ReaderState {
     }
 }
 
+/// The computation of a plan so far.
+#[derive(Default)]
+struct WorkCounters {
+    /// An estimate.
+    nanoseconds: AtomicUsize,
+    scanned_code_count: AtomicUsize,
+}
+
 /// A plan's access to segment bytes.
 #[derive(Clone)]
 pub struct Reader {
     cache: Arc<dyn SegmentCache>,
     pub(super) state: Arc<Mutex<ReaderState>>,
     is_cancelled: Arc<AtomicBool>,
-    work: Arc<AtomicUsize>,
+    counters: Arc<WorkCounters>,
 }
 
 /// Cancels a plan when it is dropped, also while another thread advances the plan.
@@ -165,7 +173,12 @@ impl Drop for CancellationGuard {
 
 impl Reader {
     pub(super) fn new(cache: Arc<dyn SegmentCache>) -> Self {
-        Self { cache, state: Arc::default(), is_cancelled: Arc::default(), work: Arc::default() }
+        Self {
+            cache,
+            state: Arc::default(),
+            is_cancelled: Arc::default(),
+            counters: Arc::default(),
+        }
     }
 
     pub(super) fn create_cancellation_guard(&self) -> CancellationGuard {
@@ -180,9 +193,20 @@ impl Reader {
 
     /// Precedes a computation of about `nanoseconds`. The first one above a total pauses the plan.
     pub(crate) async fn charge_work(&self, nanoseconds: usize) {
-        if self.work.fetch_add(nanoseconds, Ordering::Relaxed) + nanoseconds > UNPAUSED_WORK_MAX {
+        if self.counters.nanoseconds.fetch_add(nanoseconds, Ordering::Relaxed) + nanoseconds
+            > UNPAUSED_WORK_MAX
+        {
             self.pause_if(|state| !state.has_paused).await;
         }
+    }
+
+    pub(crate) fn record_scanned_codes(&self, code_count: usize) {
+        self.counters.scanned_code_count.fetch_add(code_count, Ordering::Relaxed);
+    }
+
+    /// Returns the number of vector codes that the plan has scored, padding included.
+    pub(crate) fn get_scanned_code_count(&self) -> u64 {
+        self.counters.scanned_code_count.load(Ordering::Relaxed) as u64
     }
 
     /// Pauses the plan unless its driver has provided `byte_count` bytes in total.

@@ -69,7 +69,8 @@ pub async fn execute_query(
         });
         let queries: Vec<_> = queries.collect();
         let rows = fusion::execute_fusion(context, &queries, &sizes, fusion).await?;
-        return Ok(QueryResponse { results: vec![QueryResult::Rows(rows)] });
+        let scanned_code_count = reader.get_scanned_code_count();
+        return Ok(QueryResponse { results: vec![QueryResult::Rows(rows)], scanned_code_count });
     }
     let queries = &request.queries;
     let results = context.join_subqueries(&sizes, |index| async move {
@@ -78,7 +79,10 @@ pub async fn execute_query(
             Query::Aggregate(query) => aggregate::execute_aggregate(context, query).await,
         }
     });
-    Ok(QueryResponse { results: results.await? })
+    Ok(QueryResponse {
+        results: results.await?,
+        scanned_code_count: reader.get_scanned_code_count(),
+    })
 }
 
 /// Returns, for each segment, the live ordinals that match the bound `filter`.

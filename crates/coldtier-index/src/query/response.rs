@@ -8,6 +8,8 @@ use crate::model::{Fragment, Id, NamedValues};
 pub struct QueryResponse {
     /// The results.
     pub results: Vec<QueryResult>,
+    /// The vector codes that approximate searches have scored, in whole blocks.
+    pub scanned_code_count: u64,
 }
 
 /// The result of a subquery.

@@ -48,6 +48,7 @@ pub(super) fn scan_clusters(
         .compute_error_factor(&subtract_centroid(&nearest.bytes, &query.rotated))
         .unwrap_or(1.0);
     let blocks = list_matching_blocks(clusters, rows);
+    rows.column.reader.record_scanned_codes(blocks.len() * BLOCK_ROW_COUNT);
     let mut upcoming_blocks = blocks.iter().skip(PREFETCH_DISTANCE);
     let has_replicas = rows.column.index.header.extensions.replica_block_count > 0;
     let mut offered = FxHashSet::default();

@@ -57,7 +57,7 @@ pub(super) struct Column<'a> {
     /// With a filter, in a segment that has an ordered copy.
     pub(super) copy: Option<CopyPlan<'a>>,
     live: &'a LiveSegment,
-    reader: &'a Reader,
+    pub(super) reader: &'a Reader,
 }
 
 impl<'a> Column<'a> {

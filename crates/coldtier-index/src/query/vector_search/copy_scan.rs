@@ -34,6 +34,8 @@ pub(super) fn scan_copy(
 
     let block_length = get_copy_block_length(header.bit_count as usize);
     let blocks = extents.iter().flat_map(|bytes| bytes.chunks_exact(block_length));
+    let block_count: usize = extents.iter().map(|bytes| bytes.len() / block_length).sum();
+    rows.column.reader.record_scanned_codes(block_count * BLOCK_ROW_COUNT);
     let mut upcoming_blocks = blocks.clone().skip(PREFETCH_DISTANCE);
     let [mut estimates, mut errors, mut lower_bounds] = [[0.0; BLOCK_ROW_COUNT]; 3];
     simd.vectorize(

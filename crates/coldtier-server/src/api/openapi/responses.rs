@@ -98,7 +98,7 @@ fn describe_query() -> Value {
     let required = json!({
         "snapshot_version": integer,
         "billing": describe_object(billing, json!({})),
-        "performance": describe_object(performance, json!({})),
+        "performance": describe_object(performance, json!({"scanned_code_count": integer})),
     });
     let mut result = json!({
         "rows": describe_array(refer_to("Row")),

@@ -185,6 +185,7 @@ struct QueryPerformance {
     storage_round_trips: u64,
     storage_requests: u64,
     storage_bytes: u64,
+    scanned_code_count: u64,
 }
 
 /// Returns `cold` if a query read bytes from storage, `hot` if it used only memory, else `warm`.
@@ -271,6 +272,7 @@ pub(in crate::api) fn encode_query_response(
             storage_round_trips,
             storage_requests,
             storage_bytes,
+            scanned_code_count: outcome.response.scanned_code_count,
         },
     };
     serialize_without_growth(&body, estimate_json_length(outcome, result_size, encoding))

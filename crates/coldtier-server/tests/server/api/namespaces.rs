@@ -196,6 +196,20 @@ async fn reports_a_cold_query_after_the_caches_are_dropped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reports_the_scanned_codes_of_a_query() {
+    let node = TestNode::start_with_documents().await;
+    let rows = Vec::from_iter((1..=500).map(|id| json!({"id": id, "vector": [id, 1]})));
+    node.write(json!({"upsert_rows": rows})).await;
+    for (ranking, expected) in
+        [(json!(["vector", "ANN", [3, 1]]), 500..1000), (json!(["id", "asc"]), 0..1)]
+    {
+        let response = node.query(json!({"rank_by": ranking, "top_k": 1})).await;
+        let code_count = response["performance"]["scanned_code_count"].as_u64().unwrap();
+        assert!(expected.contains(&code_count), "{ranking}: {code_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn inspection_shows_the_distance_metric_and_the_cold_cost() {
     let node = TestNode::start_with_documents().await;
     let report = node.get("/admin/namespaces/documents/inspect").await.expect_json();
