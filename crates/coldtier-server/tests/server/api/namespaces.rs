@@ -200,8 +200,9 @@ async fn reports_the_scanned_codes_of_a_query() {
     let node = TestNode::start_with_documents().await;
     let rows = Vec::from_iter((1..=500).map(|id| json!({"id": id, "vector": [id, 1]})));
     node.write(json!({"upsert_rows": rows})).await;
+    // A search that fails its verification scans the codes again.
     for (ranking, expected) in
-        [(json!(["vector", "ANN", [3, 1]]), 500..1000), (json!(["id", "asc"]), 0..1)]
+        [(json!(["vector", "ANN", [3, 1]]), 500..2000), (json!(["id", "asc"]), 0..1)]
     {
         let response = node.query(json!({"rank_by": ranking, "top_k": 1})).await;
         let code_count = response["performance"]["scanned_code_count"].as_u64().unwrap();
