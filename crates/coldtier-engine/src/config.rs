@@ -96,3 +96,6 @@ impl Default for EngineConfig {
         }
     }
 }
+
+/// A write with a body up to this size never queues behind bulk writes.
+pub(crate) const SMALL_BODY_BYTES: usize = 512 << 10;

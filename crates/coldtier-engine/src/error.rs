@@ -1,7 +1,7 @@
 use coldtier_index::model::IndexError;
 use coldtier_storage::{BackendError, StorageError, keys};
 
-use crate::{NamespaceName, OwnershipError};
+use crate::NamespaceName;
 
 /// The result of an engine operation.
 pub type Result<T, E = EngineError> = std::result::Result<T, E>;
@@ -123,5 +123,58 @@ impl EngineError {
                 | Self::UnknownOutcome(_)
                 | Self::Storage(StorageError::Overloaded { .. } | StorageError::Unavailable { .. })
         )
+    }
+}
+
+/// The reason why this node may not commit a write.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OwnershipError {
+    /// Another node owns the slot, and the write may be sent there.
+    #[error("this node does not own the namespace")]
+    NotOwner,
+    /// The node has no lease, or the write must not be replayed. The text gives the cause.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// Reports whether `error` says that a head is corrupt or missing.
+pub(crate) fn is_damaged_head(error: &EngineError) -> bool {
+    match error {
+        EngineError::Storage(StorageError::NotFound { key }) => key.ends_with(keys::HEAD_NAME),
+        _ => matches!(error, EngineError::CorruptHead { .. }),
+    }
+}
+
+pub(crate) type CommitResult<T> = Result<T, CommitError>;
+
+/// The reason why a mutation is not acknowledged.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum CommitError {
+    /// The mutation must be prepared again.
+    #[error("the schema, incarnation or upload generation changed during the preparation")]
+    Stale,
+    /// The mutation may be submitted again after a compaction.
+    #[error("the namespace has too many segments")]
+    Backpressure,
+    /// The mutation must be submitted again after an earlier write.
+    #[error("an earlier write to the same rows is pending")]
+    Blocked,
+    /// The mutation must be submitted again after the rest of its preparation.
+    #[error("the write patches too many rows to build them inside the commit")]
+    Unprepared,
+    #[error(transparent)]
+    Failed(EngineError),
+}
+
+impl<E: Into<EngineError>> From<E> for CommitError {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl CommitError {
+    /// Reports whether the mutation is certain never to be committed.
+    pub(crate) fn is_definite(&self) -> bool {
+        !matches!(self, Self::Failed(error) if error.may_follow_commit())
     }
 }

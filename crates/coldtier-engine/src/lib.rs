@@ -2,14 +2,39 @@
 //!
 //! A namespace is one mutable object, its head, and the immutable segments that the head names.
 //! Every change is a compare-and-swap of the head (`commit`), so no clock or routing decision can
-//! lose a write. Leases only decide when a cached head may answer a query (`freshness`).
+//! lose a write. Leases only decide when a cached head may answer a query (`snapshot`).
+//!
+//! [`Engine`] constructs the components and exposes their public methods. A module imports only
+//! those above it. Lower components reach `maintenance` through `namespace::observer`.
+//!
+//! | Module | Component | Responsibility |
+//! |---|---|---|
+//! | `name`, `config`, `context`, `error`, `types` | | Parameters and results |
+//! | `head` | | The stored state of a namespace |
+//! | `ownership` | | What the engine needs from the cluster |
+//! | `namespace`, `environment` | `Registry` | The in-memory state of namespaces and the node |
+//! | `catalog` | `Catalog` | Heads, markers and listings in storage |
+//! | `snapshot` | `HeadCache`, `SegmentReader` | Current heads and their segment data |
+//! | `ordering` | `WriteOrder` | The order of overlapping writes |
+//! | `build` | `SegmentWriter` | Building, merging and uploading segments |
+//! | `commit` | `Committer` | Group commit |
+//! | `retention` | `Retention` | The objects that pins, copies and branches use |
+//! | `compaction` | `Compactor` | Background merges |
+//! | `query` | `QueryService` | Queries and metadata |
+//! | `write` | `Writer` | Writes of rows |
+//! | `gc` | `Collector` | Garbage collection, the sweep and purges |
+//! | `maintenance` | `MaintenanceScheduler` | The timers of compaction and collection |
+//! | `lifecycle` | `Lifecycle` | Deletions, copies and branches |
+//! | `replication` | `Replicator` | Heads and cache contents on other nodes |
 
 mod build;
 mod catalog;
 mod commit;
 mod compaction;
 mod config;
+mod context;
 mod engine;
+mod environment;
 mod error;
 mod gc;
 mod head;
@@ -28,12 +53,13 @@ mod write;
 
 pub use config::EngineConfig;
 pub use engine::Engine;
-pub use error::{EngineError, Result};
-pub use head::HeadSummary;
+pub use error::{EngineError, OwnershipError, Result};
+pub use head::{HeadSummary, SegmentObject};
 pub use name::NamespaceName;
-pub use ownership::{CommitPermit, Ownership, OwnershipError, WriteGuard};
+pub use ordering::{OrderRegistration, WriteOptions, WriteOrigin, WritePosition};
+pub use ownership::{CommitPermit, Ownership, WriteGuard};
 pub use replication::preload::ActiveNamespace;
-pub use replication::working_set::{SegmentObject, WorkingSet};
+pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
 pub use write::SPLIT_UPSERTS_HINT;

@@ -6,60 +6,85 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldtier_runtime::{Instant, catch_panic};
+use coldtier_runtime::{Instant, Runtime, catch_panic};
 use coldtier_storage::RequestClass;
 use parking_lot::Mutex;
 
-use crate::build::cleanup;
 use crate::build::policy;
-use crate::commit::{CommitError, CommitResult};
-use crate::engine::create_context;
+use crate::compaction::Compactor;
+use crate::context::{MAINTENANCE_TIMEOUT, compute_remaining_time, create_context};
+use crate::environment::Environment;
+use crate::error::{CommitError, CommitResult};
+use crate::gc::Collector;
 use crate::head::StoredHead;
-use crate::namespace::Namespace;
-use crate::retention::branch_scan;
-use crate::{Engine, EngineError, NamespaceName, OwnershipError};
+use crate::namespace::observer::{MaintenanceEvent, MaintenanceObserver};
+use crate::namespace::registry::Registry;
+use crate::namespace::{Namespace, SwapState};
+use crate::retention::Retention;
+use crate::snapshot::HeadCache;
+use crate::{EngineConfig, EngineError, NamespaceName, Ownership, OwnershipError};
 
-pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(600);
 /// A collection also renews pinned objects, so its backoff stays far below the grace period.
 const COLLECTION_RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
-pub(crate) const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The next time at which each namespace is maintained. A timer does not pin its namespace.
-#[derive(Default)]
-pub(crate) struct MaintenanceTimers {
-    due_times: Mutex<BTreeMap<NamespaceName, Instant>>,
-    /// The namespaces whose garbage collection is running, or waits for its retry.
-    collecting_names: Mutex<BTreeSet<NamespaceName>>,
-    /// The destination of each running copy, whose objects the sweep must not fence.
-    pub(crate) copy_destinations: Mutex<Vec<NamespaceName>>,
-    pub(crate) cleanups: cleanup::Cleanups,
-    /// The writes that build patched rows outside their commit.
-    pub(crate) prebuilds: cleanup::Cleanups,
-    /// The namespaces whose branch index is being recovered.
-    pub(crate) recovering_names: Mutex<BTreeSet<NamespaceName>>,
-    pub(crate) latest_branch_scan: branch_scan::LatestBranchScan,
-}
-
 /// Returns the mean delay before the retry that follows `retry_count` others.
 fn compute_retry_delay(retry_count: u32) -> Duration {
     RETRY_DELAY.saturating_mul(2u32.saturating_pow(retry_count)).min(RETRY_DELAY_MAX)
 }
 
-impl Engine {
+/// Starts compaction and garbage collection when they are due.
+pub(crate) struct MaintenanceScheduler {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    head_cache: Arc<HeadCache>,
+    retention: Arc<Retention>,
+    compactor: Arc<Compactor>,
+    collector: Arc<Collector>,
+    /// The next time at which each namespace is maintained. A timer does not pin its namespace.
+    due_times: Mutex<BTreeMap<NamespaceName, Instant>>,
+    /// The namespaces whose garbage collection is running, or waits for its retry.
+    collecting_names: Mutex<BTreeSet<NamespaceName>>,
+}
+
+impl MaintenanceScheduler {
+    pub(crate) fn new(
+        environment: &Environment,
+        head_cache: &Arc<HeadCache>,
+        retention: &Arc<Retention>,
+        compactor: &Arc<Compactor>,
+        collector: &Arc<Collector>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            head_cache: head_cache.clone(),
+            retention: retention.clone(),
+            compactor: compactor.clone(),
+            collector: collector.clone(),
+            due_times: Mutex::default(),
+            collecting_names: Mutex::default(),
+        })
+    }
+
     /// Starts the compactions that the cached head needs now, and sets a timer for later work.
     /// The caller holds the namespace's commit lock.
-    pub(crate) fn start_maintenance(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+    fn start_maintenance(self: &Arc<Self>, namespace: &Arc<Namespace>) {
         let stored = namespace.get_cached_head().stored;
-        self.limit_outdated_pins(&namespace.name, &stored.head);
-        if !self.maintenance_timers.collecting_names.lock().contains(&namespace.name)
-            && let Some(delay) = self.get_collection_delay(&namespace.name, &stored.head.log)
+        self.retention.limit_outdated_pins(&namespace.name, &stored.head);
+        if !self.collecting_names.lock().contains(&namespace.name)
+            && let Some(delay) =
+                self.collector.get_collection_delay(&namespace.name, &stored.head.log)
         {
             self.schedule_maintenance(&namespace.name, delay);
         }
         // A running compaction calls this again when it ends.
         if namespace.compacting_ids.lock().is_empty()
-            && let Some(delay) = self.get_trim_delay(&stored.head)
+            && let Some(delay) = self.compactor.get_trim_delay(&stored.head)
         {
             self.schedule_maintenance(&namespace.name, delay);
         }
@@ -76,14 +101,15 @@ impl Engine {
                 let activity = namespace.write_activity.lock();
                 (activity.shorten_delay(settle_delay, merged_bytes), activity.is_idle())
             };
-            let get_remaining_time = |delay| self.get_remaining_time(contents.updated_at_ms, delay);
+            let get_remaining_time =
+                |delay| compute_remaining_time(&self.runtime, contents.updated_at_ms, delay);
             // A write that waits for a merge does not end the load.
             let short_time =
                 short_delay.map(get_remaining_time).filter(|time| is_idle || !time.is_zero());
             if namespace.compacting_ids.lock().is_empty() {
                 match short_time.unwrap_or_else(|| get_remaining_time(settle_delay)) {
                     Duration::ZERO => {
-                        self.start_compaction(namespace, &contents.schema, idle_inputs)
+                        self.compactor.start_compaction(namespace, &contents.schema, idle_inputs)
                     }
                     delay => self.schedule_maintenance(&namespace.name, delay),
                 }
@@ -103,26 +129,20 @@ impl Engine {
             if inputs.is_empty() {
                 break;
             }
-            self.start_compaction(namespace, &contents.schema, inputs);
+            self.compactor.start_compaction(namespace, &contents.schema, inputs);
         }
         if !namespace.write_activity.lock().is_idle() {
-            self.start_upgrade(namespace, contents);
+            self.compactor.start_upgrade(namespace, contents);
         }
-    }
-
-    /// Returns the time until `period` has passed since the wall-clock time `since_ms`.
-    pub(crate) fn get_remaining_time(&self, since_ms: i64, period: Duration) -> Duration {
-        let elapsed_ms = self.runtime.get_unix_time_ms().saturating_sub(since_ms).max(0);
-        period.saturating_sub(Duration::from_millis(elapsed_ms as u64))
     }
 
     /// Picks up the work that an earlier owner of `name` left unfinished.
-    pub(crate) fn resume_maintenance(self: &Arc<Self>, name: &NamespaceName) {
+    fn resume_maintenance(self: &Arc<Self>, name: &NamespaceName) {
         self.schedule_maintenance(name, Duration::ZERO);
     }
 
     /// Continues after a `task`, with a backoff if it failed.
-    pub(crate) fn finish_maintenance(
+    fn finish_maintenance(
         self: &Arc<Self>,
         name: &NamespaceName,
         task: &str,
@@ -150,28 +170,28 @@ impl Engine {
     /// Collects the due garbage of `name` in a task of its own, until that succeeds. It depends on
     /// other namespaces and buckets, whose faults must not delay compaction.
     fn start_collection(self: &Arc<Self>, name: &NamespaceName) {
-        if !self.maintenance_timers.collecting_names.lock().insert(name.clone()) {
+        if !self.collecting_names.lock().insert(name.clone()) {
             return;
         }
-        let (engine, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
+        let (scheduler, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
             for retry_count in 0.. {
-                let Some(engine) = engine.upgrade() else { return };
+                let Some(scheduler) = scheduler.upgrade() else { return };
                 let collection = catch_panic(async {
-                    let (namespace, stored) = engine.load_owned_head(&name).await?;
-                    engine.collect_due_garbage(&namespace, &stored.head.log).await
+                    let (namespace, stored) = scheduler.load_owned_head(&name).await?;
+                    scheduler.collector.collect_due_garbage(&namespace, &stored.head.log).await
                 });
                 match collection.await.unwrap_or_else(|error| Err(error.into())) {
                     Ok(()) | Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {
-                        engine.maintenance_timers.collecting_names.lock().remove(&name);
-                        return engine.resume_maintenance(&name);
+                        scheduler.collecting_names.lock().remove(&name);
+                        return scheduler.resume_maintenance(&name);
                     }
                     Err(error) => {
                         let task = "garbage collection";
                         tracing::warn!(namespace = %name, task, %error, "maintenance failed and is retried");
                     }
                 }
-                drop(engine);
+                drop(scheduler);
                 let delay = compute_retry_delay(retry_count).min(COLLECTION_RETRY_DELAY_MAX);
                 runtime.sleep(runtime.add_jitter(delay)).await;
             }
@@ -182,7 +202,7 @@ impl Engine {
     fn schedule_maintenance(self: &Arc<Self>, name: &NamespaceName, delay: Duration) {
         let due_at = self.runtime.now() + delay;
         {
-            let mut timers = self.maintenance_timers.due_times.lock();
+            let mut timers = self.due_times.lock();
             if timers
                 .get(name)
                 .is_some_and(|&earlier| earlier <= due_at + Duration::from_millis(10))
@@ -191,45 +211,66 @@ impl Engine {
             }
             timers.insert(name.clone(), due_at);
         }
-        let (engine, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
+        let (scheduler, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
             runtime.sleep_until(due_at).await;
-            let Some(engine) = engine.upgrade().filter(|e| e.take_timer(&name, due_at)) else {
+            let Some(scheduler) = scheduler.upgrade().filter(|e| e.take_timer(&name, due_at))
+            else {
                 return;
             };
             // Boxed, so that a sleeping timer stays small.
-            if let Err(error) = Box::pin(engine.maintain_namespace(&name)).await {
-                engine.finish_maintenance(&name, "trim", Err(error));
+            if let Err(error) = Box::pin(scheduler.maintain_namespace(&name)).await {
+                scheduler.finish_maintenance(&name, "trim", Err(error));
             }
         });
     }
 
     /// Removes the timer of `name`, unless the one that is due at `due_at` has been replaced.
     fn take_timer(&self, name: &NamespaceName, due_at: Instant) -> bool {
-        let mut timers = self.maintenance_timers.due_times.lock();
+        let mut timers = self.due_times.lock();
         timers.get(name) == Some(&due_at) && timers.remove(name).is_some()
     }
 
     async fn load_owned_head(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
     ) -> CommitResult<(Arc<Namespace>, Arc<StoredHead>)> {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, deadline);
-        let stored = self.load_current_head(&namespace, &context).await?;
+        let stored = self.head_cache.load_current_head(&namespace, &context).await?;
         Ok((namespace, stored))
     }
 
     async fn maintain_namespace(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
         let (namespace, stored) = self.load_owned_head(name).await?;
-        if self.get_collection_delay(name, &stored.head.log) == Some(Duration::ZERO) {
+        if self.collector.get_collection_delay(name, &stored.head.log) == Some(Duration::ZERO) {
             self.start_collection(name);
         }
-        self.trim_namespace(&namespace).await?;
+        self.compactor.trim_namespace(&namespace).await?;
         let _commit_guard = namespace.commit_lock.lock().await;
         self.start_maintenance(&namespace);
         Ok(())
+    }
+}
+
+impl MaintenanceObserver for MaintenanceScheduler {
+    fn handle_event(self: Arc<Self>, event: MaintenanceEvent<'_>) {
+        match event {
+            MaintenanceEvent::HeadCommitted(namespace) => self.start_maintenance(namespace),
+            MaintenanceEvent::HeadLoaded(namespace, head) => {
+                if policy::is_unsettled(head, &self.config)
+                    && self.ownership.get_confirmed_period(namespace.slot).is_some()
+                    && *namespace.swap_state.lock() == SwapState::NotSent
+                {
+                    self.resume_maintenance(&namespace.name);
+                }
+            }
+            MaintenanceEvent::WorkPending(name) => self.resume_maintenance(name),
+            MaintenanceEvent::CompactionEnded(name, result) => {
+                self.finish_maintenance(name, "compaction", result)
+            }
+        }
     }
 }

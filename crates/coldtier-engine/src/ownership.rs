@@ -8,18 +8,7 @@ use async_trait::async_trait;
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 
-use crate::{NamespaceName, SegmentObject};
-
-/// The reason why this node may not commit a write.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum OwnershipError {
-    /// Another node owns the slot, and the write may be sent there.
-    #[error("this node does not own the namespace")]
-    NotOwner,
-    /// The node has no lease, or the write must not be replayed. The text gives the cause.
-    #[error("{0}")]
-    Unavailable(String),
-}
+use crate::{NamespaceName, OwnershipError, Result, SegmentObject};
 
 /// This node's tenures. A `slot` is a result of [`crate::NamespaceName::compute_slot`].
 #[async_trait]

@@ -9,8 +9,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
 
-pub use crate::ordering::{OrderRegistration, WriteOrigin, WritePosition};
-use crate::{NamespaceName, WriteGuard};
+use crate::NamespaceName;
 
 /// The longest time by which an eventual query lags.
 pub const STALENESS_MAX: Duration = Duration::from_secs(60);
@@ -26,24 +25,6 @@ pub struct Consistency {
     pub confirmed_sequence: Option<u64>,
     /// Makes a query read exactly this snapshot. See [`crate::Engine::pin_snapshot`].
     pub pinned_version: Option<u64>,
-}
-
-/// The conditions under which a write may commit. Dropping the write's future withdraws it, unless
-/// its group is being applied.
-#[derive(Clone)]
-pub struct WriteOptions {
-    /// Random bits that identify this attempt on every node.
-    pub commit_id: u128,
-    /// The client's `Idempotency-Key`.
-    pub idempotency: Option<Idempotency>,
-    /// Identifies the attempts of a call that has no key.
-    pub attempt: Option<RequestAttempt>,
-    /// Orders the write among overlapping ones. See [`crate::Engine::register_write`].
-    pub position: Option<WritePosition>,
-    /// No group starts to apply the write after this instant.
-    pub deadline: Instant,
-    /// Checked before each swap.
-    pub guard: Arc<dyn WriteGuard>,
 }
 
 /// When the cluster received a write, on this node's clock.

@@ -7,10 +7,11 @@ use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::RequestClass;
 use parking_lot::Mutex;
 
-use crate::engine::create_context;
-use crate::maintenance::MaintenanceTimers;
+use super::SegmentWriter;
+use crate::context::create_context;
+use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, NamespaceName, OwnershipError, Result};
+use crate::{NamespaceName, OwnershipError, Result};
 
 const DELETION_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,7 +38,7 @@ impl Cleanups {
     }
 }
 
-impl Engine {
+impl SegmentWriter {
     /// Deletes the objects `keys` of namespace `name` after `delay`. No head may ever reference
     /// them. What this misses is left to the sweep.
     pub(crate) fn start_cleanup(
@@ -47,7 +48,7 @@ impl Engine {
         delay: Duration,
         token: Arc<()>,
     ) {
-        self.maintenance_timers.cleanups.register_token(name, &token);
+        self.cleanups.register_token(name, &token);
         keys.iter().for_each(|key| self.block_cache.remove(key));
         let (storage, runtime, name) = (self.storage.clone(), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
@@ -71,7 +72,7 @@ impl Engine {
         name: &NamespaceName,
         deadline: Instant,
     ) -> Result<()> {
-        let wait = self.maintenance_timers.prebuilds.wait_for_tokens(name, &self.runtime);
+        let wait = self.prebuilds.wait_for_tokens(name, &self.runtime);
         let message = "a large patch of the namespace has not ended; repeat the purge";
         let result = self.runtime.run_until(deadline, wait).await;
         result.map_err(|_| OwnershipError::Unavailable(message.into()).into())
@@ -92,7 +93,7 @@ impl Engine {
             }) {
                 self.runtime.sleep(POLL_INTERVAL).await;
             }
-            let MaintenanceTimers { prebuilds, cleanups, .. } = &self.maintenance_timers;
+            let Self { prebuilds, cleanups, .. } = self;
             if self.ownership.get_activation_time(namespace.slot).is_none() {
                 prebuilds.wait_for_tokens(&namespace.name, &self.runtime).await;
             }
@@ -107,5 +108,15 @@ impl Engine {
         let stored = namespace.get_cached_head().stored;
         self.ownership.get_activation_time(namespace.slot).is_some()
             && stored.head.get_segments().iter().any(|segment| segment.id == id)
+    }
+
+    /// Deletes the objects of `segments` in the background. Their commit must have definitely
+    /// failed. What this misses is left to the sweep.
+    pub(crate) fn discard_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
+        let objects = segments.iter().filter_map(HeadSegment::get_name).map(ObjectName::Segment);
+        let keys = Vec::from_iter(objects.map(|object| object.get_key(name)));
+        if !keys.is_empty() {
+            self.start_cleanup(name, keys, Duration::ZERO, Arc::new(()));
+        }
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use coldtier_index::model::{IndexError, Schema};
 use coldtier_index::plan::try_join_all;
 use coldtier_index::segment::{Segment, SegmentBuilder};
@@ -13,13 +12,14 @@ use coldtier_storage::RequestContext;
 use futures::future;
 use roaring::RoaringBitmap;
 
+use super::SegmentWriter;
 use super::policy::count_live_bytes;
 use super::segment_writer::{MEMORY_OUTPUT_BYTES_MAX, NewSegment};
-use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, check_generation};
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
 use crate::snapshot::executor::Executor;
-use crate::{Engine, EngineError, Result, WriteOutcome};
+use crate::{EngineError, Result};
 
 /// Together these bound the rows that a merge holds outside its builder: a batch for each task.
 const BATCH_BYTES: u64 = 3 << 20;
@@ -40,7 +40,7 @@ pub(crate) struct Merge {
     pub(crate) outputs: Vec<NewSegment>,
 }
 
-impl Engine {
+impl SegmentWriter {
     /// Builds and stores a segment of the live rows of `inputs`, of which there must be some. If the
     /// scratch disk fails, it builds as many as are needed for each to fit in memory, or merges only
     /// the inputs that fit.
@@ -108,7 +108,8 @@ impl Engine {
         let mut builder = create_builder();
         builder.skip_compression_up_to(self.get_uncompressed_bytes_max(namespace));
 
-        let executor = self.create_executor(&namespace.name, inputs, context, Some(pool));
+        let executor =
+            self.segment_reader.create_executor(&namespace.name, inputs, context, Some(pool));
         let batches = split_batches(inputs);
         let task_count =
             (batches.len() / READ_AHEAD_DIVISOR).clamp(READ_TASK_COUNT_MIN, READ_TASK_COUNT_MAX);
@@ -258,21 +259,10 @@ async fn stage_batches(
     Ok(builder)
 }
 
-#[async_trait]
-impl Mutation for Merge {
-    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        check_generation(head, self.outputs.iter().map(|output| &output.segment))?;
-        if head.contents.as_ref().is_some_and(|contents| self.removes_index(&contents.schema)) {
-            return Err(CommitError::Stale);
-        }
-        self.replace_inputs(scope, head).map(|()| WriteOutcome::default())
-    }
-}
-
 impl Merge {
     /// Reports whether an output lacks an index of `schema` that all inputs have, as it does if the
     /// index was disabled when the merge began.
-    fn removes_index(&self, schema: &Schema) -> bool {
+    pub(crate) fn removes_index(&self, schema: &Schema) -> bool {
         let list_missing =
             |segment: &HeadSegment| segment.live.segment.list_missing_indexes(schema);
         let missing_before = Vec::from_iter(self.inputs.iter().flat_map(list_missing));
@@ -281,11 +271,7 @@ impl Merge {
     }
 
     /// Substitutes the outputs for the inputs, and deletes from them the rows that died meanwhile.
-    pub(crate) fn replace_inputs(
-        &self,
-        scope: &CommitScope<'_>,
-        head: &mut Head,
-    ) -> CommitResult<()> {
+    pub(crate) fn replace_inputs(&self, head: &mut Head, now_ms: i64) -> CommitResult<()> {
         let mut dead_ranks = Vec::new();
         let mut input_offset = 0;
         for input in &self.inputs {
@@ -298,9 +284,7 @@ impl Merge {
             }
             input_offset += input.count_live_rows();
         }
-        head.remove_segments(scope.now_ms, |old| {
-            self.inputs.iter().any(|input| input.id == old.id)
-        });
+        head.remove_segments(now_ms, |old| self.inputs.iter().any(|input| input.id == old.id));
         let mut output_offset = 0;
         for NewSegment { mut segment, ordinals } in self.outputs.iter().cloned() {
             let find_ordinal = |rank: &usize| ordinals.get(rank.checked_sub(output_offset)?);

@@ -7,6 +7,7 @@ use coldtier_index::model::Schema;
 
 use crate::EngineConfig;
 use crate::head::{Contents, Head, HeadSegment};
+use crate::namespace::activity::WriteKind;
 
 /// Each segment of the tail costs a query a few microseconds.
 const TAIL_SEGMENT_COUNT_MAX: usize = 4;
@@ -44,18 +45,6 @@ const IDLE_DELETED_RATIO_MAX: f64 = 0.08;
 
 /// An idle namespace rewrites its base once the other segments reach this share of it.
 const SMALL_TO_BASE_RATIO_MAX: f64 = 0.1;
-
-/// The kind of a write. That of a namespace's latest write selects its merge policy.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum WriteKind {
-    /// It fits the tail. Eager merges keep the objects few, for queries.
-    #[default]
-    Edit,
-    /// It adds an object. Merges wait for more inputs, which saves rewrites.
-    Bulk,
-    /// It has `disable_backpressure`.
-    Unthrottled,
-}
 
 type Segments<'a> = Vec<&'a HeadSegment>;
 

@@ -10,10 +10,12 @@ use coldtier_index::plan::{DataLocation, SegmentName};
 use coldtier_index::segment::{BuiltSegment, FormatVersion, Segment, SegmentBuilder};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestContext, StorageError, UploadSource, create_upload_pipe};
+use futures::future::join_all;
 
+use super::SegmentWriter;
 use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, Result};
+use crate::{NamespaceName, Result, SegmentObject};
 
 /// A larger merge or patch stages its rows in scratch files, and uploads its output while it builds.
 pub(crate) const MEMORY_OUTPUT_BYTES_MAX: u64 = 8 << 20;
@@ -43,7 +45,7 @@ impl<W: Write> Write for CancellableWriter<W> {
     }
 }
 
-/// Fails if nobody waits for the result of [`Engine::run_build`].
+/// Fails if nobody waits for the result of [`SegmentWriter::run_build`].
 fn check_caller(caller: &Weak<()>) -> Result<(), IndexError> {
     if caller.strong_count() == 0 { Err(IndexError::Cancelled) } else { Ok(()) }
 }
@@ -63,7 +65,7 @@ pub(crate) struct NewSegment {
 }
 
 impl SegmentOutput {
-    /// Finishes `builder` in memory. `caller` is from [`Engine::run_build`].
+    /// Finishes `builder` in memory. `caller` is from [`SegmentWriter::run_build`].
     pub(crate) fn finish(builder: SegmentBuilder, caller: Weak<()>) -> Result<Self, IndexError> {
         let inner = Vec::with_capacity(builder.estimate_data_length());
         let (built, writer) =
@@ -79,7 +81,7 @@ impl NewSegment {
     }
 }
 
-impl Engine {
+impl SegmentWriter {
     /// Runs `build` on `pool`, with a reference that expires when this future is dropped.
     pub(crate) async fn run_build<T: Send + 'static>(
         &self,
@@ -208,5 +210,16 @@ impl Engine {
     pub(crate) fn create_segment_name(&self, namespace: &Namespace) -> SegmentName {
         let generation = namespace.get_cached_head().stored.head.log.upload_generation;
         SegmentName { generation, nonce: self.runtime.generate_u128() }
+    }
+
+    /// Reports whether an output of `data_length` bytes is uploaded while it is built.
+    pub(crate) fn should_stream(&self, data_length: u64) -> bool {
+        self.config.scratch_directory.is_some() && data_length > MEMORY_OUTPUT_BYTES_MAX
+    }
+
+    /// Lets the replicas of namespace `name` load the uploaded `segments`, before their commit.
+    pub(crate) async fn stage_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
+        let objects = segments.iter().filter_map(SegmentObject::from_segment);
+        join_all(objects.map(|object| self.ownership.stage_object(name, object))).await;
     }
 }

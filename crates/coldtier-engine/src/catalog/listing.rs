@@ -11,10 +11,11 @@ use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Catalog;
 use super::lost_head::HeadEvidence;
 use super::markers::MarkerState;
-use crate::retention::branch_references::is_damaged_head;
-use crate::{Engine, EngineError, NamespaceName, NamespacePage, Result};
+use crate::error::is_damaged_head;
+use crate::{EngineError, NamespaceName, NamespacePage, Result};
 
 /// Sorts after every marker of a namespace, and before the markers of the next name.
 const SUFFIX_AFTER_MARKERS: &str = "z";
@@ -25,9 +26,9 @@ const SPARE_KEY_COUNT: usize = 24;
 
 const HEAD_CHECK_CONCURRENCY: usize = 32;
 
-impl Engine {
-    /// Returns up to `page_size` names that start with `prefix` and sort after `cursor`.
-    pub async fn list_namespaces(
+impl Catalog {
+    /// Implements [`crate::Engine::list_namespaces`].
+    pub(crate) async fn list_namespaces(
         &self,
         prefix: &str,
         cursor: Option<&str>,

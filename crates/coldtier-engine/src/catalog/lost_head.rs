@@ -9,11 +9,13 @@ use bytes::Bytes;
 use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
 use futures::future::{FutureExt, pending, try_join};
 
+use super::Catalog;
 use super::markers::{Marker, MarkerState};
-use crate::gc::sweep::parse_segment_names;
+use super::objects::parse_segment_names;
+use crate::context::compute_remaining_time;
 use crate::head::{Head, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::{EngineError, NamespaceName, Result};
 
 /// Exceeds the swaps between two replacements of a head, so counters rise even if the clock is behind.
 const COUNTER_STEP_MIN: u64 = 1 << 36;
@@ -37,7 +39,7 @@ pub(crate) enum HeadEvidence {
     Lost,
 }
 
-impl Engine {
+impl Catalog {
     /// A store that fails only listings does not keep a client from using a new name.
     pub(crate) async fn read_head_evidence(
         &self,
@@ -92,7 +94,8 @@ impl Engine {
         {
             markers.extend(self.list_marker_prefix(&prefix, context).await?);
         }
-        let is_old = |ms| self.get_remaining_time(ms, UNCOMMITTED_MARKER_AGE_MAX).is_zero();
+        let is_old =
+            |ms| compute_remaining_time(&self.runtime, ms, UNCOMMITTED_MARKER_AGE_MAX).is_zero();
         let implies_head = |marker: &Marker| match marker.state {
             MarkerState::Confirmed | MarkerState::Provisional => true,
             MarkerState::Empty if marker.modified_at_ms.is_some_and(is_old) => true,
@@ -174,8 +177,10 @@ impl Engine {
     ) -> Result<()> {
         let mut head = self.create_replacement_head(name, 0, context).await?;
         head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
-        let (key, body) =
-            (keys::get_head_key(name.as_str()), head.encode(name, self.get_write_version()));
+        let (key, body) = (
+            keys::get_head_key(name.as_str()),
+            head.encode(name, self.ownership.get_write_version()),
+        );
         self.storage.put_if_absent(&key, || body.clone(), context).await?;
         Ok(())
     }

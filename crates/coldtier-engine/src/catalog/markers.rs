@@ -19,11 +19,13 @@ use coldtier_storage::{
 };
 use futures::future::{OptionFuture, join};
 
+use super::Catalog;
 use super::lost_head::HeadEvidence;
-use crate::gc::sweep::LIST_PAGE_SIZE;
+use super::objects::LIST_PAGE_SIZE;
+use crate::context::create_sweep_context;
 use crate::head::Head;
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::{EngineError, NamespaceName, Result};
 
 const CONFIRMED_BODY: Bytes = Bytes::from_static(b"1");
 const HEADLESS_BODY: Bytes = Bytes::from_static(b"00");
@@ -73,16 +75,7 @@ pub(crate) struct MarkerPrefixes {
     pub(crate) foreign: Option<String>,
 }
 
-/// What this node knows of the marker of a namespace.
-#[derive(Default)]
-pub(crate) struct MarkerProgress {
-    /// The key and ETag of the latest marker that this node has stored.
-    pending: Option<(String, ETag)>,
-    /// The incarnation whose marker this node has confirmed, or is confirming.
-    checked_incarnation: Option<u64>,
-}
-
-impl Engine {
+impl Catalog {
     pub(crate) fn get_marker_prefixes(&self, name: &NamespaceName) -> MarkerPrefixes {
         let shard_prefix = keys::get_marker_key(name.as_str(), "");
         let bucket_index = self.storage.select_bucket(&keys::get_head_key(name.as_str()));
@@ -218,14 +211,14 @@ impl Engine {
         if progress.checked_incarnation.replace(incarnation) == Some(incarnation) {
             return;
         }
-        let (engine, namespace, etag) = (self.clone(), namespace.clone(), progress.pending.take());
+        let (catalog, namespace, etag) = (self.clone(), namespace.clone(), progress.pending.take());
         self.runtime.spawn(async move {
             let is_live = || {
                 std::future::ready(Ok(namespace.get_cached_head().stored.head.is_live(incarnation)))
             };
-            let (name, context) = (&namespace.name, engine.create_sweep_context());
+            let (name, context) = (&namespace.name, create_sweep_context(&catalog.runtime));
             if let Err(error) =
-                engine.confirm_marker(name, incarnation, etag, is_live, &context).await
+                catalog.confirm_marker(name, incarnation, etag, is_live, &context).await
             {
                 tracing::debug!(namespace = %name, %error, "cannot confirm the marker");
                 namespace.marker_progress.lock().checked_incarnation = None;

@@ -1,5 +1,39 @@
 //! Which names exist: listing markers, head records and the listing.
 
-pub(crate) mod listing;
+mod head_store;
+mod listing;
 pub(crate) mod lost_head;
 pub(crate) mod markers;
+pub(crate) mod objects;
+
+use std::sync::Arc;
+
+use coldtier_runtime::Runtime;
+use coldtier_storage::{BlockCache, Storage};
+
+use crate::environment::Environment;
+use crate::namespace::registry::Registry;
+use crate::{EngineConfig, Ownership};
+
+/// Accesses the heads, markers and object listings in storage.
+pub(crate) struct Catalog {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    storage: Storage,
+    block_cache: BlockCache,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+}
+
+impl Catalog {
+    pub(crate) fn new(environment: &Environment) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            storage: environment.storage.clone(),
+            block_cache: environment.block_cache.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+        })
+    }
+}

@@ -1,23 +1,20 @@
 //! Computes the footprint of a write that is queued behind builds, so that disjoint writes need not
 //! wait for its preparation.
 
-use std::sync::Arc;
-
 use coldtier_index::model::WriteRequest;
 use coldtier_index::model::bind::bind_write;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestClass;
 
-use crate::engine::create_context;
+use super::Committer;
+use crate::context::create_context;
 use crate::ordering::Footprint;
-use crate::{Engine, NamespaceName, Result, WriteOptions};
+use crate::{NamespaceName, Result, WriteOptions};
 
-impl Engine {
-    /// Waits until the unknown footprint of the write with `options` blocks a later write, and then
-    /// computes it from the result of `parse`. Poll it concurrently with the write. The footprint
-    /// stays unknown after an error, or if `parse` returns `None`.
-    pub async fn compute_footprint_on_demand(
-        self: &Arc<Self>,
+impl Committer {
+    /// Implements [`crate::Engine::compute_footprint_on_demand`].
+    pub(crate) async fn compute_footprint_on_demand(
+        &self,
         name: &NamespaceName,
         options: &WriteOptions,
         parse: impl FnOnce() -> Option<WriteRequest> + Send + 'static,

@@ -8,14 +8,14 @@ use coldtier_storage::RequestClass;
 use futures::future::join_all;
 
 use super::swap::SwapResult;
-use super::{
-    Claimant, CommitError, CommitResult, CommitScope, Committed, Mutation, PendingCommit, receipt,
-};
-use crate::engine::create_context;
+use super::{Claimant, CommitScope, Committed, Committer, Mutation, PendingCommit, receipt};
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, StoredHead};
 use crate::namespace::Namespace;
+use crate::namespace::observer::MaintenanceEvent;
 use crate::ordering::{WritePosition, WriteStage};
-use crate::{Engine, EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
+use crate::{EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
 const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
@@ -61,7 +61,7 @@ impl PendingCommit {
     }
 }
 
-impl Engine {
+impl Committer {
     /// Answers the mutations of `group`, and returns those that it defers to the next group. The
     /// caller holds the namespace's commit lock.
     pub(super) async fn commit_group(
@@ -77,7 +77,7 @@ impl Engine {
             let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
             let now_ms = self.runtime.get_unix_time_ms();
             let scope = CommitScope {
-                engine: self,
+                committer: self,
                 namespace,
                 context: &context,
                 now_ms,
@@ -97,7 +97,7 @@ impl Engine {
             let results = match attempt {
                 Ok(None) => continue,
                 Ok(Some(results)) => {
-                    self.start_maintenance(namespace);
+                    self.maintenance.send_event(MaintenanceEvent::HeadCommitted(namespace));
                     results
                 }
                 Err(error) => {
@@ -134,7 +134,7 @@ impl Engine {
     ) -> Result<Option<GroupResults>> {
         let CommitScope { namespace, context, .. } = *scope;
         let permit = self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
-        let base = self.load_current_head(namespace, context).await?;
+        let base = self.head_cache.load_current_head(namespace, context).await?;
         let deletion_time_ms = match group.iter().any(|pending| pending.options.is_some()) {
             true => Box::pin(self.fetch_untracked_deletion_time_ms(scope, &base.head)).await,
             false => None,
@@ -174,7 +174,7 @@ impl Engine {
                 earliest_deadline = Some(earliest_deadline.map_or(deadline, |d| d.min(deadline)));
             }
             if let Err(CommitError::Failed(error)) = &outcome
-                && self.reload_if_collected(namespace, &base, error, context).await?
+                && self.head_cache.reload_if_collected(namespace, &base, error, context).await?
             {
                 return Ok(None);
             }
@@ -222,7 +222,9 @@ impl Engine {
             // Without the lease, a new owner may have cached the head from before the swap.
             let create_error = |error| EngineError::UnknownOutcome(format!("lease lost: {error}"));
             permit.wait_for_lease(deadline).await.map_err(create_error)?;
-        } else if has_refusal && self.read_head(namespace, context).await?.etag != base.etag {
+        } else if has_refusal
+            && self.head_cache.read_head(namespace, context).await?.etag != base.etag
+        {
             return Ok(None);
         }
 
@@ -250,7 +252,7 @@ async fn apply_within_limits(
     receipt_time_ms: i64,
     earliest_deadline: Option<Instant>,
 ) -> Option<CommitResult<WriteOutcome>> {
-    let CommitScope { engine, namespace, .. } = *scope;
+    let CommitScope { committer, namespace, .. } = *scope;
     let PendingCommit { mutation, options, deadline, ticket, claim, reply, .. } = pending;
     let Some(options) = options else { return Some(mutation.apply(scope, head).await) };
     if !Claimant::Group.acquire_claim(claim) {
@@ -262,16 +264,16 @@ async fn apply_within_limits(
         ticket.as_ref(),
         apply_pending(scope, &**mutation, options, base, head, receipt_time_ms),
     );
-    let apply = engine.runtime.run_until(*deadline, apply);
+    let apply = committer.runtime.run_until(*deadline, apply);
     let wait_until_swap_is_due = async {
-        let remaining = earliest_deadline? - engine.runtime.now();
+        let remaining = earliest_deadline? - committer.runtime.now();
         let delay = remaining.saturating_sub(SWAP_TIME_RESERVE).max(SWAP_TIME_RESERVE);
-        engine.runtime.sleep(delay).await;
+        committer.runtime.sleep(delay).await;
         Some(())
     };
     tokio::select! {
         biased;
-        result = engine.run_until_moved(&namespace.name, options, apply) => match result {
+        result = committer.run_until_moved(&namespace.name, options, apply) => match result {
             Ok(Ok(result)) => Some(result),
             Ok(Err(error)) => Some(Err(error.into())),
             Err(error) => Some(Err(error.into())),
@@ -294,13 +296,16 @@ async fn apply_pending(
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
-            let order = options.position.iter().try_for_each(|p| p.check_order(scope, &base.head));
+            let order = options
+                .position
+                .iter()
+                .try_for_each(|p| p.check_order(&scope.committer.write_order, &base.head));
             // Otherwise a series of overlapping writes would find one stale preparation per swap.
             if matches!(order, Err(CommitError::Blocked)) {
                 mutation.check_preparation(head)?;
             }
             order?;
-            let is_ambiguous_retry = scope.engine.is_ambiguous_retry(&head.log, options);
+            let is_ambiguous_retry = scope.committer.is_ambiguous_retry(&head.log, options);
             let position = options.position.as_ref();
             let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };
             let was_unchanged = head.contents.as_ref().is_some_and(Contents::is_unchanged_branch);
@@ -318,9 +323,12 @@ async fn apply_pending(
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
             if let Some(position) = &options.position {
-                scope.engine.record_applied_write(position, outcome.snapshot_version);
+                scope
+                    .committer
+                    .write_order
+                    .record_applied_write(position, outcome.snapshot_version);
             }
-            scope.engine.record_write(&mut head.log, options, &outcome, receipt_time_ms);
+            scope.committer.record_write(&mut head.log, options, &outcome, receipt_time_ms);
             if let Some(contents) = &mut head.contents {
                 contents.updated_at_ms = scope.write_time_ms;
                 contents.has_only_inherited_rows =

@@ -7,9 +7,11 @@ use coldtier_storage::{RequestContext, keys};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::Committer;
+use super::queue::lock_commit_queue;
+use crate::Result;
 use crate::head::StoredHead;
 use crate::namespace::Namespace;
-use crate::{Engine, Result};
 
 /// A commit holds the head, its successor and the encoding of that.
 const HEAD_COPY_COUNT: u64 = 3;
@@ -24,7 +26,7 @@ fn estimate_commit_memory(head_bytes: u64) -> u64 {
     HEAD_COPY_COUNT * head_bytes + COMMIT_OVERHEAD_BYTES
 }
 
-impl Engine {
+impl Committer {
     /// Charges the current request for the commit of a head as large as that of `namespace`.
     pub(crate) async fn reserve_head_memory(
         &self,
@@ -43,12 +45,12 @@ impl Engine {
 
     /// Returns the current head, and a reservation that the caller holds until its commit ends.
     pub(super) async fn load_head_for_commit(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
         context: &RequestContext,
     ) -> Result<(Arc<StoredHead>, Arc<HeadMemory>)> {
         let memory = {
-            let shared = &mut namespace.commit_queue.lock().head_memory;
+            let shared = &mut lock_commit_queue(namespace).head_memory;
             let memory =
                 shared.upgrade().filter(|m| !matches!(m.get(), Some(Err(_)))).unwrap_or_default();
             *shared = Arc::downgrade(&memory);
@@ -64,7 +66,7 @@ impl Engine {
         });
         let permit = self.runtime.run_until(context.deadline, reserve).await?;
         let permit = permit.as_ref().map_err(Clone::clone)?;
-        let load = self.load_current_head(namespace, context);
+        let load = self.head_cache.load_current_head(namespace, context);
         let stored = self.runtime.run_until(context.deadline, load).await??;
         if let Some(permit) = permit {
             permit.lock().shrink_to(estimate_commit_memory(stored.encoded_length));

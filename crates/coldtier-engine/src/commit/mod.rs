@@ -5,28 +5,35 @@ mod early_footprint;
 mod group;
 mod head_memory;
 mod queue;
-pub(crate) mod receipt;
+mod receipt;
 mod swap;
+mod tail;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_runtime::{Instant, Ticket};
-use coldtier_storage::RequestContext;
+use coldtier_runtime::{Instant, Runtime, Ticket};
+use coldtier_storage::{RequestContext, Storage};
 use tokio::sync::oneshot;
 
-pub(crate) use self::queue::CommitQueue;
+use self::queue::{CommitQueue, lock_commit_queue};
 pub(crate) use self::receipt::get_history_expiry_ms;
+use crate::build::SegmentWriter;
+use crate::catalog::Catalog;
+use crate::context::MAINTENANCE_TIMEOUT;
+use crate::environment::Environment;
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::ordering::{Footprint, WritePosition, WriteStage};
+use crate::namespace::observer::MaintenanceNotifier;
+use crate::namespace::registry::Registry;
+use crate::ordering::{Footprint, WriteOrder, WritePosition, WriteStage};
+use crate::snapshot::HeadCache;
 use crate::{
-    Engine, EngineError, NamespaceName, OwnershipError, Result, WriteOptions, WriteOutcome,
+    EngineConfig, EngineError, NamespaceName, Ownership, OwnershipError, Result, WriteOptions,
+    WriteOutcome,
 };
-
-/// The time in which a mutation without a client must commit.
-const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The time after its deadline for which a write waits for a swap that may carry it.
 const OUTCOME_TIMEOUT: Duration = Duration::from_millis(400);
@@ -71,7 +78,7 @@ impl Mutation for HeadRewrite {
 
 /// What a [`Mutation`] may use.
 pub(crate) struct CommitScope<'a> {
-    pub(crate) engine: &'a Arc<Engine>,
+    pub(crate) committer: &'a Committer,
     pub(crate) namespace: &'a Arc<Namespace>,
     pub(crate) context: &'a RequestContext,
     pub(crate) now_ms: i64,
@@ -86,40 +93,6 @@ impl CommitScope<'_> {
     /// Fails if the mutation must not change the namespace.
     pub(crate) fn check_change(&self) -> Result<()> {
         if self.is_ambiguous_retry { Err(EngineError::AmbiguousRetry) } else { Ok(()) }
-    }
-}
-
-pub(crate) type CommitResult<T> = Result<T, CommitError>;
-
-/// The reason why a mutation is not acknowledged.
-#[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum CommitError {
-    /// The mutation must be prepared again.
-    #[error("the schema, incarnation or upload generation changed during the preparation")]
-    Stale,
-    /// The mutation may be submitted again after a compaction.
-    #[error("the namespace has too many segments")]
-    Backpressure,
-    /// The mutation must be submitted again after an earlier write.
-    #[error("an earlier write to the same rows is pending")]
-    Blocked,
-    /// The mutation must be submitted again after [`PreparedMutation::continue_preparation`].
-    #[error("the write patches too many rows to build them inside the commit")]
-    Unprepared,
-    #[error(transparent)]
-    Failed(EngineError),
-}
-
-impl<E: Into<EngineError>> From<E> for CommitError {
-    fn from(error: E) -> Self {
-        Self::Failed(error.into())
-    }
-}
-
-impl CommitError {
-    /// Reports whether the mutation is certain never to be committed.
-    pub(crate) fn is_definite(&self) -> bool {
-        !matches!(self, Self::Failed(error) if error.may_follow_commit())
     }
 }
 
@@ -171,7 +144,42 @@ impl PendingCommit {
     }
 }
 
-impl Engine {
+/// Applies mutations to the heads of owned namespaces, in groups.
+pub(crate) struct Committer {
+    config: Arc<EngineConfig>,
+    pub(crate) runtime: Runtime,
+    storage: Storage,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    maintenance: MaintenanceNotifier,
+    catalog: Arc<Catalog>,
+    head_cache: Arc<HeadCache>,
+    write_order: Arc<WriteOrder>,
+    segment_writer: Arc<SegmentWriter>,
+}
+
+impl Committer {
+    pub(crate) fn new(
+        environment: &Environment,
+        catalog: &Arc<Catalog>,
+        head_cache: &Arc<HeadCache>,
+        write_order: &Arc<WriteOrder>,
+        segment_writer: &Arc<SegmentWriter>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            storage: environment.storage.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            maintenance: environment.maintenance.clone(),
+            catalog: catalog.clone(),
+            head_cache: head_cache.clone(),
+            write_order: write_order.clone(),
+            segment_writer: segment_writer.clone(),
+        })
+    }
+
     /// Commits `mutation`. Dropping the future withdraws it, unless its group is being applied. A
     /// client's mutation ends by its deadline, or [`OUTCOME_TIMEOUT`] later if a swap may carry it.
     pub(crate) async fn commit(
@@ -184,10 +192,15 @@ impl Engine {
             let may_wait = mutation.may_wait_for_turn();
             if let Some(options) = &options {
                 let name = &namespace.name;
-                self.run_until_moved(name, options, self.confirm_reordered_write(options))
-                    .await??;
+                self.run_until_moved(
+                    name,
+                    options,
+                    self.write_order.confirm_reordered_write(options),
+                )
+                .await??;
                 if may_wait {
-                    self.run_until_moved(name, options, self.wait_for_turn(options)).await??;
+                    self.run_until_moved(name, options, self.write_order.wait_for_turn(options))
+                        .await??;
                 }
             }
             match self.submit_mutation(namespace, mutation.clone(), options.clone()).await {
@@ -217,7 +230,7 @@ impl Engine {
             claim: claim.clone(),
             reply,
         };
-        if namespace.commit_queue.lock().push_commit(pending) {
+        if lock_commit_queue(namespace).push_commit(pending) {
             self.start_commit_task(namespace.clone());
         }
         let create_error = |_| EngineError::UnknownOutcome("the commit task stopped".into());
@@ -239,19 +252,19 @@ impl Engine {
 
     /// Commits groups until the queue is empty. No cancelled caller can abandon a swap.
     fn start_commit_task(self: &Arc<Self>, namespace: Arc<Namespace>) {
-        let engine = self.clone();
+        let committer = self.clone();
         self.runtime.spawn(async move {
             // After a panic, the next commit starts another task.
             scopeguard::defer!(if std::thread::panicking() {
-                *namespace.commit_queue.lock() = CommitQueue::default();
+                *lock_commit_queue(&namespace) = CommitQueue::default();
             });
             let mut deferred = Vec::new();
             loop {
                 let _commit_guard = namespace.commit_lock.lock().await;
-                let (name, now) = (&namespace.name, engine.runtime.now());
-                let group = namespace.commit_queue.lock().take_group(deferred, name, now);
+                let (name, now) = (&namespace.name, committer.runtime.now());
+                let group = lock_commit_queue(&namespace).take_group(deferred, name, now);
                 let Some(group) = group else { return };
-                deferred = engine.commit_group(&namespace, group).await;
+                deferred = committer.commit_group(&namespace, group).await;
             }
         });
     }
@@ -298,10 +311,10 @@ impl Engine {
             result
         } else {
             let mutation = Arc::new(prepare(stored).await?);
-            self.stage_segments(&namespace.name, &mutation.get_new_segments()).await;
+            self.segment_writer.stage_segments(&namespace.name, &mutation.get_new_segments()).await;
             let result = self.commit_with_backpressure(namespace, &mutation, options).await;
             if result.as_ref().is_err_and(CommitError::is_definite) {
-                self.discard_segments(&namespace.name, &mutation.get_new_segments());
+                self.segment_writer.discard_segments(&namespace.name, &mutation.get_new_segments());
             }
             result
         };
@@ -327,7 +340,7 @@ impl Engine {
             let result = self.commit(namespace, mutation.clone(), Some(options.clone())).await;
             if matches!(result, Err(CommitError::Unprepared)) {
                 let (name, initial_options) = (&namespace.name, &options.clone());
-                let preparation = mutation.continue_preparation(self, namespace, options);
+                let preparation = mutation.continue_preparation(namespace, options);
                 self.run_until_moved(name, initial_options, preparation).await??;
                 continue;
             }
@@ -341,6 +354,15 @@ impl Engine {
                 () = self.runtime.sleep_until(options.deadline) => return result,
             }
         }
+    }
+
+    /// Runs [`WriteOrder::wait_for_backlog`] until namespace `name` moves.
+    pub(crate) async fn wait_for_backlog(
+        &self,
+        name: &NamespaceName,
+        options: &WriteOptions,
+    ) -> Result<()> {
+        self.run_until_moved(name, options, self.write_order.wait_for_backlog(options)).await?
     }
 
     /// Completes soon after this node's tenure of `namespace` has ended.
@@ -357,9 +379,8 @@ impl Engine {
         }
     }
 
-    /// Runs a `step` of the write with `options` that commits nothing. It fails soon after namespace
-    /// `name` has moved, so that the write reaches the next owner before newer ones commit there.
-    pub async fn run_until_moved<F: Future>(
+    /// Implements [`crate::Engine::run_until_moved`].
+    pub(crate) async fn run_until_moved<F: Future>(
         &self,
         name: &NamespaceName,
         options: &WriteOptions,
@@ -387,7 +408,7 @@ pub(crate) trait PreparedMutation: Mutation {
     /// Does the work that [`CommitError::Unprepared`] asked for, and may extend the deadline for it.
     async fn continue_preparation(
         &self,
-        _engine: &Arc<Engine>,
+
         _namespace: &Arc<Namespace>,
         _options: &mut WriteOptions,
     ) -> Result<()> {

@@ -5,9 +5,11 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::PendingCommit;
 use super::head_memory::HeadMemory;
+use crate::namespace::Namespace;
 use crate::ordering::{WritePosition, WriteStage};
 use crate::{EngineError, NamespaceName};
 
@@ -73,4 +75,8 @@ impl CommitQueue {
         let group_size = self.pending.len().min(GROUP_SIZE_MAX);
         self.has_consumer.then(|| self.pending.drain(..group_size).collect())
     }
+}
+
+pub(super) fn lock_commit_queue(namespace: &Namespace) -> MutexGuard<'_, CommitQueue> {
+    namespace.commit_queue.get_or_default::<Mutex<CommitQueue>>().lock()
 }

@@ -6,15 +6,13 @@ use std::borrow::Cow;
 use async_trait::async_trait;
 use coldtier_index::segment::FormatVersion;
 
-use super::{CommitError, CommitResult, CommitScope, Mutation};
-use crate::head::{Head, Log, ObjectName, Receipt, RequestHistory};
-use crate::{Engine, EngineError, Idempotency, RequestAttempt, Result, WriteOptions, WriteOutcome};
-
-/// Covers the SDKs' five attempts of 60 s each, and their backoff.
-const IDEMPOTENCY_WINDOW_MS: i64 = 10 * 60 * 1000;
-
-/// A commit id cannot recur after its write's deadline.
-const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
+use super::{CommitScope, Committer, Mutation};
+use crate::error::{CommitError, CommitResult};
+use crate::head::receipt_time::{
+    COMMIT_ID_WINDOW_MS, IDEMPOTENCY_WINDOW_MS, find_deletion_time_ms, get_time_ms, get_window_ms,
+};
+use crate::head::{Head, Log, Receipt, RequestHistory};
+use crate::{EngineError, Idempotency, RequestAttempt, Result, WriteOptions, WriteOutcome};
 
 /// Separates the commits of consecutive attempts: the SDKs' timeouts of 5 s and 60 s, their backoff
 /// of up to 8 s, and a write's deadline.
@@ -83,13 +81,7 @@ fn find_untracked_write_time_ms(head: &Head) -> Option<i64> {
     (log.snapshot_version > 0 && !is_tracked).then_some(time_ms)
 }
 
-/// Returns the owner's wall-clock time of the latest deletion whose marker is not collected yet.
-fn find_deletion_time_ms(log: &Log) -> Option<i64> {
-    let markers = log.garbage.iter().filter(|g| matches!(g.object, ObjectName::Marker(_)));
-    markers.map(|garbage| garbage.replaced_at_ms).max()
-}
-
-impl Engine {
+impl Committer {
     /// Returns the time by which receipts and fingerprints are dated.
     pub(crate) fn get_receipt_time_ms(&self) -> i64 {
         self.ownership.correct_unix_time_ms(self.runtime.get_unix_time_ms())
@@ -205,28 +197,6 @@ impl Engine {
         }
         history
     }
-}
-
-/// Returns an upper bound on the time of the latest write of a tombstone with `log`.
-pub(crate) fn get_latest_write_time_ms(log: &Log, now_ms: i64) -> i64 {
-    let time_ms = find_latest_receipt_time_ms(log);
-    // Those times trail the wall clock of an owner that has corrected it.
-    let time_ms = time_ms.and(time_ms.max(find_deletion_time_ms(log)));
-    time_ms.unwrap_or(now_ms - COMMIT_ID_WINDOW_MS)
-}
-
-/// Returns the latest time of a receipt or a fingerprint in `log`.
-pub(crate) fn find_latest_receipt_time_ms(log: &Log) -> Option<i64> {
-    let history_time_ms = log.request_history.as_ref().and_then(RequestHistory::get_latest_time_ms);
-    log.list_receipts().map(get_time_ms).max().max(history_time_ms)
-}
-
-fn get_time_ms(receipt: &Receipt) -> i64 {
-    receipt.expires_at_ms - get_window_ms(receipt.request_hash)
-}
-
-fn get_window_ms(request_hash: u64) -> i64 {
-    if request_hash == 0 { COMMIT_ID_WINDOW_MS } else { IDEMPOTENCY_WINDOW_MS }
 }
 
 pub(super) fn replay_receipt(receipt: Receipt, options: &WriteOptions) -> Result<WriteOutcome> {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{BackendError, RequestContext, StorageError, SwapOutcome, keys};
+use coldtier_storage::{BackendError, RequestContext, StorageError, SwapOutcome};
 use futures::future::{OptionFuture, join};
 
-use super::{CommitError, HeadRewrite};
+use super::{Committer, HeadRewrite};
+use crate::error::CommitError;
 use crate::head::{Head, StoredHead};
 use crate::namespace::{Namespace, SwapState};
-use crate::{Engine, EngineError, NamespaceName, OwnershipError, Result};
+use crate::{EngineError, OwnershipError, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -23,7 +24,7 @@ pub(super) enum SwapResult {
     Rejected,
 }
 
-impl Engine {
+impl Committer {
     /// Makes `head` the successor of `base`, in memory and in storage.
     pub(super) async fn swap_head(
         self: &Arc<Self>,
@@ -33,7 +34,7 @@ impl Engine {
         context: &RequestContext,
     ) -> Result<SwapResult> {
         let is_creation = head.is_live(0) && base.head.contents.is_none();
-        let store_marker = || self.store_provisional_marker(namespace, context);
+        let store_marker = || self.catalog.store_provisional_marker(namespace, context);
         let confirmation =
             OptionFuture::from((is_creation && base.etag.is_some()).then(store_marker));
         // The pages of a vector query fit together only on one index.
@@ -50,32 +51,15 @@ impl Engine {
         }
         *namespace.swap_state.lock() = SwapState::Finished;
         if matches!(result, Ok(SwapResult::Committed)) {
-            self.record_committed_version(&namespace.name, &base.head, head);
+            self.write_order.record_committed_version(&namespace.name, &base.head, head);
         }
         if head.contents.is_some() && matches!(result, Ok(SwapResult::Committed)) {
             if is_creation && confirmation.transpose()? != Some(true) {
-                self.confirm_new_marker(namespace, context).await?;
+                self.catalog.confirm_new_marker(namespace, context).await?;
             }
-            self.start_marker_check(namespace, head.log.incarnation);
+            self.catalog.start_marker_check(namespace, head.log.incarnation);
         }
         result
-    }
-
-    /// Makes one attempt to swap the head of a namespace that this node need not own, and reports
-    /// whether it is known to have applied. `fence` must change nothing that a query can see.
-    pub(crate) async fn swap_foreign_head(
-        &self,
-        name: &NamespaceName,
-        base: &StoredHead,
-        fence: impl FnOnce(&mut Head),
-        context: &RequestContext,
-    ) -> bool {
-        let (key, mut head) = (keys::get_head_key(name.as_str()), base.head.clone());
-        fence(&mut head);
-        head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
-        let body = head.encode(name, self.ownership.get_write_version());
-        let outcome = self.storage.swap(&key, body, base.etag.as_ref(), context).await;
-        matches!(outcome, SwapOutcome::Committed(_))
     }
 
     /// Swaps the head until it has reached `sequence`, so that the swap with an unknown outcome has
@@ -97,7 +81,7 @@ impl Engine {
         head: &mut Head,
         context: &RequestContext,
     ) -> Result<SwapResult> {
-        let swap_id = self.generate_swap_id(namespace);
+        let swap_id = self.head_cache.generate_swap_id(namespace);
         head.log.record_swap(swap_id, self.config.swap_id_count_max);
         let (key, body) = (
             namespace.get_head_key(),
@@ -124,7 +108,7 @@ impl Engine {
                 SwapOutcome::NotApplied(_) | SwapOutcome::Rejected => {}
             }
 
-            let unresolved_cause = match self.read_head(namespace, context).await {
+            let unresolved_cause = match self.head_cache.read_head(namespace, context).await {
                 Ok(current) => match current.head.log.get_swap_id(head.log.sequence) {
                     Some(id) if id == swap_id => return Ok(SwapResult::Committed),
                     Some(_) => return Ok(SwapResult::Rejected),

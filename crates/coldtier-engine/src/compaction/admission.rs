@@ -22,7 +22,7 @@ const CLUSTERING_MIB_MAX: u64 = 64;
 const MEDIUM_BUDGET_MIB: usize = 64;
 
 /// The permits and counters of a node's background compactions.
-pub(crate) struct Compactor {
+pub(crate) struct MergeAdmission {
     small_permits: Semaphore,
     /// A permit is one MiB.
     medium_permits: Semaphore,
@@ -37,7 +37,7 @@ pub(crate) struct Compactor {
     pub(crate) compacted_bytes: AtomicU64,
 }
 
-impl Compactor {
+impl MergeAdmission {
     pub(crate) fn new(concurrency: usize) -> Self {
         Self {
             // A small merge spends most of its time waiting for its upload.

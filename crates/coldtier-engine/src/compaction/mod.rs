@@ -10,21 +10,27 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use coldtier_index::model::Schema;
-use coldtier_runtime::{BlockingClass, catch_panic};
-use coldtier_storage::{BackendError, RequestClass, StorageError};
+use coldtier_runtime::{Runtime, catch_panic};
+use coldtier_storage::{BackendError, BlockCache, RequestClass, StorageError};
 use futures::future::join;
 use tokio::sync::oneshot;
 
-pub(crate) use self::admission::Compactor;
+use self::admission::MergeAdmission;
 use crate::build::merge::Merge;
-use crate::build::policy;
-use crate::build::policy::{WriteKind, count_live_bytes};
-use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite};
-use crate::engine::create_context;
+use crate::build::policy::count_live_bytes;
+use crate::build::{SegmentWriter, policy};
+use crate::commit::{CommitScope, Committer, HeadRewrite, Mutation, check_generation};
+use crate::context::create_context;
+use crate::environment::Environment;
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, OwnershipError};
+use crate::namespace::activity::WriteKind;
+use crate::namespace::observer::{MaintenanceEvent, MaintenanceNotifier};
+use crate::snapshot::HeadCache;
+use crate::{EngineConfig, EngineError, Ownership, OwnershipError, WriteOutcome};
 
 /// Exceeds any computation. Each storage request of a merge fails by itself if it makes no progress.
 const MERGE_TIMEOUT: Duration = Duration::from_hours(30 * 24);
@@ -49,13 +55,45 @@ const UNQUERIED_RATE_MAX: f64 = 1e-3;
 
 /// A background compaction. It reserves its inputs until it is dropped.
 struct Compaction {
-    engine: Arc<Engine>,
+    compactor: Arc<Compactor>,
     namespace: Arc<Namespace>,
     schema: Arc<Schema>,
     inputs: Vec<HeadSegment>,
 }
 
-impl Engine {
+/// Runs the background merges of a node.
+pub(crate) struct Compactor {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    block_cache: BlockCache,
+    ownership: Arc<dyn Ownership>,
+    maintenance: MaintenanceNotifier,
+    head_cache: Arc<HeadCache>,
+    segment_writer: Arc<SegmentWriter>,
+    committer: Arc<Committer>,
+    admission: MergeAdmission,
+}
+
+impl Compactor {
+    pub(crate) fn new(
+        environment: &Environment,
+        head_cache: &Arc<HeadCache>,
+        segment_writer: &Arc<SegmentWriter>,
+        committer: &Arc<Committer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            block_cache: environment.block_cache.clone(),
+            ownership: environment.ownership.clone(),
+            maintenance: environment.maintenance.clone(),
+            head_cache: head_cache.clone(),
+            segment_writer: segment_writer.clone(),
+            committer: committer.clone(),
+            admission: MergeAdmission::new(environment.config.compaction_concurrency),
+        })
+    }
+
     /// Fails if adding `new_segments` would exceed the limit on segment objects.
     pub(crate) fn check_capacity(
         &self,
@@ -83,46 +121,6 @@ impl Engine {
         })
     }
 
-    /// Drops the empty segments of `head` and merges its tail, as part of a commit.
-    pub(crate) async fn compact_tail(
-        &self,
-        scope: &CommitScope<'_>,
-        head: &mut Head,
-    ) -> CommitResult<()> {
-        let compacting_ids = scope.namespace.compacting_ids.lock().clone();
-        head.remove_segments(scope.now_ms, |segment| {
-            segment.count_live_rows() == 0 && !compacting_ids.contains(&segment.id)
-        });
-        let Some(contents) = &head.contents else { return Ok(()) };
-        let mut inputs = policy::select_tail_inputs(contents, &compacting_ids, &self.config);
-        if contents.created_at_ms == scope.write_time_ms {
-            // No purge of its source would reach the deleted rows in the head of a new branch.
-            let has_deleted_rows = |segment: &&HeadSegment| {
-                segment.is_inline()
-                    && !segment.live.deleted.is_empty()
-                    && !compacting_ids.contains(&segment.id)
-            };
-            inputs.retain(|input| !has_deleted_rows(input));
-            inputs.extend(contents.segments.iter().filter(has_deleted_rows));
-        }
-        if !inputs.is_empty() {
-            let (schema, inputs) = (contents.schema.clone(), inputs.into_iter().cloned().collect());
-            let merge = self
-                .merge_segments(
-                    scope.namespace,
-                    schema,
-                    inputs,
-                    BlockingClass::Foreground,
-                    scope.context,
-                )
-                .await?;
-            // The output is of the base head's generation, so no earlier sweep deletes it. A sweep
-            // that shares this swap sees it referenced.
-            merge.replace_inputs(scope, head)?;
-        }
-        Ok(())
-    }
-
     /// Starts a background compaction of `inputs`. The caller holds the namespace's commit lock.
     pub(crate) fn start_compaction(
         self: &Arc<Self>,
@@ -142,9 +140,9 @@ impl Engine {
     ) -> oneshot::Receiver<CommitResult<()>> {
         let (reply, receiver) = oneshot::channel();
         namespace.compacting_ids.lock().extend(inputs.iter().map(|input| input.id));
-        self.compactor.backlog.fetch_add(1, Ordering::Relaxed);
+        self.admission.backlog.fetch_add(1, Ordering::Relaxed);
         let mut compaction = Compaction {
-            engine: self.clone(),
+            compactor: self.clone(),
             namespace: namespace.clone(),
             schema: schema.clone(),
             inputs: inputs.into_iter().cloned().collect(),
@@ -152,12 +150,18 @@ impl Engine {
         self.runtime.spawn(async move {
             let result =
                 catch_panic(compaction.run()).await.unwrap_or_else(|error| Err(error.into()));
-            let (engine, name) = (compaction.engine.clone(), compaction.namespace.name.clone());
+            let (compactor, name) =
+                (compaction.compactor.clone(), compaction.namespace.name.clone());
             drop(compaction);
             let _ = reply.send(result.clone());
-            engine.finish_maintenance(&name, "compaction", result);
+            compactor.maintenance.send_event(MaintenanceEvent::CompactionEnded(&name, result));
         });
         receiver
+    }
+
+    /// Returns the number of unfinished compactions, and the bytes that finished ones wrote.
+    pub(crate) fn get_counters(&self) -> (u64, u64) {
+        self.admission.get_counters()
     }
 }
 
@@ -168,38 +172,44 @@ fn is_refused_by_store<T>(result: &CommitResult<T>) -> bool {
 
 impl Compaction {
     async fn run(&mut self) -> CommitResult<()> {
-        let (engine, namespace) = (&self.engine.clone(), &self.namespace.clone());
-        let compactor = &engine.compactor;
+        let (compactor, namespace) = (&self.compactor.clone(), &self.namespace.clone());
         if self.inputs.iter().all(|input| input.count_live_rows() == 0) {
             self.release_inputs();
-            return engine.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop);
+            return compactor
+                .committer
+                .commit(namespace, Arc::new(HeadRewrite), None)
+                .await
+                .map(drop);
         }
         let merge = {
             let (live_bytes, write_blocked) =
                 (count_live_bytes(&self.inputs), self.wait_for_blocked_write());
             let (_permit, pool) = tokio::select! {
                 biased;
-                admission = compactor.admit_merge(live_bytes, write_blocked) => admission,
+                admission = compactor.admission.admit_merge(live_bytes, write_blocked) => admission,
                 error = self.wait_until_obsolete() => return Err(error),
             };
             self.extend_inputs();
-            let now = engine.runtime.now();
-            engine.ownership.acquire_commit_permit(namespace.slot, now + LEASE_TIMEOUT).await?;
+            let now = compactor.runtime.now();
+            compactor.ownership.acquire_commit_permit(namespace.slot, now + LEASE_TIMEOUT).await?;
             let context = create_context(&namespace.name, RequestClass::Bulk, now + MERGE_TIMEOUT);
             let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
             tokio::select! {
                 biased;
-                merge = engine.merge_segments(namespace, schema, inputs, pool, &context) => Arc::new(merge?),
+                merge = compactor.segment_writer.merge_segments(namespace, schema, inputs, pool, &context) => Arc::new(merge?),
                 error = self.wait_until_obsolete() => return Err(error),
                 error = self.wait_for_outage() => return Err(error.into()),
             }
         };
         let outputs = Vec::from_iter(merge.outputs.iter().map(|output| output.segment.clone()));
-        compactor.compacted_bytes.fetch_add(count_live_bytes(&outputs), Ordering::Relaxed);
-        engine.stage_segments(&namespace.name, &outputs).await;
+        compactor
+            .admission
+            .compacted_bytes
+            .fetch_add(count_live_bytes(&outputs), Ordering::Relaxed);
+        compactor.segment_writer.stage_segments(&namespace.name, &outputs).await;
         let result = self.commit_merge(merge).await;
         if result.as_ref().is_err_and(CommitError::is_definite) {
-            engine.discard_segments(&namespace.name, &outputs);
+            compactor.segment_writer.discard_segments(&namespace.name, &outputs);
         }
         if is_refused_by_store(&result) {
             self.wait_until_swap_is_accepted().await;
@@ -209,15 +219,17 @@ impl Compaction {
 
     /// Keeps the inputs reserved, since each refused merge leaves its output to the sweep.
     async fn wait_until_swap_is_accepted(&self) {
-        let Self { engine, namespace, .. } = self;
-        while is_refused_by_store(&engine.commit(namespace, Arc::new(HeadRewrite), None).await) {
-            engine.runtime.sleep(engine.runtime.add_jitter(REFUSAL_CHECK_INTERVAL)).await;
+        let Self { compactor, namespace, .. } = self;
+        while is_refused_by_store(
+            &compactor.committer.commit(namespace, Arc::new(HeadRewrite), None).await,
+        ) {
+            compactor.runtime.sleep(compactor.runtime.add_jitter(REFUSAL_CHECK_INTERVAL)).await;
         }
     }
 
     /// Completes when the merge can no longer commit. Its output may then have purged rows.
     async fn wait_until_obsolete(&self) -> CommitError {
-        let Self { engine, namespace, inputs, .. } = self;
+        let Self { compactor, namespace, inputs, .. } = self;
         let wait_for_removed_input = async {
             loop {
                 let head_changed = namespace.head_changed.notified();
@@ -233,17 +245,17 @@ impl Compaction {
         tokio::select! {
             biased;
             () = wait_for_removed_input => CommitError::Stale,
-            () = engine.wait_until_moved(namespace) => OwnershipError::NotOwner.into(),
+            () = compactor.committer.wait_until_moved(namespace) => OwnershipError::NotOwner.into(),
         }
     }
 
     /// Completes when a write waits for the namespace to have fewer objects.
     async fn wait_for_blocked_write(&self) {
-        let Self { engine, namespace, .. } = self;
+        let Self { compactor, namespace, .. } = self;
         let write_blocked = namespace.write_blocked.notified();
         let is_idle = namespace.write_activity.lock().is_idle();
         if is_idle
-            || !engine.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head)
+            || !compactor.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head)
         {
             write_blocked.await;
         }
@@ -251,15 +263,15 @@ impl Compaction {
 
     /// Completes when other merges wait for a permit while the namespace's bucket is unavailable.
     async fn wait_for_outage(&self) -> EngineError {
-        let Self { engine, namespace, .. } = self;
+        let Self { compactor, namespace, .. } = self;
         let (mut check_count, mut failure_count) = (0, 0);
         loop {
-            engine.runtime.sleep(OUTAGE_CHECK_INTERVAL).await;
+            compactor.runtime.sleep(OUTAGE_CHECK_INTERVAL).await;
             check_count += 1;
-            let context = engine.create_query_context(&namespace.name);
-            if engine.compactor.has_waiters()
+            let context = compactor.head_cache.create_query_context(&namespace.name);
+            if compactor.admission.has_waiters()
                 && let Err(error @ EngineError::Storage(StorageError::Unavailable { .. })) =
-                    engine.read_head(namespace, &context).await
+                    compactor.head_cache.read_head(namespace, &context).await
             {
                 failure_count += 1;
                 if failure_count * OUTAGE_TOLERANCE_DIVISOR >= check_count {
@@ -280,16 +292,16 @@ impl Compaction {
 
     /// Commits `merge`. The writes that wait for it retry in the same swap, instead of the next.
     async fn commit_merge(&self, merge: Arc<Merge>) -> CommitResult<()> {
-        let Self { engine, namespace, .. } = self;
+        let Self { compactor, namespace, .. } = self;
         let commit_guard = namespace.commit_lock.lock().await;
         let requeue_writes = async {
-            if engine.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head) {
+            if compactor.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head) {
                 namespace.head_changed.notify_waiters();
-                engine.runtime.sleep(REQUEUE_DELAY).await;
+                compactor.runtime.sleep(REQUEUE_DELAY).await;
             }
             drop(commit_guard);
         };
-        join(engine.commit(namespace, merge, None), requeue_writes).await.0.map(drop)
+        join(compactor.committer.commit(namespace, merge, None), requeue_writes).await.0.map(drop)
     }
 
     /// Adds the objects that a bulk load has written while this merge waited for its permit, which
@@ -306,7 +318,7 @@ impl Compaction {
         let own_ids = BTreeSet::from_iter(self.inputs.iter().map(|input| input.id));
         let other_ids = &*compacting_ids - &own_ids;
         let inputs =
-            policy::select_active_inputs(contents, &other_ids, write_kind, &self.engine.config);
+            policy::select_active_inputs(contents, &other_ids, write_kind, &self.compactor.config);
         let input_ids = BTreeSet::from_iter(inputs.iter().map(|input| input.id));
         if input_ids.is_superset(&own_ids)
             && admission::fits_permit(count_live_bytes(&self.inputs), count_live_bytes(&inputs))
@@ -318,7 +330,7 @@ impl Compaction {
 
     /// Keeps a bulk load from filling the memory cache with objects that no query reads.
     fn evict_loaded_segments(&self, outputs: &[HeadSegment]) {
-        let Self { engine, namespace, inputs, .. } = self;
+        let Self { compactor, namespace, inputs, .. } = self;
         let is_loading = {
             let activity = namespace.write_activity.lock();
             if activity.latest_kind == WriteKind::Edit {
@@ -326,7 +338,7 @@ impl Compaction {
             }
             !activity.is_idle()
         };
-        if namespace.query_rate.lock().get_rate(engine.runtime.now()) > UNQUERIED_RATE_MAX {
+        if namespace.query_rate.lock().get_rate(compactor.runtime.now()) > UNQUERIED_RATE_MAX {
             return;
         }
         let names = inputs
@@ -334,7 +346,7 @@ impl Compaction {
             .chain(outputs.iter().filter(|_| is_loading))
             .filter_map(HeadSegment::get_name);
         for name in names {
-            engine
+            compactor
                 .block_cache
                 .evict_from_memory(&ObjectName::Segment(name).get_key(&namespace.name));
         }
@@ -344,6 +356,17 @@ impl Compaction {
 impl Drop for Compaction {
     fn drop(&mut self) {
         self.release_inputs();
-        self.engine.compactor.backlog.fetch_sub(1, Ordering::Relaxed);
+        self.compactor.admission.backlog.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[async_trait]
+impl Mutation for Merge {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        check_generation(head, self.outputs.iter().map(|output| &output.segment))?;
+        if head.contents.as_ref().is_some_and(|contents| self.removes_index(&contents.schema)) {
+            return Err(CommitError::Stale);
+        }
+        self.replace_inputs(head, scope.now_ms).map(|()| WriteOutcome::default())
     }
 }

@@ -7,8 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Engine;
-use crate::commit::{CommitResult, HeadRewrite, get_history_expiry_ms};
+use super::Compactor;
+use crate::commit::{HeadRewrite, get_history_expiry_ms};
+use crate::context::compute_remaining_time;
+use crate::error::CommitResult;
 use crate::head::{Contents, Head, HeadSegment};
 use crate::namespace::Namespace;
 
@@ -43,12 +45,12 @@ fn estimate_segment_savings(segments: &[HeadSegment]) -> u64 {
     deleted_bytes + fragment_bytes * FRAGMENT_OVERHEAD_PERCENT / 100
 }
 
-impl Engine {
+impl Compactor {
     /// Returns the time until a trim is due, if one is needed: when the last write is as old as
     /// collected garbage, and its receipt has expired. A large request history expires later.
     pub(crate) fn get_trim_delay(&self, head: &Head) -> Option<Duration> {
         let get_expiry_delay = |expires_at_ms: i64| {
-            let remaining_ms = expires_at_ms + 1 - self.get_expiry_time_ms();
+            let remaining_ms = expires_at_ms + 1 - self.committer.get_expiry_time_ms();
             Duration::from_millis(remaining_ms.max(0) as u64)
         };
         if estimate_trimmable_bytes(head) == 0 {
@@ -57,7 +59,11 @@ impl Engine {
             return get_history_expiry_ms(history).map(get_expiry_delay);
         }
         let idle_delay = head.contents.as_ref().map(|contents| {
-            self.get_remaining_time(contents.updated_at_ms, self.config.garbage_grace_period)
+            compute_remaining_time(
+                &self.runtime,
+                contents.updated_at_ms,
+                self.config.garbage_grace_period,
+            )
         });
         let receipt_delay = head.log.get_last_receipt_expiry_ms().map(get_expiry_delay);
         idle_delay.max(receipt_delay)
@@ -89,6 +95,6 @@ impl Engine {
                 return Ok(());
             }
         }
-        self.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop)
+        self.committer.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop)
     }
 }

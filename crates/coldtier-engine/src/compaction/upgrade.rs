@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coldtier_index::segment::FormatVersion;
 
-use crate::Engine;
+use super::Compactor;
 use crate::build::policy::count_live_bytes;
 use crate::head::{Contents, HeadSegment};
 use crate::namespace::Namespace;
@@ -21,12 +21,7 @@ fn is_outdated(segment: &HeadSegment, version: FormatVersion) -> bool {
         && segment.origin.is_none()
 }
 
-impl Engine {
-    /// Returns the newest format version that every node of the cluster reads.
-    pub fn get_write_version(&self) -> FormatVersion {
-        self.ownership.get_write_version()
-    }
-
+impl Compactor {
     /// Calls [`Self::start_upgrade`] after a query of `segments`, if this node owns the namespace.
     pub(crate) fn upgrade_after_query(
         self: &Arc<Self>,
@@ -53,7 +48,7 @@ impl Engine {
             return;
         }
         let (now, mut next_upgrade_at) =
-            (self.runtime.now(), self.compactor.next_upgrade_at.lock());
+            (self.runtime.now(), self.admission.next_upgrade_at.lock());
         if *next_upgrade_at <= Some(now) {
             let seconds = count_live_bytes(&inputs) as f64 / UPGRADED_BYTES_PER_SECOND;
             *next_upgrade_at = Some(now + Duration::from_secs_f64(seconds));

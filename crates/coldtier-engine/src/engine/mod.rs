@@ -1,35 +1,55 @@
+//! The public API, and the construction of the components behind it.
+
+mod catalog;
+mod gc;
+mod ordering;
+mod query;
+mod replication;
+mod retention;
+mod write;
+
 use std::sync::Arc;
 
-use coldtier_runtime::{Instant, Runtime, Ticket};
-use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
+use coldtier_index::segment::FormatVersion;
+use coldtier_runtime::Runtime;
+use coldtier_storage::{BlockCache, Storage};
 
+use crate::build::SegmentWriter;
+use crate::catalog::Catalog;
+use crate::commit::Committer;
 use crate::compaction::Compactor;
-use crate::gc::{sweep, sweep_schedule};
-use crate::lifecycle::copy_queue::CopyQueue;
-use crate::maintenance::MaintenanceTimers;
+use crate::environment::Environment;
+use crate::gc::Collector;
+use crate::gc::sweep_schedule::start_sweep;
+use crate::lifecycle::Lifecycle;
+use crate::maintenance::MaintenanceScheduler;
+use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
 use crate::ordering::WriteOrder;
-use crate::retention::snapshot_pins::SnapshotPins;
-use crate::snapshot::fencing::SwapIdGenerator;
-use crate::write::UnchangedRowCache;
-use crate::{EngineConfig, EngineMetrics, NamespaceName, Ownership};
+use crate::query::QueryService;
+use crate::replication::Replicator;
+use crate::retention::Retention;
+use crate::snapshot::HeadCache;
+use crate::snapshot::executor::SegmentReader;
+use crate::write::Writer;
+use crate::{EngineConfig, EngineMetrics, Ownership};
 
 /// The namespaces of one node.
 pub struct Engine {
-    pub(crate) config: EngineConfig,
-    pub(crate) runtime: Runtime,
-    pub(crate) storage: Storage,
-    pub(crate) block_cache: BlockCache,
-    pub(crate) ownership: Arc<dyn Ownership>,
-    pub(crate) registry: Registry,
-    pub(crate) compactor: Compactor,
-    pub(crate) copy_queue: CopyQueue,
-    pub(crate) maintenance_timers: MaintenanceTimers,
-    pub(crate) running_sweeps: sweep::RunningSweeps,
-    pub(crate) unchanged_rows: UnchangedRowCache,
-    pub(crate) snapshot_pins: SnapshotPins,
-    pub(crate) swap_ids: SwapIdGenerator,
-    pub(crate) write_order: WriteOrder,
+    environment: Environment,
+    catalog: Arc<Catalog>,
+    head_cache: Arc<HeadCache>,
+    write_order: Arc<WriteOrder>,
+    committer: Arc<Committer>,
+    retention: Arc<Retention>,
+    compactor: Arc<Compactor>,
+    query_service: Arc<QueryService>,
+    writer: Arc<Writer>,
+    collector: Arc<Collector>,
+    lifecycle: Arc<Lifecycle>,
+    replicator: Arc<Replicator>,
+    /// Only this reference keeps the timers of maintenance alive.
+    _scheduler: Arc<MaintenanceScheduler>,
 }
 
 impl Engine {
@@ -43,68 +63,113 @@ impl Engine {
     ) -> Arc<Self> {
         let config = config.fit_erasure_deadline();
         block_cache.limit_disk_retention(config.get_disk_retention());
-        let engine = Arc::new(Self {
-            registry: Registry::new(config.head_cache_bytes),
-            compactor: Compactor::new(config.compaction_concurrency),
-            copy_queue: CopyQueue::default(),
-            maintenance_timers: MaintenanceTimers::default(),
-            running_sweeps: sweep::RunningSweeps::default(),
-            unchanged_rows: UnchangedRowCache::default(),
-            snapshot_pins: SnapshotPins::default(),
-            swap_ids: SwapIdGenerator::new(&runtime),
-            write_order: WriteOrder::default(),
-            config,
+        let environment = Environment {
+            registry: Arc::new(Registry::new(config.head_cache_bytes)),
+            config: Arc::new(config),
             runtime,
             storage,
             block_cache,
             ownership,
-        });
-        sweep_schedule::start_sweep(&engine);
-        engine
+            maintenance: MaintenanceNotifier::default(),
+        };
+        let catalog = Catalog::new(&environment);
+        let head_cache = HeadCache::new(&environment, &catalog);
+        let segment_reader = SegmentReader::new(&environment);
+        let write_order = WriteOrder::new(&environment);
+        let segment_writer = SegmentWriter::new(&environment, &segment_reader);
+        let committer =
+            Committer::new(&environment, &catalog, &head_cache, &write_order, &segment_writer);
+        let retention = Retention::new(&environment, &catalog, &head_cache, &committer);
+        let compactor = Compactor::new(&environment, &head_cache, &segment_writer, &committer);
+        let query_service =
+            QueryService::new(&environment, &head_cache, &segment_reader, &retention, &compactor);
+        let writer = Writer::new(
+            &environment,
+            &catalog,
+            &write_order,
+            &segment_writer,
+            &committer,
+            &segment_reader,
+            &compactor,
+        );
+        let collector = Collector::new(
+            &environment,
+            &catalog,
+            &head_cache,
+            &segment_writer,
+            &committer,
+            &retention,
+            &compactor,
+        );
+        let scheduler = MaintenanceScheduler::new(
+            &environment,
+            &head_cache,
+            &retention,
+            &compactor,
+            &collector,
+        );
+        let lifecycle = Lifecycle::new(
+            &environment,
+            &catalog,
+            &head_cache,
+            &segment_writer,
+            &committer,
+            &retention,
+            &collector,
+        );
+        let replicator = Replicator::new(&environment, &head_cache, &segment_reader);
+        environment.maintenance.set_observer(Arc::downgrade(&scheduler));
+        start_sweep(&collector);
+        Arc::new(Self {
+            environment,
+            catalog,
+            head_cache,
+            write_order,
+            committer,
+            retention,
+            compactor,
+            query_service,
+            writer,
+            collector,
+            lifecycle,
+            replicator,
+            _scheduler: scheduler,
+        })
     }
 
     /// Drops every cached head and block.
     pub async fn drop_caches(&self) {
         // A working set starts over when its head is dropped, and must then find no blocks.
-        self.block_cache.clear().await;
-        self.registry.clear();
+        self.environment.block_cache.clear().await;
+        self.environment.registry.clear();
     }
 
     /// Returns the memory of cached heads and blocks.
     pub fn get_cached_bytes(&self) -> u64 {
-        self.registry.get_usage().1 + self.block_cache.get_metrics().memory_bytes
+        self.environment.registry.get_usage().1
+            + self.environment.block_cache.get_metrics().memory_bytes
     }
 
     /// Limits the memory of cached heads and blocks together. Heads keep up to half of
     /// `limit_bytes`, since they have no copy on disk, and blocks get what heads do not use now.
     pub fn resize_caches(&self, limit_bytes: u64) {
-        self.registry.set_capacity(self.config.head_cache_bytes.min(limit_bytes / 2));
-        self.block_cache.set_memory_limit(limit_bytes.saturating_sub(self.registry.get_usage().1));
+        self.environment
+            .registry
+            .set_capacity(self.environment.config.head_cache_bytes.min(limit_bytes / 2));
+        self.environment
+            .block_cache
+            .set_memory_limit(limit_bytes.saturating_sub(self.environment.registry.get_usage().1));
     }
 
     /// Returns the current gauges and counters.
     pub fn get_metrics(&self) -> EngineMetrics {
-        let (cached_head_count, cached_head_bytes) = self.registry.get_usage();
+        let (cached_head_count, cached_head_bytes) = self.environment.registry.get_usage();
         let (compaction_backlog, compacted_bytes) = self.compactor.get_counters();
         EngineMetrics { cached_head_count, cached_head_bytes, compaction_backlog, compacted_bytes }
     }
 
-    /// Creates the context of storage requests that a reader of `name` waits for.
-    pub(crate) fn create_query_context(&self, name: &NamespaceName) -> RequestContext {
-        let deadline = self.runtime.now() + self.config.query_timeout;
-        let deadline =
-            Ticket::get_current().map_or(deadline, |ticket| ticket.get_deadline().min(deadline));
-        let context = create_context(name, RequestClass::Foreground, deadline);
-        // As a tenant of their own, a namespace's queries cannot starve its commits.
-        RequestContext { tenant: !context.tenant, ..context }
+    /// Returns the newest format version that every node of the cluster reads.
+    pub fn get_write_version(&self) -> FormatVersion {
+        self.environment.ownership.get_write_version()
     }
-}
-
-/// Creates the context of storage requests on behalf of namespace `name`.
-pub(crate) fn create_context(
-    name: &NamespaceName,
-    class: RequestClass,
-    deadline: Instant,
-) -> RequestContext {
-    RequestContext::new(class, name.compute_tenant(), deadline)
 }

@@ -10,15 +10,18 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, keys};
 use tokio::sync::oneshot;
 
-use super::garbage::{BranchUsage, CollectionLimits, PURGED_TIME_MS};
-use crate::commit::{CommitError, CommitResult, CommitScope, HeadRewrite, Mutation};
-use crate::engine::create_context;
-use crate::head::{Garbage, Head, HeadSegment, ObjectName};
-use crate::maintenance::{MAINTENANCE_TIMEOUT, RETRY_DELAY};
-use crate::namespace::Namespace;
-use crate::{
-    Engine, EngineError, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome,
+use super::Collector;
+use crate::commit::{CommitScope, HeadRewrite, Mutation};
+use crate::context::{
+    MAINTENANCE_TIMEOUT, compute_remaining_time, create_context, create_sweep_context,
 };
+use crate::error::{CommitError, CommitResult};
+use crate::head::{Garbage, Head, HeadSegment, ObjectName};
+use crate::namespace::Namespace;
+use crate::retention::shared_segments::{BranchUsage, CollectionLimits, PURGED_TIME_MS};
+use crate::{EngineError, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome};
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The sweep waits for one namespace's rewrite for its interval divided by this.
 const SWEEP_WAIT_DIVISOR: u32 = 256;
@@ -26,20 +29,21 @@ const SWEEP_WAIT_DIVISOR: u32 = 256;
 /// It covers the listing of all slots at 80 ms each, and is below the SDKs' timeout.
 const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
 
-impl Engine {
-    /// Removes from the store what was deleted from namespace `name` before this call, except for
-    /// the objects that branches use. Its timeout grows with the size of the namespace.
-    pub async fn purge_namespace(self: &Arc<Self>, name: &NamespaceName) -> Result<PurgeOutcome> {
+impl Collector {
+    /// Implements [`crate::Engine::purge_namespace`].
+    pub(crate) async fn purge_namespace(&self, name: &NamespaceName) -> Result<PurgeOutcome> {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         let namespace = self.registry.open_namespace(name);
         self.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
         let context = create_context(name, RequestClass::Foreground, deadline);
-        let stored = self.read_head(&namespace, &context).await?;
+        let stored = self.head_cache.read_head(&namespace, &context).await?;
         if stored.etag.is_none() {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
         let (record, started_at) = (&stored.head.log.index_record, self.runtime.now());
-        self.wait_for_index_recovery(name, record, started_at + INDEX_RECOVERY_TIMEOUT).await?;
+        self.retention
+            .wait_for_index_recovery(name, record, started_at + INDEX_RECOVERY_TIMEOUT)
+            .await?;
         let deadline = deadline + (self.runtime.now() - started_at);
         let deadline = deadline + MAINTENANCE_TIMEOUT + stored.head.compute_rewrite_timeout();
         self.run_purge(&namespace, deadline).await.map_err(|error| match error {
@@ -49,28 +53,28 @@ impl Engine {
     }
 
     async fn run_purge(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
         deadline: Instant,
     ) -> CommitResult<PurgeOutcome> {
-        self.wait_for_prebuilds(&namespace.name, deadline).await?;
+        self.segment_writer.wait_for_prebuilds(&namespace.name, deadline).await?;
         // A merge that began before the deletion passes the row to its output, hence a second pass.
         for _ in 0..2 {
             let ids = list_segments_to_purge(&namespace.get_cached_head().stored.head);
             self.rewrite_segments(namespace, &ids, deadline).await?;
         }
-        self.wait_for_cleanups(namespace, deadline).await?;
+        self.segment_writer.wait_for_cleanups(namespace, deadline).await?;
         let (name, grace_period) = (&namespace.name, Duration::ZERO);
-        self.snapshot_pins.remove_pins(name);
+        self.retention.snapshot_pins.remove_pins(name);
         let is_shared = |garbage: &Garbage| matches!(garbage.object, ObjectName::Shared(..));
         if namespace.get_cached_head().stored.head.log.garbage.iter().any(is_shared) {
-            self.commit(namespace, Arc::new(GarbageExpiry), None).await?;
+            self.committer.commit(namespace, Arc::new(GarbageExpiry), None).await?;
         }
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
         let stored = namespace.get_cached_head().stored;
         self.collect_garbage(namespace, &stored.head.log, limits).await?;
 
-        let listed_keys = self.list_stored_keys(name).await?;
+        let listed_keys = self.catalog.list_stored_keys(name).await?;
         let stored = namespace.get_cached_head().stored;
         let BranchUsage { retained, .. } =
             self.delete_orphaned_segments(name, &stored.head, &listed_keys, grace_period).await?;
@@ -97,17 +101,18 @@ impl Engine {
         let has_times = self.ownership.get_write_version() >= FormatVersion::V2;
         let delay = if has_times { self.config.get_rewrite_delay() } else { Duration::ZERO };
         let times = head.contents.iter().flat_map(|contents| &contents.deletion_times_ms);
-        let overdue = times.filter(|&(_, &ms)| self.get_remaining_time(ms, delay).is_zero());
+        let overdue =
+            times.filter(|&(_, &ms)| compute_remaining_time(&self.runtime, ms, delay).is_zero());
         let ids: BTreeSet<_> = overdue.map(|(&id, _)| id).collect();
         if ids.is_empty() {
             return Ok(());
         }
         let namespace = self.registry.open_namespace(name);
-        self.read_head(&namespace, &self.create_sweep_context()).await?;
+        self.head_cache.read_head(&namespace, &create_sweep_context(&self.runtime)).await?;
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT + head.compute_rewrite_timeout();
-        let (engine, (reply, receiver)) = (self.clone(), oneshot::channel());
+        let (collector, (reply, receiver)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {
-            let _ = reply.send(engine.rewrite_segments(&namespace, &ids, deadline).await);
+            let _ = reply.send(collector.rewrite_segments(&namespace, &ids, deadline).await);
         });
         let timeout = (self.config.sweep_interval / SWEEP_WAIT_DIVISOR).max(RETRY_DELAY);
         match self.runtime.run_until(self.runtime.now() + timeout, receiver).await {
@@ -119,7 +124,7 @@ impl Engine {
     /// Returns once compaction has replaced the segments with `ids`, or a merge of them has failed
     /// for a reason that is not transient.
     async fn rewrite_segments(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
         ids: &BTreeSet<u128>,
         deadline: Instant,
@@ -146,38 +151,33 @@ impl Engine {
             inputs.retain(|segment| !namespace.compacting_ids.lock().contains(&segment.id));
             let has_empty_input = inputs.iter().any(|segment| segment.count_live_rows() == 0);
             if !inputs.is_empty() && !has_empty_input {
-                merge_results.push(self.spawn_compaction(namespace, &contents.schema, inputs));
+                merge_results.push(self.compactor.spawn_compaction(
+                    namespace,
+                    &contents.schema,
+                    inputs,
+                ));
             }
             drop(commit_guard);
             if has_empty_input {
-                self.commit(namespace, Arc::new(HeadRewrite), None).await?;
+                self.committer.commit(namespace, Arc::new(HeadRewrite), None).await?;
             }
             let _ = self.runtime.run_until(self.runtime.now() + RETRY_DELAY, head_changed).await;
         }
         Err(CommitError::Backpressure)
     }
 
-    /// Returns the keys of the objects, striped or not, that the store has under namespace `name`.
-    pub async fn list_stored_keys(&self, name: &NamespaceName) -> Result<Vec<String>> {
-        let (prefix, context) =
-            (keys::get_object_key(name.as_str(), ""), self.create_sweep_context());
-        let (listed_keys, striped_keys) = futures::try_join!(
-            self.list_keys_with_head(name, None, usize::MAX, &context),
-            async { Ok(self.storage.list_striped_keys(&prefix, &context).await?) },
-        )?;
-        Ok(listed_keys.into_iter().chain(striped_keys).collect())
-    }
-
-    /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`. It
-    /// first waits for the merges that this node began as the namespace's owner.
-    pub async fn erase_cached_objects(
+    /// Implements [`crate::Engine::erase_cached_objects`].
+    pub(crate) async fn erase_cached_objects(
         &self,
         name: &NamespaceName,
         stored_keys: &[String],
     ) -> std::io::Result<()> {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         let namespace = self.registry.open_namespace(name);
-        self.wait_for_cleanups(&namespace, deadline).await.map_err(std::io::Error::other)?;
+        self.segment_writer
+            .wait_for_cleanups(&namespace, deadline)
+            .await
+            .map_err(std::io::Error::other)?;
         self.block_cache
             .erase_directory(&keys::get_object_key(name.as_str(), ""), stored_keys)
             .await

@@ -9,18 +9,21 @@ use coldtier_storage::{ObjectEntry, StorageError, keys};
 use futures::future::{join_all, ready};
 use futures::stream::{self, StreamExt};
 
-use super::sweep::{LIST_PAGE_SIZE, fence_orphans};
+use super::Collector;
+use super::sweep::fence_orphans;
 use crate::catalog::markers::MarkerState;
-use crate::retention::branch_references::is_damaged_head;
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::catalog::objects::LIST_PAGE_SIZE;
+use crate::context::create_sweep_context;
+use crate::error::is_damaged_head;
+use crate::{EngineError, NamespaceName, Result};
 
 const HEAD_CHECK_CONCURRENCY: usize = 32;
 /// This many failed names in one page indicate an outage, and end the pass.
 const PAGE_ERROR_COUNT_MAX: usize = 32;
 
-impl Engine {
-    /// Sweeps the marker prefixes that belong to `shard`, if this node owns the slot with that number.
-    pub async fn sweep_marker_shard(&self, shard: u16) -> Result<()> {
+impl Collector {
+    /// Implements [`crate::Engine::sweep_marker_shard`].
+    pub(crate) async fn sweep_marker_shard(&self, shard: u16) -> Result<()> {
         let prefixes = keys::get_marker_prefixes(self.storage.count_buckets());
         let prefixes = prefixes.iter().skip(shard.into()).step_by(keys::MARKER_SHARD_COUNT.into());
         let sweeps = prefixes.map(|prefix| self.sweep_marker_prefix(shard, prefix));
@@ -30,7 +33,7 @@ impl Engine {
     async fn sweep_marker_prefix(&self, shard: u16, prefix: &str) -> Result<()> {
         let mut start_after = None;
         while self.ownership.get_activation_time(shard).is_some() {
-            let context = self.create_sweep_context();
+            let context = create_sweep_context(&self.runtime);
             let mut entries =
                 self.storage.list(prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context).await?;
             let markers: Vec<_> = entries.iter().filter_map(parse_unconfirmed_marker).collect();
@@ -53,25 +56,25 @@ impl Engine {
     }
 
     async fn sweep_marker(&self, name: NamespaceName, incarnation: u64) -> Result<()> {
-        let (name, context) = (&name, &self.create_sweep_context());
-        let result = self.read_uncached_head(name, context).await;
+        let (name, context) = (&name, &create_sweep_context(&self.runtime));
+        let result = self.catalog.read_uncached_head(name, context).await;
         if let Err(EngineError::Storage(StorageError::NotFound { .. })) = result {
-            self.store_headless_marker(name, context).await?;
+            self.catalog.store_headless_marker(name, context).await?;
         }
         let stored = result?;
         if stored.head.is_live(incarnation) {
             let is_live = || async move {
-                Ok(self.read_uncached_head(name, context).await?.head.is_live(incarnation))
+                Ok(self.catalog.read_uncached_head(name, context).await?.head.is_live(incarnation))
             };
-            return self.confirm_marker(name, incarnation, None, is_live, context).await;
+            return self.catalog.confirm_marker(name, incarnation, None, is_live, context).await;
         }
         // After any other outcome of the swap, the next pass finds either the same marker or a head.
         if incarnation < stored.head.log.incarnation
             || (stored.etag.is_none()
                 && incarnation == 0
-                && self.swap_foreign_head(name, &stored, fence_orphans, context).await)
+                && self.catalog.swap_foreign_head(name, &stored, fence_orphans, context).await)
         {
-            self.delete_markers(name, &[incarnation], context).await?;
+            self.catalog.delete_markers(name, &[incarnation], context).await?;
         }
         Ok(())
     }

@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use coldtier_storage::{BlockCache, GetOutcome, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
-use crate::maintenance::MAINTENANCE_TIMEOUT;
-use crate::{Engine, NamespaceName, Result};
+use super::Collector;
+use crate::context::{MAINTENANCE_TIMEOUT, compute_remaining_time, create_sweep_context};
+use crate::{NamespaceName, Result};
 
 const RECORD_PREFIX: &str = "store/purges/";
 const NAMESPACE_CONCURRENCY: usize = 8;
@@ -23,17 +24,22 @@ fn parse_record_key(key: &str) -> Option<(i64, u64)> {
     Some((time_ms.parse().ok()?, u64::from_str_radix(hash, 16).ok()?))
 }
 
-impl Engine {
-    /// Stores the record of a purge that has deleted objects of namespace `name`.
-    pub async fn record_purge(&self, name: &NamespaceName) -> Result<()> {
+impl Collector {
+    /// Implements [`crate::Engine::record_purge`].
+    pub(crate) async fn record_purge(&self, name: &NamespaceName) -> Result<()> {
         let now_ms = self.runtime.get_unix_time_ms().max(0);
         let key = format!("{RECORD_PREFIX}{now_ms}-{:x}", hash_directory(name));
-        Ok(self.storage.put(&key, name.to_string().into(), &self.create_sweep_context()).await?)
+        Ok(self
+            .storage
+            .put(&key, name.to_string().into(), &create_sweep_context(&self.runtime))
+            .await?)
     }
 
-    /// Erases the cached blocks of the objects that recorded purges have deleted. It skips the
-    /// records in `handled_keys`, and updates that. Returns false if the disk has failed.
-    pub async fn erase_purged_objects(&self, handled_keys: &mut BTreeSet<String>) -> Result<bool> {
+    /// Implements [`crate::Engine::erase_purged_objects`].
+    pub(crate) async fn erase_purged_objects(
+        &self,
+        handled_keys: &mut BTreeSet<String>,
+    ) -> Result<bool> {
         if !self.block_cache.has_disk() {
             return Ok(true);
         }
@@ -62,20 +68,22 @@ impl Engine {
 
     /// Returns the stored keys of the namespace that the record `key` names; none if it is damaged.
     async fn list_retained_keys(&self, key: &str, directory_hash: u64) -> Result<Vec<String>> {
-        let outcome = self.storage.get(key, None, &self.create_sweep_context()).await?;
+        let outcome = self.storage.get(key, None, &create_sweep_context(&self.runtime)).await?;
         let GetOutcome::Found { bytes, .. } = outcome else { return Ok(Vec::new()) };
         match NamespaceName::parse(&String::from_utf8_lossy(&bytes)) {
             Ok(name) if hash_directory(&name) == directory_hash => {
                 let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
-                self.wait_for_cleanups(&self.registry.open_namespace(&name), deadline).await?;
-                self.list_stored_keys(&name).await
+                self.segment_writer
+                    .wait_for_cleanups(&self.registry.open_namespace(&name), deadline)
+                    .await?;
+                self.catalog.list_stored_keys(&name).await
             }
             _ => Ok(Vec::new()),
         }
     }
 
     async fn list_purge_records(&self) -> Result<BTreeSet<String>> {
-        let context = self.create_sweep_context();
+        let context = create_sweep_context(&self.runtime);
         let entries = self.storage.list(RECORD_PREFIX, None, usize::MAX, &context).await?;
         Ok(entries.into_iter().map(|entry| entry.key).collect())
     }
@@ -85,9 +93,12 @@ impl Engine {
         let retention = 2 * self.config.get_disk_retention();
         let mut keys = self.list_purge_records().await?;
         keys.retain(|key| {
-            parse_record_key(key)
-                .is_some_and(|(time_ms, _)| self.get_remaining_time(time_ms, retention).is_zero())
+            parse_record_key(key).is_some_and(|(time_ms, _)| {
+                compute_remaining_time(&self.runtime, time_ms, retention).is_zero()
+            })
         });
-        self.delete_objects(Vec::from_iter(keys), || self.create_sweep_context()).await
+        self.catalog
+            .delete_objects(Vec::from_iter(keys), || create_sweep_context(&self.runtime))
+            .await
     }
 }

@@ -10,22 +10,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_index::plan::SegmentName;
 use coldtier_runtime::catch_panic;
-use coldtier_storage::{RequestClass, RequestContext, keys};
+use coldtier_storage::{RequestContext, keys};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
-use super::garbage::{BranchUsage, CollectionLimits};
+use super::Collector;
 use crate::build::policy;
-use crate::commit::{CommitResult, CommitScope, Mutation};
-use crate::head::{Head, ObjectName};
+use crate::catalog::objects::{LIST_PAGE_SIZE, parse_namespace_name, parse_segment_names};
+use crate::commit::{CommitScope, Mutation};
+use crate::context::create_sweep_context;
+use crate::error::CommitResult;
+use crate::head::{Head, IndexRecord, ObjectName};
+use crate::namespace::observer::MaintenanceEvent;
 use crate::retention::branch_references::BranchReference;
-use crate::retention::index_loss::IndexRecord;
-use crate::{Engine, NamespaceName, Result, WriteOutcome};
-
-pub(crate) const LIST_PAGE_SIZE: usize = 1000;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::retention::shared_segments::{BranchUsage, CollectionLimits};
+use crate::{NamespaceName, Result, WriteOutcome};
 
 /// The slots that are being swept.
 #[derive(Default)]
@@ -47,10 +47,9 @@ impl Drop for SweepGuard<'_> {
     }
 }
 
-impl Engine {
-    /// Sweeps every namespace of `slot`, if this node owns it and is not sweeping it already.
-    /// Overlapping sweeps would repeat each other's deletions and starve compaction.
-    pub async fn sweep_slot(self: &Arc<Self>, slot: u16) -> Result<()> {
+impl Collector {
+    /// Implements [`crate::Engine::sweep_slot`].
+    pub(crate) async fn sweep_slot(self: &Arc<Self>, slot: u16) -> Result<()> {
         if self.ownership.get_activation_time(slot).is_none() {
             return Ok(());
         }
@@ -58,7 +57,7 @@ impl Engine {
         let (prefix, mut listed_keys) = (keys::get_slot_prefix(slot), Vec::new());
         let (mut has_striped_flag, mut permanent_keys) = (false, BTreeSet::new());
         loop {
-            let context = self.create_sweep_context();
+            let context = create_sweep_context(&self.runtime);
             let start_after = listed_keys.last().map(String::as_str);
             let page = self.storage.list(&prefix, start_after, LIST_PAGE_SIZE, &context).await?;
             let is_last_page = page.len() < LIST_PAGE_SIZE;
@@ -78,8 +77,10 @@ impl Engine {
         }
         self.sweep_namespaces(&listed_keys, &permanent_keys).await;
         if has_striped_flag {
-            let striped_keys =
-                self.storage.list_striped_keys(&prefix, &self.create_sweep_context()).await?;
+            let striped_keys = self
+                .storage
+                .list_striped_keys(&prefix, &create_sweep_context(&self.runtime))
+                .await?;
             self.sweep_namespaces(&Vec::from_iter(striped_keys), &BTreeSet::new()).await;
         }
         Ok(())
@@ -100,12 +101,14 @@ impl Engine {
             if let Ok(Err(error)) = catch_panic(sweep).await {
                 tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
                 if contains_reference(listed_keys)
-                    && let Err(error) = self.index_stored_references(&name).await
+                    && let Err(error) = self.retention.index_stored_references(&name).await
                 {
                     tracing::warn!(namespace = %name, %error, "cannot index the branch references");
                 }
             }
-            if has_index && let Err(error) = self.restore_references(&name, listed_keys).await {
+            if has_index
+                && let Err(error) = self.retention.restore_references(&name, listed_keys).await
+            {
                 tracing::warn!(namespace = %name, %error, "cannot restore the branch references");
             }
         }
@@ -118,22 +121,23 @@ impl Engine {
         listed_keys: &[String],
         has_index: bool,
     ) -> CommitResult<()> {
-        let context = self.create_sweep_context();
-        let stored = self.read_uncached_head(name, &context).await?;
+        let context = create_sweep_context(&self.runtime);
+        let stored = self.catalog.read_uncached_head(name, &context).await?;
         let head = &stored.head;
-        if head.get_segments().is_empty()
-            && self.maintenance_timers.copy_destinations.lock().contains(name)
-        {
+        if head.get_segments().is_empty() && self.copy_destinations.lock().contains(name) {
             return Ok(());
         }
         let is_unsettled = (head.contents.iter())
             .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
-        if is_unsettled || !head.log.garbage.is_empty() || self.get_trim_delay(head).is_some() {
+        if is_unsettled
+            || !head.log.garbage.is_empty()
+            || self.compactor.get_trim_delay(head).is_some()
+        {
             // Maintenance uses the cached head, which a former owner's late swap may have outdated.
-            if !self.has_cached_head(name, head.log.sequence) {
-                self.read_head(&self.registry.open_namespace(name), &context).await?;
+            if !self.head_cache.has_cached_head(name, head.log.sequence) {
+                self.head_cache.read_head(&self.registry.open_namespace(name), &context).await?;
             }
-            self.resume_maintenance(name);
+            self.maintenance.send_event(MaintenanceEvent::WorkPending(name));
         }
 
         let delete_markers = async {
@@ -141,16 +145,16 @@ impl Engine {
                 return Ok(());
             }
             if head.log.snapshot_version > 0 {
-                self.ensure_head_record(name, head.log.sequence, &context).await?;
+                self.catalog.ensure_head_record(name, head.log.sequence, &context).await?;
             }
-            let incarnations = self.list_markers(name, &context).await?;
+            let incarnations = self.catalog.list_markers(name, &context).await?;
             self.delete_orphaned_markers(name, head, incarnations, &context).await
         };
         // A step that fails skips no other.
         let (marker_result, grace_period) =
             (delete_markers.await, self.config.garbage_grace_period);
         let restore_marker = (head.contents.as_ref())
-            .map(|_| self.restore_marker(name, head.log.incarnation, &context));
+            .map(|_| self.catalog.restore_marker(name, head.log.incarnation, &context));
         let restore_result = OptionFuture::from(restore_marker).await.unwrap_or(Ok(()));
         let marker_result = marker_result.and(restore_result.map_err(Into::into));
         let segment_result =
@@ -160,10 +164,10 @@ impl Engine {
         let is_source =
             has_index || contains_reference(listed_keys) || *record != IndexRecord::default();
         let record_result =
-            if is_source { self.sweep_index_record(name, record).await } else { Ok(()) };
+            if is_source { self.retention.sweep_index_record(name, record).await } else { Ok(()) };
         let paths = segment_result.iter().flat_map(|usage| &usage.origin_paths).cloned().collect();
         let reference_result =
-            self.restore_origin_references(name, head, paths).await.map_err(Into::into);
+            self.retention.restore_origin_references(name, head, paths).await.map_err(Into::into);
         marker_result
             .and(segment_result)
             .and(erasure_result)
@@ -173,7 +177,7 @@ impl Engine {
 
     /// Deletes the segments and branch references among `listed_keys` that no namespace uses.
     pub(crate) async fn delete_orphaned_segments(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
         head: &Head,
         listed_keys: &[String],
@@ -185,11 +189,14 @@ impl Engine {
             return Ok(BranchUsage::default());
         }
         let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
-        Ok(self.delete_unshared_segments(name, &head.log.index_record, orphans, limits).await?)
+        Ok(self
+            .retention
+            .delete_unshared_segments(name, &head.log.index_record, orphans, limits)
+            .await?)
     }
 
     pub(crate) async fn delete_orphaned_markers(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
         head: &Head,
         incarnations: BTreeSet<u64>,
@@ -197,12 +204,12 @@ impl Engine {
     ) -> CommitResult<()> {
         let incarnations = Vec::from_iter(incarnations);
         let orphans = self.select_orphans(name, head, incarnations, ObjectName::Marker).await?;
-        Ok(self.delete_markers(name, &orphans, context).await?)
+        Ok(self.catalog.delete_markers(name, &orphans, context).await?)
     }
 
     /// Returns those `candidates` whose object neither `head` nor any of its successors references.
     async fn select_orphans<T: Copy>(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
         head: &Head,
         mut candidates: Vec<T>,
@@ -211,16 +218,12 @@ impl Engine {
         candidates.retain(|&candidate| !head.references_object(name, &get_object(candidate)));
         if !candidates.iter().all(|&candidate| is_fenced(head, &get_object(candidate))) {
             let namespace = self.registry.open_namespace(name);
-            let head = self.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
+            let head = self.committer.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
             let is_orphan =
                 |object| is_fenced(&head, &object) && !head.references_object(name, &object);
             candidates.retain(|&candidate| is_orphan(get_object(candidate)));
         }
         Ok(candidates)
-    }
-
-    pub(crate) fn create_sweep_context(&self) -> RequestContext {
-        RequestContext::new(RequestClass::Bulk, 0, self.runtime.now() + REQUEST_TIMEOUT)
     }
 }
 
@@ -233,17 +236,6 @@ fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])>
 
 fn contains_reference(listed_keys: &[String]) -> bool {
     listed_keys.iter().any(|key| BranchReference::parse_key(key).is_some())
-}
-
-pub(crate) fn parse_namespace_name(key: &str) -> Option<NamespaceName> {
-    NamespaceName::parse(keys::parse_object_key(key)?.0).ok()
-}
-
-pub(crate) fn parse_segment_names(listed_keys: &[String]) -> Vec<SegmentName> {
-    listed_keys
-        .iter()
-        .filter_map(|key| SegmentName::parse(keys::parse_object_key(key)?.1))
-        .collect()
 }
 
 /// Reports whether no successor of `head` can add a reference to `object`.

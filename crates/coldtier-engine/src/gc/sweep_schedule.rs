@@ -13,7 +13,7 @@ use coldtier_storage::keys;
 use futures::stream::{self, StreamExt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Engine;
+use super::Collector;
 
 const STEPS_PER_PASS: i64 = 64;
 
@@ -32,22 +32,22 @@ const SEQUENTIAL_STEP_DURATION: Duration = Duration::from_secs(45);
 const CONCURRENCY_MAX: usize = 64;
 
 /// Starts the tasks that sweep the owned slots: one for each bucket, so that an outage of one delays
-/// no other. They end after `engine` is dropped.
-pub(crate) fn start_sweep(engine: &Arc<Engine>) {
-    (0..engine.storage.count_buckets()).for_each(|index| start_bucket_sweep(engine, index));
+/// no other. They end after `collector` is dropped.
+pub(crate) fn start_sweep(collector: &Arc<Collector>) {
+    (0..collector.storage.count_buckets()).for_each(|index| start_bucket_sweep(collector, index));
 }
 
-fn start_bucket_sweep(engine: &Arc<Engine>, bucket_index: usize) {
-    let step_duration = engine.config.sweep_interval / STEPS_PER_PASS as u32;
+fn start_bucket_sweep(collector: &Arc<Collector>, bucket_index: usize) {
+    let step_duration = collector.config.sweep_interval / STEPS_PER_PASS as u32;
     let concurrency = SEQUENTIAL_STEP_DURATION.div_duration_f64(step_duration).ceil() as usize;
-    let (runtime, weak_engine) = (engine.runtime.clone(), Arc::downgrade(engine));
-    engine.runtime.spawn(engine.runtime.exit_on_panic(async move {
+    let (runtime, weak_collector) = (collector.runtime.clone(), Arc::downgrade(collector));
+    collector.runtime.spawn(collector.runtime.exit_on_panic(async move {
         let (mut last_step, mut swept_steps) = (i64::MAX, BTreeMap::new());
         // It doubles with each check, so the most recently missed turns come first.
         let (mut catch_up_step_count, mut catch_up_at) = (1, runtime.now());
         loop {
             runtime.sleep(step_duration / CHECKS_PER_STEP).await;
-            let Some(engine) = weak_engine.upgrade() else { return };
+            let Some(collector) = weak_collector.upgrade() else { return };
             let now_ms = runtime.get_unix_time_ms();
             let current = now_ms / step_duration.as_millis().max(1) as i64;
             let mut first = last_step.clamp(current + 1 - STEPS_PER_PASS, current - 1);
@@ -59,16 +59,16 @@ fn start_bucket_sweep(engine: &Arc<Engine>, bucket_index: usize) {
             let turns = (first..=current).flat_map(|step| list_slots(step).map(move |s| (step, s)));
             let mut due = Vec::from_iter(turns.filter(|&(step, slot)| {
                 swept_steps.get(&slot) != Some(&step)
-                    && engine.ownership.get_activation_time(slot).is_some()
-                    && engine.storage.select_bucket(&keys::get_slot_prefix(slot)) == bucket_index
+                    && collector.ownership.get_activation_time(slot).is_some()
+                    && collector.storage.select_bucket(&keys::get_slot_prefix(slot)) == bucket_index
             }));
             // In a fixed order, periodic restarts would always cut off the same late turns.
             due.sort_by_cached_key(|&(step, slot)| {
                 (step < current - 1).then(|| xxh3_64_with_seed(&slot.to_le_bytes(), now_ms as u64))
             });
-            let engine = &engine;
+            let collector = &collector;
             let sweep = |(step, slot)| async move {
-                let is_done = catch_panic(engine.sweep_owned_slot(slot)).await.unwrap_or(true);
+                let is_done = catch_panic(collector.sweep_owned_slot(slot)).await.unwrap_or(true);
                 is_done.then_some((slot, step))
             };
             let sweeps = stream::iter(due).map(sweep);
@@ -84,7 +84,7 @@ fn list_slots(step: i64) -> impl Iterator<Item = u16> {
     (first_slot..keys::SLOT_COUNT as u16).step_by(STEPS_PER_PASS as usize)
 }
 
-impl Engine {
+impl Collector {
     /// Sweeps `slot` and the marker shard with its number. Returns false if that is still due.
     async fn sweep_owned_slot(self: &Arc<Self>, slot: u16) -> bool {
         if self.ownership.get_activation_time(slot).is_none() {

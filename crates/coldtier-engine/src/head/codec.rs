@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BranchPath, Contents, Head, HeadSegment, Log, LogExtension, ObjectName, RequestHistory,
+    BranchPath, Contents, Head, HeadSegment, IndexRecord, Log, LogExtension, ObjectName,
+    RequestHistory,
 };
 use crate::NamespaceName;
-use crate::retention::index_loss::IndexRecord;
 
 pub(super) const MAGIC: &[u8] = b"CTHD";
 

@@ -2,6 +2,9 @@
 
 mod codec;
 mod contents;
+mod index_record;
+mod objects;
+pub(crate) mod receipt_time;
 mod request_history;
 mod summary;
 
@@ -15,14 +18,14 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
+use crate::{EngineError, NamespaceName, Result, RowCounts};
 pub(crate) use codec::MisplacedHead;
 pub(crate) use contents::{BranchPath, Contents, HeadSegment};
+pub(crate) use index_record::IndexRecord;
+pub use objects::SegmentObject;
+pub(crate) use objects::SegmentObjects;
 pub(crate) use request_history::RequestHistory;
 pub use summary::HeadSummary;
-
-use crate::retention::index_loss::IndexRecord;
-use crate::snapshot::executor::SegmentObjects;
-use crate::{EngineError, NamespaceName, Result, RowCounts};
 
 /// The state of a namespace. The default value stands for an absent head object.
 #[derive(Clone, Default)]
@@ -190,6 +193,13 @@ impl Head {
             }
             _ => referenced == *object,
         })
+    }
+
+    pub(crate) fn check_writable(&self, name: &NamespaceName) -> Result<()> {
+        match &self.contents {
+            Some(contents) if contents.read_only => Err(EngineError::ReadOnly(name.clone())),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -9,26 +9,24 @@ use coldtier_runtime::Permit;
 use coldtier_storage::{RequestClass, RequestContext};
 use tokio::sync::oneshot;
 
-use super::check_writable;
-use crate::commit::{
-    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
-};
-use crate::engine::create_context;
+use super::Lifecycle;
+use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment};
 use crate::ordering::Footprint;
 use crate::retention::branch_references::BranchReference;
 use crate::{
-    CloneMode, Engine, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
+    CloneMode, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
     WriteOptions, WriteOutcome,
 };
 
 /// What a cleanup does not delete in this time is left to the sweep.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-impl Engine {
-    /// Gives the empty `destination` the current snapshot of `source`. The deadline of a copy is
-    /// extended by the size of `source`, and by its wait for other copies.
-    pub async fn clone_namespace(
+impl Lifecycle {
+    /// Implements [`crate::Engine::clone_namespace`].
+    pub(crate) async fn clone_namespace(
         self: &Arc<Self>,
         source: &NamespaceName,
         destination: &NamespaceName,
@@ -36,21 +34,21 @@ impl Engine {
         mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let head_memory =
-            self.reserve_head_memory(&self.registry.open_namespace(source), None).await?;
+            self.committer.reserve_head_memory(&self.registry.open_namespace(source), None).await?;
         let (caller, (reply, receiver)) = (Arc::new(()), oneshot::channel());
         options.guard =
             Arc::new(CallerGuard { inner: options.guard, caller: Arc::downgrade(&caller) });
-        let (engine, source, destination) = (self.clone(), source.clone(), destination.clone());
+        let (lifecycle, source, destination) = (self.clone(), source.clone(), destination.clone());
         // A task of its own, so that it also cleans up after a caller that has left.
         self.runtime.spawn(async move {
             let _ = reply
-                .send(engine.run_clone(&source, &destination, mode, options, head_memory).await);
+                .send(lifecycle.run_clone(&source, &destination, mode, options, head_memory).await);
         });
         receiver.await.map_err(|_| EngineError::UnknownOutcome("its task stopped".into()))?
     }
 
     async fn run_clone(
-        self: &Arc<Self>,
+        &self,
         source: &NamespaceName,
         destination: &NamespaceName,
         mode: CloneMode,
@@ -76,10 +74,11 @@ impl Engine {
         );
         if !may_apply && destination.get_cached_head().stored.head.contents.is_none() {
             let context = self.create_cleanup_context(&destination.name);
-            let listed = self.list_markers(&destination.name, &context).await;
+            let listed = self.catalog.list_markers(&destination.name, &context).await;
             let (name, stored) = (&destination.name, destination.get_cached_head().stored);
             let listed = listed.unwrap_or_default();
-            let cleanup = self.delete_orphaned_markers(name, &stored.head, listed, &context);
+            let cleanup =
+                self.collector.delete_orphaned_markers(name, &stored.head, listed, &context);
             let _ = self.runtime.run_until(context.deadline, cleanup).await;
         }
         Err(error)
@@ -111,7 +110,7 @@ impl WriteGuard for CallerGuard {
 
 pub(super) fn check_empty(name: &NamespaceName, head: &Head) -> Result<()> {
     match head.contents.as_ref().map_or(0, Contents::count_rows) {
-        0 => check_writable(name, head),
+        0 => head.check_writable(name),
         row_count => Err(EngineError::InvalidRequest(format!(
             "destination namespace '{name}' already exists with {row_count} rows"
         ))),

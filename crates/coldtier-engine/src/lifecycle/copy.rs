@@ -10,36 +10,37 @@ use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{FutureExt, join, join_all, try_join};
 use parking_lot::Mutex;
 
+use super::Lifecycle;
 use super::clone::{PreparedClone, check_empty, replace_segments};
-use crate::commit::{CommitError, CommitResult};
-use crate::engine::create_context;
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::ordering::Footprint;
-use crate::{Engine, NamespaceName, Result, WriteGuard, WriteOptions, WriteOutcome, WritePosition};
+use crate::{NamespaceName, Result, WriteGuard, WriteOptions, WriteOutcome, WritePosition};
 
 const SHORT_COPY_DURATION_MAX: Duration = Duration::from_secs(1);
 
 /// The time in which the store may still complete a cancelled copy of an object.
 const LATE_COPY_DELAY: Duration = Duration::from_secs(120);
 
-impl Engine {
+impl Lifecycle {
     pub(super) async fn copy_namespace(
-        self: &Arc<Self>,
+        &self,
         source_name: &NamespaceName,
         destination: &Arc<Namespace>,
         mut options: WriteOptions,
         head_memory: Option<Permit>,
     ) -> Result<WriteOutcome> {
         let name = &destination.name;
-        let destinations = &self.maintenance_timers.copy_destinations;
+        let destinations = &self.collector.copy_destinations;
         destinations.lock().push(name.clone());
         scopeguard::defer!(drop(destinations.lock().extract_if(.., |other| other == name).next()));
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
         let mut source = self.registry.open_namespace(source_name);
         let (mut source_head, _) = try_join(
-            self.read_head(&source, context),
-            self.load_current_head(destination, context),
+            self.head_cache.read_head(&source, context),
+            self.head_cache.load_current_head(destination, context),
         )
         .await?;
         let objects = source_head.head.get_segments().iter().filter(|segment| !segment.is_inline());
@@ -58,7 +59,7 @@ impl Engine {
             *permit.lock() = Some(acquired);
             source = self.registry.open_namespace(source_name);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
-            source_head = self.read_head(&source, context).await?;
+            source_head = self.head_cache.read_head(&source, context).await?;
         }
         let source = &source;
         options.deadline = options.deadline + source_head.head.compute_rewrite_timeout();
@@ -75,7 +76,7 @@ impl Engine {
                 }
                 PreparedClone::new(contents, &stored.head, None)
             };
-            let attempt = self.attempt_mutation(destination, &options, context, prepare);
+            let attempt = self.committer.attempt_mutation(destination, &options, context, prepare);
             if let Some(outcome) = attempt.await? {
                 return Ok(outcome);
             }
@@ -88,7 +89,7 @@ impl Engine {
     }
 
     async fn copy_contents(
-        self: &Arc<Self>,
+        &self,
         source: &Namespace,
         destination: &Arc<Namespace>,
         destination_head: &Head,
@@ -98,7 +99,8 @@ impl Engine {
         check_empty(&destination.name, destination_head).map_err(|_| CommitError::Stale)?;
         let source_head = &source.get_cached_head().stored;
         let contents = source_head.head.get_contents(&source.name)?;
-        let rename = |segment| rename_segment(segment, self.create_segment_name(destination));
+        let rename =
+            |segment| rename_segment(segment, self.segment_writer.create_segment_name(destination));
         let segments = contents.segments.iter().map(rename).collect::<Result<Vec<_>>>()?;
         let bulk_context = &create_context(&destination.name, RequestClass::Bulk, context.deadline);
         let (mut copies, mut striped_copies) = (Vec::new(), Vec::new());
@@ -128,7 +130,7 @@ impl Engine {
                     results.into_iter().chain([striped_result]).find_map(Result::err).map(Into::into)
                 }
                 error = self.wait_for_copy_cancellation(destination, guard) => Some(error.into()),
-                never = self.retain_source(&source.name, &source_head.head) => match never {},
+                never = self.retention.retain_source(&source.name, &source_head.head) => match never {},
             }
         };
         let copy_objects = copy_objects.shared();
@@ -138,28 +140,30 @@ impl Engine {
             if self.runtime.run_until(deadline, copy_objects.clone()).await.is_err() {
                 self.store_first_tombstone(destination, destination_head, context).await;
             }
-            self.store_marker(&destination.name, destination_head, context).await
+            self.catalog.store_marker(&destination.name, destination_head, context).await
         };
         let (copy_error, marker_result) = join(copy_objects.clone(), marker).await;
         let Some(error) = copy_error.or(marker_result.err()) else {
             return Ok(replace_segments(contents, segments));
         };
         self.discard_copies(&destination.name, &segments);
-        let was_collected = self.reload_if_collected(source, source_head, &error, context).await?;
+        let was_collected =
+            self.head_cache.reload_if_collected(source, source_head, &error, context).await?;
         Err(if was_collected { CommitError::Stale } else { error.into() })
     }
 
     /// Deletes the objects of `segments` now, and again after [`LATE_COPY_DELAY`].
-    fn discard_copies(self: &Arc<Self>, name: &NamespaceName, segments: &[HeadSegment]) {
-        self.discard_segments(name, segments);
+    fn discard_copies(&self, name: &NamespaceName, segments: &[HeadSegment]) {
+        self.segment_writer.discard_segments(name, segments);
         let objects = segments.iter().filter_map(HeadSegment::get_object);
         let keys = Vec::from_iter(objects.map(|object| object.get_key(name)));
-        let (engine, runtime, name) = (Arc::downgrade(self), self.runtime.clone(), name.clone());
+        let (segment_writer, runtime, name) =
+            (Arc::downgrade(&self.segment_writer), self.runtime.clone(), name.clone());
         // A purge would wait for the delay of a cleanup.
         self.runtime.spawn(async move {
             runtime.sleep(LATE_COPY_DELAY).await;
-            if let Some(engine) = engine.upgrade() {
-                engine.start_cleanup(&name, keys, Duration::ZERO, Arc::new(()));
+            if let Some(segment_writer) = segment_writer.upgrade() {
+                segment_writer.start_cleanup(&name, keys, Duration::ZERO, Arc::new(()));
             }
         });
     }

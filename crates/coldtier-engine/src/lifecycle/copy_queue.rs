@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::Lifecycle;
 use crate::namespace::Namespace;
-use crate::{Engine, OwnershipError, Result, WriteGuard, WriteOptions};
+use crate::{OwnershipError, Result, WriteGuard, WriteOptions};
 
 /// The largest source and the running copies of each size class. Each has its own queue, so that no
 /// copy waits for a much longer one.
@@ -29,7 +30,7 @@ impl Default for CopyQueue {
     }
 }
 
-impl Engine {
+impl Lifecycle {
     /// Waits until a copy of `byte_count` bytes may start, and adds that time to its deadline.
     pub(super) async fn admit_copy(
         &self,
@@ -72,7 +73,7 @@ impl Engine {
         tokio::select! {
             biased;
             error = wait_until_refused => error,
-            () = self.wait_until_moved(destination) => OwnershipError::NotOwner,
+            () = self.committer.wait_until_moved(destination) => OwnershipError::NotOwner,
         }
     }
 }

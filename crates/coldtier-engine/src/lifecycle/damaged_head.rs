@@ -3,23 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome};
+use coldtier_storage::{BackendError, GetOutcome, RequestContext, StorageError, SwapOutcome};
 use futures::future::try_join;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::gc::sweep::parse_segment_names;
+use super::Lifecycle;
+use crate::catalog::objects::parse_segment_names;
+use crate::error::is_damaged_head;
 use crate::head::{Head, MisplacedHead, ObjectName, StoredHead};
 use crate::namespace::Namespace;
-use crate::retention::branch_references::is_damaged_head;
-use crate::{Engine, EngineError, Result, WriteOptions, WriteOutcome};
+use crate::{EngineError, Result, WriteOptions, WriteOutcome};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-impl Engine {
+impl Lifecycle {
     /// Deletes a namespace whose head could not be read because of `error`. Returns `error` unless
     /// the store lacks the head, or has one that is certainly damaged.
     pub(super) async fn delete_damaged_namespace(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
         error: EngineError,
         options: &WriteOptions,
@@ -53,7 +53,7 @@ impl Engine {
     /// Makes one attempt to swap in a tombstone with the receipt of `options`. Returns false if the
     /// stored head is not certainly damaged. After an error, the attempt never applies.
     async fn replace_damaged_head(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
         options: &WriteOptions,
         context: &RequestContext,
@@ -69,25 +69,25 @@ impl Engine {
             GetOutcome::NotFound => None,
             GetOutcome::Found { bytes, etag }
                 if is_wrong_head(&bytes)
-                    || self.is_stored_corrupt(&key, &bytes, &etag, context).await? =>
+                    || self.catalog.is_stored_corrupt(&key, &bytes, &etag, context).await? =>
             {
                 Some(etag)
             }
             _ => return Ok(false),
         };
-        let tombstone = self.create_replacement_head(name, known_sequence, context);
-        let reads = try_join(tombstone, self.list_stored_keys(name));
+        let tombstone = self.catalog.create_replacement_head(name, known_sequence, context);
+        let reads = try_join(tombstone, self.catalog.list_stored_keys(name));
         let (mut head, stored_keys) = self.runtime.run_until(context.deadline, reads).await??;
         let (log, now_ms) = (&mut head.log, self.runtime.get_unix_time_ms());
         for segment in parse_segment_names(&stored_keys) {
             log.add_garbage(ObjectName::Segment(segment), now_ms);
         }
         let snapshot_version = log.snapshot_version;
-        self.record_write(
+        self.committer.record_write(
             log,
             options,
             &WriteOutcome { snapshot_version, ..Default::default() },
-            self.get_receipt_time_ms(),
+            self.committer.get_receipt_time_ms(),
         );
         log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
         let body = head.encode(name, self.ownership.get_write_version());
@@ -113,35 +113,5 @@ impl Engine {
             SwapOutcome::NotApplied(error) => return Err(error.into()),
         }
         Ok(true)
-    }
-
-    /// Reports whether `bytes` have a wrong checksum, and are what the store has. Other ranges are
-    /// read, because a faulty link may damage equal responses equally.
-    pub(crate) async fn is_stored_corrupt(
-        &self,
-        key: &str,
-        bytes: &[u8],
-        etag: &ETag,
-        context: &RequestContext,
-    ) -> Result<bool> {
-        let parts = bytes.split_last_chunk();
-        if parts.is_some_and(|(checked, checksum)| xxh3_64(checked).to_le_bytes() == *checksum) {
-            return Ok(false);
-        }
-        let offset = bytes.len() / 3;
-        let ranges = match offset {
-            0 => vec![None],
-            _ => vec![Some(0..offset as u64), Some(offset as u64..u32::MAX.into())],
-        };
-        let mut repeated = Vec::new();
-        for range in ranges {
-            match self.storage.get_part(key, range, None, context).await? {
-                GetOutcome::Found { bytes, etag: other } if other == *etag => {
-                    repeated.extend(bytes)
-                }
-                _ => return Ok(false),
-            }
-        }
-        Ok(repeated == bytes)
     }
 }

@@ -9,21 +9,21 @@ use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{join, pending, ready};
 use tokio::sync::oneshot;
 
-use super::check_writable;
-use crate::commit::{CommitResult, CommitScope, Mutation, PreparedMutation};
-use crate::engine::create_context;
+use super::Lifecycle;
+use crate::commit::{CommitScope, Mutation, PreparedMutation};
+use crate::context::create_context;
+use crate::error::{CommitResult, is_damaged_head};
 use crate::head::{Head, ObjectName};
 use crate::namespace::Namespace;
-use crate::retention::branch_references::is_damaged_head;
-use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+use crate::{EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
 
 /// The retries of a marker's deletion last about until the garbage collection, which continues them.
 const UNLIST_RETRY_COUNT: u32 = 150;
 const UNLIST_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-impl Engine {
-    /// Replaces the namespace by a tombstone. Its objects are deleted after the grace period.
-    pub async fn delete_namespace(
+impl Lifecycle {
+    /// Implements [`crate::Engine::delete_namespace`].
+    pub(crate) async fn delete_namespace(
         self: &Arc<Self>,
         name: &NamespaceName,
         options: WriteOptions,
@@ -31,7 +31,7 @@ impl Engine {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
         let deletion = self.commit_deletion(&namespace, &options, &context);
-        let (result, listed) = join(deletion, self.list_markers(name, &context)).await;
+        let (result, listed) = join(deletion, self.catalog.list_markers(name, &context)).await;
         let result = match result {
             Err(error) if is_damaged_head(&error) => {
                 Box::pin(self.delete_damaged_namespace(&namespace, error, &options, &context)).await
@@ -46,12 +46,12 @@ impl Engine {
     }
 
     pub(super) async fn commit_deletion(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<WriteOutcome> {
-        self.commit_write(namespace, options, context, |_| ready(Ok(Deletion))).await
+        self.committer.commit_write(namespace, options, context, |_| ready(Ok(Deletion))).await
     }
 
     /// Deletes the markers of an absent namespace: those in its garbage, and the listed
@@ -71,7 +71,7 @@ impl Engine {
             if head.log.snapshot_version == 0 {
                 return Ok(());
             }
-            self.store_head_record(name, head.log.sequence, context).await
+            self.catalog.store_head_record(name, head.log.sequence, context).await
         };
         let delete_markers = self.delete_listed_markers(name, head, incarnations.clone(), context);
         let (record_result, marker_result) = join(store_record, delete_markers).await;
@@ -87,13 +87,14 @@ impl Engine {
         incarnations: BTreeSet<u64>,
         context: &RequestContext,
     ) -> Result<()> {
-        let prefixes = self.get_marker_prefixes(name);
+        let prefixes = self.catalog.get_marker_prefixes(name);
         let first_context = match prefixes.foreign {
-            Some(_) => &self.limit_foreign_wait(context),
+            Some(_) => &self.catalog.limit_foreign_wait(context),
             None => context,
         };
         let past_incarnations = Vec::from_iter(incarnations.range(..head.log.incarnation).copied());
-        let result = self.delete_orphaned_markers(name, head, incarnations, first_context).await;
+        let result =
+            self.collector.delete_orphaned_markers(name, head, incarnations, first_context).await;
         let Err(error) = result else { return Ok(()) };
         tracing::warn!(namespace = %name, %error, "cannot delete the listing markers");
         let Some(&last_incarnation) = past_incarnations.last() else { return Ok(()) };
@@ -102,7 +103,11 @@ impl Engine {
         let store_pending_marker = async {
             let key = format!("{}{last_incarnation}", prefixes.home);
             if prefixes.foreign.is_none()
-                || self.storage.put(&key, self.create_pending_body(), context).await.is_err()
+                || self
+                    .storage
+                    .put(&key, self.catalog.create_pending_body(), context)
+                    .await
+                    .is_err()
             {
                 pending().await
             }
@@ -123,15 +128,15 @@ impl Engine {
         name: &NamespaceName,
         incarnations: Vec<u64>,
     ) -> oneshot::Receiver<()> {
-        let (engine, name, (reply, receiver)) = (self.clone(), name.clone(), oneshot::channel());
+        let (lifecycle, name, (reply, receiver)) = (self.clone(), name.clone(), oneshot::channel());
         self.runtime.spawn(async move {
             for _ in 0..UNLIST_RETRY_COUNT {
-                let context = engine.create_cleanup_context(&name);
-                if engine.delete_markers(&name, &incarnations, &context).await.is_ok() {
+                let context = lifecycle.create_cleanup_context(&name);
+                if lifecycle.catalog.delete_markers(&name, &incarnations, &context).await.is_ok() {
                     let _ = reply.send(());
                     return;
                 }
-                engine.runtime.sleep(engine.runtime.add_jitter(UNLIST_RETRY_DELAY)).await;
+                lifecycle.runtime.sleep(lifecycle.runtime.add_jitter(UNLIST_RETRY_DELAY)).await;
             }
         });
         receiver
@@ -150,7 +155,7 @@ impl Mutation for Deletion {
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         head.get_contents(&scope.namespace.name)?;
-        check_writable(&scope.namespace.name, head)?;
+        head.check_writable(&scope.namespace.name)?;
         scope.check_change()?;
         head.remove_segments(scope.now_ms, |_| true);
         head.contents = None;

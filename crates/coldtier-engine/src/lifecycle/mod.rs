@@ -10,19 +10,72 @@ mod deletion;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coldtier_storage::{RequestClass, RequestContext};
+use coldtier_runtime::Runtime;
+use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
 use futures::future::ready;
 
-use crate::commit::{CommitResult, CommitScope, HeadRewrite, Mutation, PreparedMutation};
-use crate::engine::create_context;
+use self::copy_queue::CopyQueue;
+use crate::build::SegmentWriter;
+use crate::catalog::Catalog;
+use crate::commit::{CommitScope, Committer, HeadRewrite, Mutation, PreparedMutation};
+use crate::context::create_context;
+use crate::environment::Environment;
+use crate::error::CommitResult;
+use crate::gc::Collector;
 use crate::head::{Contents, Head};
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
+use crate::namespace::registry::Registry;
+use crate::retention::Retention;
+use crate::snapshot::HeadCache;
+use crate::{EngineConfig, NamespaceName, Ownership, Result, WriteOptions, WriteOutcome};
 
-impl Engine {
-    /// Makes the namespace refuse or accept writes.
-    pub async fn set_read_only(
-        self: &Arc<Self>,
+/// Deletes, copies and branches namespaces.
+pub(crate) struct Lifecycle {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    storage: Storage,
+    block_cache: BlockCache,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    catalog: Arc<Catalog>,
+    head_cache: Arc<HeadCache>,
+    segment_writer: Arc<SegmentWriter>,
+    committer: Arc<Committer>,
+    retention: Arc<Retention>,
+    collector: Arc<Collector>,
+    copy_queue: CopyQueue,
+}
+
+impl Lifecycle {
+    pub(crate) fn new(
+        environment: &Environment,
+        catalog: &Arc<Catalog>,
+        head_cache: &Arc<HeadCache>,
+        segment_writer: &Arc<SegmentWriter>,
+        committer: &Arc<Committer>,
+        retention: &Arc<Retention>,
+        collector: &Arc<Collector>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            storage: environment.storage.clone(),
+            block_cache: environment.block_cache.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            catalog: catalog.clone(),
+            head_cache: head_cache.clone(),
+            segment_writer: segment_writer.clone(),
+            committer: committer.clone(),
+            retention: retention.clone(),
+            collector: collector.clone(),
+            copy_queue: CopyQueue::default(),
+        })
+    }
+
+    /// Implements [`crate::Engine::set_read_only`].
+    pub(crate) async fn set_read_only(
+        &self,
         name: &NamespaceName,
         read_only: bool,
         options: WriteOptions,
@@ -30,27 +83,20 @@ impl Engine {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
         let prepare = |_| ready(Ok(ReadOnlyChange { read_only }));
-        self.commit_write(&namespace, &options, &context, prepare).await
+        self.committer.commit_write(&namespace, &options, &context, prepare).await
     }
 
     /// Tries to commit a tombstone if `head` is absent.
     async fn store_first_tombstone(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
         head: &Head,
         context: &RequestContext,
     ) {
         if head.log.sequence == 0 {
-            let commit = self.commit(namespace, Arc::new(HeadRewrite), None);
+            let commit = self.committer.commit(namespace, Arc::new(HeadRewrite), None);
             let _ = self.runtime.run_until(context.deadline, commit).await;
         }
-    }
-}
-
-pub(crate) fn check_writable(name: &NamespaceName, head: &Head) -> Result<()> {
-    match &head.contents {
-        Some(contents) if contents.read_only => Err(EngineError::ReadOnly(name.clone())),
-        _ => Ok(()),
     }
 }
 

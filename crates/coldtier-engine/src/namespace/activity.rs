@@ -5,8 +5,6 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
-use crate::build::policy::WriteKind;
-
 /// A client that has sent this many writes without a pause is unlikely to pause before its last.
 const CONTINUOUS_WRITE_COUNT_MIN: u64 = 8;
 
@@ -15,6 +13,18 @@ const PAUSE_DIVISOR: u32 = 10;
 
 /// A premature merge holds up the rest of a load. The delay is at least a tenth of its duration.
 const MERGED_BYTES_PER_SECOND_OF_DELAY: f64 = 2e9;
+
+/// The kind of a write. That of a namespace's latest write selects its merge policy.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum WriteKind {
+    /// It fits the tail. Eager merges keep the objects few, for queries.
+    #[default]
+    Edit,
+    /// It adds an object. Merges wait for more inputs, which saves rewrites.
+    Bulk,
+    /// It has `disable_backpressure`.
+    Unthrottled,
+}
 
 /// The writes to a namespace since it was last idle for the settle delay.
 #[derive(Default)]

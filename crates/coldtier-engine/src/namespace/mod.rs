@@ -1,24 +1,23 @@
 //! The in-memory state of one namespace.
 
 pub(crate) mod activity;
+pub(crate) mod observer;
 pub(crate) mod registry;
 
+use std::any::Any;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use coldtier_runtime::{Instant, MovingRate};
-use coldtier_storage::keys;
+use coldtier_storage::{ETag, keys};
+use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::activity::WriteActivity;
-use crate::NamespaceName;
-use crate::catalog::markers::MarkerProgress;
-use crate::commit::CommitQueue;
 use crate::head::StoredHead;
-use crate::retention::branch_index::BranchIndexQueue;
-use crate::snapshot::freshness::SharedRead;
+use crate::{NamespaceName, Result};
 
 /// The memory of a namespace without its head.
 const OVERHEAD_BYTES: u64 = 2560;
@@ -54,13 +53,13 @@ pub(crate) struct Namespace {
     pub(crate) head_changed: Notify,
     /// Signalled when a write finds the object limit reached.
     pub(crate) write_blocked: Notify,
-    pub(crate) commit_queue: Mutex<CommitQueue>,
+    pub(crate) commit_queue: ComponentState,
     /// Held for the duration of a group commit, and while choosing compaction inputs.
     pub(crate) commit_lock: tokio::sync::Mutex<()>,
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
-    pub(crate) branch_index_queue: BranchIndexQueue,
+    pub(crate) branch_index_queue: ComponentState,
     pub(crate) marker_progress: Mutex<MarkerProgress>,
     /// Whether a name without a head may have had one. `None` until that is read.
     pub(crate) is_name_used: Mutex<Option<bool>>,
@@ -80,6 +79,34 @@ pub(crate) enum SwapState {
     Sent(Instant),
     /// Its head is cached, it was rejected, or its unknown outcome is recorded.
     Finished,
+}
+
+/// A read of the head that later requests may share. It is cancelled when its last waiter is.
+pub(crate) struct SharedRead {
+    /// The request is not sent before this time, which may be in the future.
+    pub(crate) sent_at: Instant,
+    pub(crate) future: WeakShared<BoxFuture<'static, Result<Arc<StoredHead>>>>,
+}
+
+/// What this node knows of the marker of a namespace.
+#[derive(Default)]
+pub(crate) struct MarkerProgress {
+    /// The key and ETag of the latest marker that this node has stored.
+    pub(crate) pending: Option<(String, ETag)>,
+    /// The incarnation whose marker this node has confirmed, or is confirming.
+    pub(crate) checked_incarnation: Option<u64>,
+}
+
+/// The state of a component whose type this module does not import. It is created on first use.
+#[derive(Default)]
+pub(crate) struct ComponentState(OnceLock<Box<dyn Any + Send + Sync>>);
+
+impl ComponentState {
+    /// Every call must have the same `T`.
+    pub(crate) fn get_or_default<T: Any + Default + Send + Sync>(&self) -> &T {
+        let state = self.0.get_or_init(|| Box::new(T::default()));
+        state.downcast_ref().expect("the state has one type")
+    }
 }
 
 /// The newest known head.
@@ -106,11 +133,11 @@ impl Namespace {
             shared_read: Mutex::default(),
             head_changed: Notify::new(),
             write_blocked: Notify::new(),
-            commit_queue: Mutex::default(),
+            commit_queue: ComponentState::default(),
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
             write_activity: Mutex::default(),
-            branch_index_queue: BranchIndexQueue::default(),
+            branch_index_queue: ComponentState::default(),
             marker_progress: Mutex::default(),
             is_name_used: Mutex::default(),
             maintenance_failure_count: AtomicU32::new(0),

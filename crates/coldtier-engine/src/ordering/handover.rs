@@ -5,13 +5,12 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 
 use super::{
-    NamespaceOrder, OrderKey, OrderRegistration, OrderState, REORDERING_TOLERANCE, WritePosition,
-    WriteStage,
+    NamespaceOrder, OrderKey, OrderRegistration, OrderState, REORDERING_TOLERANCE, WriteOrder,
+    WritePosition, WriteStage,
 };
-use crate::commit::CommitScope;
-use crate::commit::receipt::{find_latest_receipt_time_ms, get_latest_write_time_ms};
 use crate::head::Head;
-use crate::{Engine, EngineError, Result, WriteArrival};
+use crate::head::receipt_time::{find_latest_receipt_time_ms, get_latest_write_time_ms};
+use crate::{EngineError, Result, WriteArrival};
 
 /// The next owner ignores commits up to [`REORDERING_TOLERANCE`] after [`WriteArrival::routed_at`], so
 /// newer writes wait this long for a returned one. The rest covers clocks and a group's application.
@@ -21,10 +20,10 @@ const RETURNED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const SWAP_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the time of the last write of `head`, on the wall clock of the node that committed it.
-pub(super) fn get_write_time_ms(scope: &CommitScope<'_>, head: &Head) -> i64 {
+pub(super) fn get_write_time_ms(write_order: &WriteOrder, head: &Head) -> i64 {
     match &head.contents {
         Some(contents) => contents.updated_at_ms,
-        None => get_latest_write_time_ms(&head.log, scope.engine.runtime.get_unix_time_ms()),
+        None => get_latest_write_time_ms(&head.log, write_order.runtime.get_unix_time_ms()),
     }
 }
 
@@ -40,11 +39,11 @@ impl NamespaceOrder {
     /// Converts the `time_ms` of a write that this order has not tracked to this node's monotonic clock.
     pub(super) fn estimate_write_time(
         &self,
-        scope: &CommitScope<'_>,
+        write_order: &WriteOrder,
         time_ms: i64,
         correction_ms: Option<i64>,
     ) -> Instant {
-        let (Engine { runtime, ownership, .. }, slot) = (&**scope.engine, scope.namespace.slot);
+        let (WriteOrder { runtime, ownership, .. }, slot) = (write_order, self.name.compute_slot());
         let (now, now_ms) = (runtime.now(), runtime.get_unix_time_ms());
         let activated_at = ownership.get_activation_time(slot).unwrap_or(now);
         let local_time = now - Duration::from_millis(now_ms.saturating_sub(time_ms).max(0) as u64);
@@ -72,10 +71,13 @@ impl OrderState {
     }
 }
 
-impl Engine {
-    /// Waits for a swap in flight if the next owner could refuse the write with `registration` because of
-    /// it, since [`Self::check_handover`] covers only committed swaps.
-    pub async fn wait_for_pending_swap(&self, registration: &OrderRegistration, deadline: Instant) {
+impl WriteOrder {
+    /// Implements [`crate::Engine::wait_for_pending_swap`].
+    pub(crate) async fn wait_for_pending_swap(
+        &self,
+        registration: &OrderRegistration,
+        deadline: Instant,
+    ) {
         let WritePosition { order, key } = &registration.0;
         let deadline = {
             let state = order.state.lock();
@@ -91,9 +93,8 @@ impl Engine {
         drop(self.runtime.run_until(deadline, namespace.commit_lock.lock()).await);
     }
 
-    /// Fails if this node has applied a newer write that the one with `registration` could undo on
-    /// another owner. Otherwise returns the [`WriteArrival::routed_at`] for that owner.
-    pub fn check_handover(&self, registration: &OrderRegistration) -> Result<Instant> {
+    /// Implements [`crate::Engine::check_handover`].
+    pub(crate) fn check_handover(&self, registration: &OrderRegistration) -> Result<Instant> {
         let WritePosition { order, key } = &registration.0;
         let arrival = WriteArrival { arrived_at: key.0, routed_at: key.0 };
         let placeholder = self.register_write(&order.name, arrival);

@@ -4,6 +4,7 @@
 mod ambiguity;
 mod footprint;
 mod handover;
+mod options;
 mod wait;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,16 +14,17 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::model::Id;
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::footprint::Footprint;
-use crate::commit::{CommitError, CommitResult, CommitScope};
+pub use self::options::WriteOptions;
+use crate::environment::Environment;
+use crate::error::{CommitError, CommitResult};
 use crate::head::Head;
-use crate::{
-    Engine, EngineError, NamespaceName, OwnershipError, Result, WriteArrival, WriteOptions,
-};
+use crate::namespace::registry::Registry;
+use crate::{EngineError, NamespaceName, Ownership, OwnershipError, Result, WriteArrival};
 
 /// A write may follow a later one that could not know of it, if they arrived within this time and its
 /// client is still connected.
@@ -56,18 +58,6 @@ pub trait WriteOrigin: Send + Sync {
 
     /// Returns whether that node now waits for the response for another `extension`.
     async fn extend_deadline(&self, extension: Duration) -> bool;
-}
-
-/// The pending and recently applied writes of a node.
-#[derive(Default)]
-pub(crate) struct WriteOrder {
-    namespaces: Arc<OrderTable>,
-    next_number: AtomicU64,
-    retained: Mutex<RetainedWrites>,
-    refused: Mutex<RefusedFootprints>,
-    uncompared_budget: UncomparedBudget,
-    /// Limits the memory of [`Engine::compute_footprint_on_demand`] to that of one request.
-    pub(crate) early_parse_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Owns the footprints of the latest overtaken writes, oldest first.
@@ -521,16 +511,17 @@ impl WritePosition {
     }
 
     /// Fails unless the write may be the next one that a group applies to `base`.
-    pub(crate) fn check_order(&self, scope: &CommitScope<'_>, base: &Head) -> CommitResult<()> {
+    pub(crate) fn check_order(&self, write_order: &WriteOrder, base: &Head) -> CommitResult<()> {
         let state = &mut *self.order.state.lock();
-        let activated_at = scope.engine.ownership.get_activation_time(scope.namespace.slot);
+        let activated_at =
+            write_order.ownership.get_activation_time(self.order.name.compute_slot());
         if activated_at > state.activated_at {
             (state.activated_at, state.committed_at) = (activated_at, Instant::default());
         }
         let is_untracked = base.log.snapshot_version > state.snapshot_version;
         if is_untracked {
             state.committed_at = Instant::default();
-            state.untracked_time_ms = Some(handover::get_write_time_ms(scope, base));
+            state.untracked_time_ms = Some(handover::get_write_time_ms(write_order, base));
             state.untracked_correction_ms = handover::compute_correction_ms(base);
             state.snapshot_version = base.log.snapshot_version;
         }
@@ -539,32 +530,35 @@ impl WritePosition {
             && let Some(time_ms) = state.untracked_time_ms
         {
             let written_at =
-                self.order.estimate_write_time(scope, time_ms, state.untracked_correction_ms);
+                self.order.estimate_write_time(write_order, time_ms, state.untracked_correction_ms);
             state.untracked_write_at = state.untracked_write_at.max(written_at);
         }
-        self.check_footprint(scope, state)
+        self.check_footprint(write_order, state)
     }
 
     /// Repeats the checks of the order for a write that its group has bound to a newer schema.
-    pub(crate) fn check_new_footprint(&self, scope: &CommitScope<'_>) -> CommitResult<()> {
+    pub(crate) fn check_new_footprint(&self, write_order: &WriteOrder) -> CommitResult<()> {
         let state = &mut *self.order.state.lock();
-        self.check_footprint(scope, state)?;
+        self.check_footprint(write_order, state)?;
         match state.needs_confirmation(self.key, Instant::default()) {
             true => Err(CommitError::Blocked),
             false => Ok(()),
         }
     }
 
-    fn check_footprint(&self, scope: &CommitScope<'_>, state: &mut OrderState) -> CommitResult<()> {
-        let CommitScope { engine, namespace, .. } = *scope;
+    fn check_footprint(
+        &self,
+        write_order: &WriteOrder,
+        state: &mut OrderState,
+    ) -> CommitResult<()> {
         let write = state.pending.get(&self.key).ok_or(EngineError::DeadlineExceeded)?;
         if state.is_overtaken(self.key, write) {
-            let now = engine.runtime.now();
-            let retain = |footprint| engine.write_order.refused.lock().retain_footprint(footprint);
+            let now = write_order.runtime.now();
+            let retain = |footprint| write_order.refused.lock().retain_footprint(footprint);
             let footprint = write.footprint.as_ref().map(retain).unwrap_or_default();
             state.protected.retain(|other| other.expires_at > now);
             state.protected.push(ProtectedWrite { footprint, expires_at: now + PROTECTION_PERIOD });
-            return Err(EngineError::WriteOvertaken(namespace.name.clone()).into());
+            return Err(EngineError::WriteOvertaken(self.order.name.clone()).into());
         }
         // A write with an uncertain arrival may have been registered since this one was queued.
         if (write.requires_confirmation || state.has_ambiguous_applied_write(self.key, write))
@@ -577,7 +571,7 @@ impl WritePosition {
 }
 
 impl WriteOptions {
-    /// Adopts the deadline to which [`Engine::attempt_write`] has extended this write.
+    /// Adopts the deadline to which [`crate::Engine::attempt_write`] has extended this write.
     pub fn refresh_deadline(&mut self) {
         if let Some(WritePosition { order, key }) = &self.position
             && let Some(write) = order.state.lock().pending.get(key)
@@ -587,10 +581,42 @@ impl WriteOptions {
     }
 }
 
-impl Engine {
-    /// Gives a write to namespace `name` its position. Call it before any work that may take long.
-    pub fn register_write(&self, name: &NamespaceName, arrival: WriteArrival) -> OrderRegistration {
-        let WriteOrder { namespaces, next_number, .. } = &self.write_order;
+/// The pending and recently applied writes of a node.
+pub(crate) struct WriteOrder {
+    runtime: Runtime,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    namespaces: Arc<OrderTable>,
+    next_number: AtomicU64,
+    retained: Mutex<RetainedWrites>,
+    refused: Mutex<RefusedFootprints>,
+    uncompared_budget: UncomparedBudget,
+    /// Limits the memory of footprints that are computed on demand to that of one request.
+    pub(crate) early_parse_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl WriteOrder {
+    pub(crate) fn new(environment: &Environment) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: environment.runtime.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            namespaces: Arc::default(),
+            next_number: AtomicU64::default(),
+            retained: Mutex::default(),
+            refused: Mutex::default(),
+            uncompared_budget: UncomparedBudget::default(),
+            early_parse_lock: Arc::default(),
+        })
+    }
+
+    /// Implements [`crate::Engine::register_write`].
+    pub(crate) fn register_write(
+        &self,
+        name: &NamespaceName,
+        arrival: WriteArrival,
+    ) -> OrderRegistration {
+        let WriteOrder { namespaces, next_number, .. } = self;
         let order = {
             let mut table = namespaces.lock();
             table.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -622,9 +648,8 @@ impl Engine {
         OrderRegistration(WritePosition { order, key })
     }
 
-    /// Makes later writes to namespace `name` wait, as for any unparsed write, for the unread ones
-    /// that follow the registered write with `arrival` on its connection.
-    pub fn register_unread_writes(
+    /// Implements [`crate::Engine::register_unread_writes`].
+    pub(crate) fn register_unread_writes(
         &self,
         name: &NamespaceName,
         arrival: WriteArrival,
@@ -641,7 +666,7 @@ impl Engine {
     /// Remembers that this node has replaced `base` with `head`, so that the version of a merge does
     /// not count as an untracked write.
     pub(crate) fn record_committed_version(&self, name: &NamespaceName, base: &Head, head: &Head) {
-        let order = self.write_order.namespaces.lock().get(name).and_then(Weak::upgrade);
+        let order = self.namespaces.lock().get(name).and_then(Weak::upgrade);
         let Some(mut state) = order.as_ref().map(|order| order.state.lock()) else { return };
         // A merge can also follow a write that no check of the order has seen.
         if state.snapshot_version >= base.log.snapshot_version {
@@ -674,7 +699,7 @@ impl Engine {
             state.snapshot_version = snapshot_version;
             byte_count
         };
-        let (now, mut retained) = (self.runtime.now(), self.write_order.retained.lock());
+        let (now, mut retained) = (self.runtime.now(), self.retained.lock());
         retained.writes.push_back((position.clone(), byte_count));
         retained.byte_count += byte_count;
         while let Some((oldest, _)) = retained.writes.front()
@@ -682,7 +707,7 @@ impl Engine {
             && let Some((WritePosition { order, key }, byte_count)) = retained.writes.pop_front()
         {
             retained.byte_count -= byte_count;
-            order.state.lock().forget_applied_write(key, &self.write_order.uncompared_budget);
+            order.state.lock().forget_applied_write(key, &self.uncompared_budget);
         }
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 
 use super::{
-    OrderKey, OrderState, REORDERING_TOLERANCE, UNCERTAINTY_MIN, WaitPolicy, WritePosition,
-    WriteStage,
+    OrderKey, OrderState, REORDERING_TOLERANCE, UNCERTAINTY_MIN, WaitPolicy, WriteOrder,
+    WritePosition, WriteStage,
 };
-use crate::write::SMALL_BODY_BYTES;
-use crate::{Engine, EngineError, OwnershipError, Result, WriteOptions};
+use crate::config::SMALL_BODY_BYTES;
+use crate::{EngineError, OwnershipError, Result, WriteOptions};
 
 /// The longest wait for an earlier write if it is unknown whether the two overlap.
 const UNBOUND_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -86,7 +86,7 @@ impl WritePosition {
     }
 }
 
-impl Engine {
+impl WriteOrder {
     /// Later writes wait for this one now. So if its client is still connected, it is concurrent with
     /// every write that precedes it.
     pub(crate) async fn confirm_reordered_write(&self, options: &WriteOptions) -> Result<()> {

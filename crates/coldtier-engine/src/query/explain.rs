@@ -7,15 +7,15 @@ use coldtier_index::plan::{EmptyCache, Plan, Round};
 use coldtier_index::query;
 use coldtier_runtime::BlockingClass;
 
+use super::QueryService;
 use crate::head::StoredHead;
 use crate::snapshot::executor::count_distinct_bytes;
-use crate::{Engine, NamespaceName, Result};
+use crate::{NamespaceName, Result};
 
-impl Engine {
-    /// Runs the query and describes each round of its plan, before ranges are merged into requests.
-    /// Also returns the snapshot version.
-    pub async fn explain_query(
-        self: &Arc<Self>,
+impl QueryService {
+    /// Implements [`crate::Engine::explain_query`].
+    pub(crate) async fn explain_query(
+        &self,
         name: &NamespaceName,
         request: QueryRequest,
     ) -> Result<(String, u64)> {
@@ -26,24 +26,27 @@ impl Engine {
     /// Runs `read` on the current head, and again on a newer one if it meets a collected object.
     /// Also returns the snapshot version of the head that it succeeded on.
     pub(super) async fn run_on_current_head<T, F: Future<Output = Result<T>>>(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
         read: impl Fn(Arc<StoredHead>) -> F,
     ) -> Result<(T, u64)> {
         let namespace = self.registry.open_namespace(name);
-        let context = self.create_query_context(name);
+        let context = self.head_cache.create_query_context(name);
         loop {
-            let stored = self.get_current_head(name).await?;
+            let stored = self.head_cache.get_current_head(name).await?;
             match read(stored.clone()).await {
                 Err(error)
-                    if self.reload_if_collected(&namespace, &stored, &error, &context).await? => {}
+                    if self
+                        .head_cache
+                        .reload_if_collected(&namespace, &stored, &error, &context)
+                        .await? => {}
                 result => return Ok((result?, stored.head.log.snapshot_version)),
             }
         }
     }
 
     async fn explain_on_head(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
         stored: Arc<StoredHead>,
         request: QueryRequest,
@@ -63,9 +66,10 @@ impl Engine {
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             query::execute_query(&snapshot, &reader, &request).await
         });
-        let context = self.create_query_context(name);
+        let context = self.head_cache.create_query_context(name);
         let mut round_number = 1;
-        self.create_executor(name, &contents.segments, &context, Some(BlockingClass::Foreground))
+        self.segment_reader
+            .create_executor(name, &contents.segments, &context, Some(BlockingClass::Foreground))
             .drive_plan(plan, |round| {
                 round_number += 1;
                 lines.extend(describe_round(round_number, round));

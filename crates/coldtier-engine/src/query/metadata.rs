@@ -1,21 +1,21 @@
 //! Describes a namespace from its head alone.
 
-use std::sync::Arc;
-
+use super::QueryService;
 use crate::build::policy;
 use crate::compaction::trim::estimate_trimmable_bytes;
 use crate::head::{HeadSegment, StoredHead};
-use crate::{Consistency, Engine, NamespaceMetadata, NamespaceName, Result, SegmentMetadata};
+use crate::namespace::observer::MaintenanceEvent;
+use crate::{NamespaceMetadata, NamespaceName, Result, SegmentMetadata};
 
-impl Engine {
-    /// Describes the current state of namespace `name`.
-    pub async fn get_metadata(self: &Arc<Self>, name: &NamespaceName) -> Result<NamespaceMetadata> {
-        let stored = self.get_current_head(name).await?;
+impl QueryService {
+    /// Implements [`crate::Engine::get_metadata`].
+    pub(crate) async fn get_metadata(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        let stored = self.head_cache.get_current_head(name).await?;
         self.describe_head(name, &stored)
     }
 
     pub(crate) fn describe_head(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
         stored: &StoredHead,
     ) -> Result<NamespaceMetadata> {
@@ -23,7 +23,7 @@ impl Engine {
         let unsettled = policy::select_idle_inputs(contents, &self.config);
         if !unsettled.is_empty() {
             // The client may be waiting for a compaction that died with an earlier owner.
-            self.resume_maintenance(name);
+            self.maintenance.send_event(MaintenanceEvent::WorkPending(name));
         }
         Ok(NamespaceMetadata {
             schema: contents.schema.clone(),
@@ -43,16 +43,12 @@ impl Engine {
         })
     }
 
-    /// Returns the current head of namespace `name`, on behalf of a reader.
-    pub(crate) async fn get_current_head(
-        self: &Arc<Self>,
-        name: &NamespaceName,
-    ) -> Result<Arc<StoredHead>> {
-        let namespace = self.registry.open_namespace(name);
-        let context = self.create_query_context(name);
-        let stored = self.load_head(&namespace, Consistency::default(), &context).await?.stored;
-        self.wait_until_visible(&namespace, &stored).await;
-        Ok(stored)
+    /// Implements [`crate::Engine::pin_snapshot`].
+    pub(crate) async fn pin_snapshot(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        self.retention.check_pin_ownership(name)?;
+        let stored = self.head_cache.get_current_head(name).await?;
+        self.retention.renew_pin(name, stored.head.log.snapshot_version, stored.clone())?;
+        self.describe_head(name, &stored)
     }
 }
 

@@ -9,17 +9,58 @@ use std::sync::Arc;
 
 use coldtier_index::model::{IndexError, QueryRequest};
 use coldtier_index::query;
-use coldtier_runtime::{BlockingClass, Ticket};
+use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 
-use crate::query::cost::is_expensive;
+use self::cost::is_expensive;
+use crate::compaction::Compactor;
+use crate::environment::Environment;
+use crate::namespace::observer::{MaintenanceEvent, MaintenanceNotifier};
+use crate::namespace::registry::Registry;
+use crate::retention::Retention;
+use crate::snapshot::HeadCache;
+use crate::snapshot::executor::SegmentReader;
 use crate::{
-    Consistency, Engine, EngineError, NamespaceName, QueryOutcome, ReadStatistics, Result,
+    Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome, ReadStatistics,
+    Result,
 };
 
-impl Engine {
-    /// Answers a query. It is correct on any node, and free of storage requests only on the owner.
-    pub async fn execute_query(
-        self: &Arc<Self>,
+/// Answers queries and describes namespaces.
+pub(crate) struct QueryService {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    maintenance: MaintenanceNotifier,
+    head_cache: Arc<HeadCache>,
+    segment_reader: Arc<SegmentReader>,
+    retention: Arc<Retention>,
+    compactor: Arc<Compactor>,
+}
+
+impl QueryService {
+    pub(crate) fn new(
+        environment: &Environment,
+        head_cache: &Arc<HeadCache>,
+        segment_reader: &Arc<SegmentReader>,
+        retention: &Arc<Retention>,
+        compactor: &Arc<Compactor>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            maintenance: environment.maintenance.clone(),
+            head_cache: head_cache.clone(),
+            segment_reader: segment_reader.clone(),
+            retention: retention.clone(),
+            compactor: compactor.clone(),
+        })
+    }
+
+    /// Implements [`crate::Engine::execute_query`].
+    pub(crate) async fn execute_query(
+        &self,
         name: &NamespaceName,
         request: QueryRequest,
         mut consistency: Consistency,
@@ -31,7 +72,7 @@ impl Engine {
             )));
         }
         let namespace = self.registry.open_namespace(name);
-        let context = self.create_query_context(name);
+        let context = self.head_cache.create_query_context(name);
         namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
         if namespace.get_cached_head().confirmed_at.is_none()
             && let Some(ticket) = Ticket::get_current()
@@ -49,15 +90,15 @@ impl Engine {
         let request = Arc::new(request);
         let mut storage_round_trips = 0;
         loop {
-            let mut loaded = self.load_head(&namespace, consistency, &context).await?;
+            let mut loaded = self.head_cache.load_head(&namespace, consistency, &context).await?;
             if let Some(version) = consistency.pinned_version
                 && loaded.stored.head.contents.is_some()
             {
-                loaded.stored = self.renew_pin(name, version, loaded.stored)?;
+                loaded.stored = self.retention.renew_pin(name, version, loaded.stored)?;
             }
             let wait_until_visible = || async {
                 if consistency.max_staleness.is_none() {
-                    self.wait_until_visible(&namespace, &loaded.stored).await;
+                    self.head_cache.wait_until_visible(&namespace, &loaded.stored).await;
                 }
             };
             if loaded.stored.head.contents.is_none() {
@@ -66,8 +107,9 @@ impl Engine {
             let contents = loaded.stored.head.get_contents(name)?;
             let row_count = contents.count_rows();
             let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
-            let mut executor = self.create_head_executor(name, &loaded.stored, &context, pool);
-            self.record_segment_use(&namespace, &contents.segments, &executor);
+            let mut executor =
+                self.segment_reader.create_head_executor(name, &loaded.stored, &context, pool);
+            self.segment_reader.record_segment_use(&namespace, &contents.segments, &executor);
             let create_future = |reader| {
                 let (snapshot, request) = (contents.create_snapshot(), request.clone());
                 async move { query::execute_query(&snapshot, &reader, &request).await }
@@ -78,7 +120,7 @@ impl Engine {
 
             let error = match result {
                 Ok(response) => {
-                    self.upgrade_after_query(&namespace, &contents.segments);
+                    self.compactor.upgrade_after_query(&namespace, &contents.segments);
                     return Ok(QueryOutcome {
                         response,
                         snapshot_version: loaded.stored.head.log.snapshot_version,
@@ -91,7 +133,7 @@ impl Engine {
                 Err(error) => error,
             };
             if let EngineError::Index(IndexError::IndexNotReady { attribute }) = &error {
-                self.resume_maintenance(name);
+                self.maintenance.send_event(MaintenanceEvent::WorkPending(name));
                 let current = namespace.get_cached_head().stored;
                 if let Some(version) = consistency.pinned_version
                     && current.head.log.sequence > loaded.stored.head.log.sequence
@@ -99,15 +141,19 @@ impl Engine {
                     if current.head.log.snapshot_version != version {
                         return Err(EngineError::SnapshotLacksIndex(version, attribute.clone()));
                     }
-                    self.renew_pin(name, version, current)?;
+                    self.retention.renew_pin(name, version, current)?;
                     continue;
                 }
             }
-            if !self.reload_if_collected(&namespace, &loaded.stored, &error, &context).await? {
+            if !self
+                .head_cache
+                .reload_if_collected(&namespace, &loaded.stored, &error, &context)
+                .await?
+            {
                 return Err(error);
             }
             if let Some(version) = consistency.pinned_version {
-                self.snapshot_pins.remove_pin(name, version);
+                self.retention.snapshot_pins.remove_pin(name, version);
                 if namespace.get_cached_head().stored.head.log.snapshot_version != version {
                     return Err(EngineError::SnapshotExpired(version));
                 }
@@ -116,11 +162,11 @@ impl Engine {
         }
     }
 
-    /// Reads the head, and starts to fence it and to prefetch the segments. Returns its snapshot version.
-    pub async fn warm_cache(self: &Arc<Self>, name: &NamespaceName) -> Result<u64> {
-        let stored = self.get_current_head(name).await?;
-        self.prefetch_segments(name, &stored.head.get_contents(name)?.segments);
-        self.start_fence(&self.registry.open_namespace(name));
+    /// Implements [`crate::Engine::warm_cache`].
+    pub(crate) async fn warm_cache(&self, name: &NamespaceName) -> Result<u64> {
+        let stored = self.head_cache.get_current_head(name).await?;
+        self.segment_reader.prefetch_segments(name, &stored.head.get_contents(name)?.segments);
+        self.head_cache.start_fence(&self.registry.open_namespace(name));
         Ok(stored.head.log.snapshot_version)
     }
 }

@@ -15,9 +15,10 @@ use coldtier_index::vector::find_rows_with_vectors;
 use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
 
+use super::QueryService;
 use crate::head::StoredHead;
 use crate::snapshot::rows::{split_rows, visit_documents};
-use crate::{Engine, NamespaceName, RecallRequest, RecallSample, Result};
+use crate::{NamespaceName, RecallRequest, RecallSample, Result};
 
 /// The memory of the concurrent comparisons of one request.
 const COMPARISON_BYTES_MAX: usize = 128 << 20;
@@ -28,11 +29,10 @@ const BYTES_PER_ROW: usize = 4;
 const BYTES_PER_NEIGHBOR: usize = 2 << 10;
 const BYTES_PER_OPERATOR: usize = 2 << 10;
 
-impl Engine {
-    /// Runs the request's query, or samples of the stored vectors, in both ways. It fails if
-    /// that compares no row. Also returns the snapshot version.
-    pub async fn measure_recall(
-        self: &Arc<Self>,
+impl QueryService {
+    /// Implements [`crate::Engine::measure_recall`].
+    pub(crate) async fn measure_recall(
+        &self,
         name: &NamespaceName,
         request: RecallRequest,
     ) -> Result<(Vec<RecallSample>, u64)> {
@@ -40,14 +40,14 @@ impl Engine {
     }
 
     async fn compare_on_head(
-        self: &Arc<Self>,
+        &self,
         name: &NamespaceName,
         stored: Arc<StoredHead>,
         request: &RecallRequest,
     ) -> Result<Vec<RecallSample>> {
         let contents = stored.head.get_contents(name)?;
-        let context = self.create_query_context(name);
-        let mut executor = self.create_executor(
+        let context = self.head_cache.create_query_context(name);
+        let mut executor = self.segment_reader.create_executor(
             name,
             &contents.segments,
             &context,

@@ -12,14 +12,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
-use coldtier_runtime::Instant;
-use coldtier_storage::ETag;
+use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::{BlockCache, ETag};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::environment::Environment;
 use crate::head::{Head, HeadSegment, StoredHead};
+use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::snapshot::HeadCache;
+use crate::snapshot::executor::SegmentReader;
+use crate::{EngineConfig, EngineError, NamespaceName, Ownership, Result};
 
 /// The most bytes of objects in one update. They are those that were not staged, as when a commit
 /// itself flushes the tail, and would stall the receiver's queries for a storage round trip.
@@ -92,43 +96,66 @@ impl NewerHead {
 
 /// One request for a [`HeadUpdate`]. Create it before the request is sent.
 pub struct HeadRequest<'a> {
-    engine: &'a Engine,
+    replicator: &'a Replicator,
     /// Pinned, so that the reply cannot take the place of an evicted newer head.
     namespace: Arc<Namespace>,
     known: Arc<StoredHead>,
     created_at: Instant,
 }
 
-impl Engine {
-    /// Starts a request for the head of namespace `name`.
-    pub fn create_head_request(&self, name: &NamespaceName) -> HeadRequest<'_> {
+/// Passes heads between nodes, and loads other nodes' namespaces into the cache.
+pub(crate) struct Replicator {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    block_cache: BlockCache,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    head_cache: Arc<HeadCache>,
+    segment_reader: Arc<SegmentReader>,
+}
+
+impl Replicator {
+    pub(crate) fn new(
+        environment: &Environment,
+        head_cache: &Arc<HeadCache>,
+        segment_reader: &Arc<SegmentReader>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            block_cache: environment.block_cache.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            head_cache: head_cache.clone(),
+            segment_reader: segment_reader.clone(),
+        })
+    }
+
+    /// Implements [`crate::Engine::create_head_request`].
+    pub(crate) fn create_head_request(&self, name: &NamespaceName) -> HeadRequest<'_> {
         let namespace = self.registry.open_namespace(name);
         let cached = namespace.get_cached_head();
         let known = cached.confirmed_at.map(|_| cached.stored).unwrap_or_default();
-        HeadRequest { engine: self, namespace, known, created_at: self.runtime.now() }
+        HeadRequest { replicator: self, namespace, known, created_at: self.runtime.now() }
     }
 
-    /// Returns the update from `known` to a head that includes every write acknowledged before this
-    /// call. It is correct on any node, and free of storage requests only on the owner.
-    pub async fn export_current_head(
-        self: &Arc<Self>,
+    /// Implements [`crate::Engine::export_current_head`].
+    pub(crate) async fn export_current_head(
+        &self,
         name: &NamespaceName,
         known: &HeadVersion,
     ) -> Result<HeadUpdate> {
         self.registry.open_namespace(name).query_rate.lock().add_amount(1.0, self.runtime.now());
-        Ok(self.create_update(name, &*self.get_current_head(name).await?, known))
+        Ok(self.create_update(name, &*self.head_cache.get_current_head(name).await?, known))
     }
 
-    /// Returns a `confirmed_sequence` for the [`Consistency`](crate::Consistency) of reads that
-    /// arrived before this call. Without a lease, it reads storage.
-    pub async fn confirm_head(self: &Arc<Self>, name: &NamespaceName) -> Result<u64> {
-        Ok(self.get_current_head(name).await?.head.log.sequence)
+    /// Implements [`crate::Engine::confirm_head`].
+    pub(crate) async fn confirm_head(&self, name: &NamespaceName) -> Result<u64> {
+        Ok(self.head_cache.get_current_head(name).await?.head.log.sequence)
     }
 
-    /// Returns the update from `known` to a head that includes every write acknowledged so far under
-    /// the tenure that this node activated at `activated_at`, or under an earlier one. Returns `None`
-    /// if a strong read may have shown a later swap of these tenures.
-    pub fn export_tenure_head(
+    /// Implements [`crate::Engine::export_tenure_head`].
+    pub(crate) fn export_tenure_head(
         &self,
         name: &NamespaceName,
         known: &HeadVersion,
@@ -137,11 +164,11 @@ impl Engine {
         let namespace = self.registry.open_namespace(name);
         // The record of an unknown outcome may have been evicted since the tenure ended.
         let has_swapped = *namespace.swap_state.lock() != SwapState::NotSent;
-        let is_in_doubt = !has_swapped || self.has_overdue_swap(&namespace);
+        let is_in_doubt = !has_swapped || self.head_cache.has_overdue_swap(&namespace);
         let cached = namespace.get_cached_head();
         (cached.confirmed_at? > activated_at
             && !is_in_doubt
-            && self.is_fenced(&cached.stored, activated_at))
+            && self.head_cache.is_fenced(&cached.stored, activated_at))
         .then(|| self.create_update(name, &cached.stored, known))
     }
 
@@ -180,7 +207,7 @@ impl Engine {
     ) -> Vec<(SegmentName, Bytes)> {
         let mut remaining_bytes = UPDATE_OBJECT_BYTES_MAX;
         let read_object = |segment: &HeadSegment| {
-            let (segment_name, object) = self.open_object(name, segment)?;
+            let (segment_name, object) = self.segment_reader.open_object(name, segment)?;
             let length = segment.live.segment.get_data_length();
             if known.object_names.contains(&segment_name) || length > remaining_bytes {
                 return None;
@@ -203,18 +230,18 @@ impl HeadRequest<'_> {
         }
     }
 
-    /// Returns whether [`Engine::export_tenure_head`] on the previous owner is necessary and
+    /// Returns whether [`crate::Engine::export_tenure_head`] on the previous owner is necessary and
     /// sufficient for a strong read under the tenure that this node activates at `activates_at`.
     ///
     /// The previous owner does not know this node's writes. There are none until its first swap,
     /// which fences the head.
     pub fn can_inherit(&self, activates_at: Instant) -> bool {
-        let has_overdue_swap = self.engine.has_overdue_swap(&self.namespace);
+        let has_overdue_swap = self.replicator.head_cache.has_overdue_swap(&self.namespace);
         let cached = self.namespace.get_cached_head();
         cached.confirmed_at.is_some()
             && !has_overdue_swap
-            && !self.engine.is_fenced(&cached.stored, activates_at)
-            && !self.engine.config.validate_reads
+            && !self.replicator.head_cache.is_fenced(&cached.stored, activates_at)
+            && !self.replicator.config.validate_reads
     }
 
     /// Caches the head and the objects of `update`. Returns a `confirmed_sequence` for
@@ -237,7 +264,9 @@ impl HeadRequest<'_> {
         let (name, segments) = (&self.namespace.name, head.get_segments());
         for (segment_name, contents) in newer.objects {
             let segment = segments.iter().find(|segment| segment.get_name() == Some(segment_name));
-            if let Some((_, object)) = segment.and_then(|s| self.engine.open_object(name, s)) {
+            if let Some((_, object)) =
+                segment.and_then(|s| self.replicator.segment_reader.open_object(name, s))
+            {
                 object.insert_contents(contents);
             }
         }

@@ -5,10 +5,11 @@ use std::time::Duration;
 use coldtier_storage::{CachedObject, RequestClass};
 use serde::{Deserialize, Serialize};
 
+use super::Replicator;
 use crate::build::policy;
-use crate::engine::create_context;
+use crate::context::create_context;
 use crate::head::HeadSegment;
-use crate::{Engine, NamespaceName, Result};
+use crate::{NamespaceName, Result};
 
 const PREFETCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -25,9 +26,9 @@ pub struct ActiveNamespace {
     pub query_rate: f64,
 }
 
-impl Engine {
-    /// Returns the cached namespaces that were queried recently, or await a merge.
-    pub fn list_active_namespaces(&self) -> Vec<ActiveNamespace> {
+impl Replicator {
+    /// Implements [`crate::Engine::list_active_namespaces`].
+    pub(crate) fn list_active_namespaces(&self) -> Vec<ActiveNamespace> {
         let now = self.runtime.now();
         (self.registry.list_namespaces().iter())
             .filter_map(|namespace| {
@@ -40,28 +41,28 @@ impl Engine {
             .collect()
     }
 
-    /// Adopts the query rate that another node has measured, for this node's own handover.
-    pub fn adopt_query_rate(&self, active: &ActiveNamespace) {
+    /// Implements [`crate::Engine::adopt_query_rate`].
+    pub(crate) fn adopt_query_rate(&self, active: &ActiveNamespace) {
         let namespace = self.registry.open_namespace(&active.name);
         namespace.query_rate.lock().raise_rate(active.query_rate, self.runtime.now());
     }
 
-    /// Loads the head and the segments of namespace `name` at prefetch priority, and waits for them.
-    pub async fn preload_namespace(&self, name: &NamespaceName) -> Result<()> {
+    /// Implements [`crate::Engine::preload_namespace`].
+    pub(crate) async fn preload_namespace(&self, name: &NamespaceName) -> Result<()> {
         let deadline = self.runtime.now() + self.config.query_timeout;
         let context = create_context(name, RequestClass::Bulk, deadline);
-        let stored = self.read_head(&self.registry.open_namespace(name), &context).await?;
+        let stored =
+            self.head_cache.read_head(&self.registry.open_namespace(name), &context).await?;
         self.preload_segments(name, stored.head.get_segments()).await;
         Ok(())
     }
 
-    /// Copies the segments of `names`, in order, from the disk cache to the free part of the memory
-    /// cache. After a restart only the disk has them, which is too slow for a hot namespace.
-    pub async fn promote_namespaces(&self, names: &[NamespaceName]) {
+    /// Implements [`crate::Engine::promote_namespaces`].
+    pub(crate) async fn promote_namespaces(&self, names: &[NamespaceName]) {
         for name in names {
             let stored = self.registry.open_namespace(name).get_cached_head().stored;
             for segment in stored.head.get_segments() {
-                if let Some((_, object)) = self.open_object(name, segment) {
+                if let Some((_, object)) = self.segment_reader.open_object(name, segment) {
                     object.promote_ranges(&segment.live.segment.get_prefetch_ranges()).await;
                 }
             }
@@ -71,9 +72,9 @@ impl Engine {
     async fn preload_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
         let objects: Vec<_> = segments
             .iter()
-            .filter_map(|segment| Some(self.open_object(name, segment)?.1))
+            .filter_map(|segment| Some(self.segment_reader.open_object(name, segment)?.1))
             .collect();
-        self.prefetch_segments(name, segments);
+        self.segment_reader.prefetch_segments(name, segments);
         while objects.iter().any(CachedObject::is_prefetching) {
             self.runtime.sleep(PREFETCH_POLL_INTERVAL).await;
         }

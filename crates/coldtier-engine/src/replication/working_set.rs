@@ -4,19 +4,17 @@
 //! so their queries never wait for storage. See `journal/replicas.md`.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::Instant;
 use coldtier_storage::CachedObject;
-use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 
-use crate::head::{HeadSegment, ObjectName};
+use super::Replicator;
+use crate::head::ObjectName;
 use crate::namespace::Namespace;
-use crate::{Engine, NamespaceName};
+use crate::{NamespaceName, SegmentObject};
 
 /// An object stays cached for this long after it was last staged or part of the head. That covers
 /// the commit that follows the staging, and the queries on the previous head.
@@ -30,41 +28,9 @@ const MEMORY_RETENTION_DURATION: Duration = Duration::from_secs(1);
 /// takes the replica's cores and link from its queries.
 const STAGING_STEP_BYTES: u64 = 8 << 20;
 
-/// What a node needs to load the object of a segment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SegmentObject {
-    /// The name of the object.
-    pub name: SegmentName,
-    /// The length of the object, without checksums.
-    pub length: u64,
-    prefetch_ranges: Vec<Range<u64>>,
-    /// The namespace that stores a shared object. A staged object is never shared.
-    #[serde(skip)]
-    origin: Option<NamespaceName>,
-}
-
-impl SegmentObject {
-    fn from_segment(segment: &HeadSegment) -> Option<Self> {
-        let origin = segment.origin.clone();
-        let (name, segment) = (segment.get_name()?, &segment.live.segment);
-        let (length, prefetch_ranges) = (segment.get_data_length(), segment.get_prefetch_ranges());
-        Some(Self { name, length, prefetch_ranges, origin })
-    }
-
-    /// Returns the first `byte_count` bytes in the order of loading.
-    fn list_first_ranges(&self, mut byte_count: u64) -> Vec<Range<u64>> {
-        let truncate_range = |range: &Range<u64>| {
-            let length = byte_count.min(range.end - range.start);
-            byte_count -= length;
-            range.start..range.start + length
-        };
-        self.prefetch_ranges.iter().map(truncate_range).collect()
-    }
-}
-
 /// The objects of one namespace that this node has loaded or is loading.
 pub struct WorkingSet<'a> {
-    engine: &'a Engine,
+    replicator: &'a Replicator,
     namespace: Arc<Namespace>,
     invalidation_count: u64,
     entries: BTreeMap<SegmentName, Entry>,
@@ -99,25 +65,19 @@ impl Entry {
     }
 }
 
-impl Engine {
-    /// Creates an empty working set of namespace `name`.
-    pub fn create_working_set(&self, name: &NamespaceName) -> WorkingSet<'_> {
+impl Replicator {
+    /// Implements [`crate::Engine::create_working_set`].
+    pub(crate) fn create_working_set(&self, name: &NamespaceName) -> WorkingSet<'_> {
         let namespace = self.registry.open_namespace(name);
         let invalidation_count = namespace.count_invalidations();
         WorkingSet {
-            engine: self,
+            replicator: self,
             namespace,
             invalidation_count,
             entries: BTreeMap::new(),
             first_missing_names: None,
             step_bytes: u64::MAX,
         }
-    }
-
-    /// Lets the replicas of namespace `name` load the uploaded `segments`, before their commit.
-    pub(crate) async fn stage_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
-        let objects = segments.iter().filter_map(SegmentObject::from_segment);
-        join_all(objects.map(|object| self.ownership.stage_object(name, object))).await;
     }
 }
 
@@ -137,7 +97,7 @@ impl WorkingSet<'_> {
     /// the bytes that are still missing. The objects `received_names` are in memory already.
     pub fn load_head_objects(&mut self, received_names: &[SegmentName]) -> u64 {
         let stored = self.namespace.get_cached_head().stored;
-        let (mut missing_bytes, now) = (0, self.engine.runtime.now());
+        let (mut missing_bytes, now) = (0, self.replicator.runtime.now());
         let mut missing_names = Vec::new();
         for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
             let step_bytes = self.step_bytes.min(object.length);
@@ -156,13 +116,13 @@ impl WorkingSet<'_> {
             let is_retained = now < entry.expires_at;
             let get_key = || ObjectName::Segment(name).get_key(&self.namespace.name);
             if !is_retained {
-                self.engine.block_cache.remove(&get_key());
+                self.replicator.block_cache.remove(&get_key());
             } else if entry
                 .named_at
                 .take_if(|time| now > *time + MEMORY_RETENTION_DURATION)
                 .is_some()
             {
-                self.engine.block_cache.evict_from_memory(&get_key());
+                self.replicator.block_cache.evict_from_memory(&get_key());
             }
             is_retained
         });
@@ -187,11 +147,11 @@ impl WorkingSet<'_> {
     }
 
     fn open_entry(&mut self, object: &SegmentObject) -> &mut Entry {
-        let expires_at = self.engine.runtime.now() + RETENTION_DURATION;
+        let expires_at = self.replicator.runtime.now() + RETENTION_DURATION;
         let entry = self.entries.entry(object.name).or_insert_with(|| {
             let origin = object.origin.as_ref().unwrap_or(&self.namespace.name);
             let key = ObjectName::Segment(object.name).get_key(origin);
-            let cached = self.engine.block_cache.open(&key, object.length);
+            let cached = self.replicator.block_cache.open(&key, object.length);
             Entry { cached, loaded_bytes: 0, is_staged: false, named_at: None, expires_at }
         });
         entry.expires_at = expires_at;

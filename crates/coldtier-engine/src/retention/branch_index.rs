@@ -27,11 +27,14 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::branch_references::{BranchReference, REFERENCE_PREFIX, create_listing_error};
-use super::index_loss::IndexRecord;
-use crate::gc::garbage::CollectionLimits;
+use super::Retention;
+use super::branch_references::{BranchReference, REFERENCE_PREFIX};
+use super::shared_segments::CollectionLimits;
+use crate::catalog::objects::create_listing_error;
+use crate::context::create_sweep_context;
+use crate::head::IndexRecord;
 use crate::namespace::Namespace;
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::{EngineError, NamespaceName, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The first line of a root with shards.
@@ -116,7 +119,7 @@ pub(crate) fn collect_object_ids(objects: &[BranchIndex]) -> BTreeSet<u64> {
     objects.iter().filter_map(|index| index.id).collect()
 }
 
-impl Engine {
+impl Retention {
     /// Reads one object of the index of `source`. One that is stored corrupt counts as empty, and is
     /// rebuilt.
     async fn read_branch_index(
@@ -130,7 +133,7 @@ impl Engine {
             let decoded = decode_references(&key, &bytes);
             if decoded.is_some()
                 || (corrupt_bytes.replace(bytes.clone()).as_ref() == Some(&bytes)
-                    && self.is_stored_corrupt(&key, &bytes, &etag, context).await?)
+                    && self.catalog.is_stored_corrupt(&key, &bytes, &etag, context).await?)
             {
                 let (references, has_shards, id) = decoded.unwrap_or_default();
                 return Ok(BranchIndex { references, shard, id, has_shards, etag: Some(etag) });
@@ -160,7 +163,7 @@ impl Engine {
         source: &Namespace,
         context: &RequestContext,
     ) -> Result<BranchIndex> {
-        let is_sharded = &source.branch_index_queue.is_sharded;
+        let is_sharded = &source.branch_index_queue.get_or_default::<BranchIndexQueue>().is_sharded;
         let was_sharded = is_sharded.load(Ordering::Relaxed);
         if !was_sharded {
             let root = self.read_branch_index(&source.name, None, context).await?;
@@ -205,7 +208,13 @@ impl Engine {
         source: &Namespace,
         context: &RequestContext,
     ) -> Result<Option<BranchIndex>> {
-        if !source.branch_index_queue.pending_references.lock().is_empty() {
+        if !source
+            .branch_index_queue
+            .get_or_default::<BranchIndexQueue>()
+            .pending_references
+            .lock()
+            .is_empty()
+        {
             return Ok(None);
         }
         self.read_open_index_object(source, context).await.map(Some)
@@ -220,7 +229,8 @@ impl Engine {
         mut prefetched_index: Option<BranchIndex>,
         context: &RequestContext,
     ) -> Result<Option<BranchIndex>> {
-        let BranchIndexQueue { pending_references, swap_lock, .. } = &source.branch_index_queue;
+        let BranchIndexQueue { pending_references, swap_lock, .. } =
+            source.branch_index_queue.get_or_default();
         prefetched_index.take_if(|_| !pending_references.lock().is_empty());
         pending_references.lock().insert(reference.clone());
         scopeguard::defer!({
@@ -308,7 +318,7 @@ impl Engine {
         source: &NamespaceName,
         objects: Vec<BranchIndex>,
     ) -> BTreeSet<u64> {
-        let context = &self.create_sweep_context();
+        let context = &create_sweep_context(&self.runtime);
         let advance_id = |mut index: BranchIndex| async move {
             let id = index.id?;
             index.id = Some(id.wrapping_add(1));
@@ -326,7 +336,7 @@ impl Engine {
         source: &NamespaceName,
         count_max: usize,
     ) -> Result<(BTreeSet<BranchReference>, Vec<BranchIndex>)> {
-        let context = &self.create_sweep_context();
+        let context = &create_sweep_context(&self.runtime);
         let listing = self.list_references(source, count_max);
         let read_index = self.read_index_objects(source, context);
         let (listed, index) = if count_max == usize::MAX {
@@ -360,7 +370,7 @@ impl Engine {
     pub(crate) async fn index_stored_references(&self, source: &NamespaceName) -> Result<()> {
         let (references, index) = self.find_references(source, usize::MAX).await?;
         let missing = &references - &collect_references(&index);
-        let context = self.create_sweep_context();
+        let context = create_sweep_context(&self.runtime);
         self.update_branch_index(source, index, &BTreeSet::new(), &missing, &context).await
     }
 
@@ -371,7 +381,7 @@ impl Engine {
         source: &NamespaceName,
         listed_keys: &[String],
     ) -> Result<()> {
-        let index = self.read_index_objects(source, &self.create_sweep_context()).await?;
+        let index = self.read_index_objects(source, &create_sweep_context(&self.runtime)).await?;
         let listed = listed_keys.iter().filter_map(|key| BranchReference::parse_key(key)).collect();
         let absent = self.select_absent_references(&collect_references(&index) - &listed).await?;
         if absent.is_empty() {
@@ -383,11 +393,14 @@ impl Engine {
         let collection_result = self
             .delete_unshared_segments(source, &IndexRecord::default(), Vec::new(), limits)
             .await;
-        let index = self.read_index_objects(source, &self.create_sweep_context()).await?;
+        let index = self.read_index_objects(source, &create_sweep_context(&self.runtime)).await?;
         let store_reference = |reference: BranchReference| async move {
             let key = reference.get_key();
             tracing::warn!(key, "an indexed branch reference is missing, and is stored again");
-            self.storage.put(&key, Bytes::new(), &self.create_sweep_context()).await.map(drop)
+            self.storage
+                .put(&key, Bytes::new(), &create_sweep_context(&self.runtime))
+                .await
+                .map(drop)
         };
         let puts = stream::iter(&absent & &collect_references(&index)).map(store_reference);
         puts.buffered(REFERENCE_WRITE_CONCURRENCY).try_collect::<()>().await?;
@@ -399,8 +412,10 @@ impl Engine {
         references: BTreeSet<BranchReference>,
     ) -> Result<BTreeSet<BranchReference>> {
         let read_reference = |reference: BranchReference| async move {
-            let outcome =
-                self.storage.get(&reference.get_key(), None, &self.create_sweep_context()).await;
+            let outcome = self
+                .storage
+                .get(&reference.get_key(), None, &create_sweep_context(&self.runtime))
+                .await;
             outcome.map(|outcome| (outcome == GetOutcome::NotFound).then_some(reference))
         };
         let reads = stream::iter(references).map(read_reference);
@@ -414,11 +429,12 @@ impl Engine {
         source: &NamespaceName,
         count_max: usize,
     ) -> Result<BTreeSet<BranchReference>> {
-        let context = &self.create_sweep_context();
+        let context = &create_sweep_context(&self.runtime);
         let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX);
         // The head follows the references.
         let limit = count_max.saturating_add(2);
-        let listed_keys = self.list_keys_with_head(source, Some(&prefix), limit, context).await?;
+        let listed_keys =
+            self.catalog.list_keys_with_head(source, Some(&prefix), limit, context).await?;
         let is_truncated = listed_keys.len() >= limit;
         let head_key = keys::get_head_key(source.as_str());
         let mut references = BTreeSet::new();
@@ -435,30 +451,5 @@ impl Engine {
             return Box::pin(self.list_references(source, usize::MAX)).await;
         }
         Ok(references)
-    }
-
-    /// Lists up to `limit` keys of namespace `name` after `start_after`, which precedes the head.
-    /// Fails if a shorter listing omits a head that exists.
-    pub(crate) async fn list_keys_with_head(
-        &self,
-        name: &NamespaceName,
-        start_after: Option<&str>,
-        limit: usize,
-        context: &RequestContext,
-    ) -> Result<Vec<String>> {
-        let (prefix, head_key) =
-            (keys::get_object_key(name.as_str(), ""), keys::get_head_key(name.as_str()));
-        // The head may have been created after the first listing.
-        for _ in 0..2 {
-            let entries = self.storage.list(&prefix, start_after, limit, context).await?;
-            let keys = Vec::from_iter(entries.into_iter().map(|entry| entry.key));
-            if keys.len() >= limit
-                || keys.contains(&head_key)
-                || !self.storage.contains_object(&head_key, context).await?
-            {
-                return Ok(keys);
-            }
-        }
-        Err(create_listing_error(prefix, "the listing omits the head"))
     }
 }

@@ -8,13 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{BackendError, StorageError, keys};
+use coldtier_storage::keys;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
+use super::Retention;
 use super::branch_index::BranchIndex;
-use super::index_loss::IndexRecord;
-use crate::head::{BranchPath, Head, ObjectName};
-use crate::{Engine, EngineError, NamespaceName, Result};
+use crate::context::create_sweep_context;
+use crate::error::is_damaged_head;
+use crate::head::{BranchPath, Head, IndexRecord, ObjectName};
+use crate::{EngineError, NamespaceName, Result};
 
 /// Starts the object name of a reference.
 pub(crate) const REFERENCE_PREFIX: &str = "branch!";
@@ -146,7 +148,7 @@ impl BranchGraph {
     }
 }
 
-impl Engine {
+impl Retention {
     /// Reads all direct and indirect branches of namespace `name`, unless there are more than
     /// `branch_count_max`. They use their garbage for `grace_period`.
     pub(crate) async fn read_branch_graph(
@@ -199,15 +201,17 @@ impl Engine {
         reference: &BranchReference,
         grace_period: Duration,
     ) -> Result<(Vec<SharedSegment>, IndexRecord)> {
-        let (name, context) = (&reference.branch, self.create_sweep_context());
-        let mut stored = self.read_uncached_head(name, &context).await?;
+        let (name, context) = (&reference.branch, create_sweep_context(&self.runtime));
+        let mut stored = self.catalog.read_uncached_head(name, &context).await?;
         while !reference.is_fenced(&stored.head) {
             let fence = |head: &mut Head| reference.fence_attempt(head);
-            if self.swap_foreign_head(name, &stored, fence, &context).await {
+            if self.catalog.swap_foreign_head(name, &stored, fence, &context).await {
                 break;
             }
-            let base =
-                std::mem::replace(&mut stored, self.read_uncached_head(name, &context).await?);
+            let base = std::mem::replace(
+                &mut stored,
+                self.catalog.read_uncached_head(name, &context).await?,
+            );
             if stored.etag == base.etag {
                 return Err(EngineError::UnknownOutcome("cannot fence a branch operation".into()));
             }
@@ -236,16 +240,4 @@ impl Engine {
             _ => None,
         }))
     }
-}
-
-/// Reports whether `error` says that a head is corrupt or missing.
-pub(crate) fn is_damaged_head(error: &EngineError) -> bool {
-    match error {
-        EngineError::Storage(StorageError::NotFound { key }) => key.ends_with(keys::HEAD_NAME),
-        _ => matches!(error, EngineError::CorruptHead { .. }),
-    }
-}
-
-pub(crate) fn create_listing_error(key: String, cause: &str) -> EngineError {
-    StorageError::Unavailable { key, source: BackendError::Unknown(cause.into()) }.into()
 }

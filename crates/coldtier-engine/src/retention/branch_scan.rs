@@ -11,9 +11,11 @@ use coldtier_storage::keys;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
+use super::Retention;
 use super::branch_references::{BranchReference, SharedSegment};
-use crate::gc::sweep::{LIST_PAGE_SIZE, parse_namespace_name};
-use crate::{Engine, NamespaceName, Result};
+use crate::catalog::objects::{LIST_PAGE_SIZE, parse_namespace_name};
+use crate::context::create_sweep_context;
+use crate::{NamespaceName, Result};
 
 /// Equals a node's limit of bulk requests.
 const SCAN_CONCURRENCY: usize = 32;
@@ -29,12 +31,12 @@ pub(crate) struct LatestBranchScan(tokio::sync::Mutex<Option<(Instant, Result<()
 
 type VisitedReferences = Mutex<BTreeSet<BranchReference>>;
 
-impl Engine {
+impl Retention {
     /// Succeeds once a scan that began after this call has restored the references of all branches.
     /// A damaged head fails it, since that may name any segment.
     pub(crate) async fn scan_branches(&self) -> Result<()> {
         let called_at = self.runtime.now();
-        let mut latest = self.maintenance_timers.latest_branch_scan.0.lock().await;
+        let mut latest = self.latest_branch_scan.0.lock().await;
         if let Some((_, result)) = latest.as_ref().filter(|(time, _)| *time > called_at) {
             return result.clone();
         }
@@ -92,7 +94,7 @@ impl Engine {
     }
 
     async fn list_slot_keys(&self, slot: u16) -> Result<BTreeSet<String>> {
-        let (prefix, context) = (keys::get_slot_prefix(slot), self.create_sweep_context());
+        let (prefix, context) = (keys::get_slot_prefix(slot), create_sweep_context(&self.runtime));
         let entries = self.storage.list(&prefix, None, usize::MAX, &context).await?;
         Ok(entries.into_iter().map(|entry| entry.key).collect())
     }
@@ -101,7 +103,7 @@ impl Engine {
     async fn scan_marked_namespaces(&self) -> Result<()> {
         let mut cursor = None::<String>;
         loop {
-            let list_page = || self.list_namespaces("", cursor.as_deref(), LIST_PAGE_SIZE);
+            let list_page = || self.catalog.list_namespaces("", cursor.as_deref(), LIST_PAGE_SIZE);
             let page = self.retry_scan_step(list_page).await?;
             let names =
                 Vec::from_iter(page.names.iter().flat_map(|name| NamespaceName::parse(name)));
@@ -117,7 +119,8 @@ impl Engine {
     async fn scan_head(&self, name: NamespaceName) -> Result<()> {
         let (name, grace_period) = (&name, self.config.garbage_grace_period);
         let run_step = || async move {
-            let stored = self.read_uncached_head(name, &self.create_sweep_context()).await?;
+            let stored =
+                self.catalog.read_uncached_head(name, &create_sweep_context(&self.runtime)).await?;
             let segments = self.list_shared_segments(name, &stored.head, grace_period).await;
             self.restore_segment_references(name, segments).await
         };

@@ -15,32 +15,23 @@ use coldtier_index::plan::SegmentName;
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use coldtier_storage::keys;
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::Retention;
 use super::branch_index::{BranchIndex, collect_object_ids, is_same_or_later_id};
 use super::branch_references::{BranchReference, OriginPaths, REFERENCE_PREFIX};
-use crate::commit::{CommitError, CommitResult, CommitScope, Mutation};
-use crate::head::Head;
+use crate::commit::{CommitScope, Mutation};
+use crate::context::{compute_remaining_time, create_sweep_context};
+use crate::error::{CommitError, CommitResult};
+use crate::head::{Head, IndexRecord};
 use crate::namespace::Namespace;
-use crate::{Engine, NamespaceName, Result, WriteOutcome};
+use crate::{NamespaceName, Result, WriteOutcome};
 
 /// The sweeps of a source after the one that finds a loss. The last of them starts the recovery.
 const RECOVERY_SWEEP_COUNT: u8 = 2;
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RECORD_ATTEMPTS_MAX: u32 = 32;
 const RECORD_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// What a head knows of the branch index of its namespace.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct IndexRecord {
-    /// Each was stored before it was added here.
-    object_ids: BTreeSet<u64>,
-    /// Above 0 while the index may lack the entries of a lost object.
-    remaining_sweep_count: u8,
-    /// When `remaining_sweep_count` last changed.
-    counted_at_ms: i64,
-}
 
 impl IndexRecord {
     /// Reports whether `index`, which was read after this record, has lost no entry.
@@ -89,7 +80,7 @@ fn contains_version(ids: &BTreeSet<u64>, id: u64) -> bool {
     ids.iter().any(|&other| is_same_or_later_id(other, id))
 }
 
-impl Engine {
+impl Retention {
     /// Records the stored index `object` in the head of `source`, in the background. The caller has just
     /// read that head. What this misses is left to the sweep.
     pub(crate) fn start_index_recording(
@@ -100,19 +91,19 @@ impl Engine {
         let (stored, ids) = (source.get_cached_head().stored, BTreeSet::from_iter(object.id));
         if stored.head.log.index_record.contains_ids(&ids)
             || stored.head.contents.is_none()
-            || self.get_write_version() < FormatVersion::V3
+            || self.ownership.get_write_version() < FormatVersion::V3
         {
             return;
         }
-        let (engine, runtime) = (Arc::downgrade(self), self.runtime.clone());
+        let (retention, runtime) = (Arc::downgrade(self), self.runtime.clone());
         let name = source.name.clone();
         self.runtime.spawn(async move {
             for _ in 0..RECORD_ATTEMPTS_MAX {
-                let Some(engine) = engine.upgrade() else { return };
-                if let Ok(true) = engine.try_record_ids(&name, &ids).await {
+                let Some(retention) = retention.upgrade() else { return };
+                if let Ok(true) = retention.try_record_ids(&name, &ids).await {
                     return;
                 }
-                drop(engine);
+                drop(retention);
                 runtime.sleep(runtime.add_jitter(RECORD_RETRY_DELAY)).await;
             }
         });
@@ -131,17 +122,17 @@ impl Engine {
             return Ok(true);
         }
         // A swap of this node loses to every write of a busy owner, so it is the second choice.
-        let context = self.create_sweep_context();
-        let stored = self.read_head(&self.registry.open_namespace(name), &context).await?;
+        let context = create_sweep_context(&self.runtime);
+        let stored =
+            self.head_cache.read_head(&self.registry.open_namespace(name), &context).await?;
         let add_ids = |head: &mut Head| head.log.index_record.add_ids(ids);
         Ok(stored.etag.is_none()
             || stored.head.log.index_record.contains_ids(ids)
-            || self.swap_foreign_head(name, &stored, add_ids, &context).await)
+            || self.catalog.swap_foreign_head(name, &stored, add_ids, &context).await)
     }
 
-    /// Commits the `stored_ids` of branch index objects to the head of the owned namespace `name`, and
-    /// reports whether the head is known to have them.
-    pub async fn record_index_ids(
+    /// Implements [`crate::Engine::record_index_ids`].
+    pub(crate) async fn record_index_ids(
         self: &Arc<Self>,
         name: &NamespaceName,
         stored_ids: BTreeSet<u64>,
@@ -151,10 +142,11 @@ impl Engine {
             return true;
         }
         let update = IndexRecordUpdate { stored_ids, ..IndexRecordUpdate::default() };
-        let (engine, (reply, receiver)) = (self.clone(), oneshot::channel());
+        let (retention, (reply, receiver)) = (self.clone(), oneshot::channel());
         // A task of its own, so that the failure of the requesting node does not withdraw the commit.
         self.runtime.spawn(async move {
-            let _ = reply.send(engine.commit(&namespace, Arc::new(update), None).await.is_ok());
+            let _ = reply
+                .send(retention.committer.commit(&namespace, Arc::new(update), None).await.is_ok());
         });
         receiver.await.unwrap_or(false)
     }
@@ -165,12 +157,15 @@ impl Engine {
         name: &NamespaceName,
         record: &IndexRecord,
     ) -> CommitResult<()> {
-        if self.get_write_version() < FormatVersion::V3 {
+        if self.ownership.get_write_version() < FormatVersion::V3 {
             return Ok(());
         }
-        let index = self.read_index_objects(name, &self.create_sweep_context()).await?;
+        let index = self.read_index_objects(name, &create_sweep_context(&self.runtime)).await?;
         let commit_update = |update: IndexRecordUpdate| async move {
-            self.commit(&self.registry.open_namespace(name), Arc::new(update), None).await.map(drop)
+            self.committer
+                .commit(&self.registry.open_namespace(name), Arc::new(update), None)
+                .await
+                .map(drop)
         };
         if let Some(update) = record.detect_loss(name, &index) {
             return commit_update(update).await;
@@ -178,7 +173,7 @@ impl Engine {
         let stored_ids = self.advance_object_ids(name, index).await;
         // A restart repeats a sweep early, and other slots may not have had their turn since.
         let spacing = self.config.sweep_interval.mul_f64(0.75);
-        let is_due = self.get_remaining_time(record.counted_at_ms, spacing).is_zero();
+        let is_due = compute_remaining_time(&self.runtime, record.counted_at_ms, spacing).is_zero();
         let count = record.remaining_sweep_count;
         if is_due && count == 1 {
             self.start_index_recovery(name);
@@ -199,16 +194,14 @@ impl Engine {
         record: &IndexRecord,
         deadline: Instant,
     ) -> Result<()> {
-        let context = self.create_sweep_context();
+        let context = create_sweep_context(&self.runtime);
         if record.is_index_complete(&[])
             || record.is_index_complete(&self.read_index_objects(name, &context).await?)
         {
             return Ok(());
         }
         self.start_index_recovery(name);
-        while self.maintenance_timers.recovering_names.lock().contains(name)
-            && self.runtime.now() < deadline
-        {
+        while self.recovering_names.lock().contains(name) && self.runtime.now() < deadline {
             self.runtime.sleep(RECOVERY_POLL_INTERVAL).await;
         }
         Ok(())
@@ -216,15 +209,15 @@ impl Engine {
 
     /// After a failure, the next sweep or purge starts the recovery again.
     fn start_index_recovery(self: &Arc<Self>, name: &NamespaceName) {
-        if !self.maintenance_timers.recovering_names.lock().insert(name.clone()) {
+        if !self.recovering_names.lock().insert(name.clone()) {
             return;
         }
-        let (engine, name) = (self.clone(), name.clone());
+        let (retention, name) = (self.clone(), name.clone());
         self.runtime.spawn(async move {
             scopeguard::defer!({
-                engine.maintenance_timers.recovering_names.lock().remove(&name);
+                retention.recovering_names.lock().remove(&name);
             });
-            while let Err(error) = engine.recover_index(&name).await {
+            while let Err(error) = retention.recover_index(&name).await {
                 if !matches!(error, CommitError::Stale) {
                     tracing::warn!(namespace = %name, %error, "cannot recover the branch index, so collection waits");
                     return;
@@ -234,28 +227,29 @@ impl Engine {
     }
 
     /// Indexes all branches of the owned namespace `name`, and then records its index as complete.
-    async fn recover_index(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
+    async fn recover_index(&self, name: &NamespaceName) -> CommitResult<()> {
         let (namespace, context) =
-            (self.registry.open_namespace(name), self.create_sweep_context());
-        let mut record = self.read_head(&namespace, &context).await?.head.log.index_record.clone();
+            (self.registry.open_namespace(name), create_sweep_context(&self.runtime));
+        let mut record =
+            self.head_cache.read_head(&namespace, &context).await?.head.log.index_record.clone();
         let index = self.read_index_objects(name, &context).await?;
         if record.is_index_complete(&index) {
             return Ok(());
         }
         if let Some(update) = record.detect_loss(name, &index) {
-            let committed = self.commit(&namespace, Arc::new(update), None).await?;
+            let committed = self.committer.commit(&namespace, Arc::new(update), None).await?;
             record = committed.head.log.index_record.clone();
         }
         self.scan_branches().await?;
         self.index_stored_references(name).await?;
-        let index = self.read_index_objects(name, &self.create_sweep_context()).await?;
+        let index = self.read_index_objects(name, &create_sweep_context(&self.runtime)).await?;
         let update = IndexRecordUpdate {
             stored_ids: collect_object_ids(&index),
             remaining_sweep_count: Some(0),
             expected_counted_at_ms: Some(record.counted_at_ms),
             ..IndexRecordUpdate::default()
         };
-        self.commit(&namespace, Arc::new(update), None).await.map(drop)
+        self.committer.commit(&namespace, Arc::new(update), None).await.map(drop)
     }
 
     /// Stores a reference to branch `name` under each origin of a segment in its `head`, unless
@@ -305,7 +299,7 @@ impl Engine {
         // Every branch has fenced generation 0, and the nonce makes the reference part of `path`.
         let id = SegmentName { generation: 0, nonce: path.first().copied().unwrap_or(0).into() };
         let reference = BranchReference { source: origin.clone(), branch: branch.clone(), id };
-        let (key, context) = (reference.get_key(), self.create_sweep_context());
+        let (key, context) = (reference.get_key(), create_sweep_context(&self.runtime));
         tracing::info!(key, "a branch stores a reference under the origin of its segments");
         self.storage.put(&key, Bytes::new(), &context).await?;
         let origin = self.registry.open_namespace(origin);
@@ -339,7 +333,7 @@ impl Engine {
     ) -> Result<Vec<BranchReference>> {
         let suffix = branch.map(|branch| format!("{branch}!")).unwrap_or_default();
         let prefix = keys::get_object_key(source.as_str(), REFERENCE_PREFIX) + &suffix;
-        let context = self.create_sweep_context();
+        let context = create_sweep_context(&self.runtime);
         let entries = self.storage.list(&prefix, None, usize::MAX, &context).await?;
         Ok(entries.iter().filter_map(|entry| BranchReference::parse_key(&entry.key)).collect())
     }

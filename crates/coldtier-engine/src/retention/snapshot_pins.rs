@@ -10,8 +10,10 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
+use super::Retention;
+use crate::context::compute_remaining_time;
 use crate::head::{Head, ObjectName, StoredHead};
-use crate::{Engine, EngineError, NamespaceMetadata, NamespaceName, OwnershipError, Result};
+use crate::{EngineError, NamespaceName, OwnershipError, Result};
 
 /// A pin expires this long after its last use.
 const PIN_TIMEOUT: Duration = Duration::from_secs(600);
@@ -109,16 +111,7 @@ impl SnapshotPin {
     }
 }
 
-impl Engine {
-    /// Pins and describes the current snapshot of namespace `name`. Queries select it with
-    /// [`Consistency::pinned_version`](crate::Consistency::pinned_version).
-    pub async fn pin_snapshot(self: &Arc<Self>, name: &NamespaceName) -> Result<NamespaceMetadata> {
-        self.check_pin_ownership(name)?;
-        let stored = self.get_current_head(name).await?;
-        self.renew_pin(name, stored.head.log.snapshot_version, stored.clone())?;
-        self.describe_head(name, &stored)
-    }
-
+impl Retention {
     /// Makes each pin of a head before `current` end before its rows can become overdue for erasure.
     /// Those were deleted in that head, or have been since it was replaced.
     pub(crate) fn limit_outdated_pins(&self, name: &NamespaceName, current: &Head) {
@@ -130,7 +123,8 @@ impl Engine {
             {
                 let age_max = self.config.get_pin_age_max();
                 let times_ms = head.contents.iter().flat_map(|c| c.deletion_times_ms.values());
-                let lifetime = times_ms.map(|&ms| self.get_remaining_time(ms, age_max)).min();
+                let lifetime =
+                    times_ms.map(|&ms| compute_remaining_time(&self.runtime, ms, age_max)).min();
                 // Rows that are overdue already would otherwise fail every export until their sweep.
                 let lifetime_min = (age_max - self.config.get_rewrite_delay()) / 2;
                 let expires_at = self.runtime.now() + lifetime.unwrap_or(age_max).max(lifetime_min);
@@ -140,9 +134,12 @@ impl Engine {
         }
     }
 
-    /// Returns the keys of the objects that pins on the given `incarnation` of namespace `name`
-    /// protect, or `None` unless this node holds its pins.
-    pub fn list_pinned_keys(&self, name: &NamespaceName, incarnation: u64) -> Option<Vec<String>> {
+    /// Implements [`crate::Engine::list_pinned_keys`].
+    pub(crate) fn list_pinned_keys(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+    ) -> Option<Vec<String>> {
         self.ownership.get_activation_time(name.compute_slot())?;
         let objects = self.snapshot_pins.list_objects(name, incarnation, self.runtime.now());
         Some(objects.iter().map(|object| object.get_key(name)).collect())
@@ -150,7 +147,7 @@ impl Engine {
 
     /// Fails unless this node is the one that holds the pins of namespace `name`. Returns the
     /// activation of its tenure.
-    fn check_pin_ownership(&self, name: &NamespaceName) -> Result<Instant> {
+    pub(crate) fn check_pin_ownership(&self, name: &NamespaceName) -> Result<Instant> {
         let message = "the namespace's owner, which holds its pinned snapshots, does not answer";
         match self.ownership.get_confirmed_period(name.compute_slot()) {
             Some(period) => Ok(period.start),

@@ -8,13 +8,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
-use crate::commit::{CommitResult, CommitScope, Mutation};
+use super::Retention;
+use crate::commit::{CommitScope, Mutation};
+use crate::context::{compute_remaining_time, create_sweep_context};
+use crate::error::CommitResult;
 use crate::head::{Garbage, Head};
-use crate::{Engine, NamespaceName, WriteOutcome};
+use crate::{NamespaceName, WriteOutcome};
 
 const RENEWAL_INTERVAL_MIN: Duration = Duration::from_millis(250);
 
-impl Engine {
+impl Retention {
     /// Retains the segments of `head`, which belongs to namespace `name`, until the future is dropped
     /// or their deleted rows could become overdue for erasure.
     pub(crate) async fn retain_source(
@@ -25,7 +28,7 @@ impl Engine {
         let interval = (self.config.garbage_grace_period / 4).max(RENEWAL_INTERVAL_MIN);
         let age_max = self.config.get_pin_age_max();
         let times_ms = head.contents.iter().flat_map(|c| c.deletion_times_ms.values());
-        let lifetime = times_ms.map(|&ms| self.get_remaining_time(ms, age_max)).min();
+        let lifetime = times_ms.map(|&ms| compute_remaining_time(&self.runtime, ms, age_max)).min();
         let expires_at = self.runtime.now() + lifetime.unwrap_or(age_max);
         while self.runtime.now() + interval < expires_at {
             self.runtime.sleep(interval).await;
@@ -39,22 +42,21 @@ impl Engine {
         std::future::pending().await
     }
 
-    /// Restarts, in the background, the grace period of the replaced objects among `keys` in the given
-    /// `incarnation` of the owned namespace `name`.
-    pub fn retain_copied_objects(
+    /// Implements [`crate::Engine::retain_copied_objects`].
+    pub(crate) fn retain_copied_objects(
         self: &Arc<Self>,
         name: &NamespaceName,
         incarnation: u64,
         keys: Vec<String>,
     ) {
-        let (engine, namespace) = (self.clone(), self.registry.open_namespace(name));
+        let (retention, namespace) = (self.clone(), self.registry.open_namespace(name));
         let renewal = GracePeriodRenewal { name: name.clone(), incarnation, keys };
         self.runtime.spawn(async move {
-            let context = engine.create_sweep_context();
-            let Ok(stored) = engine.load_current_head(&namespace, &context).await else { return };
+            let context = create_sweep_context(&retention.runtime);
+            let Ok(stored) = retention.head_cache.load_current_head(&namespace, &context).await else { return };
             let log = &stored.head.log;
             if log.garbage.iter().any(|garbage| renewal.covers_garbage(log.incarnation, garbage))
-                && let Err(error) = engine.commit(&namespace, Arc::new(renewal), None).await
+                && let Err(error) = retention.committer.commit(&namespace, Arc::new(renewal), None).await
             {
                 tracing::debug!(namespace = %namespace.name, %error, "cannot retain copied objects");
             }

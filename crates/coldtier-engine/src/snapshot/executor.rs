@@ -1,35 +1,21 @@
 //! Runs read plans: the only code that fetches segment bytes, and so the one that counts rounds.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use coldtier_index::model::IndexError;
 use coldtier_index::plan::{
     CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round, SegmentCache, SegmentName,
 };
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
-use coldtier_storage::{CachedObject, LoadPolicy, RequestContext};
+use coldtier_storage::{BlockCache, CachedObject, LoadPolicy, RequestContext};
 use futures::future::{poll_immediate, try_join_all};
 
-use crate::head::{HeadSegment, StoredHead};
+use crate::environment::Environment;
+use crate::head::{HeadSegment, SegmentObjects, StoredHead};
 use crate::namespace::Namespace;
-use crate::{Engine, NamespaceName, Result};
-
-/// The cached objects of one snapshot.
-pub(crate) struct SegmentObjects(BTreeMap<SegmentName, CachedObject>);
-
-impl SegmentCache for SegmentObjects {
-    fn get_ranges(&self, name: SegmentName, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
-        self.0[&name].get_ranges(ranges)
-    }
-
-    fn is_local(&self, name: SegmentName, range: &Range<u64>) -> bool {
-        self.0[&name].is_on_disk(range.clone())
-    }
-}
+use crate::{NamespaceName, Ownership, Result};
 
 /// A plan and the result of its latest computation.
 type PlanStep<T> = (Progress<Result<T, IndexError>>, Plan<'static, Result<T, IndexError>>);
@@ -48,7 +34,22 @@ pub(crate) struct Executor {
     pub(crate) round_trip_count: u64,
 }
 
-impl Engine {
+/// Opens the objects of segments through the block cache.
+pub(crate) struct SegmentReader {
+    runtime: Runtime,
+    block_cache: BlockCache,
+    ownership: Arc<dyn Ownership>,
+}
+
+impl SegmentReader {
+    pub(crate) fn new(environment: &Environment) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: environment.runtime.clone(),
+            block_cache: environment.block_cache.clone(),
+            ownership: environment.ownership.clone(),
+        })
+    }
+
     pub(crate) fn create_executor(
         &self,
         name: &NamespaceName,

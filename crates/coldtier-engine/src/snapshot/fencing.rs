@@ -13,11 +13,13 @@ use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::{RequestClass, SwapOutcome};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::HeadCache;
 use super::freshness::CLOCK_RATE_MIN;
-use crate::engine::create_context;
+use crate::context::create_context;
 use crate::head::StoredHead;
+use crate::namespace::observer::MaintenanceEvent;
 use crate::namespace::{Namespace, SwapState};
-use crate::{Engine, NamespaceName, Result};
+use crate::{NamespaceName, Result};
 
 /// The time for which strong reads may ignore a swap in flight. It exceeds the duration of most.
 const PENDING_SWAP_TIMEOUT: Duration = Duration::from_millis(200);
@@ -42,7 +44,7 @@ impl SwapIdGenerator {
     }
 }
 
-impl Engine {
+impl HeadCache {
     /// Returns a unique id for a swap of `namespace` that is sent after this call.
     pub(crate) fn generate_swap_id(&self, namespace: &Namespace) -> u64 {
         let Some(activated_at) = self.ownership.get_activation_time(namespace.slot) else {
@@ -78,8 +80,8 @@ impl Engine {
         }
     }
 
-    /// Swaps the cached head of `name` if strong reads under this node's lease still need storage.
-    pub async fn fence_namespace(self: &Arc<Self>, name: &NamespaceName) {
+    /// Implements [`crate::Engine::fence_namespace`].
+    pub(crate) async fn fence_namespace(self: &Arc<Self>, name: &NamespaceName) {
         let namespace = self.registry.open_namespace(name);
         self.start_fence(&namespace);
         drop(namespace.fence_lock.lock().await);
@@ -90,12 +92,12 @@ impl Engine {
         if self.needs_fence(namespace, &namespace.get_cached_head().stored)
             && let Ok(fence_guard) = namespace.fence_lock.clone().try_lock_owned()
         {
-            let (engine, namespace) = (self.clone(), namespace.clone());
+            let (head_cache, namespace) = (self.clone(), namespace.clone());
             self.runtime.spawn(async move {
-                if let Err(error) = engine.send_fence(&namespace).await {
+                if let Err(error) = head_cache.send_fence(&namespace).await {
                     tracing::debug!(namespace = %namespace.name, %error, "cannot fence a head");
                     drop(namespace);
-                    engine.runtime.sleep(FENCE_RETRY_DELAY).await;
+                    head_cache.runtime.sleep(FENCE_RETRY_DELAY).await;
                 }
                 drop(fence_guard);
             });
@@ -132,7 +134,7 @@ impl Engine {
                 return Err(error.into());
             }
         }
-        self.start_maintenance(namespace);
+        self.maintenance.send_event(MaintenanceEvent::HeadCommitted(namespace));
         Ok(())
     }
 }

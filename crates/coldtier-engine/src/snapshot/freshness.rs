@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
-use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
-use futures::future::{BoxFuture, FutureExt, OptionFuture, WeakShared, join, pending};
+use coldtier_runtime::{Instant, Ticket};
+use coldtier_storage::{RequestClass, RequestContext, StorageError};
+use futures::future::{FutureExt, OptionFuture, join, pending};
 
-use crate::build::policy;
+use super::HeadCache;
 use crate::catalog::lost_head::HeadEvidence;
-use crate::head::{Head, StoredHead};
-use crate::namespace::{CachedHead, Namespace, SwapState};
-use crate::{Consistency, Engine, EngineError, NamespaceName, Result, STALENESS_MAX};
+use crate::context::create_context;
+use crate::head::StoredHead;
+use crate::namespace::observer::MaintenanceEvent;
+use crate::namespace::{CachedHead, Namespace, SharedRead};
+use crate::{Consistency, EngineError, NamespaceName, Result, STALENESS_MAX};
 
 /// This node's clock may run 10% slower than the one on which a client measures staleness.
 pub(crate) const CLOCK_RATE_MIN: f64 = 0.9;
@@ -24,13 +26,6 @@ const HEAD_READ_INTERVAL: Duration = Duration::from_millis(25);
 /// With `validate_reads`, eventual queries rely on the lease only until a read has confirmed the head.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A read of the head that later requests may share. It is cancelled when its last waiter is.
-pub(crate) struct SharedRead {
-    /// The request is not sent before this time, which may be in the future.
-    sent_at: Instant,
-    future: WeakShared<BoxFuture<'static, Result<Arc<StoredHead>>>>,
-}
-
 /// A head that satisfies a [`Consistency`].
 pub(crate) struct LoadedHead {
     pub(crate) stored: Arc<StoredHead>,
@@ -38,7 +33,7 @@ pub(crate) struct LoadedHead {
     pub(crate) round_trip_count: u64,
 }
 
-impl Engine {
+impl HeadCache {
     /// Returns a head that includes every write acknowledged before this call. It serves as the base
     /// of a swap, but may lack an unacknowledged write that a strong read has shown.
     pub(crate) async fn load_current_head(
@@ -52,10 +47,12 @@ impl Engine {
         let is_absence_likely = self.registry.was_last_head_absent.load(Ordering::Relaxed)
             && namespace.get_cached_head().stored.etag.is_none();
         let prefetch_record =
-            is_absence_likely.then(|| Box::pin(self.is_name_used(namespace, context)));
+            is_absence_likely.then(|| Box::pin(self.catalog.is_name_used(namespace, context)));
         let mut stored = join(load, OptionFuture::from(prefetch_record)).await.0?.stored;
-        while stored.etag.is_none() && Box::pin(self.is_name_used(namespace, context)).await? {
-            Box::pin(self.replace_absent_head(&namespace.name, context)).await?;
+        while stored.etag.is_none()
+            && Box::pin(self.catalog.is_name_used(namespace, context)).await?
+        {
+            Box::pin(self.catalog.replace_absent_head(&namespace.name, context)).await?;
             stored = self.read_head(namespace, context).await?;
         }
         Ok(stored)
@@ -77,16 +74,16 @@ impl Engine {
         })
     }
 
-    /// Like [`Self::confirm_head`], but returns `None` instead of reading storage.
-    pub fn confirm_leased_head(&self, name: &NamespaceName) -> Option<u64> {
+    /// Implements [`crate::Engine::confirm_leased_head`].
+    pub(crate) fn confirm_leased_head(&self, name: &NamespaceName) -> Option<u64> {
         let namespace = self.registry.open_namespace(name);
         let activated_at = self.get_fenced_activation(&namespace)?;
         let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
         (confirmed_at? > activated_at).then_some(stored.head.log.sequence)
     }
 
-    /// Reports whether a read with this `confirmed_sequence` needs no head from storage.
-    pub fn has_cached_head(&self, name: &NamespaceName, confirmed_sequence: u64) -> bool {
+    /// Implements [`crate::Engine::has_cached_head`].
+    pub(crate) fn has_cached_head(&self, name: &NamespaceName, confirmed_sequence: u64) -> bool {
         let cached = self.registry.open_namespace(name).get_cached_head();
         cached.confirmed_at.is_some() && cached.stored.head.log.sequence >= confirmed_sequence
     }
@@ -107,12 +104,8 @@ impl Engine {
         };
         let loaded = self.load_leased_head(namespace, get_activation, consistency, context).await?;
         if loaded.round_trip_count > 0 {
-            if policy::is_unsettled(&loaded.stored.head, &self.config)
-                && self.ownership.get_confirmed_period(namespace.slot).is_some()
-                && *namespace.swap_state.lock() == SwapState::NotSent
-            {
-                self.resume_maintenance(&namespace.name);
-            }
+            self.maintenance
+                .send_event(MaintenanceEvent::HeadLoaded(namespace, &loaded.stored.head));
         } else if self.config.validate_reads {
             self.start_head_refresh(namespace);
         }
@@ -125,11 +118,11 @@ impl Engine {
         if self.runtime.now() - confirmed_at > REFRESH_INTERVAL
             && let Ok(refresh_guard) = namespace.refresh_lock.clone().try_lock_owned()
         {
-            let (engine, namespace) = (self.clone(), namespace.clone());
+            let (head_cache, namespace) = (self.clone(), namespace.clone());
             self.runtime.spawn(async move {
-                let context = engine.create_query_context(&namespace.name);
-                if engine.read_head(&namespace, &context).await.is_err() {
-                    engine.runtime.sleep(REFRESH_INTERVAL).await;
+                let context = head_cache.create_query_context(&namespace.name);
+                if head_cache.read_head(&namespace, &context).await.is_err() {
+                    head_cache.runtime.sleep(REFRESH_INTERVAL).await;
                 }
                 drop(refresh_guard);
             });
@@ -221,13 +214,13 @@ impl Engine {
                 previous => {
                     let earliest = previous.map(|(_, sent_at)| sent_at + HEAD_READ_INTERVAL);
                     let sent_at = self.runtime.now().max(earliest.unwrap_or_default());
-                    let (engine, namespace, context) =
+                    let (head_cache, namespace, context) =
                         (self.clone(), namespace.clone(), context.clone());
                     let future = async move {
-                        while engine.runtime.now() < sent_at {
-                            engine.runtime.sleep_until(sent_at).await;
+                        while head_cache.runtime.now() < sent_at {
+                            head_cache.runtime.sleep_until(sent_at).await;
                         }
-                        engine.read_head(&namespace, &context).await
+                        head_cache.read_head(&namespace, &context).await
                     };
                     let future = future.boxed().shared();
                     *shared_read = future.downgrade().map(|future| SharedRead { sent_at, future });
@@ -260,10 +253,10 @@ impl Engine {
     ) -> Result<Arc<StoredHead>> {
         let (name, known) = (&namespace.name, namespace.get_cached_head());
         let (sent_at, is_first_read) = (self.runtime.now(), known.stored.etag.is_none());
-        let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
+        let evidence = Box::pin(self.catalog.read_head_evidence(name, context)).shared();
         let stored = tokio::select! {
             biased;
-            result = self.fetch_verified_head(name, &known, evidence.clone(), context) => result?,
+            result = self.catalog.fetch_verified_head(name, &known, evidence.clone(), context) => result?,
             never = evidence.clone().then(|_| pending()), if is_absence_likely && is_first_read => never,
         };
         if stored.etag.is_none() && matches!(evidence.await?, HeadEvidence::Ambiguous { .. }) {
@@ -274,89 +267,6 @@ impl Engine {
         }
         namespace.adopt_etag(&known.stored, &stored);
         Ok(namespace.install_head(stored, sent_at))
-    }
-
-    /// Reads the head without the registry, so that idle namespaces do not evict active ones. The
-    /// result serves as the base of a swap.
-    pub(crate) async fn read_uncached_head(
-        &self,
-        name: &NamespaceName,
-        context: &RequestContext,
-    ) -> Result<Arc<StoredHead>> {
-        loop {
-            let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
-            let known = CachedHead::default();
-            let stored = self.fetch_verified_head(name, &known, evidence.clone(), context).await?;
-            if stored.etag.is_some() {
-                return Ok(stored);
-            }
-            match evidence.await? {
-                HeadEvidence::Absent if self.read_head_record(name, context).await?.is_none() => {
-                    return Ok(stored);
-                }
-                // They may have acknowledged rows, so only a client may replace the head.
-                HeadEvidence::Ambiguous { has_segments: true } => {
-                    let key = keys::get_head_key(name.as_str());
-                    return Err(StorageError::NotFound { key }.into());
-                }
-                _ => Box::pin(self.replace_absent_head(name, context)).await?,
-            }
-        }
-    }
-
-    /// Reads the head again if it may have been damaged in transit, or created after the first read.
-    /// An absent head is an error if `evidence` says that it is lost.
-    async fn fetch_verified_head(
-        &self,
-        name: &NamespaceName,
-        known: &CachedHead,
-        evidence: impl Future<Output = Result<HeadEvidence>>,
-        context: &RequestContext,
-    ) -> Result<Arc<StoredHead>> {
-        match self.fetch_head(name, known, context).await {
-            Ok(stored) => {
-                if stored.etag.is_some() || evidence.await? != HeadEvidence::Lost {
-                    return Ok(stored);
-                }
-            }
-            Err(EngineError::CorruptHead { .. }) => {}
-            Err(error) => return Err(error),
-        }
-        let stored = self.fetch_head(name, known, context).await?;
-        let key = keys::get_head_key(name.as_str());
-        if stored.etag.is_some() { Ok(stored) } else { Err(StorageError::NotFound { key }.into()) }
-    }
-
-    /// Sends one GET of the head, without using or changing the cache.
-    async fn fetch_head(
-        &self,
-        name: &NamespaceName,
-        known: &CachedHead,
-        context: &RequestContext,
-    ) -> Result<Arc<StoredHead>> {
-        let key = &keys::get_head_key(name.as_str());
-        let known_etag = known.confirmed_at.and(known.stored.etag.as_ref());
-        let known_head = &known.stored.head;
-        let (bytes, etag) = match self.storage.get(key, known_etag, context).await? {
-            GetOutcome::Found { bytes, etag } => (bytes, etag),
-            GetOutcome::NotModified => return Ok(known.stored.clone()),
-            GetOutcome::NotFound if known.stored.etag.is_none() => return Ok(Arc::default()),
-            GetOutcome::NotFound => return Err(StorageError::NotFound { key: key.into() }.into()),
-        };
-        let create_error = |reason| EngineError::CorruptHead { key: key.into(), reason };
-        let head = Head::decode(name, &bytes, known_head.get_segments())
-            .map_err(|error| create_error(error.to_string()))?;
-        let (sequence, known_sequence) = (head.log.sequence, known_head.log.sequence);
-        if sequence < known_sequence {
-            return Err(create_error(format!("sequence fell from {known_sequence} to {sequence}")));
-        }
-        Ok(Arc::new(StoredHead {
-            head,
-            etag: Some(etag),
-            encoded_length: bytes.len() as u64,
-            fetched_at: Some(self.runtime.now()),
-            ..StoredHead::default()
-        }))
     }
 
     /// Reports whether `error` came from a segment that was collected after `stored` was replaced.
@@ -371,5 +281,27 @@ impl Engine {
         Ok(matches!(error, EngineError::Storage(StorageError::NotFound { .. }))
             && self.read_head(namespace, context).await?.head.log.sequence
                 > stored.head.log.sequence)
+    }
+
+    /// Returns the current head of namespace `name`, on behalf of a reader.
+    pub(crate) async fn get_current_head(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+    ) -> Result<Arc<StoredHead>> {
+        let namespace = self.registry.open_namespace(name);
+        let context = self.create_query_context(name);
+        let stored = self.load_head(&namespace, Consistency::default(), &context).await?.stored;
+        self.wait_until_visible(&namespace, &stored).await;
+        Ok(stored)
+    }
+
+    /// Creates the context of storage requests that a reader of `name` waits for.
+    pub(crate) fn create_query_context(&self, name: &NamespaceName) -> RequestContext {
+        let deadline = self.runtime.now() + self.config.query_timeout;
+        let deadline =
+            Ticket::get_current().map_or(deadline, |ticket| ticket.get_deadline().min(deadline));
+        let context = create_context(name, RequestClass::Foreground, deadline);
+        // As a tenant of their own, a namespace's queries cannot starve its commits.
+        RequestContext { tenant: !context.tenant, ..context }
     }
 }

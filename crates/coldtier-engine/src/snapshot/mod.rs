@@ -4,3 +4,42 @@ pub(crate) mod executor;
 pub(crate) mod fencing;
 pub(crate) mod freshness;
 pub(crate) mod rows;
+
+use std::sync::Arc;
+
+use coldtier_runtime::Runtime;
+use coldtier_storage::Storage;
+
+use self::fencing::SwapIdGenerator;
+use crate::catalog::Catalog;
+use crate::environment::Environment;
+use crate::namespace::observer::MaintenanceNotifier;
+use crate::namespace::registry::Registry;
+use crate::{EngineConfig, Ownership};
+
+/// Serves heads from memory while a lease proves them current, and otherwise from storage.
+pub(crate) struct HeadCache {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    storage: Storage,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    maintenance: MaintenanceNotifier,
+    catalog: Arc<Catalog>,
+    swap_ids: SwapIdGenerator,
+}
+
+impl HeadCache {
+    pub(crate) fn new(environment: &Environment, catalog: &Arc<Catalog>) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            storage: environment.storage.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            maintenance: environment.maintenance.clone(),
+            catalog: catalog.clone(),
+            swap_ids: SwapIdGenerator::new(&environment.runtime),
+        })
+    }
+}

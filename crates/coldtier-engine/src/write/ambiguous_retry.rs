@@ -47,7 +47,7 @@ impl PreparedWrite {
         resolution: &Resolution,
         patched: &[HeadSegment],
     ) -> Result<()> {
-        let CommitScope { engine, namespace, context, .. } = *scope;
+        let CommitScope { namespace, context, .. } = *scope;
         let upserts = self.upserts.as_ref().map(|upserts| &upserts.segment);
         let upsert_count = upserts.map_or(0, |segment| segment.count_rows());
         let added_count =
@@ -76,8 +76,12 @@ impl PreparedWrite {
             } else {
                 BlockingClass::BulkDisk
             };
-            let mut executor =
-                engine.create_executor(&namespace.name, &segments, context, Some(pool));
+            let mut executor = self.writer.segment_reader.create_executor(
+                &namespace.name,
+                &segments,
+                context,
+                Some(pool),
+            );
             if !executor.run_plan(compare).await? {
                 return Err(EngineError::AmbiguousRetry);
             }

@@ -5,9 +5,10 @@ use coldtier_index::segment::SegmentBuilder;
 use coldtier_runtime::{BlockingClass, Ticket};
 use coldtier_storage::RequestContext;
 
-use crate::build::segment_writer::{MEMORY_OUTPUT_BYTES_MAX, NewSegment};
+use super::Writer;
+use crate::Result;
+use crate::build::segment_writer::NewSegment;
 use crate::namespace::Namespace;
-use crate::{Engine, Result};
 
 /// No larger build would end within a write's deadline.
 const STREAMED_BUILD_BYTES_MAX: u64 = 1 << 30;
@@ -60,14 +61,9 @@ pub(super) async fn reserve_memory(byte_count: u64) -> Result<()> {
     }
 }
 
-impl Engine {
-    /// Reports whether an output of `data_length` bytes is uploaded while it is built.
-    pub(crate) fn should_stream(&self, data_length: u64) -> bool {
-        self.config.scratch_directory.is_some() && data_length > MEMORY_OUTPUT_BYTES_MAX
-    }
-
+impl Writer {
     pub(super) fn estimate_build_memory(&self, data_length: u64) -> u64 {
-        match self.should_stream(data_length) {
+        match self.segment_writer.should_stream(data_length) {
             true => data_length + STREAMING_BUFFER_BYTES,
             false => data_length * MEMORY_BUILD_FACTOR,
         }
@@ -87,11 +83,12 @@ impl Engine {
             ..=FOREGROUND_BUILD_BYTES_MAX => BlockingClass::Foreground,
             _ => BlockingClass::Bulk,
         };
-        if self.should_stream(length) {
-            self.stream_segment(namespace, builder, pool, length <= MEMORY_BUILD_BYTES_MAX, context)
+        if self.segment_writer.should_stream(length) {
+            self.segment_writer
+                .stream_segment(namespace, builder, pool, length <= MEMORY_BUILD_BYTES_MAX, context)
                 .await
         } else {
-            self.build_segment_in_memory(namespace, builder, pool, context).await
+            self.segment_writer.build_segment_in_memory(namespace, builder, pool, context).await
         }
     }
 }

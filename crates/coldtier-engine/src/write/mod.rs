@@ -26,30 +26,31 @@ use parking_lot::Mutex;
 
 use self::build::{check_build_size, estimate_staged_size};
 use self::prebuild::PrebuildState;
-pub(crate) use self::resolve::unchanged_rows::UnchangedRowCache;
+use self::resolve::unchanged_rows::UnchangedRowCache;
 use self::resolve::{Resolution, RowOperations};
 use self::serial::SerialWrite;
-use crate::build::policy::WriteKind;
+use crate::build::SegmentWriter;
 use crate::build::segment_writer::{NewSegment, SegmentOutput};
-use crate::commit::{
-    CommitError, CommitResult, CommitScope, Mutation, PreparedMutation, check_generation,
-};
-use crate::engine::create_context;
+use crate::catalog::Catalog;
+use crate::commit::{CommitScope, Committer, Mutation, PreparedMutation, check_generation};
+use crate::compaction::Compactor;
+use crate::config::SMALL_BODY_BYTES;
+use crate::context::create_context;
+use crate::environment::Environment;
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
-use crate::lifecycle::check_writable;
 use crate::namespace::Namespace;
-use crate::namespace::activity::ActiveWrite;
-use crate::ordering::Footprint;
+use crate::namespace::activity::{ActiveWrite, WriteKind};
+use crate::namespace::registry::Registry;
+use crate::ordering::{Footprint, WriteOrder};
+use crate::snapshot::executor::SegmentReader;
 use crate::{
-    Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome,
-    WritePosition,
+    EngineConfig, EngineError, NamespaceName, Ownership, Preparation, Result, WriteOptions,
+    WriteOutcome, WritePosition,
 };
 
 /// The most upserts of a small write whose body size is unknown.
 const FOREGROUND_ROW_COUNT_MAX: usize = 128;
-
-/// A write with a body up to this size never queues behind bulk writes.
-pub(crate) const SMALL_BODY_BYTES: usize = 512 << 10;
 
 /// Larger upserts are staged in scratch files, since a build in memory takes up to five times as much.
 const MEMORY_UPSERT_BYTES_MAX: usize = 96 << 20;
@@ -99,6 +100,7 @@ enum StagedUpserts {
 
 /// A write that is bound to a schema and whose upserts are stored.
 struct PreparedWrite {
+    writer: Arc<Writer>,
     /// The schema that the write was bound against, and the one that results.
     base_schema: Option<Arc<Schema>>,
     schema: Arc<Schema>,
@@ -112,9 +114,48 @@ struct PreparedWrite {
     prebuild: Mutex<PrebuildState>,
 }
 
-impl Engine {
-    /// Applies `request` atomically, and returns once it is durable and visible.
-    pub async fn write_rows(
+/// Prepares and commits writes of rows.
+pub(crate) struct Writer {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    ownership: Arc<dyn Ownership>,
+    registry: Arc<Registry>,
+    catalog: Arc<Catalog>,
+    write_order: Arc<WriteOrder>,
+    segment_writer: Arc<SegmentWriter>,
+    committer: Arc<Committer>,
+    segment_reader: Arc<SegmentReader>,
+    compactor: Arc<Compactor>,
+    unchanged_rows: Arc<UnchangedRowCache>,
+}
+
+impl Writer {
+    pub(crate) fn new(
+        environment: &Environment,
+        catalog: &Arc<Catalog>,
+        write_order: &Arc<WriteOrder>,
+        segment_writer: &Arc<SegmentWriter>,
+        committer: &Arc<Committer>,
+        segment_reader: &Arc<SegmentReader>,
+        compactor: &Arc<Compactor>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: environment.runtime.clone(),
+            ownership: environment.ownership.clone(),
+            registry: environment.registry.clone(),
+            catalog: catalog.clone(),
+            write_order: write_order.clone(),
+            segment_writer: segment_writer.clone(),
+            committer: committer.clone(),
+            segment_reader: segment_reader.clone(),
+            compactor: compactor.clone(),
+            unchanged_rows: Arc::default(),
+        })
+    }
+
+    /// Implements [`crate::Engine::write_rows`].
+    pub(crate) async fn write_rows(
         self: &Arc<Self>,
         name: &NamespaceName,
         request: WriteRequest,
@@ -130,11 +171,8 @@ impl Engine {
         }
     }
 
-    /// Like [`Self::write_rows`], but frees `request` and drops `reservation` as soon as possible.
-    /// Returns `None` if the write was not applied and must be attempted with
-    /// [`Preparation::Serial`]: after a concurrent schema change, deletion or sweep, after a failure
-    /// of the scratch disk, or to confirm that it is invalid.
-    pub async fn attempt_write(
+    /// Implements [`crate::Engine::attempt_write`].
+    pub(crate) async fn attempt_write(
         self: &Arc<Self>,
         name: &NamespaceName,
         request: WriteRequest,
@@ -147,7 +185,9 @@ impl Engine {
             // The serial attempt must not wait, since an earlier write may need its reservation.
             let mut options = options.clone();
             options.refresh_deadline();
-            self.run_until_moved(name, &options, self.wait_for_turn(&options)).await??;
+            self.committer
+                .run_until_moved(name, &options, self.write_order.wait_for_turn(&options))
+                .await??;
         }
         Ok(outcome)
     }
@@ -166,8 +206,8 @@ impl Engine {
         let context = create_context(name, RequestClass::Foreground, options.deadline);
         let (namespace, context, input) = (&namespace, &context, WriteInput::new(request, options));
         if preparation == Preparation::Serial {
-            let prepare = |_| ready(Ok(SerialWrite::new(input)));
-            return self.attempt_mutation(namespace, options, context, prepare).await;
+            let prepare = |_| ready(Ok(SerialWrite::new(self.clone(), input)));
+            return self.committer.attempt_mutation(namespace, options, context, prepare).await;
         }
         let input =
             WriteInput { scratch_directory: self.config.scratch_directory.clone(), ..input };
@@ -175,19 +215,20 @@ impl Engine {
         let scratch_failure = &mut has_scratch_failed;
         let prepare = |stored: Arc<StoredHead>| async move {
             // The preparation would store a listing marker for a namespace that stays absent.
-            if stored.head.contents.is_none() && self.is_ambiguous_retry(&stored.head.log, options)
+            if stored.head.contents.is_none()
+                && self.committer.is_ambiguous_retry(&stored.head.log, options)
             {
                 return Err(EngineError::AmbiguousRetry);
             }
             let prepare = self.prepare_write(namespace, &stored.head, input, reservation, context);
-            let result = self.run_until_moved(name, options, prepare).await?;
+            let result = self.committer.run_until_moved(name, options, prepare).await?;
             *scratch_failure = matches!(
                 result,
                 Err(EngineError::Index(IndexError::Io(_) | IndexError::Corrupt(_)))
             );
             result
         };
-        match self.attempt_mutation(namespace, options, context, prepare).await {
+        match self.committer.attempt_mutation(namespace, options, context, prepare).await {
             // Only a commit verifies the head that a refusal depends on.
             Err(error) if error.is_refusal() => Ok(None),
             Err(error) if has_scratch_failed => {
@@ -199,7 +240,7 @@ impl Engine {
     }
 
     async fn prepare_write(
-        &self,
+        self: &Arc<Self>,
         namespace: &Namespace,
         head: &Head,
         input: WriteInput,
@@ -215,7 +256,7 @@ impl Engine {
         let pool = *pool;
         let build = {
             let base_schema = base_schema.clone();
-            let uncompressed_bytes_max = self.get_uncompressed_bytes_max(namespace);
+            let uncompressed_bytes_max = self.segment_writer.get_uncompressed_bytes_max(namespace);
             let version = self.ownership.get_write_version();
             let runtime = self.runtime.clone();
             move |caller| {
@@ -234,13 +275,16 @@ impl Engine {
                 Ok((schema, operations, upserts, reservation))
             }
         };
-        let build = self.runtime.run_until(context.deadline, self.run_build(pool, build));
+        let build =
+            self.runtime.run_until(context.deadline, self.segment_writer.run_build(pool, build));
         let (schema, operations, upserts, _reservation) = build.await??;
         let store_upserts = self.store_upserts(namespace, upserts, context);
         let (upserts, ()) =
-            try_join(store_upserts, self.store_marker(&namespace.name, head, context)).await?;
+            try_join(store_upserts, self.catalog.store_marker(&namespace.name, head, context))
+                .await?;
         let (operations, incarnation) = (Arc::new(operations), head.log.incarnation);
         Ok(PreparedWrite {
+            writer: self.clone(),
             base_schema,
             schema,
             operations,
@@ -260,10 +304,17 @@ impl Engine {
     ) -> Result<Option<NewSegment>> {
         let segment = match upserts {
             StagedUpserts::Empty => return Ok(None),
-            StagedUpserts::Built(output) => self.store_segment(namespace, output, context).await,
+            StagedUpserts::Built(output) => {
+                self.segment_writer.store_segment(namespace, output, context).await
+            }
             StagedUpserts::Spilled(builder) => {
-                let build =
-                    self.stream_segment(namespace, *builder, BlockingClass::Bulk, true, context);
+                let build = self.segment_writer.stream_segment(
+                    namespace,
+                    *builder,
+                    BlockingClass::Bulk,
+                    true,
+                    context,
+                );
                 self.runtime.run_until(context.deadline, build).await?
             }
             StagedUpserts::Sparse(builder) => {
@@ -354,7 +405,7 @@ fn check_target(name: &NamespaceName, head: &Head, may_create: bool) -> Result<(
     if !may_create {
         head.get_contents(name)?;
     }
-    check_writable(name, head)
+    head.check_writable(name)
 }
 
 #[async_trait]
@@ -366,22 +417,21 @@ impl PreparedMutation for PreparedWrite {
 
     async fn continue_preparation(
         &self,
-        engine: &Arc<Engine>,
         namespace: &Arc<Namespace>,
         options: &mut WriteOptions,
     ) -> Result<()> {
-        self.prebuild_rows(engine, namespace, options).await
+        self.prebuild_rows(namespace, options).await
     }
 }
 
 #[async_trait]
 impl Mutation for PreparedWrite {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        let CommitScope { engine, namespace, .. } = *scope;
+        let CommitScope { namespace, .. } = *scope;
         check_target(&namespace.name, head, self.may_create)?;
         self.check_preparation(head)?;
         namespace.write_activity.lock().latest_kind = self.get_kind();
-        engine.check_capacity(namespace, head, &self.get_new_segments())?;
+        self.writer.compactor.check_capacity(namespace, head, &self.get_new_segments())?;
 
         self.check_widened_types(scope, head).await?;
         self.apply_operations(scope, head).await
@@ -400,7 +450,7 @@ impl Mutation for PreparedWrite {
 
 impl PreparedWrite {
     async fn check_widened_types(&self, scope: &CommitScope<'_>, head: &Head) -> Result<()> {
-        let CommitScope { engine, namespace, context, .. } = *scope;
+        let CommitScope { namespace, context, .. } = *scope;
         let Some(Contents { schema, segments, .. }) = &head.contents else { return Ok(()) };
         for (name, scalar_type) in widen::list_widened_types(schema, &self.schema) {
             let snapshot = create_snapshot(schema, segments);
@@ -410,7 +460,8 @@ impl PreparedWrite {
                     .await
             };
             let pool = Some(BlockingClass::Throttled);
-            engine
+            self.writer
+                .segment_reader
                 .create_executor(&namespace.name, segments, context, pool)
                 .run_plan(check)
                 .await?;
@@ -423,7 +474,7 @@ impl PreparedWrite {
         scope: &CommitScope<'_>,
         head: &mut Head,
     ) -> CommitResult<WriteOutcome> {
-        let CommitScope { engine, namespace, now_ms, .. } = *scope;
+        let CommitScope { namespace, now_ms, .. } = *scope;
         let targets = match self.locate_targets(scope, head.get_segments()).await {
             Err(CommitError::Failed(error)) if self.should_wait_for_memory(&error) => {
                 return Err(CommitError::Unprepared);
@@ -444,10 +495,11 @@ impl PreparedWrite {
                 self.check_unchanged_rows(scope, head, &resolution, &rewritten).await?;
             }
             check_generation(head, &patched)?;
-            engine.check_capacity(namespace, head, patched.as_slice())
+            self.writer.compactor.check_capacity(namespace, head, patched.as_slice())
         };
-        (check_result.await)
-            .inspect_err(|_| engine.discard_segments(&namespace.name, patched.as_slice()))?;
+        (check_result.await).inspect_err(|_| {
+            self.writer.segment_writer.discard_segments(&namespace.name, patched.as_slice())
+        })?;
 
         let Resolution { deleted_rows, skipped_upserts, outcome, .. } = resolution;
         let contents = head.contents.get_or_insert_with(|| Contents::new(Arc::default(), now_ms));

@@ -17,12 +17,13 @@ use super::build::reserve_memory;
 use super::resolve::{RowEffect, RowOperations, Targets, stage_batches};
 use super::rewrite::run_with_scratch_fallback;
 use super::staging::PatchStaging;
-use crate::commit::{CommitError, CommitResult, CommitScope};
-use crate::engine::create_context;
+use crate::commit::CommitScope;
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
 use crate::head::HeadSegment;
 use crate::namespace::Namespace;
 use crate::snapshot::rows::{RowAddress, list_addresses};
-use crate::{Engine, EngineError, Result, WriteOptions};
+use crate::{EngineError, Result, WriteOptions};
 
 /// The most stored bytes that a commit patches itself. Compression may hide eight times as many. The
 /// batch count covers a selection of rows that are far larger than the mean.
@@ -128,7 +129,7 @@ impl PreparedWrite {
     ) -> CommitError {
         let state = &mut *self.prebuild.lock();
         let token = state.purge_token.get_or_insert_default();
-        scope.engine.maintenance_timers.prebuilds.register_token(&scope.namespace.name, token);
+        self.writer.segment_writer.prebuilds.register_token(&scope.namespace.name, token);
         state.backlog = Some(Backlog {
             segments: segments.to_vec(),
             targets: targets.clone(),
@@ -139,16 +140,15 @@ impl PreparedWrite {
 
     pub(super) async fn prebuild_rows(
         &self,
-        engine: &Arc<Engine>,
         namespace: &Arc<Namespace>,
         options: &mut WriteOptions,
     ) -> Result<()> {
         let Some(backlog) = self.prebuild.lock().backlog.take() else { return Ok(()) };
         options.position.iter().for_each(|position| position.mark_protected());
         self.extend_deadline(&backlog.targets, options).await;
-        let now_ms = engine.runtime.get_unix_time_ms();
+        let now_ms = self.writer.runtime.get_unix_time_ms();
         let scope = &CommitScope {
-            engine,
+            committer: &self.writer.committer,
             namespace,
             context: &create_context(&namespace.name, RequestClass::Foreground, options.deadline),
             now_ms,
@@ -166,14 +166,14 @@ impl PreparedWrite {
         }
         let mut batch_index = 0;
         while batch_index < backlog.targets.count_batches() {
-            let build = run_with_scratch_fallback(scope, |directory| {
+            let build = run_with_scratch_fallback(&self.writer.config, scope, |directory| {
                 self.prebuild_segment(scope, &backlog, batch_index, directory)
             });
             let result = tokio::select! {
                 biased;
                 // The next commit fails the write, or prepares it again.
                 () = self.wait_for_deletion(namespace) => break,
-                result = engine.runtime.run_until(options.deadline, build) => result?,
+                result = self.writer.runtime.run_until(options.deadline, build) => result?,
             };
             batch_index = match result {
                 // A merge has replaced the segment, and the next commit finds its rows again.
@@ -219,11 +219,12 @@ impl PreparedWrite {
         first_index: usize,
         scratch_directory: Option<&PathBuf>,
     ) -> Result<usize> {
-        let CommitScope { engine, namespace, context, .. } = *scope;
+        let CommitScope { namespace, context, .. } = *scope;
         let bytes_max = scratch_directory.map_or(MEMORY_SEGMENT_BYTES, |_| STREAMED_SEGMENT_BYTES);
-        reserve_memory(engine.estimate_build_memory(targets.document_bytes.min(bytes_max))).await?;
+        reserve_memory(self.writer.estimate_build_memory(targets.document_bytes.min(bytes_max)))
+            .await?;
         Ticket::get_current().iter().for_each(|ticket| ticket.extend_memory_wait(context.deadline));
-        let (version, targets) = (engine.ownership.get_write_version(), targets.clone());
+        let (version, targets) = (self.writer.ownership.get_write_version(), targets.clone());
         let mut staging =
             PatchStaging::new(self.schema.clone(), version, scratch_directory.cloned(), 0);
         let stage = |snapshot, reader, operations: Arc<RowOperations>| async move {
@@ -239,7 +240,9 @@ impl PreparedWrite {
             scope.check_change()?;
         }
         let built = match builder {
-            Some(builder) => Some(engine.finish_write_segment(namespace, builder, context).await?),
+            Some(builder) => {
+                Some(self.writer.finish_write_segment(namespace, builder, context).await?)
+            }
             None => None,
         };
 
@@ -255,7 +258,7 @@ impl PreparedWrite {
             }
             rows.segments.extend(new_segments.clone());
         }
-        engine.stage_segments(&namespace.name, &new_segments).await;
+        self.writer.segment_writer.stage_segments(&namespace.name, &new_segments).await;
         Ok(next_index)
     }
 }

@@ -13,11 +13,12 @@ use super::resolve::unchanged_rows::ChangeSearch;
 use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
 use super::staging::PatchStaging;
 use super::{PreparedWrite, create_snapshot};
-use crate::build::policy::WriteKind;
-use crate::commit::{CommitResult, CommitScope};
+use crate::commit::CommitScope;
+use crate::error::CommitResult;
 use crate::head::HeadSegment;
+use crate::namespace::activity::WriteKind;
 use crate::snapshot::rows::{count_rows, read_ids};
-use crate::{EngineError, Result};
+use crate::{EngineConfig, EngineError, Result};
 
 /// A partial patch stops at this cost, which is that of 50,000 rows with 768 dimensions and 1 KB of
 /// indexed text. Its build takes about 3 s on two cores.
@@ -41,17 +42,18 @@ type Rewrite = (Resolution, Option<HeadSegment>);
 
 impl CommitScope<'_> {
     fn compute_intermediate_deadline(&self, share: f64) -> Instant {
-        let now = self.engine.runtime.now();
+        let now = self.committer.runtime.now();
         now + (self.context.deadline - now).mul_f64(share)
     }
 }
 
 /// Runs `rewrite` with the scratch directory, and again without it if that fails.
 pub(super) async fn run_with_scratch_fallback<'a, T, F: Future<Output = Result<T>>>(
-    scope: &CommitScope<'a>,
+    config: &'a EngineConfig,
+    scope: &CommitScope<'_>,
     rewrite: impl Fn(Option<&'a PathBuf>) -> F,
 ) -> Result<T> {
-    let scratch_directory = scope.engine.config.scratch_directory.as_ref();
+    let scratch_directory = config.scratch_directory.as_ref();
     match rewrite(scratch_directory).await {
         Err(EngineError::Index(error @ (IndexError::Io(_) | IndexError::Corrupt(_))))
             if scratch_directory.is_some() =>
@@ -76,7 +78,8 @@ impl PreparedWrite {
         let prebuilt = self.view_prebuilt_rows(segments);
         let needs_matches = scope.position.is_some_and(|position| position.needs_matches());
         let search = ChangeSearch {
-            engine: scope.engine.clone(),
+            runtime: self.writer.runtime.clone(),
+            cache: self.writer.unchanged_rows.clone(),
             name: scope.namespace.name.clone(),
             segment_ids: segments.iter().map(|segment| segment.id).collect(),
             deadline: scope.compute_intermediate_deadline(READ_TIME_SHARE),
@@ -102,7 +105,7 @@ impl PreparedWrite {
         segments: &[HeadSegment],
         targets: &Arc<Targets>,
     ) -> Result<Rewrite> {
-        run_with_scratch_fallback(scope, |directory| {
+        run_with_scratch_fallback(&self.writer.config, scope, |directory| {
             self.rewrite_targets(scope, segments, targets, directory)
         })
         .await
@@ -115,7 +118,7 @@ impl PreparedWrite {
         targets: &Arc<Targets>,
         scratch_directory: Option<&PathBuf>,
     ) -> Result<Rewrite> {
-        let CommitScope { engine, namespace, context, .. } = *scope;
+        let CommitScope { namespace, context, .. } = *scope;
         let pool = match targets.document_bytes {
             ..=FOREGROUND_BUILD_BYTES_MAX => self.operations.select_resolution_pool(targets),
             _ => Some(BlockingClass::Throttled),
@@ -124,11 +127,11 @@ impl PreparedWrite {
         let mut cost_max = PARTIAL_COST_MAX;
         let patched_bytes = if self.operations.has_patches() { targets.document_bytes } else { 0 };
         loop {
-            let build_bytes = engine.estimate_build_memory(patched_bytes);
+            let build_bytes = self.writer.estimate_build_memory(patched_bytes);
             reserve_memory(build_bytes + targets.reported_id_bytes).await?;
-            let version = engine.ownership.get_write_version();
+            let version = self.writer.ownership.get_write_version();
             let (runtime, read_deadline) =
-                (engine.runtime.clone(), scope.compute_intermediate_deadline(READ_TIME_SHARE));
+                (self.writer.runtime.clone(), scope.compute_intermediate_deadline(READ_TIME_SHARE));
             let mut staging = PatchStaging::new(
                 self.schema.clone(),
                 version,
@@ -150,12 +153,18 @@ impl PreparedWrite {
 
             let optional_cost = staging.optional_cost;
             let Some(mut builder) = staging.builder else { return Ok((resolution, None)) };
-            builder.skip_compression_up_to(engine.get_uncompressed_bytes_max(namespace));
+            builder.skip_compression_up_to(
+                self.writer.segment_writer.get_uncompressed_bytes_max(namespace),
+            );
             let is_reducible =
                 optional_cost >= REDUCIBLE_COST_MIN && staging.optional_row_count > 1;
             let share = if is_reducible { BUILD_TIME_SHARE } else { 1.0 };
-            let build = engine.finish_write_segment(namespace, builder, context);
-            match engine.runtime.run_until(scope.compute_intermediate_deadline(share), build).await
+            let build = self.writer.finish_write_segment(namespace, builder, context);
+            match self
+                .writer
+                .runtime
+                .run_until(scope.compute_intermediate_deadline(share), build)
+                .await
             {
                 Ok(patched) => return Ok((resolution, Some(patched?.segment))),
                 Err(_) if is_reducible => cost_max = optional_cost / COST_REDUCTION_DIVISOR,
@@ -184,12 +193,13 @@ impl PreparedWrite {
         T: Send + 'static,
         F: Future<Output = Result<T, IndexError>> + Send + 'static,
     {
-        let CommitScope { engine, namespace, context, .. } = *scope;
+        let CommitScope { namespace, context, .. } = *scope;
         let (snapshot, operations) =
             (create_snapshot(&self.schema, segments), self.operations.clone());
-        let mut executor = engine.create_executor(&namespace.name, segments, context, pool);
+        let mut executor =
+            self.writer.segment_reader.create_executor(&namespace.name, segments, context, pool);
         if is_first_plan {
-            engine.record_segment_use(namespace, segments, &executor);
+            self.writer.segment_reader.record_segment_use(namespace, segments, &executor);
         }
         let result = executor.run_plan(|reader| create_future(snapshot, reader, operations)).await;
         result.map_err(|error| self.convert_index_error(error))

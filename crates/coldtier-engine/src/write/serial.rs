@@ -5,21 +5,23 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use super::{PreparedWrite, WriteInput};
-use crate::commit::{CommitError, CommitResult, CommitScope, Mutation, PreparedMutation};
+use super::{PreparedWrite, WriteInput, Writer};
+use crate::commit::{CommitScope, Mutation, PreparedMutation};
+use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
-use crate::{Engine, Result, WriteOptions, WriteOutcome};
+use crate::{Result, WriteOptions, WriteOutcome};
 
 pub(super) struct SerialWrite {
+    writer: Arc<Writer>,
     input: WriteInput,
     /// Kept for the next application, after a rejected swap or backpressure.
     prepared: Mutex<Option<Arc<PreparedWrite>>>,
 }
 
 impl SerialWrite {
-    pub(super) fn new(input: WriteInput) -> Self {
-        Self { input, prepared: Mutex::default() }
+    pub(super) fn new(writer: Arc<Writer>, input: WriteInput) -> Self {
+        Self { writer, input, prepared: Mutex::default() }
     }
 }
 
@@ -31,12 +33,11 @@ impl PreparedMutation for SerialWrite {
 
     async fn continue_preparation(
         &self,
-        engine: &Arc<Engine>,
         namespace: &Arc<Namespace>,
         options: &mut WriteOptions,
     ) -> Result<()> {
         let Some(prepared) = self.prepared.lock().clone() else { return Ok(()) };
-        prepared.continue_preparation(engine, namespace, options).await
+        prepared.continue_preparation(namespace, options).await
     }
 }
 
@@ -48,7 +49,7 @@ impl Mutation for SerialWrite {
     }
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        let CommitScope { engine, namespace, context, .. } = *scope;
+        let CommitScope { namespace, context, .. } = *scope;
         if head.contents.is_none() {
             scope.check_change()?;
         }
@@ -57,7 +58,9 @@ impl Mutation for SerialWrite {
             match earlier.apply(scope, head).await {
                 Err(CommitError::Stale) => {
                     *self.prepared.lock() = None;
-                    engine.discard_segments(&namespace.name, &earlier.get_new_segments());
+                    self.writer
+                        .segment_writer
+                        .discard_segments(&namespace.name, &earlier.get_new_segments());
                 }
                 result => return result,
             }
@@ -66,10 +69,12 @@ impl Mutation for SerialWrite {
         if head.log.incarnation != namespace.get_cached_head().stored.head.log.incarnation {
             return Err(CommitError::Stale);
         }
-        let prepare = engine.prepare_write(namespace, head, self.input.clone(), (), context);
+        let prepare = self.writer.prepare_write(namespace, head, self.input.clone(), (), context);
         let prepared = Arc::new(prepare.await?);
         *self.prepared.lock() = Some(prepared.clone());
-        scope.position.map_or(Ok(()), |position| position.check_new_footprint(scope))?;
+        scope
+            .position
+            .map_or(Ok(()), |position| position.check_new_footprint(&self.writer.write_order))?;
         prepared.apply(scope, head).await
     }
 }

@@ -10,14 +10,14 @@ use coldtier_index::model::{
 use coldtier_index::plan::Reader;
 use coldtier_index::query::find_matches;
 use coldtier_index::segment::Snapshot;
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::apply_patch;
+use crate::NamespaceName;
 use crate::snapshot::rows::{RowSet, count_rows, split_rows, truncate_rows, visit_documents};
-use crate::{Engine, NamespaceName};
 
 /// Above this many stored bytes, the unchanged matches could also use up the time of a patch.
 pub(super) const MATCH_BYTES_MAX: u64 = 256 << 20;
@@ -44,7 +44,8 @@ impl UnchangedRowCache {
 
 /// The search of one write for rows that its patch changes.
 pub(in crate::write) struct ChangeSearch {
-    pub(in crate::write) engine: Arc<Engine>,
+    pub(in crate::write) cache: Arc<UnchangedRowCache>,
+    pub(in crate::write) runtime: Runtime,
     pub(in crate::write) name: NamespaceName,
     pub(in crate::write) segment_ids: Vec<u128>,
     /// No further batch is read from this time on.
@@ -75,7 +76,7 @@ impl ChangeSearch {
                 }
             }
         }
-        let (cache, matches) = (&self.engine.unchanged_rows, rows.clone());
+        let (cache, matches) = (&self.cache, rows.clone());
         let key = xxh3_128(format!("{} {patch:?}", self.name).as_bytes());
         let mut cached_rows = cache.get_rows(key);
         for (id, rows) in self.segment_ids.iter().zip(rows.iter_mut()) {
@@ -110,7 +111,7 @@ impl ChangeSearch {
                     Ok(())
                 })
                 .await?;
-                if has_changed_row || self.engine.runtime.now() >= self.deadline {
+                if has_changed_row || self.runtime.now() >= self.deadline {
                     return Ok(has_changed_row || count_rows(rows) == 0);
                 }
             }

@@ -1,0 +1,145 @@
+//! Reads and swaps heads in storage, without the head cache.
+
+use std::sync::Arc;
+
+use coldtier_storage::{ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys};
+use futures::future::FutureExt;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Catalog;
+use super::lost_head::HeadEvidence;
+use crate::head::{Head, StoredHead};
+use crate::namespace::CachedHead;
+use crate::{EngineError, NamespaceName, Result};
+
+impl Catalog {
+    /// Reads the head without the registry, so that idle namespaces do not evict active ones. The
+    /// result serves as the base of a swap.
+    pub(crate) async fn read_uncached_head(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        loop {
+            let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
+            let known = CachedHead::default();
+            let stored = self.fetch_verified_head(name, &known, evidence.clone(), context).await?;
+            if stored.etag.is_some() {
+                return Ok(stored);
+            }
+            match evidence.await? {
+                HeadEvidence::Absent if self.read_head_record(name, context).await?.is_none() => {
+                    return Ok(stored);
+                }
+                // They may have acknowledged rows, so only a client may replace the head.
+                HeadEvidence::Ambiguous { has_segments: true } => {
+                    let key = keys::get_head_key(name.as_str());
+                    return Err(StorageError::NotFound { key }.into());
+                }
+                _ => Box::pin(self.replace_absent_head(name, context)).await?,
+            }
+        }
+    }
+
+    /// Reads the head again if it may have been damaged in transit, or created after the first read.
+    /// An absent head is an error if `evidence` says that it is lost.
+    pub(crate) async fn fetch_verified_head(
+        &self,
+        name: &NamespaceName,
+        known: &CachedHead,
+        evidence: impl Future<Output = Result<HeadEvidence>>,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        match self.fetch_head(name, known, context).await {
+            Ok(stored) => {
+                if stored.etag.is_some() || evidence.await? != HeadEvidence::Lost {
+                    return Ok(stored);
+                }
+            }
+            Err(EngineError::CorruptHead { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let stored = self.fetch_head(name, known, context).await?;
+        let key = keys::get_head_key(name.as_str());
+        if stored.etag.is_some() { Ok(stored) } else { Err(StorageError::NotFound { key }.into()) }
+    }
+
+    /// Sends one GET of the head, without using or changing the cache.
+    async fn fetch_head(
+        &self,
+        name: &NamespaceName,
+        known: &CachedHead,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let key = &keys::get_head_key(name.as_str());
+        let known_etag = known.confirmed_at.and(known.stored.etag.as_ref());
+        let known_head = &known.stored.head;
+        let (bytes, etag) = match self.storage.get(key, known_etag, context).await? {
+            GetOutcome::Found { bytes, etag } => (bytes, etag),
+            GetOutcome::NotModified => return Ok(known.stored.clone()),
+            GetOutcome::NotFound if known.stored.etag.is_none() => return Ok(Arc::default()),
+            GetOutcome::NotFound => return Err(StorageError::NotFound { key: key.into() }.into()),
+        };
+        let create_error = |reason| EngineError::CorruptHead { key: key.into(), reason };
+        let head = Head::decode(name, &bytes, known_head.get_segments())
+            .map_err(|error| create_error(error.to_string()))?;
+        let (sequence, known_sequence) = (head.log.sequence, known_head.log.sequence);
+        if sequence < known_sequence {
+            return Err(create_error(format!("sequence fell from {known_sequence} to {sequence}")));
+        }
+        Ok(Arc::new(StoredHead {
+            head,
+            etag: Some(etag),
+            encoded_length: bytes.len() as u64,
+            fetched_at: Some(self.runtime.now()),
+            ..StoredHead::default()
+        }))
+    }
+
+    /// Reports whether `bytes` have a wrong checksum, and are what the store has. Other ranges are
+    /// read, because a faulty link may damage equal responses equally.
+    pub(crate) async fn is_stored_corrupt(
+        &self,
+        key: &str,
+        bytes: &[u8],
+        etag: &ETag,
+        context: &RequestContext,
+    ) -> Result<bool> {
+        let parts = bytes.split_last_chunk();
+        if parts.is_some_and(|(checked, checksum)| xxh3_64(checked).to_le_bytes() == *checksum) {
+            return Ok(false);
+        }
+        let offset = bytes.len() / 3;
+        let ranges = match offset {
+            0 => vec![None],
+            _ => vec![Some(0..offset as u64), Some(offset as u64..u32::MAX.into())],
+        };
+        let mut repeated = Vec::new();
+        for range in ranges {
+            match self.storage.get_part(key, range, None, context).await? {
+                GetOutcome::Found { bytes, etag: other } if other == *etag => {
+                    repeated.extend(bytes)
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(repeated == bytes)
+    }
+
+    /// Makes one attempt to swap the head of a namespace that this node need not own, and reports
+    /// whether it is known to have applied. `fence` must change nothing that a query can see.
+    pub(crate) async fn swap_foreign_head(
+        &self,
+        name: &NamespaceName,
+        base: &StoredHead,
+        fence: impl FnOnce(&mut Head),
+        context: &RequestContext,
+    ) -> bool {
+        let (key, mut head) = (keys::get_head_key(name.as_str()), base.head.clone());
+        fence(&mut head);
+        head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
+        let body = head.encode(name, self.ownership.get_write_version());
+        let outcome = self.storage.swap(&key, body, base.etag.as_ref(), context).await;
+        matches!(outcome, SwapOutcome::Committed(_))
+    }
+}

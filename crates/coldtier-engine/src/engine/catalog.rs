@@ -1,0 +1,20 @@
+//! Lists namespaces and their objects.
+
+use crate::{Engine, NamespaceName, NamespacePage, Result};
+
+impl Engine {
+    /// Returns up to `page_size` names that start with `prefix` and sort after `cursor`.
+    pub async fn list_namespaces(
+        &self,
+        prefix: &str,
+        cursor: Option<&str>,
+        page_size: usize,
+    ) -> Result<NamespacePage> {
+        self.catalog.list_namespaces(prefix, cursor, page_size).await
+    }
+
+    /// Returns the keys of the objects, striped or not, that the store has under namespace `name`.
+    pub async fn list_stored_keys(&self, name: &NamespaceName) -> Result<Vec<String>> {
+        self.catalog.list_stored_keys(name).await
+    }
+}

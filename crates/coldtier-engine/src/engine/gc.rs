@@ -1,0 +1,45 @@
+//! Sweeps and purges.
+
+use std::collections::BTreeSet;
+
+use crate::{Engine, NamespaceName, PurgeOutcome, Result};
+
+impl Engine {
+    /// Removes from the store what was deleted from namespace `name` before this call, except for
+    /// the objects that branches use. Its timeout grows with the size of the namespace.
+    pub async fn purge_namespace(&self, name: &NamespaceName) -> Result<PurgeOutcome> {
+        self.collector.purge_namespace(name).await
+    }
+
+    /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`. It
+    /// first waits for the merges that this node began as the namespace's owner.
+    pub async fn erase_cached_objects(
+        &self,
+        name: &NamespaceName,
+        stored_keys: &[String],
+    ) -> std::io::Result<()> {
+        self.collector.erase_cached_objects(name, stored_keys).await
+    }
+
+    /// Sweeps the marker prefixes that belong to `shard`, if this node owns the slot with that number.
+    pub async fn sweep_marker_shard(&self, shard: u16) -> Result<()> {
+        self.collector.sweep_marker_shard(shard).await
+    }
+
+    /// Stores the record of a purge that has deleted objects of namespace `name`.
+    pub async fn record_purge(&self, name: &NamespaceName) -> Result<()> {
+        self.collector.record_purge(name).await
+    }
+
+    /// Erases the cached blocks of the objects that recorded purges have deleted. It skips the
+    /// records in `handled_keys`, and updates that. Returns false if the disk has failed.
+    pub async fn erase_purged_objects(&self, handled_keys: &mut BTreeSet<String>) -> Result<bool> {
+        self.collector.erase_purged_objects(handled_keys).await
+    }
+
+    /// Sweeps every namespace of `slot`, if this node owns it and is not sweeping it already.
+    /// Overlapping sweeps would repeat each other's deletions and starve compaction.
+    pub async fn sweep_slot(&self, slot: u16) -> Result<()> {
+        self.collector.sweep_slot(slot).await
+    }
+}

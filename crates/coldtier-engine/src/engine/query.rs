@@ -1,0 +1,56 @@
+//! Reads rows and metadata.
+
+use coldtier_index::model::QueryRequest;
+
+use crate::{
+    Consistency, Engine, NamespaceMetadata, NamespaceName, QueryOutcome, RecallRequest,
+    RecallSample, Result,
+};
+
+impl Engine {
+    /// Runs the query and describes each round of its plan, before ranges are merged into requests.
+    /// Also returns the snapshot version.
+    pub async fn explain_query(
+        &self,
+        name: &NamespaceName,
+        request: QueryRequest,
+    ) -> Result<(String, u64)> {
+        self.query_service.explain_query(name, request).await
+    }
+
+    /// Describes the current state of namespace `name`.
+    pub async fn get_metadata(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        self.query_service.get_metadata(name).await
+    }
+
+    /// Pins and describes the current snapshot of namespace `name`. Queries select it with
+    /// [`Consistency::pinned_version`](crate::Consistency::pinned_version).
+    pub async fn pin_snapshot(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        self.query_service.pin_snapshot(name).await
+    }
+
+    /// Answers a query. It is correct on any node, and free of storage requests only on the owner.
+    pub async fn execute_query(
+        &self,
+        name: &NamespaceName,
+        request: QueryRequest,
+        consistency: Consistency,
+    ) -> Result<QueryOutcome> {
+        self.query_service.execute_query(name, request, consistency).await
+    }
+
+    /// Reads the head, and starts to fence it and to prefetch the segments. Returns its snapshot version.
+    pub async fn warm_cache(&self, name: &NamespaceName) -> Result<u64> {
+        self.query_service.warm_cache(name).await
+    }
+
+    /// Runs the request's query, or samples of the stored vectors, in both ways. It fails if
+    /// that compares no row. Also returns the snapshot version.
+    pub async fn measure_recall(
+        &self,
+        name: &NamespaceName,
+        request: RecallRequest,
+    ) -> Result<(Vec<RecallSample>, u64)> {
+        self.query_service.measure_recall(name, request).await
+    }
+}

@@ -1,0 +1,86 @@
+//! Writes rows, and mutates whole namespaces.
+
+use coldtier_index::model::WriteRequest;
+
+use crate::{CloneMode, Engine, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome};
+
+impl Engine {
+    /// Applies `request` atomically, and returns once it is durable and visible.
+    pub async fn write_rows(
+        &self,
+        name: &NamespaceName,
+        request: WriteRequest,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.writer.write_rows(name, request, options).await
+    }
+
+    /// Like [`Self::write_rows`], but frees `request` and drops `reservation` as soon as possible.
+    /// Returns `None` if the write was not applied and must be attempted with
+    /// [`Preparation::Serial`]: after a concurrent schema change, deletion or sweep, after a failure
+    /// of the scratch disk, or to confirm that it is invalid.
+    pub async fn attempt_write(
+        &self,
+        name: &NamespaceName,
+        request: WriteRequest,
+        options: &WriteOptions,
+        preparation: Preparation,
+        reservation: impl Send + 'static,
+    ) -> Result<Option<WriteOutcome>> {
+        self.writer.attempt_write(name, request, options, preparation, reservation).await
+    }
+
+    /// Waits until the unknown footprint of the write with `options` blocks a later write, and then
+    /// computes it from the result of `parse`. Poll it concurrently with the write. The footprint
+    /// stays unknown after an error, or if `parse` returns `None`.
+    pub async fn compute_footprint_on_demand(
+        &self,
+        name: &NamespaceName,
+        options: &WriteOptions,
+        parse: impl FnOnce() -> Option<WriteRequest> + Send + 'static,
+    ) -> Result<()> {
+        self.committer.compute_footprint_on_demand(name, options, parse).await
+    }
+
+    /// Runs a `step` of the write with `options` that commits nothing. It fails soon after namespace
+    /// `name` has moved, so that the write reaches the next owner before newer ones commit there.
+    pub async fn run_until_moved<F: Future>(
+        &self,
+        name: &NamespaceName,
+        options: &WriteOptions,
+        step: F,
+    ) -> Result<F::Output> {
+        self.committer.run_until_moved(name, options, step).await
+    }
+
+    /// Gives the empty `destination` the current snapshot of `source`. The deadline of a copy is
+    /// extended by the size of `source`, and by its wait for other copies.
+    pub async fn clone_namespace(
+        &self,
+        source: &NamespaceName,
+        destination: &NamespaceName,
+        mode: CloneMode,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.lifecycle.clone_namespace(source, destination, mode, options).await
+    }
+
+    /// Replaces the namespace by a tombstone. Its objects are deleted after the grace period.
+    pub async fn delete_namespace(
+        &self,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.lifecycle.delete_namespace(name, options).await
+    }
+
+    /// Makes the namespace refuse or accept writes.
+    pub async fn set_read_only(
+        &self,
+        name: &NamespaceName,
+        read_only: bool,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.lifecycle.set_read_only(name, read_only, options).await
+    }
+}

@@ -1,0 +1,19 @@
+use std::sync::Arc;
+
+use coldtier_runtime::Runtime;
+use coldtier_storage::{BlockCache, Storage};
+
+use crate::namespace::observer::MaintenanceNotifier;
+use crate::namespace::registry::Registry;
+use crate::{EngineConfig, Ownership};
+
+/// The services of a node, from which each component takes those that it uses.
+pub(crate) struct Environment {
+    pub(crate) config: Arc<EngineConfig>,
+    pub(crate) runtime: Runtime,
+    pub(crate) storage: Storage,
+    pub(crate) block_cache: BlockCache,
+    pub(crate) ownership: Arc<dyn Ownership>,
+    pub(crate) registry: Arc<Registry>,
+    pub(crate) maintenance: MaintenanceNotifier,
+}

@@ -1,0 +1,23 @@
+use std::sync::Arc;
+
+use coldtier_runtime::Instant;
+
+use crate::{Idempotency, RequestAttempt, WriteGuard, WritePosition};
+
+/// The conditions under which a write may commit. Dropping the write's future withdraws it, unless
+/// its group is being applied.
+#[derive(Clone)]
+pub struct WriteOptions {
+    /// Random bits that identify this attempt on every node.
+    pub commit_id: u128,
+    /// The client's `Idempotency-Key`.
+    pub idempotency: Option<Idempotency>,
+    /// Identifies the attempts of a call that has no key.
+    pub attempt: Option<RequestAttempt>,
+    /// Orders the write among overlapping ones. See [`crate::Engine::register_write`].
+    pub position: Option<WritePosition>,
+    /// No group starts to apply the write after this instant.
+    pub deadline: Instant,
+    /// Checked before each swap.
+    pub guard: Arc<dyn WriteGuard>,
+}
