@@ -5,6 +5,7 @@
 
 pub mod api;
 mod handover;
+mod health_checks;
 mod memory_governor;
 mod net;
 mod node;

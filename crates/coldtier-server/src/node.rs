@@ -16,6 +16,7 @@ use serde_json::json;
 
 use crate::api::{ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
 use crate::handover::Handover;
+use crate::health_checks::HealthChecks;
 use crate::memory_governor::read_resident_bytes;
 use crate::replication::{Replicas, Replicator};
 use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
@@ -66,6 +67,7 @@ pub struct Node {
     routing: Arc<Routing>,
     router: NodeService,
     storage: Storage,
+    health_checks: Arc<HealthChecks>,
     _join_task: RemoteHandle<()>,
     _announcement_task: RemoteHandle<()>,
     _load_task: RemoteHandle<()>,
@@ -99,6 +101,7 @@ impl Node {
             }),
         );
         let metrics = Arc::<RoutingMetrics>::default();
+        let health_checks = Arc::new(HealthChecks::new(runtime.clone()));
         let api_state = ApiState::new(ApiConfig {
             runtime: runtime.clone(),
             engine: engine.clone(),
@@ -108,6 +111,7 @@ impl Node {
             api_keys: config.api_keys,
             node: Arc::new(Monitor {
                 name,
+                health_checks: health_checks.clone(),
                 runtime: runtime.clone(),
                 cluster: cluster.clone(),
                 metrics: metrics.clone(),
@@ -158,6 +162,7 @@ impl Node {
             router: NodeService(routing.clone()),
             routing,
             storage,
+            health_checks,
         }
     }
 
@@ -187,6 +192,11 @@ impl Node {
         self.get_cluster().drain().await;
     }
 
+    /// Waits for up to `drain_delay` while load balancers check this node. Run it with [`Self::drain`].
+    pub async fn wait_for_load_balancers(&self, drain_delay: Duration) {
+        self.health_checks.wait_for_load_balancers(drain_delay).await;
+    }
+
     /// Leaves the cluster and aborts the uploads of merges. Call it after [`Self::drain`], once all requests have been answered.
     pub async fn leave(&self) {
         futures::join!(self.get_cluster().leave(), self.storage.stop_uploads());
@@ -195,6 +205,7 @@ impl Node {
 
 struct Monitor {
     name: String,
+    health_checks: Arc<HealthChecks>,
     runtime: Runtime,
     cluster: Cluster,
     metrics: Arc<RoutingMetrics>,
@@ -202,10 +213,12 @@ struct Monitor {
 
 impl NodeMonitor for Monitor {
     fn check_readiness(&self) -> Result<(), ReadinessError> {
+        self.health_checks.record_check();
         self.cluster.check_readiness()
     }
 
     fn check_read_readiness(&self) -> Result<(), ReadinessError> {
+        self.health_checks.record_check();
         self.cluster.check_read_readiness()
     }
 

@@ -13,6 +13,7 @@ use coldtier_index::plan::SegmentName;
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Runtime, SystemPlatform, get_descriptor_limit};
 use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
+use futures::FutureExt;
 use http::uri::Authority;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -62,6 +63,11 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DURATION", default_value = "20s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub handover_timeout: Duration,
+    /// Time for which a draining node keeps its port open while its readiness is checked. Set it
+    /// above three intervals of the load balancer's checks.
+    #[arg(long, value_name = "DURATION", default_value = "8s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub drain_delay: Duration,
     /// Check storage on every strong query. This adds a storage round trip, and removes the
     /// assumption that the nodes' clock rates differ by under 10%.
     #[arg(long)]
@@ -171,7 +177,8 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     tracing::info!("draining");
     listener.serve_until(node.preload_successors()).await.map_err(convert_error)?;
     listener.disable_keep_alive();
-    listener.serve_until(node.drain()).await.map_err(convert_error)?;
+    let drain = futures::future::join(node.drain(), node.wait_for_load_balancers(args.drain_delay));
+    listener.serve_until(drain.map(drop)).await.map_err(convert_error)?;
     listener.shut_down().await;
     node.leave().await;
     Ok(())
