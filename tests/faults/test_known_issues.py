@@ -58,7 +58,7 @@ FIXED_SCRIPTS = [
     "isolated_node_locks_out_majority.py",
     "restarted_majority_stays_locked_out.py",
     "refused_new_connections_block_writes.py",
-    "keyless_tls_connections_block_clients_in_format_2.py",
+    "keyless_tls_connections_block_clients.py",
     "put_fault_in_second_bucket_blocks_writes.py",
     "column_names_exceed_memory_bound.py",
     "pipelined_writes_overtake_each_other.py",

@@ -1,34 +1,27 @@
 //! Proves that a request and its response belong to this store, to the intended process and to each
 //! other, and that their bytes are intact.
 //!
-//! A node signs every request, and the response to every signed request. It requires a signature
-//! from each member whose entry in the map has [`SIGNED_FORMAT_VERSION`], or that has signed before.
+//! A node signs every request and its response, and accepts no unsigned one.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use coldtier_runtime::Runtime;
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, Request, Response, StatusCode, header};
+use http::{HeaderName, Request, Response, StatusCode, header};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::Cluster;
 use crate::connection_check::FailedRequests;
 use crate::map::{Incarnation, Member, RoutingMap};
-use crate::peer::{CONTROL_PATH, Message, encode_secret, select_control_options};
+use crate::peer::{CONTROL_PATH, select_control_options};
 use crate::signature::{
     Record, SIGNATURE_HEADER, Tag, compute_checksum, compute_tag, sign_message, verify_headers,
 };
-use crate::store_challenge::{ChallengeRequest, UnverifiedMembers};
 use crate::timing::LINK_CHECK_TIMEOUT;
 use crate::transport::{PeerTransport, TransportError};
-use crate::wire::SECRET_HEADER;
-
-/// Nodes that read only older formats authenticate with [`SECRET_HEADER`].
-const SIGNED_FORMAT_VERSION: u8 = 3;
 
 /// Marks the response to a request that was not executed, and repeats its [`SIGNATURE_HEADER`]. The
 /// response is unsigned, since a starting node does not know the secret yet.
@@ -81,10 +74,6 @@ fn encode_response_subject(request_tag: &Tag, status: StatusCode) -> Vec<u8> {
 }
 
 impl RoutingMap {
-    pub(crate) fn requires_signature(&self, member: &Member) -> bool {
-        member.format_version.unwrap_or(self.format_version) >= SIGNED_FORMAT_VERSION
-    }
-
     /// Signs `request` with this map's secret. Each request of `sender` needs another `request_number`.
     pub async fn sign_request(
         &self,
@@ -115,13 +104,9 @@ impl RoutingMap {
 pub(crate) struct SigningClient {
     pub(crate) transport: Arc<dyn PeerTransport>,
     pub(crate) failed_requests: FailedRequests,
-    pub(crate) unverified_members: UnverifiedMembers,
     /// This process's latest incarnation that has been a member, or has stored a proof.
     pub(crate) proven_incarnation: RwLock<Option<Incarnation>>,
     request_count: AtomicU64,
-    /// The peers below [`SIGNED_FORMAT_VERSION`] that have signed a response. A probe precedes every
-    /// forwarded write, so this covers each owner that can sign.
-    signing_peers: RwLock<BTreeSet<Incarnation>>,
 }
 
 impl SigningClient {
@@ -129,15 +114,9 @@ impl SigningClient {
         Self {
             transport,
             failed_requests: FailedRequests::new(runtime),
-            unverified_members: UnverifiedMembers::default(),
             proven_incarnation: RwLock::default(),
             request_count: AtomicU64::new(0),
-            signing_peers: RwLock::default(),
         }
-    }
-
-    pub(crate) fn expects_signature(&self, map: &RoutingMap, peer: &Member) -> bool {
-        map.requires_signature(peer) || self.signing_peers.read().contains(&peer.incarnation)
     }
 
     pub(crate) async fn send_request(
@@ -147,6 +126,7 @@ impl SigningClient {
         target: &Member,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError> {
+        map.check_member_versions().map_err(|error| TransportError::NotSent(error.to_string()))?;
         let Some(sender) = *self.proven_incarnation.read() else {
             return Err(TransportError::NotSent("this node has not stored its proof yet".into()));
         };
@@ -157,13 +137,7 @@ impl SigningClient {
             .sign_request(request_id, recipient.incarnation, relay_target, &mut parts, &body)
             .await;
         let signature = parts.headers[SIGNATURE_HEADER].clone();
-        let requires_signature = self.expects_signature(map, recipient);
-        let is_unverified = !requires_signature
-            && self.unverified_members.contains_member(recipient.incarnation)
-            && parts.extensions.get::<ChallengeRequest>().is_none();
-        if !requires_signature && !is_unverified {
-            parts.headers.insert(SECRET_HEADER, encode_secret(map));
-        } else if requires_signature && parts.uri == CONTROL_PATH {
+        if parts.uri == CONTROL_PATH {
             parts.extensions.insert(map.compute_control_token());
         }
 
@@ -184,20 +158,10 @@ impl SigningClient {
             tracing::debug!(address, %reason, "a peer rejected a request");
             return Err(TransportError::NotSent(format!("{address} rejected it: {reason}")));
         }
-        let is_signed = response.headers().contains_key(SIGNATURE_HEADER);
-        if is_unverified && !is_signed && response.status() == StatusCode::FORBIDDEN {
-            self.unverified_members.request_challenge(recipient.incarnation);
-            return Err(TransportError::NotSent(format!("{address} may use another store")));
-        }
-        if (requires_signature || is_signed || is_unverified)
-            && !is_valid_response(map.secret, &tag, &response).await
-        {
+        if !is_valid_response(map.secret, &tag, &response).await {
             return Err(TransportError::OutcomeUnknown(format!(
                 "the response from {address} is damaged, or not from a node of this cluster"
             )));
-        }
-        if is_signed && !requires_signature {
-            self.signing_peers.write().insert(recipient.incarnation);
         }
         for hop_by_hop_header in [header::CONNECTION, header::TRANSFER_ENCODING, SIGNATURE_HEADER] {
             response.headers_mut().remove(hop_by_hop_header);
@@ -217,23 +181,15 @@ async fn is_valid_response(secret: u128, request_tag: &Tag, response: &Response<
 /// A received request whose sender knows the cluster's secret.
 pub struct PeerRequest {
     secret: u128,
-    /// `None` for a request with [`SECRET_HEADER`] alone.
-    signature: Option<(Tag, Record<RequestClaims>)>,
-    /// The sender's release cannot read the map any more. Its heartbeats are still answered, or it
-    /// would assume a storage outage of all nodes, and keep reporting that it is ready for reads.
-    is_excluded: bool,
+    tag: Tag,
+    record: Record<RequestClaims>,
 }
 
 impl PeerRequest {
-    /// Fails if `body` differs from the one that was sent, or the sender may not send it.
+    /// Fails if `body` differs from the one that was sent.
     pub async fn verify_body(&self, body: &[u8]) -> Result<(), PeerRejection> {
-        if self.is_excluded && !matches!(postcard::from_bytes(body), Ok(Message::Heartbeat)) {
-            return Err(PeerRejection::Unauthenticated);
-        }
-        if let Some((_, record)) = &self.signature
-            && record.body_checksum != compute_checksum(body).await
-        {
-            tracing::warn!(sender = %record.claims.sender, "a peer's request was damaged in transit");
+        if self.record.body_checksum != compute_checksum(body).await {
+            tracing::warn!(sender = %self.record.claims.sender, "a peer's request was damaged in transit");
             return Err(PeerRejection::DamagedBody);
         }
         Ok(())
@@ -241,9 +197,8 @@ impl PeerRequest {
 
     /// Binds `response` to this request.
     pub async fn sign_response(&self, response: Response<Bytes>) -> Response<Bytes> {
-        let Some((tag, _)) = &self.signature else { return response };
         let (mut parts, body) = response.into_parts();
-        let subject = encode_response_subject(tag, parts.status);
+        let subject = encode_response_subject(&self.tag, parts.status);
         sign_message(self.secret, &subject, (), &mut parts.headers, &body).await;
         Response::from_parts(parts, body)
     }
@@ -266,7 +221,7 @@ impl Cluster {
         parts: &Parts,
         body: &Bytes,
     ) -> Option<Result<Response<Bytes>, TransportError>> {
-        let (_, record) = peer.signature.as_ref()?;
+        let record = &peer.record;
         let (target, map) = (record.claims.relay_target.as_ref()?, self.get_map());
         // The target verifies only this node.
         if let Err(rejection) = self.verify_sender(peer).await {
@@ -279,8 +234,6 @@ impl Cluster {
                 request.headers_mut().append(name, value.clone());
             }
         }
-        // An encoded member has no format version.
-        let target = map.find_member(target.incarnation).unwrap_or(target);
         let exchange = Box::pin(self.context.peers.links.relay_request(
             &map,
             record.claims.sender,
@@ -301,29 +254,19 @@ impl Cluster {
     /// Verifies the method, the path, the headers and the recipient of `request`. The caller then
     /// uses [`Self::verify_sender`] and [`PeerRequest::verify_body`].
     pub fn authenticate_request(&self, request: &Parts) -> Result<PeerRequest, PeerRejection> {
-        let (map, headers) = (self.get_map(), &request.headers);
-        let secret = map.secret;
-        let is_excluded = map.format_version >= SIGNED_FORMAT_VERSION;
-        if !headers.contains_key(SIGNATURE_HEADER) && (!is_excluded || request.uri == CONTROL_PATH)
-        {
-            let parse = |value: &HeaderValue| u128::from_str_radix(value.to_str().ok()?, 16).ok();
-            // Unlike a string comparison, an integer comparison does not reveal a matching prefix.
-            if headers.get(SECRET_HEADER).and_then(parse) == Some(secret) {
-                return Ok(PeerRequest { secret, signature: None, is_excluded });
-            }
-        }
+        let (secret, headers) = (self.get_map().secret, &request.headers);
         let (tag, record) =
             verify_headers::<RequestClaims>(secret, &encode_request_subject(request), headers)
                 .ok_or(PeerRejection::Unauthenticated)?;
         if record.claims.recipient != self.get_incarnation() {
             return Err(PeerRejection::WrongRecipient(record.claims.recipient));
         }
-        Ok(PeerRequest { secret, signature: Some((tag, record)), is_excluded: false })
+        Ok(PeerRequest { secret, tag, record })
     }
 
     /// Fails unless the sender of `request` uses this node's store, as opposed to a copy of it.
     pub async fn verify_sender(&self, request: &PeerRequest) -> Result<(), PeerRejection> {
-        let Some((_, Record { claims, .. })) = &request.signature else { return Ok(()) };
+        let claims = &request.record.claims;
         if !self.context.verify_store_access(claims.sender, claims.map_epoch).await {
             return Err(PeerRejection::UnprovenSender(claims.sender));
         }
@@ -332,11 +275,7 @@ impl Cluster {
     }
 
     /// Returns whether a TLS connection that presents `token` may be a peer's.
-    pub fn accepts_control_token(&self, token: Option<ControlToken>) -> bool {
-        let map = self.get_map();
-        match token {
-            Some(ControlToken(token)) => token == map.compute_control_token().0,
-            None => map.epoch > 0 && map.format_version < SIGNED_FORMAT_VERSION,
-        }
+    pub fn accepts_control_token(&self, ControlToken(token): ControlToken) -> bool {
+        token == self.get_map().compute_control_token().0
     }
 }

@@ -24,9 +24,6 @@ use crate::timing::{DRAIN_TIMEOUT, POLL_INTERVAL, SUCCESSION_DURATION};
 use crate::transport::PeerTransport;
 use crate::wire::{PADDED_BYTES, UnknownMessage, decode_message, encode_message, pad_message};
 
-/// The members that a joiner contacts first, in case they run an older release.
-const VERIFIED_MEMBER_COUNT: usize = 8;
-
 /// The identity of a node.
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -115,13 +112,7 @@ impl Cluster {
                 .then(|| (state.map.clone(), state.identity.clone()))
         });
         let (map, identity) = read_map.await;
-        let transfers = map.predict_join(&identity);
-        let owners = transfers.iter().map(|transfer| &transfer.peer);
-        let others = map.members.iter().filter(|member| member.name != identity.name);
-        self.context
-            .verify_members(&map, owners.chain(others).take(VERIFIED_MEMBER_COUNT).collect())
-            .await;
-        transfers
+        map.predict_join(&identity)
     }
 
     /// Returns how long the latest write of this node's proof took. A member needs about as long to

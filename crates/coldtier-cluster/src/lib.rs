@@ -27,7 +27,6 @@ mod readiness;
 mod signature;
 mod slot_pin;
 mod state;
-mod store_challenge;
 mod store_proof;
 mod successor;
 mod tasks;
@@ -41,7 +40,8 @@ pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor
 pub use former_owners::ReportedTenures;
 pub use forwarded_writes::WriteRegistration;
 pub use map::{
-    Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, RoutingMap, Slot, SlotTransfer,
+    Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, OutdatedCluster, RoutingMap, Slot,
+    SlotTransfer,
 };
 pub use peer::CONTROL_PATH;
 pub use readiness::ReadinessError;
@@ -50,6 +50,6 @@ pub use state::WriteRefusal;
 pub use timing::LEASE_DURATION;
 pub use transport::{ControlOptions, PeerTransport, TransportError};
 pub use wire::{
-    PROTOCOL_VERSION, SECRET_HEADER, UnknownMessage, create_peer_request, decode_message,
-    encode_message, extract_reply,
+    PROTOCOL_VERSION, UnknownMessage, create_peer_request, decode_message, encode_message,
+    extract_reply,
 };

@@ -280,7 +280,7 @@ impl Links {
         plan: &CheckPlan,
     ) -> Option<Route> {
         let relays = (plan.relays.iter().filter_map(|&relay| map.find_member(relay)))
-            .filter(|relay| !relay.is_draining && map.requires_signature(relay));
+            .filter(|relay| !relay.is_draining);
         let attempts = FuturesUnordered::new();
         for relay in [None].into_iter().chain(relays.map(Some)) {
             attempts.push(self.measure_route(map, relay, member, plan.search_depth));

@@ -230,10 +230,6 @@ impl Context {
             if epoch > state.map.epoch {
                 tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
                 let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
-                if state.map.epoch == 0 {
-                    let unverified_members = &self.peers.client.unverified_members;
-                    unverified_members.record_first_map(&map, state.identity.incarnation);
-                }
                 let was_member = state.is_member();
                 state.install_map(map, spare_incarnation, now);
                 if was_member && !state.is_member() {

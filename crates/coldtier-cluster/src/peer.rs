@@ -8,7 +8,6 @@ use coldtier_runtime::{Instant, Runtime, TaskClass};
 use futures::StreamExt;
 use futures::future::{FutureExt, RemoteHandle, Shared};
 use futures::stream::FuturesUnordered;
-use http::HeaderValue;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +15,7 @@ use crate::authentication::SigningClient;
 use crate::clocks::{ClockStatus, PeerClocks};
 use crate::lease::Tenure;
 use crate::links::Links;
-use crate::map::{Change, FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap};
+use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::timing::{
     AVAILABILITY_TIMEOUT, FAN_OUT_INTERVAL, LEASE_DURATION, PROBE_ATTEMPT_COUNT,
     PROBE_REPEAT_INTERVAL, PROBE_REUSE_DURATION, PROBE_TIMEOUT, VETO_TIMEOUT,
@@ -128,9 +127,7 @@ pub(crate) struct ProcessStart {
 
 impl Status {
     pub(crate) fn decode(reply: &[u8]) -> Option<Self> {
-        // The replies of older releases lack the last fields, whose defaults are zero bytes.
-        let status: Self = postcard::from_bytes(&[reply, &[0; 16]].concat()).ok()?;
-        Some(Self { format_version: status.format_version.max(FIRST_FORMAT_VERSION), ..status })
+        postcard::from_bytes(reply).ok()
     }
 
     /// Returns whether the node reaches its peers, and reads and writes the store.
@@ -141,13 +138,6 @@ impl Status {
     pub(crate) fn is_healthy(&self) -> bool {
         self.lease_age < LEASE_DURATION
     }
-}
-
-pub(crate) fn encode_secret(map: &RoutingMap) -> HeaderValue {
-    let mut value = HeaderValue::try_from(format!("{:032x}", map.secret))
-        .expect("hex digits are a valid header value");
-    value.set_sensitive(true);
-    value
 }
 
 type ProbeResult = Shared<RemoteHandle<Option<Status>>>;

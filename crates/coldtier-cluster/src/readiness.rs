@@ -6,6 +6,7 @@ use coldtier_runtime::Instant;
 
 use crate::Cluster;
 use crate::context::Context;
+use crate::map::OutdatedCluster;
 use crate::state::{Phase, State, WriteRefusal};
 use crate::timing::{LEASE_DURATION, UNREADY_LOG_INTERVAL, WRITE_FAULT_TIMEOUT};
 
@@ -24,6 +25,9 @@ pub enum ReadinessError {
     /// The node refuses writes for a moment.
     #[error("it has just resumed from a pause")]
     RecentlyPaused,
+    /// The node cannot run beside the members.
+    #[error(transparent)]
+    OutdatedCluster(#[from] OutdatedCluster),
     /// The node has not asked to join yet.
     #[error("it is loading the namespaces that it is going to own")]
     Preloading,
@@ -44,6 +48,7 @@ pub enum ReadinessError {
 impl State {
     fn check_readiness(&self, now: Instant) -> Result<(), ReadinessError> {
         use ReadinessError::*;
+        self.map.check_member_versions()?;
         Err(match self.phase {
             Phase::Draining | Phase::Leaving => ShuttingDown,
             _ if self.admit_write(now) == Err(WriteRefusal::RecentlyPaused) => RecentlyPaused,

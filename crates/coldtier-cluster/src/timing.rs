@@ -139,10 +139,5 @@ pub(crate) const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The minimum interval between the new connections of such a check.
 pub(crate) const CONNECTION_TEST_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The time in which a member of an older release must show that it reads this node's store. It
-/// reports no epoch while it activates a tenure.
-pub(crate) const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(4);
-pub(crate) const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
 /// The interval between the test writes to a failing bucket, unless a verdict is changing.
 pub(crate) const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(2);

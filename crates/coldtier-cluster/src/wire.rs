@@ -8,11 +8,8 @@ use http::{HeaderName, Method, Request, Response, StatusCode, Uri};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Rises with each release that adds a message or a field. Release 0.1 has 1, and does not send it.
+/// Rises with each release that adds a message or a field.
 pub const PROTOCOL_VERSION: u16 = 3;
-
-/// The header that authenticates a request to a peer that does not read format version 3.
-pub const SECRET_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-secret");
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-version");
 
@@ -48,7 +45,7 @@ pub fn create_peer_request(path: &'static str, message: &impl Serialize) -> Requ
 pub fn decode_message<T: DeserializeOwned>(request: &Request<Bytes>) -> Result<T, UnknownMessage> {
     postcard::from_bytes(request.body()).map_err(|_| {
         let version = request.headers().get(VERSION_HEADER);
-        UnknownMessage(version.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(1))
+        UnknownMessage(version.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(0))
     })
 }
 

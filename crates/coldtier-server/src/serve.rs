@@ -81,10 +81,10 @@ pub struct ServeArgs {
     /// and two GETs for each namespace.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<1>)]
     pub sweep_interval: Option<Duration>,
-    /// Newest stored format that the cluster may write while this node is a member. 2 keeps a
-    /// rollback to release 0.2 possible, and 1 to release 0.1.
+    /// Newest stored format that the cluster may write while this node is a member. 3 keeps a
+    /// rollback to release 0.3 possible.
     #[arg(long, value_name = "N", default_value_t = FormatVersion::LATEST.get_number())]
-    #[arg(value_parser = clap::value_parser!(u8).range(1..=FormatVersion::LATEST as i64))]
+    #[arg(value_parser = clap::value_parser!(u8).range(FormatVersion::V3 as i64..=FormatVersion::LATEST as i64))]
     pub max_format_version: u8,
     /// Time within which deleted data leaves the store and the disk cache [default: 30d]. A
     /// shorter time costs more rewrites, sweeps and cold queries.

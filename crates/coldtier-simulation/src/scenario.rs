@@ -37,9 +37,10 @@ pub(crate) struct Scenario {
     /// The mean of half a storage round trip.
     pub(crate) storage_latency: Duration,
     pub(crate) has_disks: bool,
-    /// The share of the processes that permit only `old_format_version`, until the cluster has left it.
+    /// The share of the processes that permit only format version 3, until the cluster has left it.
     pub(crate) old_version_probability: f64,
-    pub(crate) old_format_version: u8,
+    /// Whether all the first processes do so, unless that share is 0.
+    pub(crate) starts_with_old_version: bool,
     /// The share of row writes that change the options of an index.
     pub(crate) schema_change_probability: f64,
     pub(crate) engine: EngineConfig,
@@ -77,7 +78,7 @@ impl Scenario {
             storage_latency: Duration::from_millis(random.choose_item(&[2, 10, 40, 40, 100])),
             has_disks: random.sample_bool(0.15),
             old_version_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.6]),
-            old_format_version: random.choose_item(&[1, 2]),
+            starts_with_old_version: random.choose_item(&[false, true]),
             schema_change_probability: random.choose_item(&[0.0, 0.0, 0.05, 0.3]),
             engine: EngineConfig {
                 head_cache_bytes: random.choose_item(&[0, 10_000, 1 << 20, 1 << 20]),

@@ -73,7 +73,7 @@ impl RoutingMap {
         bytes.into()
     }
 
-    /// Encodes a [`StoredMap`] and then the members' format versions, which release 0.1 ignores.
+    /// Encodes a [`StoredMap`] and then the members' format versions.
     pub(super) fn encode_state(&self) -> Bytes {
         let encode_slot = |slot: &Slot| StoredSlot {
             owner_number: slot

@@ -55,17 +55,6 @@ impl RoutingMap {
         (!is_unchanged).then_some(next)
     }
 
-    /// Returns the version `epoch` that follows from edits without changes.
-    pub(crate) fn apply_empty_edits(&self, editor: Incarnation, epoch: u64) -> Self {
-        let (mut next, edit) =
-            (self.clone(), Edit { editor, changes: Vec::new(), moves: Vec::new() });
-        while next.epoch < epoch {
-            next.edit_members(&edit);
-            next.complete_edit(&edit).expect("an edit without moves has no index");
-        }
-        next
-    }
-
     /// A joiner evaluates the same predicate on the same version, so it learns of each refusal.
     fn permits_change(&self, change: &Change) -> bool {
         let Change::Join(member) = change else { return true };

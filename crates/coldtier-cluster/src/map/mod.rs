@@ -1,6 +1,7 @@
 //! The routing map and its edits. Nothing here performs I/O or reads a clock.
 
 mod codec;
+mod compat;
 mod edit;
 mod edit_log;
 mod placement;
@@ -16,13 +17,12 @@ use std::num::{NonZeroU16, NonZeroU64};
 use serde::{Deserialize, Serialize};
 
 pub use codec::MapDecodeError;
+use compat::FIRST_FORMAT_VERSION;
+pub use compat::OutdatedCluster;
 pub(crate) use edit::Change;
 use edit_log::EditLog;
 pub(crate) use edit_log::{InsufficientPrefix, POLL_BYTES};
 pub use transfer::SlotTransfer;
-
-/// The format version of release 0.1, whose nodes do not report one.
-pub(crate) const FIRST_FORMAT_VERSION: u8 = 1;
 
 /// The number of members that send heartbeats to each member.
 const OBSERVER_COUNT: usize = 4;
@@ -69,7 +69,7 @@ pub struct Member {
     pub created_epoch: u64,
     /// A draining member forwards requests but is assigned no slots.
     pub is_draining: bool,
-    /// The newest format version that the node reads. An edit by release 0.1 erases it.
+    /// The newest format version that the node reads. A map of version 1 may lack it.
     #[serde(skip)]
     pub format_version: Option<u8>,
 }
@@ -131,7 +131,7 @@ impl RoutingMap {
     pub(crate) fn new(slot_count: NonZeroU16, secret: u128) -> Self {
         Self {
             epoch: 0,
-            format_version: FIRST_FORMAT_VERSION,
+            format_version: compat::MEMBER_FORMAT_VERSION_MIN,
             secret,
             editor: None,
             takeover: None,

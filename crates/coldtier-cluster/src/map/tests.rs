@@ -16,7 +16,7 @@ pub(crate) fn create_member(name_index: usize, start_count: usize) -> Member {
         )),
         created_epoch: 0,
         is_draining: false,
-        format_version: Some(2),
+        format_version: Some(3),
     }
 }
 
@@ -203,17 +203,17 @@ fn format_version_rises_with_the_last_member_and_then_excludes_older_nodes() {
     let create_join = |index, start_count, format_version| {
         Change::Join(Member { format_version, ..create_member(index, start_count) })
     };
-    let joins = [create_join(0, 0, Some(2)), create_join(1, 0, Some(1)), create_join(2, 0, None)];
+    let joins =
+        [create_join(0, 0, Some(4)), create_join(1, 0, Some(3)), create_join(2, 0, Some(3))];
     let mut map = apply_changes(&create_map(8, 0), &joins);
-    let set_version = Change::SetFormatVersion(create_member(2, 0).incarnation, 2);
-    for change in [create_join(1, 1, Some(2)), set_version] {
-        assert_eq!(map.encode()[0], 1);
+    for change in [create_join(1, 1, Some(4)), Change::Remove(create_member(2, 0).incarnation)] {
+        assert_eq!(map.encode()[0], 3);
         map = apply_changes(&RoutingMap::decode(&map.encode()).unwrap(), &[change]);
     }
-    assert_eq!(map.encode()[0], 2);
+    assert_eq!(map.encode()[0], 4);
     let removals = Vec::from_iter(map.members.iter().map(|m| Change::Remove(m.incarnation)));
     for map in [apply_changes(&map, &removals), map] {
-        let joins = [create_join(0, 1, Some(1)), create_join(3, 0, None)];
+        let joins = [create_join(0, 1, Some(3)), create_join(3, 0, None)];
         assert_eq!(map.apply_changes(EDITOR, &joins, |_, _| true), None);
     }
 }

@@ -2,8 +2,7 @@
 //!
 //! The outage of such a bucket must leave every node ready for the other buckets. So a failure counts
 //! as a [write fault](super::write_check) only while a majority of the members succeeds, or the only
-//! other one. During an upgrade the test also covers the bucket of the map, since a coordinator of an
-//! older release evicts no member that answers.
+//! other one.
 
 use std::sync::Arc;
 
@@ -29,13 +28,6 @@ pub(crate) struct BucketFault {
     pub(crate) error: String,
 }
 
-/// The responses of some members to [`Message::TestBucket`].
-struct TestResults {
-    success_count: usize,
-    /// The members that do not know the message.
-    unsupported_count: usize,
-}
-
 /// Tests each bucket after a request of this node has failed.
 pub(super) async fn check_buckets(context: Arc<Context>) {
     let context = &context;
@@ -47,7 +39,7 @@ pub(super) async fn check_buckets(context: Arc<Context>) {
             // A write does not get to its PUT if the read of its head fails.
             let has_failed = has_new_failure(&old_totals.put, &totals.put)
                 || has_new_failure(&old_totals.get, &totals.get);
-            if has_failed && context.requires_bucket_check(bucket_index) {
+            if has_failed && bucket_index != context.storage.select_bucket(MAP_KEY) {
                 context.observe_bucket(bucket_index).await;
                 context.runtime.sleep(BUCKET_CHECK_INTERVAL).await;
             }
@@ -58,12 +50,6 @@ pub(super) async fn check_buckets(context: Arc<Context>) {
 }
 
 impl Context {
-    fn requires_bucket_check(&self, bucket_index: usize) -> bool {
-        let map = self.get_map();
-        bucket_index != self.storage.select_bucket(MAP_KEY)
-            || map.members.iter().any(|member| !map.requires_signature(member))
-    }
-
     /// Returns the prefix of the test objects in a bucket. A key's first component selects its bucket.
     pub(crate) fn find_test_prefix(&self, bucket_index: usize) -> String {
         let bucket_index = bucket_index % self.storage.count_buckets();
@@ -121,35 +107,33 @@ impl Context {
     }
 
     /// Asks the successors first, so that an outage does not cost a test by every voter for each node.
-    /// Members of older releases cannot run a test, so the majority is one of the other members.
     async fn can_majority_write(&self, bucket_index: usize) -> bool {
         let (map, incarnation) = (self.get_map(), self.get_incarnation());
         let mut others = Vec::from_iter(map.get_ring_successors(incarnation));
         let mut sample_size = others.len() + usize::from(map.has_member(incarnation));
-        let mut results = self.collect_test_results(&map, &others, bucket_index).await;
+        let mut success_count = self.count_successful_tests(&map, &others, bucket_index).await;
         if sample_size < map.members.len() {
-            if (results.success_count + results.unsupported_count) * 2 <= sample_size {
+            if success_count * 2 <= sample_size {
                 return false;
             }
             let voters = map.get_voters();
             others = voters.iter().filter(|voter| voter.incarnation != incarnation).collect();
-            results = self.collect_test_results(&map, &others, bucket_index).await;
+            success_count = self.count_successful_tests(&map, &others, bucket_index).await;
             sample_size = voters.len();
         }
-        let tester_count = sample_size - results.unsupported_count;
         // One success is likely in a shared, intermittent fault, so the only other member tests twice.
-        if (results.success_count, tester_count) == (1, 2) {
-            return self.collect_test_results(&map, &others, bucket_index).await.success_count > 0;
+        if (success_count, sample_size) == (1, 2) {
+            return self.count_successful_tests(&map, &others, bucket_index).await > 0;
         }
-        results.success_count * 2 > tester_count
+        success_count * 2 > sample_size
     }
 
-    async fn collect_test_results(
+    async fn count_successful_tests(
         &self,
         map: &Arc<RoutingMap>,
         members: &[&Member],
         bucket_index: usize,
-    ) -> TestResults {
+    ) -> usize {
         let deadline = self.runtime.now() + LEASE_DURATION * 2;
         let request_test = |member| async move {
             let request = create_peer_request(CONTROL_PATH, &Message::TestBucket { bucket_index });
@@ -157,10 +141,6 @@ impl Context {
             Some(self.runtime.run_until(deadline, exchange).await.ok()?.ok()?.status())
         };
         let statuses = join_all(members.iter().copied().map(request_test)).await;
-        let count_status = |status| statuses.iter().filter(|&&other| other == Some(status)).count();
-        TestResults {
-            success_count: count_status(StatusCode::OK),
-            unsupported_count: count_status(StatusCode::NOT_IMPLEMENTED),
-        }
+        statuses.iter().filter(|&&status| status == Some(StatusCode::OK)).count()
     }
 }

@@ -62,15 +62,7 @@ pub(crate) async fn receive_change(context: &Context, mut change: Change) {
             return;
         };
         member.format_version = Some(status.format_version);
-        // The request of an older release carries no proof.
-        if !context.peers.client.expects_signature(&context.get_map(), member) {
-            return context.peers.client.unverified_members.request_admission(member.clone());
-        }
     }
-    queue_change(context, change);
-}
-
-pub(crate) fn queue_change(context: &Context, change: Change) {
     context.inbox.lock().changes.push(change);
     context.inbox_changed.notify_one();
 }
@@ -145,9 +137,6 @@ impl Coordinator {
         if changes.is_empty() && now < self.context.state.read().propagated_at {
             return;
         }
-        if member_index == 0 && !is_evicting {
-            changes.extend(self.probe_format_versions(&map).await);
-        }
         changes.append(&mut self.context.inbox.lock().changes);
 
         // An eviction does not wait for the probes that rebalancing needs.
@@ -160,16 +149,6 @@ impl Coordinator {
         };
         changes.append(&mut self.context.inbox.lock().changes);
         self.commit_changes(&changes, &statuses).await;
-    }
-
-    /// Returns the format versions that the map lacks. The edit that completes them may raise the
-    /// cluster's.
-    async fn probe_format_versions(&self, map: &Arc<RoutingMap>) -> Vec<Change> {
-        let members = map.members.iter().filter(|member| member.format_version.is_none()).collect();
-        let statuses = self.context.collect_statuses(map, members, usize::MAX, VETO_TIMEOUT).await;
-        (statuses.into_values())
-            .map(|status| Change::SetFormatVersion(status.incarnation, status.format_version))
-            .collect()
     }
 
     /// A join rebalances at once. The first member finishes what was not movable then, and does so

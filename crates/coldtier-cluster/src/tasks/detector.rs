@@ -83,7 +83,7 @@ impl Detector {
             self.healthy_at.lock().insert(member.incarnation, now);
         } else if !status.write_failure_duration.is_zero() {
             self.context.state.write().write_check.request_tests(now);
-        } else if status.is_cut_off && map.members.len() == 2 && map.requires_signature(member) {
+        } else if status.is_cut_off && map.members.len() == 2 {
             let Context { peers, runtime, state, .. } = &*self.context;
             let test =
                 peers.links.exchange_message(map, Some(member), member, &Message::TestConnection);

@@ -47,7 +47,7 @@ pub(super) async fn maintain_membership(context: Arc<Context>) {
 
 /// Returns the required change if it can be submitted now. Only active tenures can be released,
 /// so a drain waits for their activation. A node with a faulty bucket stays outside the map. It
-/// requests its own removal, since a coordinator of an older release does not evict it.
+/// requests its own removal.
 fn select_change(state: &State, now: Instant) -> Option<Change> {
     let is_early = state.phase == Phase::Draining && !state.leases.is_fully_active(now);
     let is_unfit = state.phase == Phase::Serving && !state.write_check.bucket_faults.is_empty();
@@ -69,6 +69,9 @@ async fn wait_for_stable_lease(context: &Context) -> bool {
 
 /// Returns false if this node found no way to join.
 async fn attempt_join(context: &Context, map: &Arc<RoutingMap>, identity: Member) -> bool {
+    if map.check_member_versions().is_err() {
+        return false;
+    }
     let has_predecessor = map.find_member_by_name(&identity.name).is_some();
     let is_superseded = context.state.read().is_superseded();
     let is_superseded = is_superseded && !has_older_process(context, map, &identity.name).await;

@@ -21,7 +21,6 @@ use futures::stream::FuturesUnordered;
 use crate::connection_check::check_connections;
 use crate::context::Context;
 use crate::readiness::log_unreadiness;
-use crate::store_challenge::{challenge_joiners, run_challenges};
 use crate::store_proof::{maintain_proof, sweep_proofs_periodically};
 use crate::timing::STALL_TICK_INTERVAL;
 
@@ -37,8 +36,6 @@ pub(crate) fn spawn_tasks(context: &Arc<Context>) -> Vec<RemoteHandle<()>> {
         write_check::check_writes(context.clone()).boxed(),
         check_connections(context.clone()).boxed(),
         bucket_check::check_buckets(context.clone()).boxed(),
-        challenge_joiners(context.clone()).boxed(),
-        run_challenges(context.clone()).boxed(),
         maintain_proof(context.clone()).boxed(),
         sweep_proofs_periodically(context.clone()).boxed(),
         log_unreadiness(context.clone()).boxed(),

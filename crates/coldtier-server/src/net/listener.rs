@@ -3,7 +3,7 @@
 //! The control thread accepts every connection and looks at its first bytes. It keeps those that
 //! start with an authenticated membership message, so that request load cannot delay a heartbeat,
 //! and passes the others to the request threads. With TLS it reads only the client's hello, so the
-//! handshakes of clients run on the request threads too. So do those of peers without a token.
+//! handshakes of clients run on the request threads too.
 //!
 //! The connections are bounded. Above three quarters of the limit, a new client connection serves
 //! one request, so idle ones cannot fill it. From thirteen sixteenths on, it also displaces the
@@ -86,7 +86,7 @@ pub(crate) trait RequestService:
     fn is_peer_request(&self, request: &Parts) -> bool;
 
     /// Returns whether a TLS client that presents `token` may be a peer.
-    fn accepts_control_token(&self, token: Option<ControlToken>) -> bool;
+    fn accepts_control_token(&self, token: ControlToken) -> bool;
 
     /// Returns whether `request` has a valid API key, or the node requires none.
     fn has_api_key(&self, request: &Parts) -> bool;
@@ -281,10 +281,8 @@ async fn dispatch_connection(
     let (server, service) = (create_server(), TowerToHyperService::new(control_router.clone()));
     let result = match handshake {
         Some(handshake) => {
-            // Anyone can send a hello without a token, as the nodes of older releases do.
-            let class = handshake.find_token().map_or(TaskClass::Normal, |_| TaskClass::Control);
             let task = handshake.authenticate_peer(stream, router, control_router);
-            let task = runtime.spawn_scoped(class, task);
+            let task = runtime.spawn_scoped(TaskClass::Control, task);
             let Some(stream) = authentication.run_task(AUTHENTICATION_TIMEOUT, task).await? else {
                 return Ok(());
             };

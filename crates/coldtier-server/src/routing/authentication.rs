@@ -8,8 +8,7 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_cluster::{
-    Cluster, PeerRejection, PeerRequest, REJECTION_HEADER, SECRET_HEADER, SIGNATURE_HEADER,
-    TransportError,
+    Cluster, PeerRejection, PeerRequest, REJECTION_HEADER, SIGNATURE_HEADER, TransportError,
 };
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, header};
@@ -26,7 +25,7 @@ const MESSAGE_BYTES_MAX: usize = 8 << 20;
 struct RelayFailure;
 
 pub(super) fn has_peer_header(headers: &HeaderMap) -> bool {
-    [SIGNATURE_HEADER, SECRET_HEADER, FORWARD_HEADER].iter().any(|name| headers.contains_key(name))
+    [SIGNATURE_HEADER, FORWARD_HEADER].iter().any(|name| headers.contains_key(name))
 }
 
 /// Returns the response to a request that was not executed.

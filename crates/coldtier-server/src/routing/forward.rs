@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request};
 use serde::{Deserialize, Serialize};
 
 use super::{NamespaceRequest, Routing};
-use crate::api::{ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS, REQUEST_ID_HEADER};
+use crate::api::{ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS};
 
 /// Holds a [`ForwardHeader`] as JSON.
 pub(super) const FORWARD_HEADER: HeaderName = HeaderName::from_static("x-coldtier-forward");
@@ -152,26 +152,6 @@ impl Routing {
                 checked_time: parse(CHECKED_TIME_HEADER).map(Duration::from_micros),
             };
         }
-        // A member of an older release signs no response, but it echoes the request id.
-        if response.headers().get(REQUEST_ID_HEADER) != request.parts.headers.get(REQUEST_ID_HEADER)
-        {
-            return ForwardOutcome::Unknown(format!(
-                "the server at {} is not a node of this cluster",
-                owner.address
-            ));
-        }
-        // The client would take this 404 for an absent namespace.
-        if header.write.is_some() && is_unknown_route(&response) {
-            let message =
-                "the namespace's owner lacks this route; repeat the request after the upgrade";
-            let error = ApiError::new(ErrorKind::Unavailable, message);
-            return ForwardOutcome::Answered(error.into_response());
-        }
         ForwardOutcome::Answered(response.map(Body::from))
     }
-}
-
-fn is_unknown_route(response: &http::Response<bytes::Bytes>) -> bool {
-    response.status() == http::StatusCode::NOT_FOUND
-        && String::from_utf8_lossy(response.body()).contains(r#""error":"no route "#)
 }

@@ -109,7 +109,7 @@ impl RequestService for NodeService {
         self.0.cluster.authenticate_request(request).is_ok()
     }
 
-    fn accepts_control_token(&self, token: Option<ControlToken>) -> bool {
+    fn accepts_control_token(&self, token: ControlToken) -> bool {
         self.0.cluster.accepts_control_token(token)
     }
 
@@ -205,8 +205,14 @@ impl NamespaceRequest {
 }
 
 async fn route_request(routing: &Arc<Routing>, parts: Parts, body: Bytes) -> Response {
-    let target = (parts.extensions.get::<Route>())
-        .and_then(|route| Some((route.get_namespace()?.clone(), route.is_write())));
+    let route = parts.extensions.get::<Route>();
+    // Even a read may store a tombstone, which the members could not decode.
+    if matches!(route, Some(Route::Namespace(..) | Route::ListNamespaces))
+        && let Err(error) = routing.cluster.get_map().check_member_versions()
+    {
+        return ApiError::new(ErrorKind::Unavailable, error.to_string()).into_response();
+    }
+    let target = route.and_then(|route| Some((route.get_namespace()?.clone(), route.is_write())));
     let Some((name, is_write)) = target else {
         return routing.serve_locally(&parts, &body, None).await;
     };

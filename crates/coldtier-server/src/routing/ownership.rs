@@ -88,6 +88,7 @@ impl Ownership for ClusterOwnership {
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::from_number(self.cluster.get_map().get_format_version())
             .expect("a node accepts no map beyond its `format_version_max`")
+            .max(FormatVersion::V3)
     }
 
     async fn request_pinned_keys(

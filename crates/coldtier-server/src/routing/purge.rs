@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{Incarnation, Member, RoutingMap};
 use coldtier_engine::NamespaceName;
-use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use futures::future::{join_all, try_join};
 
@@ -42,16 +41,14 @@ impl Routing {
     }
 
     /// Completes a purge that this node has forwarded. An owner cannot reach a forwarder that
-    /// drains, and one of release 0.2 erases no cache.
+    /// drains.
     pub(super) async fn finish_forwarded_purge(
         &self,
         name: &NamespaceName,
     ) -> Result<(), ApiError> {
         let map = self.cluster.get_map();
         let own_member = map.find_member(self.cluster.get_incarnation());
-        if map.get_format_version() >= FormatVersion::V3.get_number()
-            && own_member.is_some_and(|own| !own.is_draining)
-        {
+        if own_member.is_some_and(|own| !own.is_draining) {
             return Ok(());
         }
         self.erase_member_caches(name, None).await

@@ -50,9 +50,6 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 /// A request that needs the owner's pins is repeated for this long, which covers a failover.
 const PIN_RETRY_PERIOD: Duration = Duration::from_secs(5);
 
-/// Only the releases that read this format version leave pins to the owner.
-const PIN_RELAY_FORMAT_VERSION: u8 = 3;
-
 /// A node that may answer a read. If none of them does, this node answers.
 #[derive(Clone, Copy)]
 enum Target {
@@ -282,11 +279,7 @@ impl<'a> Read<'a> {
                     return Attempt::Answered(response);
                 }
                 routing.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
-                let successor = routing.cluster.find_successor(&self.map, request.key_slot);
-                // An older release would answer from its own pins, instead of asking the owner.
-                (successor.boxed().await).filter(|member| {
-                    !uses_pin(request) || member.format_version >= Some(PIN_RELAY_FORMAT_VERSION)
-                })
+                routing.cluster.find_successor(&self.map, request.key_slot).boxed().await
             }
             _ => return Attempt::Answered(self.answer_as_owner().await),
         };

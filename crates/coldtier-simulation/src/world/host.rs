@@ -87,9 +87,11 @@ impl Host {
         let address = format_address(node_index);
         let mut config =
             world.scenario.create_node_config(&address, disk.as_ref().map(Disk::get_path));
-        if random.sample_bool(world.scenario.old_version_probability) {
-            let version = world.read_format_version();
-            config.cluster.format_version_max = version.max(world.scenario.old_format_version);
+        let probability = world.scenario.old_version_probability;
+        let starts_with_old_version = world.scenario.starts_with_old_version && probability > 0.0;
+        if random.sample_bool(probability) || starts_with_old_version && world.read_map().is_none()
+        {
+            config.cluster.format_version_max = world.read_format_version();
         }
         let timing = world.scenario.sample_timing(random);
         tracing::info!(node_index, ?disk_state, ?timing, "starting a node");

@@ -133,7 +133,7 @@ impl World {
     }
 
     pub(crate) fn read_format_version(&self) -> u8 {
-        self.read_map().map_or(1, |map| map.get_format_version())
+        self.read_map().map_or(3, |map| map.get_format_version())
     }
 
     /// Returns the index of the node that owns the namespace in the stored map.

@@ -5,7 +5,6 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Stdio;
 
-use coldtier_bench::LocalCluster;
 use coldtier_simstore::{Fault, FaultKind};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -13,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::client_commands::{Shell, assert_contains};
 use crate::namespace::Namespace;
-use crate::support::{create_client, create_config, create_http_client, reserve_core};
+use crate::support::{create_client, create_http_client, reserve_core};
 
 async fn send_request(shell: &Shell, path: &str, body: &Value) -> Value {
     let url = format!("{}/v2/namespaces/{path}", shell.0.get_node_urls()[0]);
@@ -374,18 +373,4 @@ async fn import_accepts_empty_object_lists_and_each_spelling_of_an_id() {
         json!({"id": second, "symbols": r#"[null,{"line":3}]"#, "tags": ["a"]}),
     ];
     assert_eq!(shell.export_rows("rows"), expected);
-}
-
-#[tokio::test]
-async fn import_replaces_the_revisions_that_format_version_2_refuses() {
-    let _reservation = reserve_core().await;
-    let config = create_config(1, &["--max-format-version=2"]);
-    let shell = Shell(LocalCluster::start(config).await.unwrap());
-    let row = json!({"id": 1, "text": "istek"});
-    shell.write_file("rows.jsonl", format!("{row}\n"));
-    for (setting, revision) in [("tokenizer", "code_v3"), ("language", "turkish_v2")] {
-        let schema = json!({"text": {"type": "string", "full_text_search": {setting: revision}}});
-        shell.get_output(&format!("import {setting} rows.jsonl --schema {schema}"));
-        assert_eq!(shell.export_rows(setting), std::slice::from_ref(&row));
-    }
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use coldtier_bench::LocalCluster;
-use coldtier_cluster::{CONTROL_PATH, RoutingMap, SECRET_HEADER, SIGNATURE_HEADER};
+use coldtier_cluster::{CONTROL_PATH, RoutingMap, SIGNATURE_HEADER};
 use coldtier_simstore::{Fault, FaultKind};
 use coldtier_storage::keys::{MAP_KEY, parse_object_key};
 use serde_json::{Value, json};
@@ -157,16 +157,18 @@ async fn internal_routes_need_the_peer_secret_and_forwarded_requests_still_need_
             let request = headers.iter().fold(request, |r, &(name, value)| r.header(name, value));
             request.send().await.unwrap().status().as_u16()
         };
-        let secret_header = SECRET_HEADER;
-        let wrong_secret = (secret_header.as_str(), "1");
+        let signature_header = SIGNATURE_HEADER;
+        let wrong_signature = (signature_header.as_str(), "1");
         for route in [&format!("POST {CONTROL_PATH}"), "POST /internal/namespaces"] {
             assert_eq!(get_status(route, ADMIN_KEY, &[]).await, 403, "{route}");
-            assert_eq!(get_status(route, ADMIN_KEY, &[wrong_secret]).await, 403, "{route}");
+            assert_eq!(get_status(route, ADMIN_KEY, &[wrong_signature]).await, 403, "{route}");
         }
-        for headers in [&[FORWARD_HEADER][..], &[wrong_secret], &[FORWARD_HEADER, wrong_secret]] {
+        for headers in
+            [&[FORWARD_HEADER][..], &[wrong_signature], &[FORWARD_HEADER, wrong_signature]]
+        {
             assert_eq!(get_status(OWN_QUERY_ROUTE, ADMIN_KEY, headers).await, 403, "{headers:?}");
         }
-        let unsigned_headers = [FORWARD_HEADER, (secret_header.as_str(), &secret)];
+        let unsigned_headers = [FORWARD_HEADER, ("x-coldtier-peer-secret", &secret)];
         assert_eq!(get_status(OWN_QUERY_ROUTE, TENANT_KEY, &unsigned_headers).await, 403);
         let get_signed_status = async |route, key| {
             let signature = sign_forwarded_scan(&cluster, node_index, route).await;

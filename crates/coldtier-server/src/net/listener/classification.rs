@@ -37,10 +37,10 @@ impl PendingHandshake {
 
     pub(super) fn offers_control_protocol(&self, router: &impl RequestService) -> bool {
         self.hello.client_hello().alpn().into_iter().flatten().next() == Some(CONTROL_PROTOCOL)
-            && router.accepts_control_token(self.find_token())
+            && self.find_token().is_some_and(|token| router.accepts_control_token(token))
     }
 
-    pub(super) fn find_token(&self) -> Option<ControlToken> {
+    fn find_token(&self) -> Option<ControlToken> {
         decode_token_protocol(self.hello.client_hello().alpn()?.nth(1)?)
     }
 

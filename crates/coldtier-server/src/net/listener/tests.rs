@@ -14,7 +14,7 @@ impl RequestService for Router {
         true
     }
 
-    fn accepts_control_token(&self, _: Option<ControlToken>) -> bool {
+    fn accepts_control_token(&self, _: ControlToken) -> bool {
         true
     }
 

@@ -25,7 +25,6 @@ async fn run_with_node(check: impl AsyncFnOnce(SocketAddr)) {
     run_with_tls_node(None, async |address, _| check(address).await).await;
 }
 
-/// With `tls`, the node has format version 2, whose peers present no token.
 async fn run_with_tls_node(
     tls: Option<Arc<ServerConfig>>,
     check: impl AsyncFnOnce(SocketAddr, &Node),
@@ -45,9 +44,6 @@ async fn run_with_tls_node(
     let args = ApiKeyArgs { api_keys_file: Some(key_file.path().into()) };
     let mut config = NodeConfig::new(&address.to_string());
     config.api_keys = args.load_keys(address.ip(), &runtime).unwrap();
-    if tls.is_some() {
-        config.cluster.format_version_max = 2;
-    }
     let transport = Arc::new(HttpTransport::new(None, CONNECTION_LIMIT));
     let node = Node::start(config, runtime.clone(), Arc::new(MemoryBackend::default()), transport);
     let (router, control_router) =

@@ -26,9 +26,9 @@ async fn schema_and_diagnostic_responses_state_their_snapshot_version() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn pin_has_the_restore_schema_under_format_version_2() {
+async fn pin_has_the_restore_schema_under_format_version_3() {
     let node = TestNode::start_on_store(Default::default(), |config, _| {
-        config.cluster.format_version_max = 2;
+        config.cluster.format_version_max = 3;
     });
     let node = node.await;
     node.write(json!({"upsert_rows": [{"id": 1, "boost": 1}]})).await;

@@ -32,8 +32,8 @@ async fn forwarded_copy_outlasts_the_timeouts_of_a_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn branch_is_a_copy_until_every_member_reads_version_2() {
-    for (version, object_count) in [(1, 2), (2, 1)] {
+async fn branch_shares_segments_and_has_the_format_version_of_the_cluster() {
+    for version in [3, 4] {
         let cluster = TestCluster::start_configured(2, move |config| {
             (config.cluster.format_version_max, config.engine.tail_bytes) = (version, 1);
         })
@@ -43,7 +43,7 @@ async fn branch_is_a_copy_until_every_member_reads_version_2() {
         branch.send_write(json!({"branch_from_namespace": "source"})).await.unwrap();
         assert_eq!(branch.read_value().await, Ok(1));
         let keys = cluster.list_data_keys();
-        assert_eq!(keys.iter().filter(|key| key.contains("/fork/")).count(), object_count);
+        assert_eq!(keys.iter().filter(|key| key.contains("/fork/")).count(), 1);
         assert_eq!(
             cluster.environment.store.get_object(&get_head_key("fork")).unwrap()[4],
             version

@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
-use axum::middleware::Next;
 use bytes::Bytes;
 use coldtier_cluster::LEASE_DURATION;
 use futures::future::join_all;
-use http::{Request, Response};
+use http::Request;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::{ProcessState, StorageFault};
 use crate::cluster::harness::{Client, TestCluster};
-use crate::cluster::routing::peer_authentication::add_proxy;
 
 const NODE_COUNT: usize = 3;
 const OUTAGES: [StorageFault; 2] = [StorageFault::Refuse, StorageFault::Hang];
@@ -119,37 +116,6 @@ async fn forwarded_queries_fail_within_two_seconds_if_one_bucket_hangs() {
     cluster.set_storage_fault(0..NODE_COUNT, None);
     for namespace in &namespaces {
         assert_eq!(cluster.create_client(0, namespace).read_value().await, Ok(1));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the query failed after two timeouts")]
-async fn query_to_an_older_owner_fails_within_two_seconds_if_one_bucket_hangs() {
-    let (cluster, namespaces) = start_with_two_buckets().await;
-    cluster.set_storage_fault(0..NODE_COUNT, Some(StorageFault::HangOtherBucket));
-    for index in 0..NODE_COUNT {
-        let node = cluster.get_cluster(index).clone();
-        // Release 0.2 does not name the bucket.
-        add_proxy(&cluster, index, move |request: Request<Body>, next: Next| {
-            let (parts, body) = request.into_parts();
-            let peer = node.authenticate_request(&parts);
-            async move {
-                let mut response = next.run(Request::from_parts(parts, body)).await;
-                if response.headers_mut().remove("x-coldtier-failed-bucket").is_none() {
-                    return response;
-                }
-                let mut older_response = Response::new(
-                    to_bytes(std::mem::take(response.body_mut()), usize::MAX).await.unwrap(),
-                );
-                *older_response.status_mut() = response.status();
-                peer.unwrap().sign_response(older_response).await.map(Body::from)
-            }
-        });
-    }
-    for namespace in &namespaces {
-        let (_, latency) = time_read(&cluster.create_client(0, namespace), Duration::ZERO).await;
-        assert!(latency < ERROR_LATENCY_MAX, "the query failed after two timeouts: {latency:?}");
-        sleep(Duration::from_secs(5)).await;
     }
 }
 

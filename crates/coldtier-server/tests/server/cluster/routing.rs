@@ -4,7 +4,7 @@ pub(super) mod peer_authentication;
 
 use axum::Router;
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, SECRET_HEADER};
+use coldtier_cluster::{CONTROL_PATH, SIGNATURE_HEADER};
 use http::{Request, StatusCode};
 
 use crate::cluster::harness::{TestCluster, format_address};
@@ -59,10 +59,10 @@ async fn client_cannot_use_peer_routes_or_headers() {
     let forward = || write().header("x-coldtier-forward", r#"{"tenure_epoch":1,"write":null}"#);
     for builder in [
         Request::post(CONTROL_PATH),
-        Request::post(CONTROL_PATH).header(SECRET_HEADER, "0"),
-        write().header(SECRET_HEADER, "0"),
+        Request::post(CONTROL_PATH).header(SIGNATURE_HEADER, "0"),
+        write().header(SIGNATURE_HEADER, "0"),
         forward(),
-        forward().header(SECRET_HEADER, "0"),
+        forward().header(SIGNATURE_HEADER, "0"),
     ] {
         let request = builder.body(Bytes::from_static(br#"{"upsert_rows":[{"id":1}]}"#)).unwrap();
         assert_eq!(client.send_request(request).await.0, StatusCode::FORBIDDEN);

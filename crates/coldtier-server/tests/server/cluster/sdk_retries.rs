@@ -46,7 +46,7 @@ async fn retry_does_not_undo_a_newer_write() {
         (write_route, json!({"delete_by_filter": ["id", "Gte", 0]})),
         ("DELETE /v2/namespaces/retried", json!({})),
     ];
-    for version in [FormatVersion::V2, FormatVersion::V3] {
+    for version in [FormatVersion::V3, FormatVersion::V4] {
         for (route, body) in &calls {
             let mut cluster = start_cluster(version).await;
             let client = cluster.create_client(0, NAMESPACE);
@@ -151,7 +151,7 @@ async fn retry_of_an_applied_file_save_succeeds_until_the_file_changes() {
 
 #[tokio::test(start_paused = true)]
 async fn retry_is_classified_after_its_receipt_was_displaced() {
-    for version in [FormatVersion::V2, FormatVersion::V3] {
+    for version in [FormatVersion::V3, FormatVersion::V4] {
         let mut cluster = start_cluster(version).await;
         let client = cluster.create_client(0, NAMESPACE);
         for value in 0..3 * RECEIPT_COUNT_MAX as u64 {
@@ -163,8 +163,7 @@ async fn retry_is_classified_after_its_receipt_was_displaced() {
 
         cluster.restart_all_nodes().await;
         assert_eq!(retry_write(0).await, Err("unknown_outcome".into()));
-        // Version 2 stores only the receipts, so the new owner cannot exclude an earlier attempt.
-        assert_eq!(retry_write(101).await.is_ok(), version == FormatVersion::V3);
+        retry_write(101).await.unwrap();
         sleep(Duration::from_secs(120)).await;
         retry_write(102).await.unwrap();
     }
@@ -177,7 +176,7 @@ async fn retry_with_a_long_timeout_does_not_repeat_a_write_whose_receipt_was_dis
         ("x-stainless-timeout", "300"),
         ("x-stainless-lang", "python"),
     ] {
-        let mut cluster = start_cluster(FormatVersion::V2).await;
+        let mut cluster = start_cluster(FormatVersion::V3).await;
         let clients = [0, 1].map(|index| cluster.create_client(index, NAMESPACE));
         let last_value = 3 * RECEIPT_COUNT_MAX as u64;
         for value in 0..=last_value {
@@ -195,11 +194,9 @@ async fn retry_with_a_long_timeout_does_not_repeat_a_write_whose_receipt_was_dis
     }
 }
 
-/// A known issue: the request equals the retry of a default client whose first attempt did not apply.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the call applied twice")]
 async fn retry_with_an_unstated_timeout_does_not_repeat_a_write_whose_receipt_was_displaced() {
-    let mut cluster = start_cluster(FormatVersion::V2).await;
+    let mut cluster = start_cluster(FormatVersion::V3).await;
     let client = cluster.create_client(0, NAMESPACE);
     for value in 0..=3 * RECEIPT_COUNT_MAX as u64 {
         client.write_value(value).await.unwrap();

@@ -1,16 +1,12 @@
 //! Pins stay on the owner while other nodes cannot reach it.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use axum::middleware::Next;
 use http::{Request, StatusCode};
 use serde_json::{Value, json};
 
 use crate::cluster::environment::ProcessState;
 use crate::cluster::harness::TestCluster;
-use crate::cluster::routing::peer_authentication::add_proxy;
 
 /// Sends a scan to the route `operation` of `namespace` through node `index`.
 async fn send_operation(
@@ -68,35 +64,4 @@ async fn pin_expires_only_once_its_namespace_has_moved() {
     cluster.repair_links();
     cluster.kill_node(0);
     assert_eq!(send_operation(&cluster, 1, &namespace, query).await.0, StatusCode::GONE);
-}
-
-#[tokio::test(start_paused = true)]
-async fn successor_of_an_older_release_is_not_asked_for_a_pin() {
-    // The slot's successor is the other node in one of the two cases.
-    for (entry_index, other_index) in [(1, 2), (2, 1)] {
-        let cluster =
-            TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
-        let namespace = cluster.find_namespace(0);
-        let client = cluster.create_client(0, &namespace);
-        client.write_value(1).await.unwrap();
-        assert_eq!(send_operation(&cluster, 0, &namespace, "pin_snapshot").await.0, StatusCode::OK);
-        client.write_value(2).await.unwrap();
-        let count = Arc::new(AtomicUsize::new(0));
-        let proxy_count = count.clone();
-        add_proxy(&cluster, other_index, move |request: axum::extract::Request, next: Next| {
-            let is_query = request.uri().path().ends_with("query_snapshot");
-            proxy_count.fetch_add(usize::from(is_query), Ordering::Relaxed);
-            next.run(request)
-        });
-        cluster.set_state(0, ProcessState::Paused);
-        let resume_owner = async {
-            cluster.run_for(Duration::from_millis(600)).await;
-            cluster.set_state(0, ProcessState::Running);
-        };
-        let query =
-            send_operation(&cluster, entry_index, &namespace, "query_snapshot?snapshot_version=1");
-        let (_, body) = tokio::join!(query, resume_owner).0;
-        assert_eq!(body["rows"][0]["value"], 1, "{body}");
-        assert_eq!(count.load(Ordering::Relaxed), 0);
-    }
 }

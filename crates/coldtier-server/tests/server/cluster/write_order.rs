@@ -746,10 +746,9 @@ async fn disjoint_write_does_not_wait_for_a_queued_body_above_32_mib() {
     assert_disjoint_write_passes_a_queued_body(33 << 20).await;
 }
 
-/// A tombstone of format version 2 has the time of its deletion only in a receipt.
 #[tokio::test(start_paused = true)]
 async fn write_that_waits_in_a_forwarder_does_not_recreate_a_namespace_after_a_failover() {
-    for version in [2, 3] {
+    for version in [3, 4] {
         let configure = move |config: &mut coldtier_server::NodeConfig| {
             config.cluster.format_version_max = version;
         };

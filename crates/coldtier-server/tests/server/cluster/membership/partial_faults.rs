@@ -3,21 +3,17 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::middleware::Next;
-use bytes::Bytes;
-use coldtier_cluster::CONTROL_PATH;
 use coldtier_runtime::{Platform, VirtualPlatform};
 use futures::future::join_all;
-use http::{Response, StatusCode};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::OBSERVATION_PERIOD;
 use crate::cluster::environment::{PACKET_BYTES, ProcessState, StorageFault};
 use crate::cluster::harness::{TestCluster, format_address};
-use crate::cluster::routing::peer_authentication::{add_proxy, start_older_release};
+use crate::cluster::routing::peer_authentication::add_proxy;
 
 /// Returns the node indexes in the order of the map, whose first member coordinates.
 fn list_indexes_in_map_order<const N: usize>(cluster: &TestCluster) -> [usize; N] {
@@ -492,119 +488,6 @@ async fn shared_write_fault_of_two_nodes_evicts_neither() {
         }
         assert_eq!(cluster.read_map().get_members(), map.get_members(), "{fault:?}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn node_that_alone_cannot_write_to_the_bucket_of_the_map_leaves_during_an_upgrade() {
-    for (seed, node_count, newer_count) in (0..4).flat_map(|seed| [(seed, 3, 2), (seed, 12, 3)]) {
-        let cluster = start_upgrade_with_two_buckets(seed, node_count, newer_count).await;
-        cluster.set_storage_fault(0..1, Some(StorageFault::RefuseWrites));
-        let eviction = cluster.wait_for_members((1..node_count).collect());
-        assert!(!tokio::join!(write_all_namespaces(&cluster, 1), eviction).0);
-        cluster.assert_stable(OBSERVATION_PERIOD).await;
-        assert!(write_all_namespaces(&cluster, 1).await);
-        cluster.set_storage_fault(0..1, None);
-        cluster.wait_until_converged().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn node_that_alone_cannot_write_to_another_bucket_leaves_during_an_upgrade() {
-    for (seed, node_count, newer_count) in (0..4).flat_map(|seed| [(seed, 5, 3), (seed, 12, 3)]) {
-        let cluster = start_upgrade_with_two_buckets(seed, node_count, newer_count).await;
-        cluster.set_storage_fault(0..1, Some(StorageFault::RefuseOtherBucket));
-        let eviction = cluster.wait_for_members((1..node_count).collect());
-        assert!(!tokio::join!(write_all_namespaces(&cluster, 1), eviction).0);
-        cluster.assert_stable(OBSERVATION_PERIOD).await;
-        assert!(write_all_namespaces(&cluster, 1).await);
-        cluster.set_storage_fault(0..1, None);
-        cluster.wait_until_converged().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn shared_fault_of_another_bucket_evicts_nobody_during_an_upgrade() {
-    for newer_count in 1..5 {
-        let cluster = start_upgrade_with_two_buckets(0, 5, newer_count).await;
-        cluster.set_storage_fault(0..5, Some(StorageFault::RefuseOtherBucket));
-        assert!(!write_all_namespaces(&cluster, 0).await);
-        cluster.assert_stable(OBSERVATION_PERIOD).await;
-        assert!(cluster.get_cluster(0).is_ready());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn shared_fault_of_the_bucket_of_the_map_evicts_nobody_during_an_upgrade() {
-    for fault in [StorageFault::RefuseWrites, StorageFault::Hang] {
-        for newer_count in 1..5 {
-            let cluster = start_upgrade_with_two_buckets(0, 5, newer_count).await;
-            let map = cluster.read_map();
-            cluster.set_storage_fault(0..5, Some(fault));
-            assert!(!write_all_namespaces(&cluster, 0).await);
-            cluster.run_for(OBSERVATION_PERIOD).await;
-            for index in (0..5).rev() {
-                cluster.set_storage_fault(index..index + 1, None);
-                cluster.run_for(Duration::from_millis(200)).await;
-            }
-            cluster.run_for(OBSERVATION_PERIOD).await;
-            assert_eq!(cluster.read_map().get_members(), map.get_members(), "{fault:?}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node with the faulty bucket is still a member")]
-async fn first_upgraded_node_leaves_if_it_alone_cannot_write_to_another_bucket() {
-    let cluster = start_upgrade_with_two_buckets(0, 3, 1).await;
-    cluster.set_storage_fault(0..1, Some(StorageFault::RefuseOtherBucket));
-    write_all_namespaces(&cluster, 1).await;
-    cluster.run_for(OBSERVATION_PERIOD).await;
-    assert_eq!(cluster.list_members(), [1, 2], "the node with the faulty bucket is still a member");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write fails on the broken link")]
-async fn writes_resume_if_only_an_older_node_could_relay_them() {
-    let cluster = start_older_release(3).await;
-    cluster.partition_nodes(0..1, 1..2);
-    cluster.run_for(OBSERVATION_PERIOD).await;
-    for entry in cluster.list_members() {
-        assert!(write_all_namespaces(&cluster, entry).await, "a write fails on the broken link");
-    }
-}
-
-/// Starts nodes with two buckets. Those from `newer_count` on act as 0.2.0 does: they do not know the
-/// test of a bucket, and ignore the reports about a member that answers.
-async fn start_upgrade_with_two_buckets(
-    seed: u64,
-    node_count: usize,
-    newer_count: usize,
-) -> TestCluster {
-    // The indexes of the messages' variants.
-    const REPORT: u8 = 4;
-    const TEST_BUCKET: u8 = 9;
-    let mut cluster = TestCluster::new(seed);
-    *cluster.environment.has_other_bucket.lock() = true;
-    cluster.configure_node = Box::new(|config| config.cluster.format_version_max = 2);
-    cluster.start_nodes(0..node_count);
-    cluster.wait_until_converged().await;
-    for index in newer_count..node_count {
-        let node = cluster.get_cluster(index).clone();
-        add_proxy(&cluster, index, move |request: Request, next: Next| {
-            let node = node.clone();
-            async move {
-                let (parts, body) = request.into_parts();
-                let body = to_bytes(body, usize::MAX).await.unwrap();
-                if parts.uri != CONTROL_PATH || !matches!(body[0], REPORT | TEST_BUCKET) {
-                    return next.run(Request::from_parts(parts, body.into())).await;
-                }
-                let response = Response::builder().status(StatusCode::NOT_IMPLEMENTED);
-                let peer = node.authenticate_request(&parts).unwrap();
-                peer.sign_response(response.body(Bytes::new()).unwrap()).await.map(Body::from)
-            }
-        });
-    }
-    cluster
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,13 +10,15 @@ use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use bytes::Bytes;
-use coldtier_cluster::{
-    CONTROL_PATH, Incarnation, JOIN_EPOCH_COUNT, SECRET_HEADER, SIGNATURE_HEADER,
-};
-use http::{HeaderMap, HeaderValue};
+use coldtier_cluster::CONTROL_PATH;
+use coldtier_storage::keys::MAP_KEY;
+use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 
 use crate::cluster::harness::{TestCluster, format_address};
+
+/// Releases 0.1 and 0.2 authenticate with the secret in this header.
+const SECRET_HEADER: &str = "x-coldtier-peer-secret";
 
 /// Passes all requests to node `index` through `proxy`.
 pub(crate) fn add_proxy<F: Future<Output = Response> + Send + 'static>(
@@ -43,44 +45,13 @@ fn share_listeners(source: &TestCluster, target: &TestCluster) {
     target.environment.listeners.lock().extend(source.environment.listeners.lock().clone());
 }
 
-/// Makes `target` accept the requests of the nodes of `source`, as it does those of an older release.
-fn copy_proofs(source: &TestCluster, target: &TestCluster) {
-    let store = &source.environment.store;
-    for key in store.list_keys().iter().filter(|key| key.starts_with("map/proof-")) {
-        target.environment.store.put_object(key, store.get_object(key).unwrap());
-    }
-}
-
-fn decode_sender(request: &Request) -> Option<Incarnation> {
-    // A tag precedes the checksum, the names of the headers and the sender.
-    let record = &hex::decode(request.headers().get(SIGNATURE_HEADER)?).unwrap()[32..];
-    Some(postcard::from_bytes::<(u64, Vec<String>, _)>(record).unwrap().2)
-}
-
-/// Returns a cluster whose nodes ignore the signatures of the nodes that start later, as 0.2.0 does.
-pub(crate) async fn start_older_release(node_count: usize) -> TestCluster {
-    start_release_of_format(2, node_count).await
-}
-
-async fn start_release_of_format(format_version: u8, node_count: usize) -> TestCluster {
-    let mut cluster = TestCluster::start_configured(node_count, move |config| {
+/// Returns three nodes that permit only `format_version`. Further ones permit the latest.
+async fn start_in_format_version(format_version: u8) -> TestCluster {
+    let mut cluster = TestCluster::start_configured(3, move |config| {
         config.cluster.format_version_max = format_version;
     })
     .await;
     cluster.configure_node = Box::new(|_| ());
-    // Each node learns that the others sign, and then sends them no secret.
-    cluster.run_for(Duration::from_secs(1)).await;
-    let senders =
-        Vec::from_iter((0..node_count).map(|index| cluster.get_cluster(index).get_incarnation()));
-    for index in 0..node_count {
-        let senders = senders.clone();
-        add_proxy(&cluster, index, move |mut request: Request, next: Next| {
-            if decode_sender(&request).is_some_and(|sender| !senders.contains(&sender)) {
-                request.headers_mut().remove(SIGNATURE_HEADER);
-            }
-            next.run(request)
-        });
-    }
     cluster
 }
 
@@ -97,11 +68,8 @@ async fn flip_bit(body: Body, is_armed: &AtomicBool) -> Body {
 
 #[tokio::test(start_paused = true)]
 async fn node_on_a_copy_of_the_store_forms_a_cluster_of_its_own() {
-    for (name_index, is_older_release) in [(0, false), (3, false), (0, true), (3, true)] {
-        let original = match is_older_release {
-            true => start_older_release(3).await,
-            false => TestCluster::start(3).await,
-        };
+    for (name_index, version) in [(0, 4), (3, 4), (0, 3), (3, 3)] {
+        let original = start_in_format_version(version).await;
         let namespace = original.find_namespace(1);
         let client = original.create_client(2, &namespace);
         client.write_value(1).await.unwrap();
@@ -123,33 +91,9 @@ async fn node_on_a_copy_of_the_store_forms_a_cluster_of_its_own() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn edits_of_an_older_original_do_not_admit_a_node_on_a_copy() {
-    let original = start_older_release(4).await;
-    let mut copy = copy_store(&original);
-    copy.start_nodes(4..5);
-    share_listeners(&copy, &original);
-    copy.run_for(Duration::from_secs(1)).await;
-    original.get_node(3).drain().await;
-    original.get_node(3).leave().await;
-    copy.wait_until_converged().await;
-    assert_eq!(original.read_map().get_members().len(), 3);
-}
-
-#[tokio::test(start_paused = true)]
-async fn upgrade_of_an_older_original_does_not_admit_a_node_on_a_copy() {
-    start_nodes_on_copy_and_original(2).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the original admitted the node on the copy")]
-async fn upgrade_from_format_version_1_does_not_admit_a_node_on_a_copy() {
-    start_nodes_on_copy_and_original(1).await;
-}
-
-/// Asserts that two nodes which challenge the same older members stay in separate clusters.
-async fn start_nodes_on_copy_and_original(format_version: u8) {
+async fn upgrade_of_the_original_does_not_admit_a_node_on_a_copy() {
     for delay_ms in [0, 500, 1000, 3000] {
-        let mut original = start_release_of_format(format_version, 3).await;
+        let mut original = start_in_format_version(3).await;
         let mut copy = copy_store(&original);
         copy.start_nodes(4..5);
         share_listeners(&copy, &original);
@@ -169,45 +113,8 @@ async fn start_nodes_on_copy_and_original(format_version: u8) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn joins_through_older_members_do_not_expire_each_other() {
-    let mut cluster = start_older_release(3).await;
-    let mut incarnations = Vec::new();
-    for index in 3..9 {
-        cluster.start_nodes(index..index + 1);
-        incarnations.push(cluster.get_cluster(index).get_incarnation());
-        cluster.run_for(Duration::from_millis(400)).await;
-    }
-    cluster.wait_until_converged().await;
-    let map = cluster.read_map();
-    assert!(incarnations.iter().all(|&incarnation| map.has_member(incarnation)), "{map:?}");
-    assert!(map.get_members().iter().all(|member| member.format_version >= Some(2)), "{map:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn older_member_that_stalls_in_a_challenge_does_not_delay_a_join() {
-    for stalled_index in 0..3 {
-        let mut cluster = start_older_release(3).await;
-        // The member rejects the first probes at once, and answers no request with the secret.
-        for index in 0..3 {
-            add_proxy(&cluster, index, move |request: Request, next: Next| async move {
-                let has_secret = request.headers().contains_key(SECRET_HEADER);
-                match (index == stalled_index, has_secret) {
-                    (true, true) => std::future::pending().await,
-                    (true, false) => {}
-                    (false, _) => tokio::time::sleep(Duration::from_millis(5)).await,
-                }
-                next.run(request).await
-            });
-        }
-        cluster.start_nodes(3..4);
-        let elapsed = cluster.wait_until(|| cluster.list_members().contains(&3)).await;
-        assert!(elapsed < Duration::from_secs(4), "{stalled_index}: {elapsed:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn node_preloads_and_joins_through_members_of_an_older_release() {
-    let mut cluster = start_older_release(3).await;
+async fn node_preloads_and_joins_through_members_of_an_older_format_version() {
+    let mut cluster = start_in_format_version(3).await;
     let names = Vec::from_iter((0..24).map(|index| format!("repository-{index}")));
     for name in &names {
         cluster.create_client(0, name).write_value(1).await.unwrap();
@@ -241,7 +148,7 @@ async fn server_that_echoes_headers_acknowledges_no_write() {
 #[tokio::test(start_paused = true)]
 async fn unsigned_response_acknowledges_no_write_under_an_older_format_version() {
     let cluster =
-        TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
+        TestCluster::start_configured(3, |config| config.cluster.format_version_max = 3).await;
     let client = cluster.create_client(1, &cluster.find_namespace(0));
     add_proxy(&cluster, 0, async |request: Request, next: Next| {
         match request.headers().get("x-request-id") {
@@ -330,144 +237,21 @@ async fn response_to_an_earlier_request_is_not_relayed() {
     }
 }
 
-/// Returns three nodes, of which the first two permit only format version 2, and their secret.
-async fn start_and_record_secret() -> (TestCluster, HeaderValue) {
-    let mut cluster =
-        TestCluster::start_configured(2, |config| config.cluster.format_version_max = 2).await;
-    let secret = Arc::new(Mutex::new(None));
-    cluster.configure_node = Box::new(|_| ());
-    cluster.start_nodes(2..3);
-    for index in 0..3 {
-        let secret = secret.clone();
-        add_proxy(&cluster, index, move |request: Request, next: Next| {
-            if let Some(value) = request.headers().get(SECRET_HEADER) {
-                *secret.lock() = Some(value.clone());
-            }
-            next.run(request)
-        });
-    }
-    cluster.wait_until_converged().await;
-    let secret = secret.lock().clone().unwrap();
-    (cluster, secret)
-}
-
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the original answered a node without a proof")]
-async fn older_node_on_a_copy_cannot_query_the_original() {
-    let (cluster, secret) = start_and_record_secret().await;
-    let client = cluster.create_client(0, &cluster.find_namespace(2));
-    client.write_value(1).await.unwrap();
-    let is_answered = Arc::new(AtomicBool::new(false));
-    let proxy_flag = is_answered.clone();
-    // The query of a 0.2.0 node has only the secret, which a copy of the store also holds.
-    add_proxy(&cluster, 2, move |mut request: Request, next: Next| {
-        let (is_query, is_answered) =
-            (request.uri().path().ends_with("/query"), proxy_flag.clone());
-        if is_query {
-            request.headers_mut().remove(SIGNATURE_HEADER);
-            request.headers_mut().insert(SECRET_HEADER, secret.clone());
-        }
-        async move {
-            let response = next.run(request).await;
-            is_answered.fetch_or(is_query && response.status().is_success(), Ordering::Relaxed);
-            response
-        }
-    });
-    client.read_value().await.unwrap();
-    assert!(!is_answered.load(Ordering::Relaxed), "the original answered a node without a proof");
-}
-
-#[tokio::test(start_paused = true)]
-async fn secret_alone_authenticates_only_a_heartbeat_under_format_version_3() {
-    let (mut cluster, secret) = start_and_record_secret().await;
-    cluster.kill_node(0);
-    cluster.kill_node(1);
-    cluster.wait_until(|| cluster.get_cluster(2).get_map().get_format_version() >= 3).await;
-
-    let (heartbeat, refresh) = (&[0][..], &[1, 1][..]);
-    for (path, body, expected_status) in [
-        (CONTROL_PATH, heartbeat, 200),
-        (CONTROL_PATH, refresh, 403),
-        ("/internal/namespaces", heartbeat, 403),
-    ] {
-        let request = Request::post(path).header(SECRET_HEADER, &secret).body(Bytes::from(body));
+async fn secret_without_a_signature_authenticates_no_request() {
+    let cluster = start_in_format_version(3).await;
+    // The version, the log's header and the edits precede the epoch and the secret.
+    type MapPrefix<'a> = (u8, (u64, u64), Vec<&'a [u8]>, u64, u128);
+    let bytes = cluster.environment.store.get_object(MAP_KEY).unwrap();
+    let (.., epoch, secret) = postcard::from_bytes::<MapPrefix>(&bytes).unwrap();
+    assert_eq!(epoch, cluster.read_map().get_epoch());
+    let heartbeat = Bytes::from_static(&[0]);
+    for path in [CONTROL_PATH, "/internal/namespaces", "/v2/namespaces/a/query"] {
+        let request = Request::post(path)
+            .header(SECRET_HEADER, format!("{secret:032x}"))
+            .header("x-coldtier-forward", r#"{"tenure_epoch": 1, "is_relayed": false}"#)
+            .body(heartbeat.clone());
         let response = cluster.environment.send_request(&format_address(2), request.unwrap()).await;
-        assert_eq!(response.unwrap().status(), expected_status, "{path} {body:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn joiner_of_an_older_release_is_admitted_only_if_it_uses_the_store() {
-    for is_on_copy in [false, true] {
-        let mut original =
-            TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
-        let mut copy = copy_store(&original);
-        let cluster = if is_on_copy { &mut copy } else { &mut original };
-        cluster.configure_node = Box::new(|config| config.cluster.format_version_max = 2);
-        cluster.start_nodes(3..4);
-        add_proxy(cluster, 3, |mut request: Request, next: Next| {
-            if request.headers().contains_key(SECRET_HEADER) {
-                request.headers_mut().remove(SIGNATURE_HEADER);
-            }
-            next.run(request)
-        });
-        if is_on_copy {
-            share_listeners(&copy, &original);
-        }
-        for _ in 0..200 {
-            copy_proofs(&copy, &original);
-            original.run_for(Duration::from_millis(50)).await;
-        }
-        assert_eq!(original.read_map().get_members().len(), if is_on_copy { 3 } else { 4 });
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn joiners_of_an_older_release_are_admitted_although_challenges_expire_their_joins() {
-    let mut cluster =
-        TestCluster::start_configured(3, |config| config.cluster.format_version_max = 2).await;
-    let mut has_expired_join = false;
-    for index in 3..9 {
-        cluster.start_nodes(index..index + 1);
-        let first_incarnation = cluster.get_cluster(index).get_incarnation();
-        let first_epoch = cluster.read_map().get_epoch();
-        add_proxy(&cluster, index, |mut request: Request, next: Next| {
-            if request.headers().contains_key(SECRET_HEADER) {
-                request.headers_mut().remove(SIGNATURE_HEADER);
-            }
-            next.run(request)
-        });
-        let elapsed = cluster.wait_until(|| cluster.list_members().contains(&index)).await;
-        assert!(elapsed < Duration::from_secs(4), "{index}: {elapsed:?}");
-        has_expired_join |=
-            first_epoch < JOIN_EPOCH_COUNT && !cluster.read_map().has_member(first_incarnation);
-        cluster.wait_until_converged().await;
-    }
-    assert!(has_expired_join);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "an older member admitted a node on a copy")]
-async fn older_node_on_a_copy_cannot_join_through_an_older_member() {
-    let (original, _) = start_and_record_secret().await;
-    let mut copy = copy_store(&original);
-    copy.configure_node = Box::new(|config| config.cluster.format_version_max = 2);
-    copy.break_links(3..4, 2..3);
-    copy.start_nodes(3..4);
-    // Node 2 is current, and sees an older node. The others see signed responses, which makes them
-    // skip the challenge, and a proof. A member of 0.2.0 requires neither.
-    let current_node = original.get_cluster(2).get_incarnation();
-    add_proxy(&copy, 3, move |mut request: Request, next: Next| {
-        if decode_sender(&request) == Some(current_node) {
-            request.headers_mut().remove(SIGNATURE_HEADER);
-        }
-        next.run(request)
-    });
-    share_listeners(&copy, &original);
-    for _ in 0..200 {
-        copy_proofs(&copy, &original);
-        original.run_for(Duration::from_millis(50)).await;
-        let member_count = original.read_map().get_members().len();
-        assert_eq!(member_count, 3, "an older member admitted a node on a copy");
+        assert_eq!(response.unwrap().status(), StatusCode::FORBIDDEN, "{path}");
     }
 }

@@ -1,7 +1,7 @@
 """Promise: a connection without an authenticated request closes after 20 s, and cannot displace clients.
 
-Trigger: a node runs with TLS and --max-format-version=2. A client without a key offers the ALPN name of membership
-messages on 200 connections, and sends nothing more. They hold every connection for 660 s. The control omits the option.
+Trigger: a node starts with TLS on a store of format version 2, whose peers presented no token. A client without a key
+offers the ALPN name of membership messages on 200 connections, and sends nothing more. The control has a new store.
 Needs the openssl and prlimit commands.
 """
 
@@ -13,10 +13,12 @@ import socket
 import ssl
 import subprocess
 import time
+from pathlib import Path
 
 from harness import Cluster, run_check, wait_until
 
 CONNECTION_COUNT = 200
+EARLIER_MAP = Path(__file__).parents[2] / "crates/coldtier-server/tests/fixtures/0.2.0/map/current"
 CERTIFICATE_COMMAND = (
     "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -subj /CN=node -days 2"
     " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
@@ -36,22 +38,28 @@ def check_clients_are_served(cluster: Cluster, is_control: bool) -> str | None:
     }
     options = [f"--{kind}-file={directory / name}" for kind, name in files.items()]
     cluster.start_store()
-    node = cluster.start_node(options + ([] if is_control else ["--max-format-version=2"]))
+    node = cluster.start_node(options)
     # With 1,024 descriptors, the node accepts 170 connections.
     node.stop_process()
     node.command = ["/usr/bin/prlimit", "--nofile=1024", *node.command]
+    if not is_control:
+        assert cluster.store.send_request("PUT", "/bucket/map/current", EARLIER_MAP.read_bytes())[0] == 200
     node.start_process()
     client_context, keyless_context = (ssl.create_default_context(cafile=directory / "certificate.pem") for _ in range(2))
     keyless_context.set_alpn_protocols(["coldtier-control"])
 
-    def is_ready() -> bool:
+    def read_readiness() -> tuple[int, bytes]:
         connection = http.client.HTTPSConnection("127.0.0.1", node.port, context=client_context, timeout=3)
         with contextlib.suppress(OSError), contextlib.closing(connection):
             connection.request("GET", "/readyz", headers={"Authorization": "Bearer a"})
-            return connection.getresponse().status == 200
-        return False
+            response = connection.getresponse()
+            return response.status, response.read()
+        return 0, b""
 
-    assert wait_until(is_ready)
+    def is_ready() -> bool:
+        return read_readiness()[0] == 200
+
+    assert wait_until(is_ready if is_control else lambda: b"format version 2" in read_readiness()[1])
     connections = []
     with contextlib.suppress(OSError):
         for _ in range(CONNECTION_COUNT):
