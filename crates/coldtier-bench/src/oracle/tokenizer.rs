@@ -1,46 +1,83 @@
 //! A reference implementation of the `code` tokenizer, written for clarity.
 
+use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
+use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup};
+use icu_properties::{CodePointMapData, CodePointSetData};
 use unicode_segmentation::UnicodeSegmentation;
 
 const TOKEN_BYTES_MAX: usize = 128;
 
-/// Returns the lowercased tokens of `text`: each identifier with its symbol or next character,
+/// Returns the lowercased tokens of `text`: each identifier with each symbol or its next character,
 /// then by itself, and then its parts if it has an underscore or a case boundary.
 pub fn tokenize_code(text: &str) -> Vec<String> {
-    let mut tokens = Vec::new();
+    let (text, mut tokens) = (&normalize_text(text), Vec::new());
     for identifier in split_identifiers(text) {
         let parts: Vec<&str> = identifier.split('_').flat_map(split_at_case_boundaries).collect();
         if parts.is_empty() {
             continue;
         }
-        tokens.extend(extend_identifier(text, identifier).map(|token| token.to_lowercase()));
+        tokens.extend(extend_identifier(text, identifier).map(|token| convert_case(&token)));
         if parts != [identifier] {
-            tokens.push(identifier.to_lowercase());
+            tokens.push(convert_case(identifier));
         }
-        tokens.extend(parts.into_iter().map(str::to_lowercase));
+        tokens.extend(parts.into_iter().map(convert_case));
     }
     tokens.retain(|token| token.len() <= TOKEN_BYTES_MAX);
     tokens
 }
 
-/// Returns `identifier`, a slice of `text`, with its symbol or as the start of a bigram.
-fn extend_identifier(text: &str, identifier: &str) -> Option<String> {
+/// Applies NFKC, removes the invisible characters, and unifies the apostrophes.
+fn normalize_text(text: &str) -> String {
+    if text.is_ascii() {
+        return text.into();
+    }
+    let symbols = GeneralCategoryGroup::Symbol.union(GeneralCategoryGroup::OtherNumber);
+    let mut decomposed = String::new();
+    for character in text.replace(['´', '\u{1FFD}'], "'").chars() {
+        let parts = String::from_iter(
+            DecomposingNormalizer::new_nfkd().normalize_iter([character].into_iter()),
+        );
+        let is_symbol = symbols.contains(CodePointMapData::<GeneralCategory>::new().get(character))
+            && !('₀'..='₉').contains(&character);
+        if parts.contains(' ') && !character.is_whitespace() {
+            decomposed.push(character);
+        } else if is_symbol && parts.contains(|part: char| part.is_ascii_alphanumeric()) {
+            decomposed.extend([" ", &parts, " "]);
+        } else {
+            decomposed += &parts;
+        }
+    }
+    let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
+    decomposed.retain(|character| character != '\u{0640}' && !ignorable.contains(character));
+    ComposingNormalizer::new_nfc()
+        .normalize(&decomposed.replace(['ʻ', 'ʼ', '‘', '’', '‛'], "'"))
+        .into()
+}
+
+fn convert_case(word: &str) -> String {
+    match word.is_ascii() {
+        true => word.to_ascii_lowercase(),
+        false => ComposingNormalizer::new_nfc().normalize(&word.to_lowercase()).into(),
+    }
+}
+
+/// Yields `identifier`, a slice of `text`, with each of its symbols or as the start of a bigram.
+fn extend_identifier(text: &str, identifier: &str) -> impl Iterator<Item = String> {
     let start = identifier.as_ptr().addr() - text.as_ptr().addr();
     let (before, after) = (&text[..start], &text[start + identifier.len()..]);
     let is_alphanumeric = |character: char| character.is_ascii_alphanumeric();
-    let suffix = if identifier.starts_with(is_unspaced_letter) {
-        after.graphemes(true).next().filter(|next| next.starts_with(is_unspaced_letter))?
-    } else if before
-        .strip_suffix(['$', '@', '#'])
-        .is_some_and(|rest| !rest.ends_with(is_alphanumeric))
-    {
-        return Some(format!("{}{identifier}", &before[start - 1..]));
-    } else if after.starts_with("++") {
-        "++"
+    let (prefix, suffix) = if identifier.starts_with(is_unspaced_letter) {
+        (None, after.graphemes(true).next().filter(|next| next.starts_with(is_unspaced_letter)))
     } else {
-        after.strip_prefix('#').filter(|rest| !rest.starts_with(is_alphanumeric)).map(|_| "#")?
+        let rest = before.strip_suffix(['$', '@', '#']);
+        let prefix =
+            rest.filter(|rest| !rest.ends_with(is_alphanumeric)).map(|r| &before[r.len()..]);
+        let has_hash =
+            after.strip_prefix('#').is_some_and(|rest| !rest.starts_with(is_alphanumeric));
+        (prefix, after.starts_with("++").then_some("++").or(has_hash.then_some("#")))
     };
-    Some(format!("{identifier}{suffix}"))
+    let with_prefix = prefix.map(|prefix| format!("{prefix}{identifier}"));
+    with_prefix.into_iter().chain(suffix.map(|suffix| format!("{identifier}{suffix}")))
 }
 
 /// Returns the runs of letters, digits and underscores, and each letter of a script without spaces.

@@ -1,7 +1,9 @@
 use coldtier_bench::corpus::{QueryInput, QueryKind, Source, SyntheticSource};
 use coldtier_bench::model::{Document, Filter, Query, Ranking, ResultRow, Write};
 use coldtier_bench::oracle::{Mismatch, Oracle, tokenize_code};
+use coldtier_index::text::{FullTextOptions, Tokenizer, TokenizerKind};
 use half::f16;
+use proptest::prelude::*;
 
 fn build_document(id: u64, text: &str, vector: [f32; 2]) -> Document {
     Document {
@@ -35,6 +37,20 @@ fn assert_rows(rows: &[ResultRow], expected: &[(u64, f64)]) {
     assert!(rows.len() == expected.len() && rows.iter().zip(expected).all(is_equal), "{rows:?}");
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4096))]
+    #[test]
+    fn tokenizer_equals_that_of_a_new_index(
+        text in "([asAIJ1_ $#+\u{AD}\u{200B}\u{301}\u{30C}\u{3099}ﬃＡ™₂´ʼｶカ漢ผำ]|\\PC){0,16}",
+    ) {
+        let default = FullTextOptions::new(TokenizerKind::CodeV3);
+        let tokenizer = Tokenizer::new(&FullTextOptions { unicode_normalization: true, ..default });
+        let mut expected = Vec::new();
+        tokenizer.for_each_token(&text, |token| expected.push(token.to_owned()));
+        prop_assert_eq!(tokenize_code(&text), expected);
+    }
+}
+
 #[test]
 fn tokenizer_emits_identifiers_and_their_parts() {
     for (text, expected) in [
@@ -42,7 +58,7 @@ fn tokenizer_emits_identifiers_and_their_parts() {
         ("parseHTTPResponse", "parsehttpresponse parse http response"),
         ("base64Encode User", "base64encode base64 encode user"),
         ("__init__ ___ a.b", "__init__ init a b"),
-        ("Größe—漢字 e\u{301}t", "größe 漢字 漢 字 e\u{301}t"),
+        ("Größe—漢字 e\u{301}t", "größe 漢字 漢 字 ét"),
         ("C++ $getURLs a@b", "c++ c $geturls geturls get urls a b"),
         (&"a".repeat(129), ""),
     ] {

@@ -3,11 +3,42 @@
 use std::fmt::Display;
 
 use globset::GlobBuilder;
+use regex_syntax::ParserBuilder;
+use regex_syntax::hir::{Hir, HirKind, Look};
 
 use super::{IndexError, Result, quote_text};
 
 /// Bounds the bytes of all expansions of one glob, whose number can grow exponentially.
 const EXPANDED_LENGTH_MAX: usize = 256 << 10;
+
+/// Parses the operand of `Regex`.
+pub(crate) fn parse_regex(pattern: &str) -> Result<Hir> {
+    let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
+    Ok(extend_line_anchors(syntax.map_err(|error| create_pattern_error(pattern, error))?))
+}
+
+/// Lets the anchors of `(?m)` also match at a line end of CRLF or CR. Unlike the flag `R`, this removes
+/// no match: `.` still matches CR, and `$` still matches between CR and LF.
+fn extend_line_anchors(syntax: Hir) -> Hir {
+    if !syntax.properties().look_set().contains_anchor_lf() {
+        return syntax;
+    }
+    let extend_all = |parts: Vec<Hir>| parts.into_iter().map(extend_line_anchors).collect();
+    match syntax.into_kind() {
+        HirKind::Look(Look::StartLF) => Hir::look(Look::StartCRLF),
+        HirKind::Look(end) => Hir::alternation(vec![Hir::look(end), Hir::look(Look::EndCRLF)]),
+        HirKind::Capture(capture) => extend_line_anchors(*capture.sub),
+        HirKind::Repetition(mut repetition) => {
+            *repetition.sub = extend_line_anchors(*repetition.sub);
+            Hir::repetition(repetition)
+        }
+        HirKind::Concat(parts) => Hir::concat(extend_all(parts)),
+        HirKind::Alternation(parts) => Hir::alternation(extend_all(parts)),
+        HirKind::Empty | HirKind::Literal(_) | HirKind::Class(_) => {
+            unreachable!("it has no anchor")
+        }
+    }
+}
 
 /// Returns the regular expression for `glob`, in which `.` must also match a line end, and the
 /// total length of `glob` and its expansions.

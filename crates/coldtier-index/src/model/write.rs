@@ -112,6 +112,7 @@ pub struct FullTextChange {
     pub ascii_folding: Option<bool>,
     pub language: Option<Language>,
     pub max_token_length: Option<u64>,
+    pub unicode_normalization: Option<bool>,
 }
 
 /// Values to set on a document. [`Value::Null`] removes an attribute.

@@ -129,9 +129,9 @@ impl<'a> Highlighter<'a> {
         };
         let mut current: Option<Candidate> = None;
         for chunk in self.text_tokenizer.split_chunks(text) {
-            self.text_tokenizer.for_each_token_with_source(chunk, |token, source| {
-                let Some(matched_token) = self.find_query_token(token, source) else { return };
-                let range = locate_slice(text, source);
+            let find_match = |token: &str, source: &str| self.find_query_token(token, source);
+            self.text_tokenizer.locate_tokens(chunk, find_match, |matched_token, range| {
+                let range = locate_slice(text, &chunk[range]);
                 current.take_if(|c| c.range.end <= range.start).into_iter().for_each(&mut emit);
                 let candidate = current.get_or_insert_with(|| Candidate {
                     text,

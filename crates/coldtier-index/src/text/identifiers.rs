@@ -8,12 +8,13 @@ use super::{TokenRole, Tokenizer, locate_slice};
 pub(crate) const TRAILING_SYMBOL_PART: &str = "+";
 
 impl Tokenizer {
-    /// Calls `emit` with each whole identifier, which is a slice of `text`, and its symbols.
+    /// Calls `emit` with each whole identifier, which is a slice of the normalized `text`, and its
+    /// symbols.
     pub(crate) fn for_each_identifier(&self, text: &str, mut emit: impl FnMut(&str, Symbols)) {
         if !self.kind.is_code() {
             return;
         }
-        let mut previous_end = 0;
+        let (text, mut previous_end) = (&*self.normalize_text(text), 0);
         self.split_text(text, |raw, role| {
             let range = locate_slice(text, raw);
             if role != TokenRole::Refinement && !raw.is_empty() && range.start >= previous_end {

@@ -1,11 +1,15 @@
 //! Tokenizers of full-text attributes.
 //!
-//! Text is split, and each token is then lowercased, checked against the stop words, stemmed,
-//! folded to ASCII and checked against `max_token_length`, in that order.
+//! Text is [normalized](normalization) and split. Each token is then lowercased, checked against the
+//! stop words, stemmed, folded to ASCII and checked against `max_token_length`, in that order.
+//!
+//! The *source* of a token is a slice of the normalized text. Binding normalizes each operand, so the
+//! sources of its tokens are slices of the operand itself.
 
 mod code;
 mod identifiers;
 mod language;
+mod normalization;
 mod operands;
 mod options;
 mod prefix;
@@ -24,6 +28,7 @@ use rust_stemmers::Stemmer;
 
 pub(crate) use self::code::Symbols;
 pub(crate) use self::identifiers::TRAILING_SYMBOL_PART;
+use self::normalization::{Normalizer, OffsetCursor};
 pub(crate) use self::operands::revise_operand;
 pub use self::options::{FullTextOptions, Language, TokenizerKind};
 pub(crate) use self::prefix::Prefix;
@@ -48,6 +53,7 @@ pub enum TokenRole {
 /// Converts text to the tokens that are indexed and searched. Construction does not allocate.
 pub struct Tokenizer {
     kind: TokenizerKind,
+    normalizer: Option<Normalizer>,
     case_sensitive: bool,
     stopwords: Option<&'static language::Stopwords>,
     stemmer: Option<Stemmer>,
@@ -61,6 +67,7 @@ impl Tokenizer {
     pub fn new(options: &FullTextOptions) -> Self {
         Self {
             kind: options.tokenizer,
+            normalizer: options.unicode_normalization.then_some(Normalizer(options.tokenizer)),
             case_sensitive: options.case_sensitive,
             stopwords: options.remove_stopwords.then(|| language::get_stopwords(options.language)),
             stemmer: options.stemming.then(|| language::create_stemmer(options.language)),
@@ -82,17 +89,21 @@ impl Tokenizer {
         self.for_each_token_with_source(text, |token, _| emit(token));
     }
 
-    /// Like [`Self::for_each_token`], and also passes the slice of `text` that gave the token.
+    /// Like [`Self::for_each_token`], and also passes the token's source.
     pub fn for_each_token_with_source(&self, text: &str, mut emit: impl FnMut(&str, &str)) {
         self.for_each_token_with_role(text, |token, source, _| emit(token, source));
     }
 
     /// Like [`Self::for_each_token_with_source`], and also passes the token's role.
-    pub fn for_each_token_with_role(
-        &self,
-        text: &str,
-        mut emit: impl FnMut(&str, &str, TokenRole),
-    ) {
+    pub fn for_each_token_with_role(&self, text: &str, emit: impl FnMut(&str, &str, TokenRole)) {
+        self.for_each_normalized_token(&self.normalize_text(text), emit);
+    }
+
+    fn normalize_text<'a>(&self, text: &'a str) -> Cow<'a, str> {
+        self.normalizer.map_or(Cow::Borrowed(text), |normalizer| normalizer.normalize_text(text))
+    }
+
+    fn for_each_normalized_token(&self, text: &str, mut emit: impl FnMut(&str, &str, TokenRole)) {
         // One vectorized pass over the text costs less than a branch for each token.
         let lowercase = (!self.case_sensitive && self.language != Language::TurkishV2)
             .then(|| text.to_ascii_lowercase());
@@ -112,6 +123,27 @@ impl Tokenizer {
         });
     }
 
+    /// Calls `emit` with the result of `select` for a token and its source, unless that is `None`, and
+    /// with the range of `text` that gave the token.
+    pub(crate) fn locate_tokens<T>(
+        &self,
+        text: &str,
+        select: impl Fn(&str, &str) -> Option<T>,
+        mut emit: impl FnMut(T, Range<usize>),
+    ) {
+        let normalized = self.normalize_text(text);
+        let normalizer = self.normalizer.filter(|_| matches!(normalized, Cow::Owned(_)));
+        let mut cursor = normalizer.map(|n| OffsetCursor::new(n, text, &normalized));
+        self.for_each_normalized_token(&normalized, |token, source, _| {
+            let Some(selected) = select(token, source) else { return };
+            let range = locate_slice(&normalized, source);
+            match &mut cursor {
+                Some(cursor) => emit(selected, cursor.find_original_range(range)),
+                None => emit(selected, range),
+            }
+        });
+    }
+
     /// Calls `emit` with each token of `text` that is a [`TokenRole::Word`].
     pub fn for_each_word(&self, text: &str, mut emit: impl FnMut(&str)) {
         self.for_each_token_with_role(text, |token, _, role| {
@@ -121,7 +153,7 @@ impl Tokenizer {
         });
     }
 
-    /// Returns the slice of `text` that is its last word, whole identifier or character pair.
+    /// Returns the slice of the normalized `text` that is its last word, whole identifier or character pair.
     pub(crate) fn find_last_word<'a>(&self, text: &'a str) -> Option<&'a str> {
         let mut last_range = 0..0;
         self.split_text(text, |raw, _| {
@@ -145,11 +177,20 @@ impl Tokenizer {
         })
     }
 
+    /// `text` must be normalized.
     fn split_text(&self, text: &str, mut emit_with_role: impl FnMut(&str, TokenRole)) {
         let mut emit = |raw: &str| emit_with_role(raw, TokenRole::Word);
         match self.kind {
             TokenizerKind::CodeV1 | TokenizerKind::Code | TokenizerKind::CodeV3 => {
                 code::split_code(text, self.kind, emit_with_role)
+            }
+            TokenizerKind::WordV3 | TokenizerKind::WordV4
+                if self.normalizer.is_some() && text.contains('\'') =>
+            {
+                let is_english = self.language == Language::English;
+                split::split_unicode_words(text, |word| {
+                    split::split_elisions(word, is_english, &mut emit)
+                })
             }
             TokenizerKind::WordV3 | TokenizerKind::WordV4 => split::split_unicode_words(text, emit),
             TokenizerKind::WordV2 => {
@@ -201,7 +242,11 @@ impl Tokenizer {
         if self.case_sensitive || raw.bytes().all(is_unchanged) {
             return Cow::Borrowed(raw);
         }
-        Cow::Owned(language::convert_to_lowercase(self.language, raw))
+        let lowercase = language::convert_to_lowercase(self.language, raw);
+        match self.normalizer.is_some() && lowercase != raw {
+            true => Cow::Owned(normalization::compose_word(lowercase)),
+            false => Cow::Owned(lowercase),
+        }
     }
 
     /// Applies only `case_sensitive` and `ascii_folding`.

@@ -1,20 +1,22 @@
-//! Rewrites the operands that the tokenizer of an earlier revision misreads.
+//! Normalizes operands, and rewrites those that the tokenizer of an earlier revision misreads.
 
 use std::collections::BTreeSet;
 
 use super::{FullTextOptions, TextInput, TextQuery, TokenizerKind};
-use super::{Revision, TokenRole, locate_slice};
+use super::{Revision, TokenRole, Tokenizer, locate_slice};
 
-/// Returns `query` in a spelling of which `options` and their revision drop the same words.
+/// Returns the normalized `query`, in a spelling of which `options` and their revision drop the same words.
 /// `is_disjunction` states that any one token matches, so that a further one only adds rows.
 pub(crate) fn revise_operand(
     options: &FullTextOptions,
     query: &TextQuery,
     is_disjunction: bool,
 ) -> TextQuery {
-    let Some(revision) = Revision::find(options) else { return query.clone() };
+    let (tokenizer, revision) = (Tokenizer::new(options), Revision::find(options));
     let revise_text = |text: &String| {
-        let text = revision.convert_dropped_words(text, is_disjunction);
+        let text = tokenizer.normalize_text(text);
+        let Some(revision) = &revision else { return text.into_owned() };
+        let text = revision.convert_dropped_words(&text, is_disjunction);
         if is_disjunction { revision.add_trailing_symbols(text) } else { text }
     };
     let input = match &query.input {

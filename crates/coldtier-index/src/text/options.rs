@@ -7,6 +7,7 @@ use crate::format::FormatVersion;
 
 /// The settings of a full-text index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredOptions", into = "StoredOptions")]
 pub struct FullTextOptions {
     /// Term frequency saturation.
     pub k1: f64,
@@ -28,10 +29,81 @@ pub struct FullTextOptions {
     pub language: Language,
     /// Longer tokens, in bytes, are dropped.
     pub max_token_length: u8,
+    /// Gives the same tokens to texts that look the same, and splits off elided articles. It needs
+    /// format version 4.
+    pub unicode_normalization: bool,
+}
+
+/// The stored form of [`FullTextOptions`].
+#[derive(Serialize, Deserialize)]
+struct StoredOptions {
+    k1: f64,
+    b: f64,
+    k3: f64,
+    tokenizer: TokenizerKind,
+    case_sensitive: bool,
+    stemming: bool,
+    remove_stopwords: bool,
+    folding: Folding,
+    language: Language,
+    max_token_length: u8,
+}
+
+/// Before format version 4, this was the boolean `ascii_folding`, which has the bytes of the first
+/// two variants.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Folding {
+    None,
+    Ascii,
+    Unicode,
+    UnicodeAndAscii,
+}
+
+impl From<FullTextOptions> for StoredOptions {
+    fn from(options: FullTextOptions) -> Self {
+        Self {
+            k1: options.k1,
+            b: options.b,
+            k3: options.k3,
+            tokenizer: options.tokenizer,
+            case_sensitive: options.case_sensitive,
+            stemming: options.stemming,
+            remove_stopwords: options.remove_stopwords,
+            folding: match (options.unicode_normalization, options.ascii_folding) {
+                (false, false) => Folding::None,
+                (false, true) => Folding::Ascii,
+                (true, false) => Folding::Unicode,
+                (true, true) => Folding::UnicodeAndAscii,
+            },
+            language: options.language,
+            max_token_length: options.max_token_length,
+        }
+    }
+}
+
+impl From<StoredOptions> for FullTextOptions {
+    fn from(stored: StoredOptions) -> Self {
+        Self {
+            k1: stored.k1,
+            b: stored.b,
+            k3: stored.k3,
+            tokenizer: stored.tokenizer,
+            case_sensitive: stored.case_sensitive,
+            stemming: stored.stemming,
+            remove_stopwords: stored.remove_stopwords,
+            ascii_folding: matches!(stored.folding, Folding::Ascii | Folding::UnicodeAndAscii),
+            language: stored.language,
+            max_token_length: stored.max_token_length,
+            unicode_normalization: matches!(
+                stored.folding,
+                Folding::Unicode | Folding::UnicodeAndAscii
+            ),
+        }
+    }
 }
 
 impl FullTextOptions {
-    /// Returns the default settings for `tokenizer`.
+    /// Returns the default settings for `tokenizer` in format version 3.
     pub fn new(tokenizer: TokenizerKind) -> Self {
         Self {
             k1: 1.2,
@@ -45,12 +117,14 @@ impl FullTextOptions {
             language: Language::English,
             // A SHA-512 digest in hexadecimal has 128 characters.
             max_token_length: if tokenizer.is_code() { 128 } else { 39 },
+            unicode_normalization: false,
         }
     }
 
     /// Returns the first format version that can store these settings.
     pub fn get_required_version(&self) -> FormatVersion {
         match (self.tokenizer, self.language) {
+            _ if self.unicode_normalization => FormatVersion::V4,
             (TokenizerKind::CodeV3, _) | (_, Language::TurkishV2) => FormatVersion::V3,
             (TokenizerKind::Code, _) => FormatVersion::V2,
             _ => FormatVersion::V1,

@@ -57,7 +57,7 @@ impl Prefix {
     /// Reports whether a token of `text` starts with the prefix before its stemming.
     pub(crate) fn matches_unstemmed_text(&self, tokenizer: &Tokenizer, text: &str) -> bool {
         let mut is_match = false;
-        tokenizer.split_text(text, |raw, _| {
+        tokenizer.split_text(&tokenizer.normalize_text(text), |raw, _| {
             is_match = is_match
                 || self.is_start_of(&tokenizer.normalize_word(raw))
                     && tokenizer.convert_token(raw).is_some();

@@ -71,8 +71,9 @@ impl Revision {
         mut emit: impl FnMut(&str),
     ) {
         let has_capitals = |text: &str| text.contains('I') || text.contains('İ');
-        for text in texts {
-            if self.changes_case() && has_capitals(text) {
+        for text in texts.filter(|_| self.changes_case()) {
+            let text = &*self.revised.normalize_text(text);
+            if has_capitals(text) {
                 self.revised.split_text(text, |word, _| {
                     if has_capitals(word)
                         && self.stored.convert_token(word).is_none()

@@ -22,6 +22,21 @@ pub(super) fn split_unicode_words(text: &str, mut emit: impl FnMut(&str)) {
     }
 }
 
+/// Splits `word` at its apostrophes, as in `dell'applicazione`. English contractions and possessives
+/// stay whole, since stop words and stems depend on them: they continue with a consonant other than `h`.
+#[inline]
+pub(super) fn split_elisions(word: &str, is_english: bool, mut emit: impl FnMut(&str)) {
+    let mut start = 0;
+    for (offset, byte) in word.bytes().enumerate() {
+        let is_vowel = |next: char| !next.is_ascii() || "aehiouyAEHIOUY".contains(next);
+        if byte == b'\'' && (!is_english || word[offset + 1..].starts_with(is_vowel)) {
+            emit(&word[start..offset]);
+            start = offset + 1;
+        }
+    }
+    emit(&word[start..]);
+}
+
 /// Emits runs of alphanumeric characters, and each grapheme cluster whose first character
 /// satisfies `is_standalone`.
 pub(super) fn split_alphanumeric_runs(

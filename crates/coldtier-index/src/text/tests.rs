@@ -84,7 +84,12 @@ fn every_language_has_stopwords() {
         Arabic, Danish, Dutch, English, Finnish, French, German, Greek, Hungarian, Italian,
         Norwegian, Portuguese, Romanian, Russian, Spanish, Swedish, Tamil, Turkish,
     ] {
-        assert!(language::get_stopwords(language).len() > 40, "{language:?}");
+        let (words, normalizer) =
+            (language::get_stopwords(language), Normalizer(TokenizerKind::WordV4));
+        assert!(words.len() > 40, "{language:?}");
+        for word in words {
+            assert!(words.contains(&*normalizer.normalize_text(word)), "{language:?}: {word}");
+        }
     }
 }
 
@@ -95,5 +100,34 @@ fn ascii_fast_path_equals_unicode_path() {
         let options = FullTextOptions::new(kind);
         let non_ascii = ascii.replace(' ', "\u{A0}");
         assert_eq!(join_tokens(&options, ascii), join_tokens(&options, &non_ascii), "{kind:?}");
+    }
+}
+
+#[test]
+fn normalization_keeps_words_apart_from_symbols() {
+    use TokenizerKind::*;
+    for (kind, text, expected) in [
+        (WordV4, "Java™ note¹ CO₂ 1½ ①", "java|tm|note|1|co2|1|1⁄2|1"),
+        (WordV4, "it´s O’Hara J\u{30C} ⽇", "it's|o|hara|ǰ|日"),
+        (WordV4, "❤\u{FE0F} مـرحبا", "❤|مرحبا"),
+        (WordV2, "ผู้\u{200B}ใช้ a\u{200B}b", "ผู้|ใช้|ab"),
+        (Whitespace, "e\u{2011}mail\u{A0}l’été", "e-mail|l'été"),
+        (CodeV3, "Ｃ＋＋ get\u{AD}User", "c++|c|getuser|get|user"),
+    ] {
+        let options = FullTextOptions { unicode_normalization: true, ..FullTextOptions::new(kind) };
+        assert_eq!(join_tokens(&options, text), expected);
+    }
+}
+
+#[test]
+fn options_without_normalization_have_the_bytes_of_format_version_3() {
+    for (ascii_folding, unicode_normalization, expected) in
+        [(false, false, 0), (true, false, 1), (false, true, 2), (true, true, 3)]
+    {
+        let default = FullTextOptions::new(TokenizerKind::WordV4);
+        let options = FullTextOptions { ascii_folding, unicode_normalization, ..default };
+        let bytes = postcard::to_stdvec(&options).unwrap();
+        assert_eq!(bytes[3 * size_of::<f64>()..], [4, 0, 0, 0, expected, 3, 39]);
+        assert_eq!(postcard::from_bytes(&bytes), Ok(options));
     }
 }

@@ -153,12 +153,14 @@ async fn damaged_field_header_does_not_hide_the_schema_of_a_parquet_export() {
 async fn restored_namespace_has_the_inference_state_and_tokens_of_its_source() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
+    let options = json!({"tokenizer": "code_v1", "unicode_normalization": false});
     let write = json!({
-        "schema": {"text": {"type": "string", "full_text_search": {"tokenizer": "code_v1"}}},
+        "schema": {"text": {"type": "string", "full_text_search": options}},
         "upsert_rows": [
             {"id": 1, "text": "parseURLs in C++", "boost": 1, "deleted_at": null},
             {"id": 2, "text": "c and $user", "sizes": [1]},
             {"id": 3, "text": "listURLs"},
+            {"id": 5, "text": "ｕｒｌｓ"},
         ],
     });
     send_request(&shell, "source", &write).await;

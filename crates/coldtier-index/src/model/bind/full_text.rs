@@ -23,6 +23,20 @@ pub(super) fn apply_full_text_change(
         Some("code") if current_tokenizer.is_code() => current_tokenizer,
         Some(name) => parse_tokenizer(name, version)?,
     };
+    let can_normalize = tokenizer != TokenizerKind::PreTokenizedArray;
+    let unicode_normalization = match change.unicode_normalization {
+        Some(true) if !can_normalize => {
+            reject!("tokenizer pre_tokenized_array does not support unicode_normalization")
+        }
+        Some(true) if version < FormatVersion::V4 => {
+            reject!("unicode_normalization requires that every node reads format version 4")
+        }
+        Some(is_enabled) => is_enabled,
+        None => {
+            let default = version >= FormatVersion::V4;
+            can_normalize && current.as_ref().map_or(default, |c| c.unicode_normalization)
+        }
+    };
     let current = current.unwrap_or(FullTextOptions::new(tokenizer));
     let language = match change.language {
         None => current.language,
@@ -51,6 +65,7 @@ pub(super) fn apply_full_text_change(
             Some(length @ 1..=254) => length as u8,
             Some(length) => reject!("max_token_length is {length}, expected 1 to 254"),
         },
+        unicode_normalization,
     })
 }
 

@@ -5,7 +5,6 @@
 use std::cell::Cell;
 
 use regex_automata::nfa::thompson::{Compiler, Config};
-use regex_syntax::ParserBuilder;
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::hir::{Hir, HirKind};
 
@@ -13,7 +12,7 @@ use super::check_limit;
 use super::pattern_cost::estimate_parsing_cost;
 use crate::model::Result;
 use crate::model::limits::{COMPILED_PATTERN_BYTES_MAX, PATTERN_BYTES_MAX};
-use crate::model::pattern::{create_pattern_error, translate_glob};
+use crate::model::pattern::{create_pattern_error, parse_regex, translate_glob};
 
 /// The charge for any pattern, besides its automaton.
 const BASE_BYTES: usize = 2 << 10;
@@ -43,8 +42,7 @@ impl PatternBudget {
     pub(super) fn charge_regex(&self, pattern: &str) -> Result<()> {
         check_length(pattern)?;
         self.charge_parsing(pattern)?;
-        let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
-        let syntax = syntax.map_err(|error| create_pattern_error(pattern, error))?;
+        let syntax = parse_regex(pattern)?;
         // The compiler merges equal alternatives, but visits each of them in every repetition.
         let expanded_bytes = count_expanded_bytes(&syntax).min(COMPILED_PATTERN_BYTES_MAX);
         if self.used_bytes.get() + expanded_bytes >= COMPILED_PATTERN_BYTES_MAX {

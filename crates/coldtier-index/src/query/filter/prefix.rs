@@ -50,7 +50,7 @@ pub(in crate::query) async fn read_prefix_rows(
 impl PrefixCondition {
     pub(super) fn matches_value(&self, value: &Value) -> bool {
         let mut is_match = false;
-        for text in iter_texts(value) {
+        for text in value.iter_strings() {
             self.tokenizer.for_each_token_with_source(text, |token, source| {
                 is_match = is_match || self.prefix.matches_token(&self.tokenizer, token, source);
             });
@@ -60,7 +60,7 @@ impl PrefixCondition {
 
     /// Like [`Self::matches_value`], for a row between the bounds of [`Self::read_index`].
     pub(super) fn matches_candidate(&self, value: &Value) -> bool {
-        iter_texts(value).any(|text| self.prefix.matches_unstemmed_text(&self.tokenizer, text))
+        value.iter_strings().any(|text| self.prefix.matches_unstemmed_text(&self.tokenizer, text))
     }
 
     /// Takes at most one round. Without word keys, a stem that lacks the end of the prefix only makes
@@ -91,13 +91,6 @@ impl PrefixCondition {
         let check = Check::Prefix(attribute.get_definition()?.id, self.clone());
         Ok(IndexResult::Bounded(Bounds { superset: candidates.into_union(&subset), subset, check }))
     }
-}
-
-fn iter_texts(value: &Value) -> impl Iterator<Item = &str> {
-    value.get_elements().iter().filter_map(|element| match element {
-        Value::String(text) => Some(text.as_str()),
-        _ => None,
-    })
 }
 
 fn list_keys(tokens: &BTreeSet<String>) -> Vec<Vec<u8>> {

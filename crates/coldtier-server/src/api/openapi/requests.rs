@@ -65,6 +65,7 @@ fn describe_full_text_config() -> Value {
         "stemming": boolean,
         "remove_stopwords": boolean,
         "ascii_folding": boolean,
+        "unicode_normalization": boolean,
         "language": string,
         "max_token_length": describe_integer(),
     });

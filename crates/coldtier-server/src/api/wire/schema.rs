@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use coldtier_engine::NamespaceMetadata;
 use coldtier_index::model::limits::ATTRIBUTE_COUNT_MAX;
 use coldtier_index::model::{
-    Attribute, AttributeChange, DeclaredType, DistanceMetric, FullTextChange, ID_ATTRIBUTE, Schema,
-    ValueType, format_datetime, quote_text,
+    Attribute, AttributeChange, DeclaredType, DistanceMetric, FullTextChange, FullTextOptions,
+    ID_ATTRIBUTE, Schema, ValueType, format_datetime, quote_text,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -132,7 +132,7 @@ fn describe_attribute(attribute: &Attribute) -> serde_json::Value {
     let mut config = json!({
         "type": attribute.value_type.to_string(),
         "filterable": (!is_vector).then_some(attribute.filterable),
-        "full_text_search": attribute.full_text,
+        "full_text_search": attribute.full_text.as_ref().map(describe_full_text),
     });
     for (setting, is_enabled) in
         [("ann", is_vector), ("glob", attribute.glob), ("regex", attribute.regex)]
@@ -142,6 +142,22 @@ fn describe_attribute(attribute: &Attribute) -> serde_json::Value {
         }
     }
     config
+}
+
+/// Omits `unicode_normalization` like the revisions, so that turbopuffer accepts the result.
+fn describe_full_text(options: &FullTextOptions) -> serde_json::Value {
+    json!({
+        "k1": options.k1,
+        "b": options.b,
+        "k3": options.k3,
+        "tokenizer": options.tokenizer,
+        "case_sensitive": options.case_sensitive,
+        "stemming": options.stemming,
+        "remove_stopwords": options.remove_stopwords,
+        "ascii_folding": options.ascii_folding,
+        "language": options.language,
+        "max_token_length": options.max_token_length,
+    })
 }
 
 /// Returns the response of the metadata routes.
@@ -188,6 +204,8 @@ pub(in crate::api) fn describe_restore_schema(
             description[name]["inferred"] = true.into();
         }
         let Some(text) = &attribute.full_text else { continue };
+        description[name]["full_text_search"]["unicode_normalization"] =
+            text.unicode_normalization.into();
         for (option, revision) in [
             ("tokenizer", text.tokenizer.get_revision_name()),
             ("language", text.language.get_revision_name()),

@@ -16,5 +16,6 @@ mod panics;
 mod queries;
 mod stalled_uploads;
 mod stored_format;
+mod text_normalization;
 mod transport;
 mod writes;

@@ -16,7 +16,7 @@ use super::bounds::{Check, IndexResult};
 use super::values::ValueCondition;
 use crate::format::KeyRange;
 use crate::model::Result;
-use crate::model::pattern::{create_pattern_error, translate_glob};
+use crate::model::pattern::{create_pattern_error, parse_regex, translate_glob};
 use crate::plan::Reader;
 use crate::query::context::AttributeRef;
 use crate::segment::Segment;
@@ -86,9 +86,7 @@ impl Pattern {
     }
 
     pub(super) fn from_regex(pattern: &str) -> Result<Self> {
-        let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
-        let syntax = syntax.map_err(|error| create_pattern_error(pattern, error))?;
-        Ok(Self::from_syntax(KeyRange::default(), syntax))
+        Ok(Self::from_syntax(KeyRange::default(), parse_regex(pattern)?))
     }
 
     /// Every match of `syntax` must be in `range`.
