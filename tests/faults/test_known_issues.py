@@ -16,7 +16,7 @@ CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
 TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
-DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py", "interrupted_import_leaves_partial_row.py"]
+DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py"]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
@@ -45,6 +45,8 @@ FIXED_SCRIPTS = [
     "restored_namespace_retains_itself.py",
     "row_of_control_characters_fails_import.py",
     "row_of_many_elements_fails_export.py",
+    "interrupted_import_leaves_partial_row.py",
+    "interrupted_import_leaves_partial_row.py --empty",
     "partial_patch_repeats_never_end.py",
     "large_upsert_survives_scratch_fault.py",
     "large_upsert_survives_scratch_fault.py --late",

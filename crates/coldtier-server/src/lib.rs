@@ -16,7 +16,7 @@ mod rpc;
 mod serve;
 
 pub use coldtier_engine::SPLIT_UPSERTS_HINT;
-pub use coldtier_index::model::limits::DOCUMENT_BYTES_MAX;
+pub use coldtier_index::model::limits::VECTOR_ELEMENT_MAGNITUDE_MAX;
 pub use coldtier_index::text::is_stemming;
 pub use coldtier_runtime::LoadConfig;
 pub use net::socket::ClientConnection;

@@ -44,6 +44,10 @@ pub(super) struct ApiError {
     pub(super) message: String,
 }
 
+pub(super) fn get_api_error(error: &anyhow::Error) -> Option<&ApiError> {
+    error.downcast_ref()
+}
+
 pub(super) struct ApiClient {
     http: reqwest::Client,
     connection: ConnectionArgs,
@@ -100,6 +104,11 @@ impl ApiClient {
             .header("idempotency-key", format!("{:032x}", rand::random::<u128>()))
             .header(CONTENT_TYPE, "application/json");
         self.send_request(request.body(body)).await
+    }
+
+    pub(super) async fn delete_namespace(&self, namespace: &str) -> Result<Bytes> {
+        self.send_request(self.build_request(Method::DELETE, &["v2", "namespaces", namespace])?)
+            .await
     }
 
     fn build_request(&self, method: Method, path: &[&str]) -> Result<RequestBuilder> {

@@ -1,18 +1,12 @@
 //! The commands that are clients of a running cluster.
 
 mod api;
-mod columns;
 mod compression;
-mod empty_lists;
 mod export;
 mod format;
 mod import;
-mod import_schema;
-mod json_lines;
-mod null_lists;
 mod output_file;
 mod parquet_checksum;
-mod parquet_reader;
 mod parquet_writer;
 mod query;
 mod report;

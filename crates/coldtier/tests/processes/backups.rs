@@ -246,7 +246,7 @@ async fn row_with_more_elements_than_one_write_is_restored() {
 }
 
 #[tokio::test]
-async fn row_beyond_one_write_replaces_the_stored_row_only_if_it_is_valid() {
+async fn row_beyond_one_write_is_stored_whole_or_changes_nothing() {
     let _reservation = reserve_core().await;
     let shell = Shell::start_node().await;
     let schema = json!({"type": "[]bool", "filterable": false});
@@ -257,17 +257,25 @@ async fn row_beyond_one_write_replaces_the_stored_row_only_if_it_is_valid() {
     let write_lists = |names: &str, element: &str| {
         let list = vec![element; 8_800_000 / names.len()].join(",");
         let lists = String::from_iter(names.chars().map(|name| format!(r#","{name}":[{list}]"#)));
-        shell.write_file("row.jsonl", format!(r#"{{"id":1{lists}}}"#));
+        shell.write_file("row.jsonl", format!("{{\"id\":2}}\n{{\"id\":1{lists}}}"));
     };
-    for (names, message) in [("ab", "status 400"), ("cdefghijk", "the document has at least")] {
+    write_lists("ab", "true");
+    let error = shell.get_error("import rows row.jsonl");
+    assert_contains(&error, "after 0 rows: line 2 exceeds the limits of one write");
+    assert!(shell.get_output("export rows") == stored, "the stored row has changed: {error}");
+
+    send_request(&shell, "rows", &json!({"deletes": [1]})).await;
+    for (names, message) in [("ab", "expected type bool"), ("cdefghijk", "the document's size")] {
         write_lists(names, "1");
-        let error = shell.get_error("import rows row.jsonl");
-        assert!(shell.get_output("export rows") == stored, "the stored row has changed: {error}");
-        assert_contains(&error, message);
+        assert_contains(&shell.get_error("import rows row.jsonl"), message);
+        assert!(shell.get_output("export rows").is_empty());
     }
     write_lists("ab", "true");
     shell.get_output("import rows row.jsonl");
     assert_eq!(shell.get_output("export rows").matches("true").count(), 8_800_000);
+    let url = format!("{}/v1/namespaces", shell.0.get_node_urls()[0]);
+    let listing: Value = create_http_client().get(url).send().await.unwrap().json().await.unwrap();
+    assert_eq!(listing["namespaces"], json!([{"id": "rows"}]));
 }
 
 #[tokio::test]
@@ -338,7 +346,7 @@ async fn import_refuses_an_empty_list_among_scalars_at_any_batch_size() {
         for batch_size in ["1MiB", "1"] {
             let command = format!("import {name}{batch_size} rows.jsonl --batch-size {batch_size}");
             let error = shell.get_error(&command);
-            assert!(error.contains("status 400") && error.contains("mixed"), "{error}");
+            assert_contains(&error, r#"after 0 rows: line 2: column "mixed""#);
         }
     }
 }

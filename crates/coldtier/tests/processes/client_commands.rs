@@ -114,7 +114,7 @@ async fn import_keeps_the_last_row_of_an_id_and_names_the_invalid_line() {
         (r#"{"id":"c","size":[[1]]}"#, "after 0 rows: line 3: "),
         (r#"{"id":"c","vector":["N/A"]}"#, "after 0 rows: line 3: "),
         (r#"{"id":1.5}"#, "after 0 rows: line 3: "),
-        (r#"{"id":"c","size":"#, "stopped after 1 rows: line 3, column "),
+        (r#"{"id":"c","size":"#, "after 0 rows: line 3, column "),
     ] {
         shell
             .write_file("invalid.jsonl", format!("{{\"id\":\"b\"}}\n\n{line}\n{{\"id\":\"d\"}}\n"));

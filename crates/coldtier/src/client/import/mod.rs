@@ -1,0 +1,177 @@
+//! `coldtier import`.
+//!
+//! It reads its file twice. The first pass writes nothing: it checks each value and chooses the types
+//! from all rows, so that neither depends on the order of the rows or on the batch size. The second
+//! pass upserts each row with one write, or else through a staging namespace.
+
+mod batch;
+mod json_lines;
+mod mapping;
+mod numbers;
+mod parquet_reader;
+mod parquet_values;
+mod row;
+mod scan;
+mod schema;
+mod source;
+mod staging;
+mod value_kinds;
+mod vector_detection;
+mod vectors;
+mod writer;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use reqwest::StatusCode;
+use serde_json::{Value, json};
+
+use self::batch::group_rows;
+use self::mapping::ID_ATTRIBUTE;
+use self::scan::{Declarations, ImportPlan, scan_rows};
+use self::schema::{
+    add_attributes, find_metric, list_types, merge_schemas, read_schema, replace_metric,
+    take_missing_vector_marks,
+};
+use self::source::Source;
+use self::staging::{create_staging_name, publish_through_staging};
+use self::writer::BatchWriter;
+use super::api::{ApiClient, ConnectionArgs, get_api_error};
+use super::format::FileFormat;
+use super::{create_progress_bar, parse_json, print_notice};
+
+#[derive(clap::Args)]
+pub(crate) struct ImportArgs {
+    /// Namespace to write; it is created if absent.
+    namespace: String,
+    /// File of rows, each with an `id`, or - for standard input. *.gz and *.zst are decompressed.
+    file: PathBuf,
+    /// File format [default: parquet for *.parquet, otherwise jsonl].
+    #[arg(long, value_enum)]
+    format: Option<FileFormat>,
+    /// Schema as JSON, such as '{"text": {"type": "string", "full_text_search": true}}'.
+    #[arg(long, value_parser = parse_json)]
+    schema: Option<Value>,
+    /// File that holds the schema as JSON.
+    #[arg(long, conflicts_with = "schema")]
+    schema_file: Option<PathBuf>,
+    /// Metric of the vectors [default: the namespace's or the schema's, else cosine_distance].
+    #[arg(long, value_parser = ["cosine_distance", "euclidean_squared"])]
+    distance_metric: Option<String>,
+    /// JSON per write request. Each request commits atomically, in file order.
+    #[arg(long, default_value = "32MiB")]
+    batch_size: ByteSize,
+    /// Accepts rows that have no vector, as after a vector column was added or dropped.
+    #[arg(long)]
+    allow_missing_vectors: bool,
+    /// Column that holds the id.
+    #[arg(long, value_name = "NAME", default_value = ID_ATTRIBUTE)]
+    id_column: String,
+    /// Column to leave out, or a field of one such as metadata.raw. May be repeated.
+    #[arg(long = "skip-column", value_name = "NAME")]
+    skipped_columns: Vec<String>,
+    /// Column of vectors, if it is neither declared nor detected. May be repeated.
+    #[arg(long = "vector-column", value_name = "NAME")]
+    vector_columns: Vec<String>,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
+    let ImportArgs { namespace, file, batch_size, id_column, vector_columns, .. } = args;
+    let format = args.format.unwrap_or(FileFormat::infer_from_path(&file));
+    let declared_schema = args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema);
+    let mut quoted_types = list_types(&declared_schema);
+    quoted_types.retain(|_, type_name| matches!(type_name.as_str(), "string" | "[]string"));
+    let mut source = Source::open_path(&file, format, args.skipped_columns)
+        .with_context(|| format!("cannot read {}", file.display()))?;
+    if let (Some(schema), Some(metric)) = (&mut source.schema, &args.distance_metric) {
+        replace_metric(schema, metric);
+    }
+    let mut schema = merge_schemas(source.schema.take(), declared_schema);
+    ensure!(schema.as_ref().is_none_or(Value::is_object), "the schema is not a JSON object");
+    let has_missing_vectors = take_missing_vector_marks(&mut schema);
+    let has_id_type = schema.as_ref().is_some_and(|schema| !schema[ID_ATTRIBUTE].is_null());
+
+    let client = ApiClient::new(args.connection)?;
+    let metadata = fetch_metadata(&client, &namespace).await?;
+    let schemas = || schema.iter().chain([&metadata["schema"]]);
+    let metric = args.distance_metric.as_deref().or(find_metric(schemas()));
+    let mut options = json!({"distance_metric": metric.unwrap_or("cosine_distance")});
+    let row_noun = format.get_row_noun();
+    let declarations = Declarations {
+        id_column,
+        vector_columns,
+        types: list_types(schemas()),
+        quoted_names: quoted_types.into_keys().collect(),
+        allows_missing_vectors: args.allow_missing_vectors || has_missing_vectors,
+        row_noun,
+    };
+    let describe_progress =
+        |row_count| format!("import of {} stopped after {row_count} rows", file.display());
+    let ImportPlan { mapping, attributes, row_count, oversized_row_number } =
+        scan_source(&source, &declarations).with_context(|| describe_progress(0))?;
+    if declarations.allows_missing_vectors {
+        options["allow_missing_vectors"] = true.into();
+    }
+    if let Some(schema) = add_attributes(schema, attributes) {
+        options["schema"] = schema;
+    }
+    if let Some(number) = oversized_row_number {
+        ensure!(
+            metadata["approx_row_count"].as_u64().unwrap_or(0) == 0,
+            "{}: {row_noun} {number} exceeds the limits of one write, so it cannot replace or join \
+             stored rows atomically; import the file into an empty namespace",
+            describe_progress(0)
+        );
+    }
+
+    let rows = source.read_rows()?.map(move |row| {
+        let row = row?;
+        let number = row.number;
+        mapping.map_row(row).with_context(|| format!("{row_noun} {number}"))
+    });
+    let has_uuids = declarations.types.get(ID_ATTRIBUTE).is_some_and(|name| name == "uuid");
+    let staging_name = oversized_row_number.map(|_| create_staging_name(&namespace));
+    let progress_bar = create_progress_bar(Some(row_count))?;
+    let writer = BatchWriter {
+        client: &client,
+        namespace: staging_name.as_ref().unwrap_or(&namespace),
+        options: &options,
+        is_staging: staging_name.is_some(),
+        row_noun,
+        progress_bar: &progress_bar,
+    };
+    let write_rows = writer.write_batches(group_rows(rows, batch_size.as_u64(), has_uuids));
+    match &staging_name {
+        Some(staging_name) => {
+            let destination = (namespace.as_str(), !metadata.is_null());
+            let result = publish_through_staging(&client, staging_name, destination, write_rows);
+            result.await.with_context(|| format!("import of {} failed", file.display()))?
+        }
+        None => write_rows.await.with_context(|| describe_progress(progress_bar.position()))?,
+    }
+    if row_count == 0 && has_id_type {
+        writer.send_operation(r#""create_namespace":true"#).await?;
+    }
+    let row_count = progress_bar.position();
+    progress_bar.finish_and_clear();
+    print_notice(format_args!("Imported {row_count} rows into {namespace}."));
+    Ok(())
+}
+
+fn scan_source(source: &Source, declarations: &Declarations) -> Result<ImportPlan> {
+    let progress_bar = create_progress_bar(None)?.with_message("checking the rows");
+    scan_rows(progress_bar.wrap_iter(source.read_rows()?), declarations)
+}
+
+/// Returns null if the namespace does not exist.
+async fn fetch_metadata(client: &ApiClient, namespace: &str) -> Result<Value> {
+    match client.get_metadata(namespace).await {
+        Err(error) if get_api_error(&error).is_some_and(|e| e.status == StatusCode::NOT_FOUND) => {
+            Ok(Value::Null)
+        }
+        result => result,
+    }
+}
