@@ -114,7 +114,7 @@ async fn repeats_of_a_partial_patch_end_although_its_filter_matches_the_patched_
     let new_patches = [("new", Value::Bool(true)), ("tags", Value::Null)];
     for (name, value) in patches.into_iter().chain(new_patches) {
         let request = WriteRequest {
-            patch_by_filter: Some((Filter::And(Vec::new()), vec![(name.into(), value.clone())])),
+            patch_by_filter: Some((create_all_rows_filter(), vec![(name.into(), value.clone())])),
             patch_by_filter_allow_partial: true,
             ..Default::default()
         };

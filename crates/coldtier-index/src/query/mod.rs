@@ -32,6 +32,7 @@ mod sort;
 mod stored_values;
 mod value_column;
 mod values;
+mod vector_presence;
 mod vector_search;
 
 use roaring::RoaringBitmap;
@@ -43,7 +44,8 @@ pub use self::packed_values::{PackedArray, PackedValues};
 use self::projection::Projector;
 pub use self::response::{QueryResponse, QueryResult, ResultRow};
 use self::row_set::RowSet;
-pub use self::vector_search::{Neighbor, VectorSearch, find_rows_with_vectors, search_vectors};
+pub use self::vector_presence::find_rows_with_vectors;
+pub use self::vector_search::{Neighbor, VectorSearch, search_vectors};
 use crate::model::bind::bind_query;
 use crate::model::{Document, Filter, Query, QueryRequest, Ranking, Result, RowQuery, Schema};
 use crate::plan::Reader;

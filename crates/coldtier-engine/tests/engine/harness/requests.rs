@@ -172,3 +172,8 @@ pub(crate) fn convert_row(row: ResultRow) -> oracle::ResultRow {
         text: get_string("text"),
     }
 }
+
+pub(crate) fn create_all_rows_filter() -> Filter {
+    let is_missing = Predicate::Compare(Comparison::Eq, Value::Null);
+    Filter::Not(Box::new(Filter::Attribute(ID_ATTRIBUTE.into(), is_missing)))
+}

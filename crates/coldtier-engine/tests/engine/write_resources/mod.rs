@@ -124,7 +124,7 @@ fn create_large_rows(ids: Range<u64>, byte_count: usize) -> WriteRequest {
 /// Sets `tag` to 1 in all rows.
 fn create_tag_patch() -> WriteRequest {
     let patch = vec![("tag".into(), Value::Int(1))];
-    WriteRequest { patch_by_filter: Some((Filter::And(Vec::new()), patch)), ..Default::default() }
+    WriteRequest { patch_by_filter: Some((create_all_rows_filter(), patch)), ..Default::default() }
 }
 
 async fn count_patched_rows(node: &TestNode) -> usize {

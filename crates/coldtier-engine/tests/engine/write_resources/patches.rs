@@ -318,7 +318,7 @@ async fn repeats_of_a_partial_patch_continue_a_slow_search_for_changed_rows() {
     let upserts = (0..160_000).map(create_tagged_row).collect();
     node.write_rows(WriteRequest { upserts, ..Default::default() }).await.unwrap();
     let request = WriteRequest {
-        patch_by_filter: Some((Filter::And(Vec::new()), vec![("tags".into(), create_tags(1))])),
+        patch_by_filter: Some((create_all_rows_filter(), vec![("tags".into(), create_tags(1))])),
         patch_by_filter_allow_partial: true,
         ..Default::default()
     };

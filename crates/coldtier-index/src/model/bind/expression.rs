@@ -251,7 +251,9 @@ impl<'a> ExpressionBinder<'a> {
     fn bind_predicate(&self, name: &str, predicate: &Predicate) -> Result<Predicate> {
         match predicate {
             Predicate::Compare(Comparison::Eq, Value::Null) => {
-                find_column_type(self.schema, name)?;
+                if !self.schema.iter_vector_columns().any(|(column, ..)| column == name) {
+                    find_column_type(self.schema, name)?;
+                }
             }
             Predicate::Compare(comparison, operand) => {
                 let scalar_type = find_scalar_type(self.schema, name)?;

@@ -20,6 +20,7 @@ mod schema;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod vacuous_filter;
 mod value;
 mod vector;
 mod write;

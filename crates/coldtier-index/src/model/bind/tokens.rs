@@ -1,5 +1,6 @@
 //! Refuses the operands of token filters that lose their meaning in the tokenizer.
 
+use super::vacuous_filter::ALL_ROWS_HINT;
 use crate::model::{FullTextOptions, Result, TextQuery, quote_text};
 use crate::text::{TokenRole, Tokenizer};
 
@@ -46,8 +47,7 @@ pub(super) fn check_token_presence(options: &FullTextOptions, query: &TextQuery)
     };
     if !texts.iter().any(|text| has_token(text)) {
         reject!(
-            "the operand {} has no token, expected a word that is not a stop word; \
-             [\"And\", []] matches every row",
+            "the operand {} has no token, expected a word that is not a stop word; {ALL_ROWS_HINT}",
             quote_text(&texts.join(" "))
         );
     }

@@ -7,6 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::expression::{ExpressionBinder, FilterUsage};
 use super::schema::evolve_schema;
+use super::vacuous_filter::check_not_vacuous;
 use super::value::{coerce_attribute_value, coerce_id};
 use super::{add_context, check_limit};
 use crate::format::FormatVersion;
@@ -225,7 +226,9 @@ impl WriteBinder<'_> {
     }
 
     fn bind_filter(&self, filter: &Filter) -> Result<Filter> {
-        ExpressionBinder::with_usage(self.schema, FilterUsage::WriteFilter).bind_filter(filter)
+        let mut binder = ExpressionBinder::with_usage(self.schema, FilterUsage::WriteFilter);
+        let bound = binder.bind_filter(filter)?;
+        check_not_vacuous(filter).map(|()| bound)
     }
 
     fn bind_condition(&self, field: &str, condition: &Option<Filter>) -> Result<Option<Filter>> {

@@ -28,9 +28,13 @@ use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};
 use super::memory::{check_working_size, split_operands};
 use super::row_set::RowSet;
+use super::vector_presence::read_rows_with_vectors;
 use crate::model::bind::bind_comparison;
 use crate::model::limits::WORKING_BYTES_MAX;
-use crate::model::{Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value};
+use crate::model::{
+    AttributeId, Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value,
+    ValueType,
+};
 use crate::plan::Reader;
 use crate::segment::Segment;
 
@@ -60,6 +64,8 @@ pub(super) enum CompiledFilter<'a> {
     Or(Vec<Self>),
     Not(Box<Self>),
     Value(AttributeRef<'a>, ValueCondition),
+    /// The row has no vector in this column.
+    MissingVector(AttributeId),
     Pattern(AttributeRef<'a>, Pattern),
     Prefix(AttributeRef<'a>, Arc<PrefixCondition>),
     Revised(AttributeRef<'a>, Arc<RevisedCondition>),
@@ -132,6 +138,11 @@ impl<'a> CompiledFilter<'a> {
     ) -> Result<Self> {
         let compile_tokens = |query, mode| compile_token_filter(attribute, query, mode);
         let condition = match predicate {
+            Predicate::Compare(Comparison::Eq, Value::Null)
+                if matches!(attribute.value_type, ValueType::Vector(_)) =>
+            {
+                return Ok(Self::MissingVector(attribute.get_definition()?.id));
+            }
             Predicate::Compare(comparison, operand) => {
                 ValueCondition::from_comparison(*comparison, operand)
             }
@@ -201,6 +212,7 @@ impl<'a> CompiledFilter<'a> {
             | Self::Pattern(attribute, Pattern { condition, .. }) => {
                 attribute.visit_value(document, |value| condition.matches_value(reader, value))
             }
+            Self::MissingVector(column_id) => Ok(document.get_value(*column_id).is_none()),
             Self::Prefix(attribute, condition) => {
                 Ok(attribute.visit_value(document, |value| condition.matches_value(value)))
             }
@@ -273,6 +285,10 @@ impl<'a> CompiledFilter<'a> {
                     let condition = narrowed.as_ref().unwrap_or(condition);
                     let rows = condition.read_rows(field, attribute.value_type, row_count);
                     rows.await.map(IndexResult::Exact)
+                }
+                Self::MissingVector(column_id) => {
+                    let rows = read_rows_with_vectors(segment, reader, *column_id).await?;
+                    Ok(IndexResult::Exact(rows.into_complement()))
                 }
                 Self::Pattern(attribute, pattern) => {
                     pattern.read_index(*attribute, reader, segment).await

@@ -22,7 +22,6 @@ mod match_counts;
 mod miss_estimate;
 mod outlier_queries;
 mod prepared;
-mod presence;
 mod probe;
 mod scan_depth;
 mod selection;
@@ -37,7 +36,6 @@ use futures::future::BoxFuture;
 
 use self::approximate::{ApproximateSearch, probe_by_bounds};
 use self::column::{Column, MatchingRows};
-pub use self::presence::find_rows_with_vectors;
 use crate::model::{AttributeId, DistanceMetric, Result};
 use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;

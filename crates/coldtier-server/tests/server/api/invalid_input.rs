@@ -67,7 +67,7 @@ async fn rejects_invalid_writes() {
         [{"patch_rows": [{"id": 1}], "deletes": [1]}, 400, "duplicate id 1"],
         [{"patch_rows": [{"id": 1, "vector": null}]}, 400, "cannot be patched to null"],
         [{"patch_rows": [{"id": 1, "vector": [1]}]}, 400, "has 1 dimensions"],
-        [{"patch_by_filter": {"filters": ["And", []], "patch": {"id": 1}}}, 400, "id cannot be set"],
+        [{"patch_by_filter": {"filters": ["id", "NotEq", null], "patch": {"id": 1}}}, 400, "id cannot be set"],
         [{"delete_by_filter": ["pth", "NotEq", "x"]}, 400, "\"pth\" is not in the schema"],
         [{"delete_by_filter": ["path", "Regex", "("]}, 400, "invalid pattern"],
         [{"delete_by_filter": ["size", "Lt", {"$ref_new": "size"}]}, 400, "only in a write condition"],

@@ -88,7 +88,7 @@ async fn patches_are_bounded_by_the_size_of_their_results() {
     let config = json!({"type": "string", "filterable": false});
     let schema = Value::from_iter(names.iter().map(|name| (name, config.clone())));
     node.write(json!({"schema": schema, "upsert_columns": {"id": Vec::from_iter(0..40)}})).await;
-    let patch = json!({"filters": ["And", []], "patch": {"a0": value}});
+    let patch = json!({"filters": ["id", "NotEq", null], "patch": {"a0": value}});
     let reply = node.post(NAMESPACE_PATH, json!({"patch_by_filter": patch})).await;
     reply.assert_error(400, "matches 40 rows, above the limit of 32");
 

@@ -1,0 +1,62 @@
+//! Refuses a filter of a write that is true without reading a row.
+//!
+//! Such a filter is what a program sends when the list or the variable from which it builds the filter
+//! is empty. Each operator whose operand selects no value or every value is replaced by that constant,
+//! and `And`, `Or` and `Not` are folded. The write is refused if the result is `true`. A filter in which
+//! another operand still decides is accepted, such as one repository's rows that are not in an empty list.
+
+use crate::model::{Comparison, Filter, Predicate, Result, Value};
+
+/// The advice in the refusal of a filter that may be meant for all rows.
+pub(super) const ALL_ROWS_HINT: &str = r#"to select all rows, use ["id", "NotEq", null]"#;
+
+/// `filter` is as the client sent it, and binding has bounded its depth and its patterns.
+pub(super) fn check_not_vacuous(filter: &Filter) -> Result<()> {
+    if fold_filter(filter) == Some(true) {
+        reject!(
+            "the filter matches every row only because a list, a pattern or a bound is empty or \
+             null; {ALL_ROWS_HINT}"
+        );
+    }
+    Ok(())
+}
+
+/// Returns `None` if the result depends on the row.
+fn fold_filter(filter: &Filter) -> Option<bool> {
+    let fold_operands = |operands: &[Filter], decisive_value: bool| {
+        let mut result = Some(!decisive_value);
+        for operand in operands {
+            match fold_filter(operand) {
+                Some(value) if value == decisive_value => return Some(value),
+                Some(_) => {}
+                None => result = None,
+            }
+        }
+        result
+    };
+    match filter {
+        Filter::And(operands) => fold_operands(operands, false),
+        Filter::Or(operands) => fold_operands(operands, true),
+        Filter::Not(operand) => fold_filter(operand).map(|value| !value),
+        Filter::Attribute(_, predicate) => fold_predicate(predicate),
+    }
+}
+
+fn fold_predicate(predicate: &Predicate) -> Option<bool> {
+    match predicate {
+        Predicate::In(operands) => operands.is_empty().then_some(false),
+        // Null sorts lowest.
+        Predicate::Compare(Comparison::Gte, Value::Null) => Some(true),
+        Predicate::Compare(Comparison::Lt, Value::Null) => Some(false),
+        // It finds the empty string in every value, as after joining no alternatives.
+        Predicate::Regex(pattern) => {
+            let syntax =
+                regex_syntax::ParserBuilder::new().utf8(false).build().parse(pattern).ok()?;
+            let properties = syntax.properties();
+            (properties.minimum_len() == Some(0) && properties.look_set().is_empty())
+                .then_some(true)
+        }
+        // Binding refuses an operand without tokens in any position.
+        _ => None,
+    }
+}
