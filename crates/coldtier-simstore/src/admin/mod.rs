@@ -1,6 +1,7 @@
 //! The admin API under `/_admin/`: its JSON types and a client.
 
 mod client;
+mod timing;
 mod types;
 
 pub use client::{AdminClient, AdminError};
