@@ -253,11 +253,16 @@ impl TestCluster {
 
     /// Returns the counter `coldtier_<name>_total` of node `index`.
     pub(crate) async fn get_counter(&self, index: usize, name: &str) -> u64 {
+        self.get_sample(index, &format!("{name}_total")).await
+    }
+
+    /// Returns the value of `series`, which is a metric's name without its prefix, and its labels.
+    pub(crate) async fn get_sample(&self, index: usize, series: &str) -> u64 {
         let request = Request::get("/metrics").body(Bytes::new()).unwrap();
         let response =
             self.environment.send_request(&format_address(index), request).await.unwrap();
         let (text, prefix) =
-            (str::from_utf8(response.body()).unwrap(), format!("coldtier_{name}_total "));
+            (str::from_utf8(response.body()).unwrap(), format!("coldtier_{series} "));
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse::<f64>().unwrap()
             as u64
     }

@@ -8,6 +8,7 @@ mod handover;
 mod harness;
 mod lifecycle;
 mod lost_bodies;
+mod main_job_cost;
 mod membership;
 mod outage;
 mod overload;

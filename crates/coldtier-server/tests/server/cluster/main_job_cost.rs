@@ -1,0 +1,170 @@
+//! Guards the cost of the standard mix. Time is virtual, so each count is the same in every run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_bench::client::{decode_rows, encode_query, encode_write};
+use coldtier_bench::corpus::{Source, SyntheticSource};
+use coldtier_bench::model::{Query, Write};
+use coldtier_bench::oracle::Oracle;
+use coldtier_bench::queries::{PathCatalog, QueryArgs, QueryClass, Search};
+use coldtier_bench::random::Random;
+use http::{Request, StatusCode};
+use serde_json::Value;
+
+use super::harness::{Client, TestCluster};
+
+const NAMESPACE: &str = "repository";
+const BATCH_ROW_COUNT: usize = 5000;
+const SAMPLES_PER_CLASS: usize = 10;
+const SAVE_COUNT: usize = 100;
+const SAVE_ROW_COUNT_MAX: usize = 20;
+const RECALL_MIN: f64 = 0.95;
+
+/// Long enough for compaction to settle, and for a load to complete.
+const IDLE_DURATION: Duration = Duration::from_secs(30);
+
+/// A budget that exceeds the measured cost by this factor no longer guards it, and must be lowered.
+const SLACK_FACTOR_MAX: f64 = 1.25;
+
+/// Means for each query of the mix, or for each file save including its compaction.
+#[derive(Debug, Default)]
+struct Cost {
+    cold_round_trips: f64,
+    cold_gets: f64,
+    cold_megabytes: f64,
+    scanned_codes: f64,
+    warm_storage_requests: f64,
+    save_puts: f64,
+    save_put_megabytes: f64,
+}
+
+#[tokio::test(start_paused = true)]
+async fn mix_on_10_000_rows_is_within_its_budget() {
+    let budget = Cost {
+        cold_round_trips: 3.05,
+        cold_gets: 9.7,
+        cold_megabytes: 1.35,
+        scanned_codes: 8600.0,
+        warm_storage_requests: 0.035,
+        save_puts: 1.2,
+        save_put_megabytes: 0.7,
+    };
+    check_cost(&measure_cost(10_000).await, &budget);
+}
+
+#[tokio::test(start_paused = true)]
+async fn mix_on_50_000_rows_is_within_its_budget() {
+    let budget = Cost {
+        cold_round_trips: 3.05,
+        cold_gets: 18.3,
+        cold_megabytes: 4.9,
+        scanned_codes: 42500.0,
+        warm_storage_requests: 0.035,
+        save_puts: 1.2,
+        save_put_megabytes: 0.65,
+    };
+    check_cost(&measure_cost(50_000).await, &budget);
+}
+
+fn check_cost(cost: &Cost, budget: &Cost) {
+    for ((name, value), (_, limit)) in cost.list_fields().into_iter().zip(budget.list_fields()) {
+        assert!(value <= limit, "{name} exceeds its budget of {limit}: {cost:#?}");
+        assert!(limit <= value * SLACK_FACTOR_MAX, "lower the budget of {name}: {cost:#?}");
+    }
+}
+
+impl Cost {
+    fn list_fields(&self) -> [(&'static str, f64); 7] {
+        [
+            ("cold_round_trips", self.cold_round_trips),
+            ("cold_gets", self.cold_gets),
+            ("cold_megabytes", self.cold_megabytes),
+            ("scanned_codes", self.scanned_codes),
+            ("warm_storage_requests", self.warm_storage_requests),
+            ("save_puts", self.save_puts),
+            ("save_put_megabytes", self.save_put_megabytes),
+        ]
+    }
+}
+
+async fn measure_cost(row_count: usize) -> Cost {
+    let source = Arc::new(SyntheticSource::new(1, row_count));
+    let cluster = TestCluster::start(1).await;
+    let client = cluster.create_client(0, NAMESPACE);
+    let documents = source.generate_documents(0..row_count);
+    for batch in documents.chunks(BATCH_ROW_COUNT) {
+        send_write(&client, &Write { upserts: batch.to_vec(), ..Write::default() }).await;
+    }
+    cluster.run_for(IDLE_DURATION).await;
+
+    let (oracle, queries) = (Oracle::new(documents), generate_mix(source.clone()));
+    let (mut cost, mut recall, weight) = (Cost::default(), 0.0, 1.0 / queries.len() as f64);
+    for query in &queries {
+        cluster.get_node(0).get_engine().drop_caches().await;
+        let response = send_query(&client, query).await;
+        let rows = decode_rows(response.to_string().as_bytes()).unwrap();
+        recall += weight * oracle.verify_response(query, &rows).unwrap();
+        let get_share = |name: &str| weight * response["performance"][name].as_f64().unwrap();
+        cost.cold_round_trips += get_share("storage_round_trips");
+        cost.cold_gets += get_share("storage_requests");
+        cost.cold_megabytes += get_share("storage_bytes") / 1e6;
+        cost.scanned_codes += get_share("scanned_code_count");
+        cluster.run_for(IDLE_DURATION).await;
+    }
+    assert!(recall >= RECALL_MIN, "recall is {recall}");
+
+    // The second query of an ownership term fences the head.
+    send_query(&client, &queries[0]).await;
+    cluster.run_for(IDLE_DURATION).await;
+    cluster.take_requested_keys();
+    for query in &queries {
+        send_query(&client, query).await;
+    }
+    cost.warm_storage_requests = weight * cluster.take_requested_keys().len() as f64;
+
+    let (initial_put_count, initial_put_bytes) = read_put_totals(&cluster).await;
+    let mut random = Random::new(0, 2);
+    let files = std::iter::repeat_with(|| source.get_file_rows(random.sample_index(row_count)));
+    let files = files.filter(|rows| rows.len() <= SAVE_ROW_COUNT_MAX).take(SAVE_COUNT);
+    for (revision, rows) in (1..).zip(files) {
+        send_write(&client, &source.generate_edit(rows, revision)).await;
+        cluster.run_for(Duration::from_secs(1)).await;
+    }
+    cluster.run_for(IDLE_DURATION).await;
+    let (put_count, put_bytes) = read_put_totals(&cluster).await;
+    cost.save_puts = (put_count - initial_put_count) as f64 / SAVE_COUNT as f64;
+    cost.save_put_megabytes = (put_bytes - initial_put_bytes) as f64 / 1e6 / SAVE_COUNT as f64;
+    cost
+}
+
+fn generate_mix(source: Arc<dyn Source>) -> Vec<Query> {
+    let (catalog, mut random) = (PathCatalog::new(source), Random::new(0, 1));
+    let arguments = QueryArgs { top_k: 10, ids_only: false, traffic_seed: 0 };
+    let classes = QueryClass::list_classes(&Search::MIX).repeat(SAMPLES_PER_CLASS);
+    classes
+        .into_iter()
+        .map(|class| arguments.generate_query(class, &catalog, &mut random))
+        .collect()
+}
+
+async fn read_put_totals(cluster: &TestCluster) -> (u64, u64) {
+    let put_count = cluster.get_sample(0, r#"storage_requests_total{operation="put"}"#).await;
+    (put_count, cluster.get_sample(0, r#"storage_bytes_total{operation="put"}"#).await)
+}
+
+async fn send_write(client: &Client, write: &Write) {
+    post_body(client, "", encode_write(write).unwrap()).await;
+}
+
+async fn send_query(client: &Client, query: &Query) -> Value {
+    post_body(client, "/query", encode_query(query).unwrap()).await
+}
+
+async fn post_body(client: &Client, path_suffix: &str, body: Bytes) -> Value {
+    let request = Request::post(format!("/v2/namespaces/{NAMESPACE}{path_suffix}"));
+    let (status, response) = client.send_request(request.body(body).unwrap()).await;
+    assert_eq!(status, StatusCode::OK, "{response}");
+    response
+}
