@@ -1,3 +1,5 @@
+//! The platform of a real node.
+
 use std::io;
 use std::time::{Duration, SystemTime};
 
@@ -7,7 +9,12 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::{BlockingClass, Instant, Platform, TaskClass, requeue_task};
+use crate::instant::Instant;
+use crate::platform::{
+    BlockingClass, Platform, READ_FUNCTIONS_PER_CORE, TaskClass, WRITE_FUNCTIONS_PER_CORE,
+    requeue_task,
+};
+use crate::queue::RESERVE_DIVISOR;
 
 /// `CLOCK_MONOTONIC` stops during suspension on Linux, which would extend a lease.
 #[cfg(target_os = "linux")]
@@ -29,8 +36,6 @@ const FLUSH_THREAD_COUNT_MAX: usize = 4;
 /// One thread sends about 1 GB a second.
 const UPLOAD_THREAD_COUNT_MAX: usize = 2;
 
-/// This many heavy tenants can each occupy all cores before one waits for another's threads.
-pub(crate) const THROTTLED_THREADS_PER_CORE: usize = 3;
 /// Queries of a heavy tenant yield to those of the others, but not to compaction.
 const THROTTLED_NICE_VALUE: i32 = 5;
 
@@ -45,7 +50,9 @@ pub struct SystemPlatform {
     foreground_pool: ThreadPool,
     bulk_pool: ThreadPool,
     flush_pool: ThreadPool,
-    throttled_pool: ThreadPool,
+    throttled_read_pool: ThreadPool,
+    throttled_write_pool: ThreadPool,
+    scan_pool: ThreadPool,
     background_pool: ThreadPool,
     long_running_pool: ThreadPool,
 }
@@ -94,11 +101,23 @@ impl SystemPlatform {
             let pool = pool.start_handler(move |_| lower_thread_priority(nice_value));
             pool.build().map_err(io::Error::other)
         };
+        // Each function that its queue admits, from the capacity or the reserve, gets a thread at once.
+        let create_throttled_pool = |name, functions_per_core: usize| {
+            let capacity = thread_count * functions_per_core;
+            let pool = configure_pool(name)
+                .num_threads(capacity + capacity.div_ceil(RESERVE_DIVISOR as usize))
+                .start_handler(|_| lower_thread_priority(THROTTLED_NICE_VALUE));
+            pool.build().map_err(io::Error::other)
+        };
         Ok(Self {
             normal_executor: Handle::current(),
             control_executor: OwnedExecutor::start("control", &mut Builder::new_current_thread())?,
             bulk_executor: OwnedExecutor::start("bulk-io", &mut bulk_builder)?,
-            foreground_pool: configure_pool("foreground").build().map_err(io::Error::other)?,
+            // Reads and writes may each take half of `thread_count`, rounded up.
+            foreground_pool: configure_pool("foreground")
+                .num_threads(thread_count.next_multiple_of(2))
+                .build()
+                .map_err(io::Error::other)?,
             background_pool: create_low_priority_pool("background", BACKGROUND_NICE_VALUE)?,
             bulk_pool: create_low_priority_pool("bulk", BULK_NICE_VALUE)?,
             flush_pool: configure_pool("flush")
@@ -107,11 +126,12 @@ impl SystemPlatform {
                 .build()
                 .map_err(io::Error::other)?,
             long_running_pool: create_low_priority_pool("long-running", BACKGROUND_NICE_VALUE)?,
-            throttled_pool: configure_pool("throttled")
-                .num_threads(thread_count * THROTTLED_THREADS_PER_CORE)
-                .start_handler(|_| lower_thread_priority(THROTTLED_NICE_VALUE))
-                .build()
-                .map_err(io::Error::other)?,
+            throttled_read_pool: create_throttled_pool("throttled", READ_FUNCTIONS_PER_CORE)?,
+            throttled_write_pool: create_throttled_pool(
+                "throttled-write",
+                WRITE_FUNCTIONS_PER_CORE,
+            )?,
+            scan_pool: create_throttled_pool("scan", WRITE_FUNCTIONS_PER_CORE)?,
         })
     }
 }
@@ -198,7 +218,9 @@ impl Platform for SystemPlatform {
             BlockingClass::Bulk => self.bulk_pool.spawn_fifo(function),
             BlockingClass::Flush => self.flush_pool.spawn_fifo(function),
             BlockingClass::LongRunning => self.long_running_pool.spawn_fifo(function),
-            BlockingClass::Throttled => self.throttled_pool.spawn_fifo(function),
+            BlockingClass::Throttled => self.scan_pool.spawn_fifo(function),
+            BlockingClass::ThrottledRead => self.throttled_read_pool.spawn_fifo(function),
+            BlockingClass::ThrottledWrite => self.throttled_write_pool.spawn_fifo(function),
             BlockingClass::Background => self.background_pool.spawn_fifo(function),
             BlockingClass::Disk => drop(self.normal_executor.spawn_blocking(function)),
             BlockingClass::BulkDisk => drop(self.bulk_executor.handle.spawn_blocking(function)),

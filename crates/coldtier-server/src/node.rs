@@ -8,7 +8,7 @@ use std::time::Duration;
 use coldtier_cluster::{Cluster, ClusterConfig, PROTOCOL_VERSION, PeerTransport, ReadinessError};
 use coldtier_engine::{Engine, EngineConfig};
 use coldtier_index::segment::FormatVersion;
-use coldtier_runtime::{Admission, LoadConfig, Runtime, TaskClass};
+use coldtier_runtime::{Admission, LoadConfig, MemoryBudgets, Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
 use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};
 use futures::future::{FutureExt, RemoteHandle};
@@ -84,7 +84,11 @@ impl Node {
         transport: Arc<dyn PeerTransport>,
     ) -> Self {
         let storage = Storage::new(backend, runtime.clone(), config.storage);
-        let admission = Admission::new(runtime.clone(), config.load, config.cache.memory_capacity);
+        let admission = Admission::new(
+            runtime.clone(),
+            config.load,
+            MemoryBudgets::new(config.cache.memory_capacity),
+        );
         let block_cache = BlockCache::new(storage.clone(), config.cache);
         let name = config.cluster.name.clone();
         let cluster = Cluster::start(config.cluster, runtime.clone(), storage.clone(), transport);

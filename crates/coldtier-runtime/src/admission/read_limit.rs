@@ -6,9 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Holder;
-use super::queue::RESERVE_DIVISOR;
-use crate::Instant;
+use crate::instant::Instant;
+use crate::queue::{Holder, RESERVE_DIVISOR};
 
 /// The least limit for each core, which keeps the servers busy while replies are in transit.
 const LIMIT_PER_CORE_MIN: f64 = 32.0;

@@ -4,8 +4,10 @@
 use std::time::Duration;
 
 use super::read_limit::{ReadLimit, ReadOutcome};
-use super::{Admission, Holder, Overloaded};
-use crate::{Instant, MovingRate};
+use super::{Admission, Overloaded};
+use crate::instant::Instant;
+use crate::moving_rate::MovingRate;
+use crate::queue::Holder;
 
 /// The retries that an overloaded node invites, per core and second. Refusing them again takes about 2%
 /// of a core. Without a limit, the SDKs' four retries would multiply an overload by five.

@@ -6,19 +6,24 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::*;
+use crate::queue::RequestPhase;
 use crate::{BlockingClass, SystemPlatform, VirtualPlatform};
 
 const MIB: u64 = 1 << 20;
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn start_virtual_node() -> Arc<Admission> {
-    Admission::new(Runtime::new(VirtualPlatform::new(0)), LoadConfig::new(1), 0)
+    Admission::new(Runtime::new(VirtualPlatform::new(0)), LoadConfig::new(1), MemoryBudgets::new(0))
 }
 
 /// Tenant 0 is heavy, and no other becomes so.
 fn start_system_node(core_count: usize) -> Arc<Admission> {
     let runtime = Runtime::new(SystemPlatform::start(core_count).unwrap());
-    let admission = Admission::new(runtime, LoadConfig { core_count, target_load: 200.0 }, 0);
+    let admission = Admission::new(
+        runtime,
+        LoadConfig { core_count, target_load: 200.0 },
+        MemoryBudgets::new(0),
+    );
     admission.charge_time(RequestKind::Read, 0, Duration::from_secs(1 << 60));
     admission
 }
@@ -192,7 +197,7 @@ async fn queries_that_outgrow_their_memory_finish_within_the_capacity() {
         let ticket = issue_ticket(&admission, tenant);
         for byte_count in [MIB, 30 * MIB, 500 * MIB] {
             ticket.reserve_miss_memory(byte_count).await.unwrap();
-            assert!(admission.get_reserved_bytes() <= QUERY_MEMORY_BYTES_MIN);
+            assert!(admission.get_reserved_bytes() <= 256 * MIB);
             sleep(80 * MILLISECOND).await;
         }
         admission.runtime.now()
@@ -343,7 +348,7 @@ async fn api_key_cannot_multiply_its_share_with_many_tenants() {
     let (admission, queue) = (start_virtual_node(), FairQueue::new("test", 2, 6));
     let enqueue = |api_key, tenant| {
         let holder = Holder { tenant, api_key };
-        queue.enqueue_request(&admission.runtime, holder, 1, queue::RequestPhase::New)
+        queue.enqueue_request(&admission.runtime, holder, 1, RequestPhase::New)
     };
     let mut permits = Vec::from_iter((0..100).map(|tenant| enqueue(1, tenant)));
     assert_eq!(queue.get_held_amount(), 6);
@@ -353,4 +358,99 @@ async fn api_key_cannot_multiply_its_share_with_many_tenants() {
     assert!(second.wait_for_grant().now_or_never().is_some());
     drop((permits, first, second));
     assert_eq!(queue.get_held_amount(), 0);
+}
+
+/// Runs a blocked foreground function for each of `holders` that gets a thread, and `check` meanwhile.
+async fn check_beside_blocked_queries(
+    admission: &Arc<Admission>,
+    holders: impl Iterator<Item = Holder>,
+    check: impl Future<Output = ()>,
+) {
+    let lock = Arc::new(parking_lot::RwLock::new(()));
+    let run_query = async |holder| {
+        let (ticket, lock) =
+            (admission.issue_ticket(holder, RequestKind::Read, Duration::ZERO), lock.clone());
+        if ticket.reserve_thread().now_or_never().is_some() {
+            let function = move || drop(lock.read());
+            let handler = admission.runtime.run_blocking(BlockingClass::Foreground, function);
+            ticket.run_delegated_work(handler).await;
+        }
+    };
+    let (locked_sender, locked) = mpsc::channel();
+    let (release_sender, released) = mpsc::channel::<()>();
+    let held_lock = lock.clone();
+    std::thread::spawn(move || {
+        let _guard = held_lock.write();
+        locked_sender.send(()).unwrap();
+        released.recv().ok();
+    });
+    locked.recv().unwrap();
+    let run_check = async move {
+        tokio::time::timeout(Duration::from_secs(20), check)
+            .await
+            .expect("a function got no thread");
+        drop(release_sender);
+    };
+    tokio::join!(biased; join_all(holders.map(run_query)), run_check);
+}
+
+#[tokio::test]
+async fn slow_queries_of_many_tenants_take_no_thread_of_writes_or_of_another_key() {
+    for core_count in [1, 2, 3] {
+        let admission = start_system_node(core_count);
+        let run_function = async |holder: Holder, kind, class| {
+            let ticket = admission.issue_ticket(holder, kind, Duration::ZERO);
+            let handler = admission.runtime.run_blocking(class, || std::thread::sleep(MILLISECOND));
+            ticket.run_delegated_work(handler).await;
+        };
+        let check = async {
+            for class in [BlockingClass::Foreground, BlockingClass::Throttled] {
+                let writes =
+                    (100..120).map(|id| run_function(id.into(), RequestKind::Write, class));
+                join_all(writes).await;
+            }
+            let holder = Holder { tenant: 100, api_key: 1 };
+            run_function(holder, RequestKind::Read, BlockingClass::Foreground).await;
+        };
+        check_beside_blocked_queries(&admission, (1..20).map(Holder::from), check).await;
+    }
+}
+
+#[tokio::test]
+async fn tenant_is_slow_after_a_function_of_100_ms() {
+    let admission = start_system_node(1);
+    for (tenant, cpu_time) in [(1, 10 * MILLISECOND), (2, 100 * MILLISECOND)] {
+        let platform = admission.runtime.0.clone();
+        let compute = move || {
+            let end = platform.get_thread_cpu_time() + cpu_time;
+            while platform.get_thread_cpu_time() < end {}
+        };
+        let handler = admission.runtime.run_blocking(BlockingClass::Foreground, compute);
+        issue_ticket(&admission, tenant).run_handler(handler).await.unwrap();
+    }
+    let is_slow = |tenant| issue_ticket(&admission, tenant).get_holder() != tenant.into();
+    assert_eq!([1, 2].map(is_slow), [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_tenants_leave_every_resource_to_the_others_of_their_key() {
+    let admission = start_virtual_node();
+    for (queue, kind, amount) in [
+        (&admission.read_functions, RequestKind::Read, 1),
+        (&admission.memory[Budget::Queries], RequestKind::Read, 8 * MIB),
+        (&admission.write_functions, RequestKind::Write, 1),
+        (&admission.write_scans, RequestKind::Write, 1),
+        (&admission.memory[Budget::SmallWrites], RequestKind::Write, 4 * MIB),
+    ] {
+        let enqueue = |tenant: u64| {
+            admission.issue_ticket(tenant, kind, Duration::ZERO).enqueue_started(queue, amount)
+        };
+        let now = admission.runtime.now();
+        (0..100)
+            .for_each(|id| admission.loads.lock().record_function(kind, id, Duration::MAX, now));
+        let permits = Vec::from_iter((0..100).map(enqueue));
+        assert!(!permits[99].is_granted() && enqueue(100).is_granted());
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(admission.issue_ticket(0, kind, Duration::ZERO).get_holder(), 0.into());
+    }
 }

@@ -1,17 +1,24 @@
 //! A request's access to threads and memory.
 
+use std::any::Any;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::queue::{FairQueue, Permit, QUEUE_TIMEOUT, RequestPhase, STANDING_QUEUE_TIMEOUT};
-use super::{Admission, Holder, RequestKind};
-use crate::{BlockingClass, Instant};
+use super::{Admission, RequestKind};
+use crate::instant::Instant;
+use crate::memory::Budget;
+use crate::platform::BlockingClass;
+use crate::queue::{
+    FairQueue, Holder, Permit, QUEUE_TIMEOUT, RequestPhase, STANDING_QUEUE_TIMEOUT,
+};
+use crate::runtime::{BoxedFunction, BoxedOutput, CURRENT_SCHEDULER, FunctionScheduler};
 
 /// After a cache loss the demand for memory exceeds it until the busiest namespaces are loaded,
 /// which takes up to about this long. Such a queue drains by itself, so nothing is refused.
@@ -38,11 +45,6 @@ const REQUEST_OVERHEAD: Duration = Duration::from_micros(50);
 
 /// The CPU time of forwarding a read and its response.
 const FORWARDING_TIME: Duration = Duration::from_micros(100);
-
-tokio::task_local! {
-    /// The ticket of the handler that is being polled.
-    static CURRENT_TICKET: Arc<Ticket>;
-}
 
 /// A request would wait too long for a resource, and is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,7 +101,13 @@ impl Ticket {
 
     /// Returns the ticket inside [`Self::run_handler`]. Background work has none.
     pub fn get_current() -> Option<Arc<Self>> {
-        CURRENT_TICKET.try_with(Arc::clone).ok()
+        let scheduler: Arc<dyn Any + Send + Sync> = CURRENT_SCHEDULER.try_with(Arc::clone).ok()?;
+        scheduler.downcast().ok()
+    }
+
+    /// Returns whose shares the request uses.
+    pub fn get_holder(&self) -> Holder {
+        self.holder
     }
 
     /// Returns the time at which a read is abandoned.
@@ -161,7 +169,8 @@ impl Ticket {
     pub async fn reserve_result_memory(&self, byte_count: u64) -> Result<(), Overloaded> {
         let get_burst_timeout = || {
             let follows_larger_result = byte_count >= LARGE_RESULT_BYTES_MIN
-                && self.admission.query_memory.has_grown_request(self.holder, byte_count);
+                && self.admission.memory[Budget::Queries]
+                    .has_grown_request(self.holder, byte_count);
             if follows_larger_result { LARGE_RESULT_BURST_TIMEOUT } else { Duration::ZERO }
         };
         self.reserve_memory(byte_count, get_burst_timeout).await
@@ -192,7 +201,8 @@ impl Ticket {
 
     /// Reports whether a query waits for memory.
     pub fn is_query_memory_contended(&self) -> bool {
-        self.admission.query_memory.has_waiters() || self.admission.oversized_queries.has_waiters()
+        self.admission.memory[Budget::Queries].has_waiters()
+            || self.admission.oversized_queries.has_waiters()
     }
 
     /// Acquires `byte_count` bytes for the heads that a commit loads and encodes. The caller holds
@@ -202,7 +212,7 @@ impl Ticket {
         byte_count: u64,
         bucket_index: Option<usize>,
     ) -> Result<Permit, Overloaded> {
-        let queue = &self.admission.head_memory;
+        let queue = &self.admission.memory[Budget::Commits];
         let tenant = bucket_index.map_or(self.holder.tenant, |index| index as u64);
         let holder = Holder { tenant, ..self.holder };
         self.acquire_with_burst(queue, holder, byte_count, || CACHE_MISS_BURST_TIMEOUT).await
@@ -244,7 +254,7 @@ impl Ticket {
         let is_read = self.kind == RequestKind::Read;
         let queue = if is_read { read_polls } else { write_functions };
         let mut permit = Some(self.acquire_permit(queue, 1).await?);
-        let mut handler = pin!(CURRENT_TICKET.scope(self.clone(), handler));
+        let mut handler = pin!(CURRENT_SCHEDULER.scope(self.clone(), handler));
         let signal = Arc::<WakeSignal>::default();
         let waker = Waker::from(signal.clone());
         self.admission.charge_time(self.kind, self.holder.tenant, REQUEST_OVERHEAD);
@@ -254,7 +264,7 @@ impl Ticket {
                 runtime.yield_to_ready_tasks().await;
             }
             let poll = || handler.as_mut().poll(&mut Context::from_waker(&waker));
-            if let Poll::Ready(output) = self.measure_function(poll) {
+            if let Poll::Ready(output) = self.charge_function(poll).0 {
                 return Ok(output);
             }
             drop(permit.take());
@@ -268,13 +278,13 @@ impl Ticket {
 
     /// Runs `work` on behalf of the request in another task, and charges it like the handler.
     pub async fn run_delegated_work<F: Future>(self: &Arc<Self>, work: F) -> F::Output {
-        let mut work = pin!(CURRENT_TICKET.scope(self.clone(), work));
-        poll_fn(|context| self.measure_function(|| work.as_mut().poll(context))).await
+        let mut work = pin!(CURRENT_SCHEDULER.scope(self.clone(), work));
+        poll_fn(|context| self.charge_function(|| work.as_mut().poll(context)).0).await
     }
 
     /// Runs a foreground `function`. A pool cannot preempt it, so it gets a thread of low priority if
     /// its tenant is heavy or half of the foreground threads are taken.
-    pub(crate) async fn run_function<T: Send + 'static>(
+    async fn run_function<T: Send + 'static>(
         self: Arc<Self>,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
@@ -285,13 +295,17 @@ impl Ticket {
         let config = self.admission.config;
         let is_throttled =
             self.is_heavy() || queue.get_held_amount() > config.core_count.div_ceil(2) as u64;
-        let class = if is_throttled { BlockingClass::Throttled } else { BlockingClass::Foreground };
+        let class = match (is_throttled, self.kind) {
+            (false, _) => BlockingClass::Foreground,
+            (true, RequestKind::Read) => BlockingClass::ThrottledRead,
+            (true, RequestKind::Write) => BlockingClass::ThrottledWrite,
+        };
         self.run_with_permit(class, permit, function).await
     }
 
     /// Runs a `function` of a write whose time grows with the stored rows. It takes no thread that
     /// other writes need.
-    pub(crate) async fn run_write_scan<T: Send + 'static>(
+    async fn run_write_scan<T: Send + 'static>(
         self: Arc<Self>,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
@@ -309,7 +323,10 @@ impl Ticket {
         let runtime = self.admission.runtime.clone();
         let measure = move || {
             let _permit = permit;
-            self.measure_function(function)
+            let (output, cpu_time) = self.charge_function(function);
+            let (Admission { loads, runtime, .. }, tenant) = (&*self.admission, self.holder.tenant);
+            loads.lock().record_function(self.kind, tenant, cpu_time, runtime.now());
+            output
         };
         runtime.run_on_pool(class, measure).await
     }
@@ -385,12 +402,12 @@ impl Ticket {
     }
 
     fn select_memory_queue(&self, byte_count: u64) -> &Arc<FairQueue> {
-        match (self.kind, byte_count) {
-            (RequestKind::Read, _) => &self.admission.query_memory,
-            (RequestKind::Write, ..=SMALL_WRITE_BYTES_MAX) => &self.admission.small_write_memory,
-            (RequestKind::Write, ..=MEDIUM_WRITE_BYTES_MAX) => &self.admission.medium_write_memory,
-            (RequestKind::Write, _) => &self.admission.large_write_memory,
-        }
+        &self.admission.memory[match (self.kind, byte_count) {
+            (RequestKind::Read, _) => Budget::Queries,
+            (RequestKind::Write, ..=SMALL_WRITE_BYTES_MAX) => Budget::SmallWrites,
+            (RequestKind::Write, ..=MEDIUM_WRITE_BYTES_MAX) => Budget::MediumWrites,
+            (RequestKind::Write, _) => Budget::LargeWrites,
+        }]
     }
 
     fn get_function_queue(&self) -> &Arc<FairQueue> {
@@ -405,12 +422,34 @@ impl Ticket {
             > self.admission.config.get_heavy_load()
     }
 
-    pub(crate) fn measure_function<T>(&self, function: impl FnOnce() -> T) -> T {
+    /// Returns the output of `function` and its CPU time, which counts toward the load of the tenant.
+    fn charge_function<T>(&self, function: impl FnOnce() -> T) -> (T, Duration) {
         let platform = &self.admission.runtime.0;
         let start_time = platform.get_thread_cpu_time();
         let output = function();
         let duration = platform.get_thread_cpu_time().saturating_sub(start_time);
         self.admission.charge_time(self.kind, self.holder.tenant, duration);
-        output
+        (output, duration)
+    }
+}
+
+/// A foreground function or a scan waits for its tenant's turn, and a bulk function is charged.
+impl FunctionScheduler for Ticket {
+    fn schedule_function(
+        self: Arc<Self>,
+        class: BlockingClass,
+        function: BoxedFunction,
+    ) -> BoxFuture<'static, BoxedOutput> {
+        Box::pin(async move {
+            let runtime = self.admission.runtime.clone();
+            match class {
+                BlockingClass::Foreground => self.run_function(function).await,
+                BlockingClass::Throttled => self.run_write_scan(function).await,
+                BlockingClass::Bulk => {
+                    runtime.run_on_pool(class, move || self.charge_function(function).0).await
+                }
+                _ => runtime.run_on_pool(class, function).await,
+            }
+        })
     }
 }

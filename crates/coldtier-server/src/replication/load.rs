@@ -62,14 +62,14 @@ fn has_backlog(admission: &Admission, tenant: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use coldtier_runtime::{RequestKind, Runtime, VirtualPlatform};
+    use coldtier_runtime::{MemoryBudgets, RequestKind, Runtime, VirtualPlatform};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn refusal_is_a_backlog_of_the_busy_tenant_although_no_read_waits() {
         let runtime = Runtime::new(VirtualPlatform::new(0));
-        let admission = Admission::new(runtime, LoadConfig::new(1), 0);
+        let admission = Admission::new(runtime, LoadConfig::new(1), MemoryBudgets::new(0));
         let issue_ticket = || admission.issue_ticket(0, RequestKind::Read, Duration::from_secs(60));
         for _ in 0..10_000 {
             issue_ticket().run_handler(async {}).await.unwrap();

@@ -11,8 +11,8 @@ use std::time::Duration;
 use coldtier_engine::{Result, WriteOutcome};
 use coldtier_index::model::*;
 use coldtier_runtime::{
-    Admission, BlockingClass, Instant, LoadConfig, Platform, RequestKind, Runtime, TaskClass,
-    VirtualPlatform,
+    Admission, BlockingClass, Instant, LoadConfig, MemoryBudgets, Platform, RequestKind, Runtime,
+    TaskClass, VirtualPlatform,
 };
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -58,7 +58,9 @@ impl Platform for PooledPlatform {
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
         let threads = match class {
             BlockingClass::Foreground => self.foreground_threads.clone(),
-            BlockingClass::Throttled => self.throttled_threads.clone(),
+            BlockingClass::Throttled | BlockingClass::ThrottledWrite => {
+                self.throttled_threads.clone()
+            }
             _ => Arc::new(Semaphore::new(1)),
         };
         let is_slow = self.is_slow.lock()(class);
@@ -89,7 +91,11 @@ impl Fixture {
             throttled_threads: Arc::new(Semaphore::new(3 * CORE_COUNT)),
             is_slow: is_slow.clone(),
         });
-        let admission = Admission::new(node.runtime.clone(), LoadConfig::new(CORE_COUNT), 0);
+        let admission = Admission::new(
+            node.runtime.clone(),
+            LoadConfig::new(CORE_COUNT),
+            MemoryBudgets::new(512 << 20),
+        );
         Self { node: node.fail_over().await, admission, is_slow }
     }
 

@@ -251,7 +251,7 @@ impl HttpBody for ReservedBody {
 
 #[cfg(test)]
 mod tests {
-    use coldtier_runtime::{Admission, LoadConfig, RequestKind, VirtualPlatform};
+    use coldtier_runtime::{Admission, LoadConfig, MemoryBudgets, RequestKind, VirtualPlatform};
 
     use super::*;
 
@@ -259,7 +259,7 @@ mod tests {
     async fn responses_of_peers_are_reserved_once_and_before_their_bodies() {
         const RESPONSE_BYTES: u64 = 16 << 20;
         let runtime = Runtime::new(VirtualPlatform::new(0));
-        let admission = Admission::new(runtime.clone(), LoadConfig::new(1), 0);
+        let admission = Admission::new(runtime.clone(), LoadConfig::new(1), MemoryBudgets::new(0));
         let responses = Arc::new(PendingResponses::new(runtime));
         let body = Bytes::from(vec![0; RESPONSE_BYTES as usize]);
         let mut received = Vec::new();

@@ -1,0 +1,126 @@
+//! The CPU time that each tenant has used recently.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::instant::Instant;
+use crate::moving_rate::MovingRate;
+
+/// Idle loads are removed once in the time constant of their average.
+const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A tenant is *slow* after a function on a thread pool has taken this much CPU time. The period
+/// exceeds the wait of such a tenant for its next turn, in which its load decays.
+const SLOW_FUNCTION_TIME_MIN: Duration = Duration::from_millis(100);
+const SLOW_TENANT_PERIOD: Duration = Duration::from_secs(60);
+
+/// How a node divides its cores between tenants. A *load* is a number of busy cores.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadConfig {
+    /// The number of cores that one tenant may occupy at once.
+    pub core_count: usize,
+    /// The load of one tenant's reads on one node, above which it gets more replicas.
+    pub target_load: f64,
+}
+
+impl LoadConfig {
+    /// Returns the settings for a node with `core_count` cores.
+    pub fn new(core_count: usize) -> Self {
+        Self { core_count, target_load: core_count as f64 / 3.0 }
+    }
+
+    /// Returns the load above which a tenant yields to the others.
+    pub fn get_heavy_load(&self) -> f64 {
+        self.target_load / 2.0
+    }
+
+    /// Returns the total load above which a node has no cores to spare for another tenant.
+    pub fn get_busy_load(&self) -> f64 {
+        self.core_count as f64 / 2.0
+    }
+}
+
+/// Reads and writes have separate queues and loads, so that neither starves the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RequestKind {
+    /// A request that commits nothing.
+    Read,
+    /// A request that commits.
+    Write,
+}
+
+pub(super) struct LoadTable {
+    config: LoadConfig,
+    loads: BTreeMap<(RequestKind, u64), MovingRate<1>>,
+    /// The time until which each slow tenant stays so.
+    slow_tenants: BTreeMap<(RequestKind, u64), Instant>,
+    /// The reads of all tenants that are not heavy, and all forwarding.
+    pub(super) light_read_load: MovingRate<1>,
+    pub(super) heavy_read_load: MovingRate<1>,
+    next_pruning_at: Instant,
+}
+
+impl LoadTable {
+    pub(super) fn new(config: LoadConfig) -> Self {
+        let (loads, slow_tenants, light_read_load, heavy_read_load, next_pruning_at) =
+            Default::default();
+        Self { config, loads, slow_tenants, light_read_load, heavy_read_load, next_pruning_at }
+    }
+
+    pub(super) fn get_load(&self, kind: RequestKind, tenant: u64, now: Instant) -> f64 {
+        self.loads.get(&(kind, tenant)).map_or(0.0, |load| load.get_rate(now))
+    }
+
+    pub(super) fn sum_read_loads(&self, now: Instant) -> f64 {
+        self.loads.range(..(RequestKind::Write, 0)).map(|(_, load)| load.get_rate(now)).sum()
+    }
+
+    /// Returns whether the light tenants together could overload the node. The threshold follows the
+    /// heavy ones' load, since other work or other processes may take most of the cores.
+    pub(super) fn is_light_load_high(&self, now: Instant) -> bool {
+        let target_load = self.config.target_load;
+        self.light_read_load.get_rate(now)
+            > self.heavy_read_load.get_rate(now).clamp(target_load / 8.0, target_load)
+    }
+
+    pub(super) fn is_slow_tenant(&self, kind: RequestKind, tenant: u64, now: Instant) -> bool {
+        self.slow_tenants.get(&(kind, tenant)).is_some_and(|&expiry| now < expiry)
+    }
+
+    /// Records the `cpu_time` of one function on a thread pool.
+    pub(super) fn record_function(
+        &mut self,
+        kind: RequestKind,
+        tenant: u64,
+        cpu_time: Duration,
+        now: Instant,
+    ) {
+        if cpu_time >= SLOW_FUNCTION_TIME_MIN {
+            self.slow_tenants.insert((kind, tenant), now + SLOW_TENANT_PERIOD);
+        }
+    }
+
+    pub(super) fn charge_time(
+        &mut self,
+        kind: RequestKind,
+        tenant: u64,
+        duration: Duration,
+        now: Instant,
+    ) {
+        let heavy_load = self.config.get_heavy_load();
+        if now >= self.next_pruning_at {
+            self.next_pruning_at = now + PRUNING_INTERVAL;
+            self.loads.retain(|_, load| load.get_rate(now) > heavy_load / 10.0);
+            self.slow_tenants.retain(|_, expiry| now < *expiry);
+        }
+        let load = self.loads.entry((kind, tenant)).or_default();
+        load.add_amount(duration.as_secs_f64(), now);
+        if kind == RequestKind::Read {
+            let total_load = match load.get_rate(now) > heavy_load {
+                true => &mut self.heavy_read_load,
+                false => &mut self.light_read_load,
+            };
+            total_load.add_amount(duration.as_secs_f64(), now);
+        }
+    }
+}

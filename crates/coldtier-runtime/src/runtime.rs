@@ -1,0 +1,147 @@
+//! The handle through which node code uses its [`Platform`].
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, FutureExt, RemoteHandle};
+use tokio::sync::oneshot;
+
+use crate::instant::Instant;
+use crate::platform::{BlockingClass, Platform, TaskClass};
+
+pub(crate) type BoxedOutput = Box<dyn Any + Send>;
+pub(crate) type BoxedFunction = Box<dyn FnOnce() -> BoxedOutput + Send>;
+
+/// Decides when and on which pool the blocking functions of a request run.
+pub(crate) trait FunctionScheduler: Any + Send + Sync {
+    fn schedule_function(
+        self: Arc<Self>,
+        class: BlockingClass,
+        function: BoxedFunction,
+    ) -> BoxFuture<'static, BoxedOutput>;
+}
+
+tokio::task_local! {
+    /// The scheduler of the request that is being polled.
+    pub(crate) static CURRENT_SCHEDULER: Arc<dyn FunctionScheduler>;
+}
+
+/// The error of [`Runtime::run_until`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DeadlineExceeded;
+
+/// A shared handle to a [`Platform`].
+#[derive(Clone)]
+pub struct Runtime(pub(crate) Arc<dyn Platform>);
+
+impl Runtime {
+    /// Wraps `platform`.
+    pub fn new(platform: impl Platform) -> Self {
+        Self(Arc::new(platform))
+    }
+
+    /// Reads a monotonic clock that counts suspension.
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    /// Reads the CPU time of the process.
+    pub fn get_process_cpu_time(&self) -> Duration {
+        self.0.get_process_cpu_time()
+    }
+
+    /// Returns the wall-clock time in milliseconds since the Unix epoch.
+    pub fn get_unix_time_ms(&self) -> i64 {
+        self.0.get_unix_time().as_millis() as i64
+    }
+
+    /// Completes after `duration`.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    /// Completes at `deadline`.
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep(deadline - self.now())
+    }
+
+    /// Completes after the other tasks that are ready have run.
+    pub fn yield_to_ready_tasks(&self) -> BoxFuture<'static, ()> {
+        self.0.yield_to_ready_tasks()
+    }
+
+    /// Runs `future` and drops it at `deadline`. A future that is ready at once starts no timer.
+    pub async fn run_until<F: Future>(
+        &self,
+        deadline: Instant,
+        future: F,
+    ) -> Result<F::Output, DeadlineExceeded> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            () = async { self.sleep_until(deadline).await } => Err(DeadlineExceeded),
+        }
+    }
+
+    /// Returns 64 random bits.
+    pub fn generate_u64(&self) -> u64 {
+        self.0.generate_random()
+    }
+
+    /// Returns 128 random bits, for identifiers that must never repeat.
+    pub fn generate_u128(&self) -> u128 {
+        u128::from(self.generate_u64()) << 64 | u128::from(self.generate_u64())
+    }
+
+    /// Returns a uniformly distributed duration between 0.5 and 1.5 times `mean`.
+    pub fn add_jitter(&self, mean: Duration) -> Duration {
+        mean.mul_f64(0.5 + self.generate_u64() as f64 / u64::MAX as f64)
+    }
+
+    /// Runs `task` in the background until it completes.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(TaskClass::Normal, task.boxed());
+    }
+
+    /// Runs `task` in the background until it completes or the returned handle is dropped.
+    pub fn spawn_scoped<T: Send + 'static>(
+        &self,
+        class: TaskClass,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (task, handle) = task.remote_handle();
+        self.0.spawn(class, task.boxed());
+        handle
+    }
+
+    /// Runs `function` on the pool of `class`. A panic resumes in the caller. Inside the handler of
+    /// a request, a foreground or throttled function waits for its tenant's turn.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        class: BlockingClass,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let Ok(scheduler) = CURRENT_SCHEDULER.try_with(Arc::clone) else {
+            return self.run_on_pool(class, function).await;
+        };
+        let output = scheduler.schedule_function(class, Box::new(|| Box::new(function()))).await;
+        *output.downcast().expect("the scheduler returns the output of the function")
+    }
+
+    pub(crate) async fn run_on_pool<T: Send + 'static>(
+        &self,
+        class: BlockingClass,
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        let run = move || drop(sender.send(catch_unwind(AssertUnwindSafe(function))));
+        self.0.spawn_blocking(class, Box::new(run));
+        match receiver.await {
+            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+            // The pool discards functions only while the process shuts down.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
