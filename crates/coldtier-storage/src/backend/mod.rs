@@ -221,7 +221,7 @@ pub enum BackendError {
     /// Status 416: the object ends before the requested range starts.
     #[error("the object ends before the requested range")]
     RangeNotSatisfiable,
-    /// Status 503 `SlowDown` or `ServiceUnavailable`, or 429.
+    /// Status 429, or an error code of throttling such as `SlowDown`.
     #[error("the store throttled the request")]
     Throttled,
     /// A client error that a retry would repeat, such as invalid credentials.

@@ -32,7 +32,8 @@ async fn request_succeeds_after_all_pooled_connections_have_died() {
                     if !is_new {
                         barrier.wait().await;
                     }
-                    let response = b"HTTP/1.1 404 Not Found\r\ncontent-length: 9\r\n\r\nNoSuchKey";
+                    let response = b"HTTP/1.1 404 Not Found\r\ncontent-length: 37\r\n\r\n\
+                        <Error><Code>NoSuchKey</Code></Error>";
                     stream.write_all(response).await.ok();
                 }
             });
