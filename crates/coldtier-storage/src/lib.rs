@@ -5,7 +5,8 @@
 //! | [`keys`] | The layout of keys in the store |
 //! | [`Backend`] | One attempt of one request |
 //! | [`Storage`] | Scheduling, retries, hedging and metrics |
-//! | [`BlockCache`] | Checksummed ranges of immutable objects, from memory, disk or the store |
+//! | `object` | Immutable objects as checksummed pages and stripes: reads, uploads and [copies](ObjectCopier) |
+//! | [`BlockCache`] | Their ranges, from memory, disk or the store |
 
 pub mod backend;
 mod cache;
@@ -13,23 +14,22 @@ mod context;
 mod error;
 pub mod keys;
 mod metrics;
+mod object;
 mod scheduler;
 mod setup;
 mod storage;
-mod verify;
 
 pub use backend::{
     Backend, BackendError, BucketRouter, ETag, MemoryBackend, ObjectEntry, S3Backend, S3Config,
     S3Credentials,
 };
 pub use cache::{
-    BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, LoadPolicy, PipeReader,
-    PipeWriter, UploadSource, create_upload_pipe,
+    BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, LoadPolicy, UploadSource,
 };
 pub use context::{RequestClass, RequestContext, RequestCounters};
 pub use error::StorageError;
 pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
+pub use object::{ObjectCopier, PipeReader, PipeWriter, create_upload_pipe};
 pub use scheduler::StorageConfig;
-pub use setup::{SetupError, StoreArgs};
+pub use setup::{SetupError, StoreArgs, verify_store};
 pub use storage::{GetOutcome, Storage, SwapOutcome};
-pub use verify::verify_store;

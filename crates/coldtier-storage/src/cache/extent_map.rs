@@ -90,34 +90,6 @@ impl<T> ExtentMap<T> {
     }
 }
 
-/// Returns the union of `ranges` as sorted, disjoint, non-empty ranges.
-pub(super) fn normalize_ranges(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, previous| {
-        let is_adjacent = next.start <= previous.end;
-        if is_adjacent {
-            previous.end = previous.end.max(next.end);
-        }
-        is_adjacent
-    });
-    ranges
-}
-
-pub(super) fn get_length(range: &Range<u64>) -> u64 {
-    range.end - range.start
-}
-
-pub(super) fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
-    ranges.iter().map(get_length).sum()
-}
-
-/// Returns whether `range` overlaps one of the sorted and disjoint `ranges`.
-pub(super) fn overlaps_any(ranges: &[Range<u64>], range: &Range<u64>) -> bool {
-    let index = ranges.partition_point(|other| other.end <= range.start);
-    ranges.get(index).is_some_and(|other| other.start < range.end)
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

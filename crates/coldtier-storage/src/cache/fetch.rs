@@ -9,14 +9,15 @@ use coldtier_runtime::{BlockingClass, Instant};
 use futures::future::{join_all, try_join_all};
 
 use super::CachedObject;
-use super::extent_map::{ExtentMap, get_length, normalize_ranges, overlaps_any};
+use super::extent_map::ExtentMap;
 use super::memory::concatenate_blocks;
 use super::object::FillToken;
-use super::pages::{Block, align_range, split_at_multiples};
 use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_round};
 use super::shared_read::ReadKind::{Load, Round, ThrottledRound, Unit};
 use super::shared_read::{Fill, SharedRead};
-use super::stripes::Extent;
+use crate::object::pages::{Block, align_range};
+use crate::object::ranges::{get_length, normalize_ranges, overlaps_any, split_at_multiples};
+use crate::object::stripes::Extent;
 use crate::{BackendError, RequestClass, RequestContext, StorageError};
 
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.

@@ -13,9 +13,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::extent_map::{Extent, get_length};
+use super::extent_map::Extent;
 use super::object::{FillToken, Object};
-use super::pages::{BLOCK_SIZE, Block, align_range};
+use crate::object::pages::{BLOCK_SIZE, Block, align_range};
+use crate::object::ranges::get_length;
 
 /// The bookkeeping of one block: its queue entry, map entry and allocation headers.
 const BLOCK_OVERHEAD: u64 = 320;

@@ -2,20 +2,15 @@
 //!
 //! Keys are never reused, so cached bytes are never stale. The design is in `journal/cache.md`.
 
-mod copy_budget;
 mod disk;
 mod extent_map;
 mod fetch;
 mod loader;
 mod memory;
-pub(crate) mod multipart;
 mod object;
-mod pages;
-mod pipe;
 mod planner;
 mod shared_read;
-mod stripes;
-mod upload;
+mod write_through;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -25,16 +20,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_runtime::BlockingClass;
+use coldtier_runtime::{BlockingClass, MemoryBudgets};
 
-use self::copy_budget::CopyBudget;
 use self::disk::{DiskCache, delete_blocks};
 pub use self::loader::LoadPolicy;
 use self::loader::Loader;
 use self::memory::MemoryCache;
 use self::object::{Object, ObjectRegistry, compute_object_id, get_directory_hash};
-pub use self::pipe::{PipeReader, PipeWriter, create_upload_pipe};
-use crate::{Storage, StorageError};
+pub use self::write_through::UploadSource;
+use crate::{ObjectCopier, RequestContext, Storage, StorageError};
 
 /// The capacities of a [`BlockCache`].
 #[derive(Clone, Debug)]
@@ -71,14 +65,6 @@ pub struct CacheMetrics {
     pub active_prefetch_count: u64,
 }
 
-/// The logical contents of an upload.
-pub enum UploadSource {
-    /// Contents in memory.
-    Bytes(Bytes),
-    /// Contents that another thread writes meanwhile.
-    Pipe(PipeReader),
-}
-
 /// Caches immutable objects in memory and on disk. Clones share all state.
 #[derive(Clone)]
 pub struct BlockCache {
@@ -100,7 +86,7 @@ struct Tiers {
     stale_directory: Option<PathBuf>,
     objects: ObjectRegistry,
     loader: Loader,
-    copy_budget: CopyBudget,
+    copier: ObjectCopier,
 }
 
 /// How many bytes of one object a prefetch or an upload may add. Half of each tier, so that an
@@ -143,13 +129,13 @@ impl BlockCache {
         let disk = config.disk.map(|disk| DiskCache::open(disk, storage.get_runtime().clone()));
         let residents = disk.as_ref().map(|disk| disk.residents.clone()).unwrap_or_default();
         let tiers = Tiers {
+            copier: ObjectCopier::new(storage.clone(), &MemoryBudgets::new(config.memory_capacity)),
             storage,
             memory: MemoryCache::new(config.memory_capacity),
             disk: disk.map(Arc::new),
             stale_directory,
             objects: ObjectRegistry::default(),
             loader: Loader::new(residents),
-            copy_budget: CopyBudget::new(),
         };
         Self { tiers: Arc::new(tiers) }
     }
@@ -161,6 +147,17 @@ impl BlockCache {
             tiers: self.tiers.clone(),
             object: self.tiers.objects.open(key, logical_length),
         }
+    }
+
+    /// See [`ObjectCopier::copy_object`].
+    pub async fn copy(
+        &self,
+        source_key: &str,
+        destination_key: &str,
+        logical_length: u64,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        self.tiers.copier.copy_object(source_key, destination_key, logical_length, context).await
     }
 
     /// Drops the cached bytes of `key` and stops its prefetch. The stored object stays.

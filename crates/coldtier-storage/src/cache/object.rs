@@ -12,10 +12,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::extent_map::ExtentMap;
 use super::loader::Demand;
 use super::memory::MemoryEntry;
-use super::pages::split_at_multiples;
 use super::shared_read::PendingReads;
-use super::stripes::{Extent, locate_range};
 use crate::keys::{MEMBER_COUNT, list_stored_keys, parse_stripe_length};
+use crate::object::ranges::split_at_multiples;
+use crate::object::stripes::{Extent, locate_range};
 
 /// Two minutes of a node's queries if each is cold, in 5 to 12 MB.
 const RECENT_OBJECT_COUNT: usize = 8192;

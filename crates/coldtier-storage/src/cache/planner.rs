@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::extent_map::{get_length, normalize_ranges, sum_lengths};
 use super::object::Object;
-use super::pages::{PAGE_SIZE, split_at_multiples};
 use super::shared_read::{PendingReads, ReadKind};
 use crate::keys::MEMBER_COUNT;
+use crate::object::pages::PAGE_SIZE;
+use crate::object::ranges::{get_length, normalize_ranges, split_at_multiples, sum_lengths};
 
 /// The exchange rate of a cold query's two budgets: 1.5 MB and 16 GETs at 50,000 rows.
 const REQUEST_COST_BYTES: u64 = 100_000;
@@ -212,7 +212,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::cache::extent_map::normalize_ranges;
+    use crate::object::ranges::normalize_ranges;
 
     fn generate_ranges(max_pages: u64) -> impl Strategy<Value = Vec<Range<u64>>> {
         let range = (0..200u64, 1..=max_pages)

@@ -2,23 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
-use std::sync::Arc;
 
 use coldtier_runtime::TaskClass;
 use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared, try_join_all};
-use parking_lot::Mutex;
 
 use super::CachedObject;
-use super::extent_map::{ExtentMap, get_length, overlaps_any};
+use super::extent_map::ExtentMap;
 use super::object::FillToken;
-use super::pages::{Block, PageCodec, PageDecoder, compute_encoded_length};
 use super::planner::ReadRanges;
-use super::stripes::Extent;
-use crate::backend::BodySink;
-use crate::{BackendError, RequestContext, StorageError};
-
-/// A body can be corrupted in transit, so an invalid page is read this often before it is an error.
-const VERIFY_ATTEMPTS_MAX: u32 = 3;
+use crate::object::pages::{Block, PageCodec};
+use crate::object::ranges::overlaps_any;
+use crate::object::read::read_extents;
+use crate::object::stripes::Extent;
+use crate::{RequestContext, StorageError};
 
 type ReadHandle = RemoteHandle<Result<Vec<Block>, StorageError>>;
 /// A GET in a task of its own, which is cancelled when its last waiter is.
@@ -97,25 +93,6 @@ impl PendingReads {
     }
 }
 
-/// Verifies a response as it arrives, and copies each byte once: into its block.
-struct BlockSink(Mutex<SinkState>);
-
-struct SinkState {
-    /// One for each range of the GET.
-    decoders: Vec<PageDecoder>,
-    object_length: u64,
-}
-
-impl BodySink for BlockSink {
-    fn start_body(&self, _body_length: u64, object_length: u64) {
-        self.0.lock().object_length = object_length;
-    }
-
-    fn write_part(&self, part: &[u8]) {
-        self.0.lock().decoders.iter_mut().fold(part, |rest, decoder| decoder.decode_part(rest));
-    }
-}
-
 impl CachedObject {
     /// Starts a GET of the page-aligned `ranges`.
     pub(super) fn spawn_read(
@@ -139,8 +116,7 @@ impl CachedObject {
         self.tiers.storage.get_runtime().spawn_scoped(TaskClass::Normal, read).shared()
     }
 
-    /// Reads and verifies the page-aligned `ranges`, bypassing the cache. It sends one GET for each
-    /// sequence of bytes that are stored consecutively.
+    /// Reads and verifies the page-aligned `ranges`, bypassing the cache.
     pub(super) async fn read_from_store(
         &self,
         ranges: ReadRanges,
@@ -148,54 +124,8 @@ impl CachedObject {
     ) -> Result<Vec<Block>, StorageError> {
         let extents = Vec::from_iter(ranges.into_iter().flat_map(|r| self.object.locate_range(r)));
         let groups = Vec::from_iter(extents.chunk_by(Extent::is_followed_by));
-        let reads = groups.into_iter().map(|extents| self.read_extents(extents, context));
-        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
-    }
-
-    async fn read_extents(
-        &self,
-        extents: &[Extent],
-        context: &RequestContext,
-    ) -> Result<Vec<Block>, StorageError> {
-        for _ in 1..VERIFY_ATTEMPTS_MAX {
-            match self.read_pages(extents, context).await {
-                Err(StorageError::Corrupt { .. }) => {}
-                result => return result,
-            }
-        }
-        self.read_pages(extents, context).await
-    }
-
-    async fn read_pages(
-        &self,
-        extents: &[Extent],
-        context: &RequestContext,
-    ) -> Result<Vec<Block>, StorageError> {
-        let Extent { range: first_range, stored_key: key, stored_offset, stored_length } =
-            &extents[0];
-        let length: u64 = extents.iter().map(|extent| get_length(&extent.range)).sum();
-        let stored_range =
-            compute_encoded_length(*stored_offset)..compute_encoded_length(stored_offset + length);
-        let codec = PageCodec::for_store(&self.object.key);
-        let decoders = extents.iter().map(|e| codec.create_decoder(e.range.clone())).collect();
-        let sink = Arc::new(BlockSink(SinkState { decoders, object_length: 0 }.into()));
-        match self.tiers.storage.stream_range(key, stored_range, context, sink.clone()).await {
-            // The object is truncated, which the decoder reports.
-            Err(StorageError::Unavailable {
-                source: BackendError::RangeNotSatisfiable, ..
-            }) => {}
-            result => result?,
-        }
-        let (mut state, build_error) =
-            (sink.0.lock(), |offset| StorageError::Corrupt { key: key.clone(), offset });
-        let mut blocks = Vec::new();
-        for decoder in &mut state.decoders {
-            blocks.extend(decoder.take_blocks().map_err(build_error)?);
-        }
-        // Valid pages in an object of another length belong to another object.
-        match state.object_length == compute_encoded_length(*stored_length) {
-            true => Ok(blocks),
-            false => Err(build_error(first_range.start)),
-        }
+        let (storage, codec) = (&self.tiers.storage, PageCodec::for_store(&self.object.key));
+        let reads = groups.into_iter().map(|group| read_extents(storage, codec, group, context));
+        Ok(try_join_all(reads).await?.into_iter().flat_map(|(blocks, _)| blocks).collect())
     }
 }

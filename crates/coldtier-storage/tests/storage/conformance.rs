@@ -142,7 +142,7 @@ async fn check_immutable_object(client: &Client, length: u64, object_name: &str)
     let [source, copy, absent] =
         ["a", "b", "c"].map(|name| keys::get_object_key(name, object_name));
     cache.upload(&source, UploadSource::Bytes(contents.clone()), context).await.unwrap();
-    cache.copy(&source, &copy, length, context).await.unwrap();
+    client.create_copier().copy_object(&source, &copy, length, context).await.unwrap();
     for key in [&source, &copy] {
         let halves = [0..length / 2, length / 2..length];
         let results = cache.open(key, length).fetch_ranges(&halves, context).await.unwrap();
@@ -150,5 +150,8 @@ async fn check_immutable_object(client: &Client, length: u64, object_name: &str)
     }
     let expected = StorageError::NotFound { key: keys::list_stored_keys(&absent, 10).remove(0) };
     assert_eq!(cache.open(&absent, 10).fetch_ranges(&[0..1], context).await, Err(expected.clone()));
-    assert_eq!(cache.copy(&absent, &copy, 10, context).await, Err(expected));
+    assert_eq!(
+        client.create_copier().copy_object(&absent, &copy, 10, context).await,
+        Err(expected)
+    );
 }

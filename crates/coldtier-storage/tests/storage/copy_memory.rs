@@ -22,12 +22,11 @@ async fn concurrent_copies_share_a_budget_for_their_parts() {
         });
         let config = StorageConfig { max_in_flight_bytes: 1 << 40, ..Default::default() };
         let client = Client::with_config(store.clone(), config);
-        let (cache, context) =
-            (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
+        let (copier, context) = (client.create_copier(), client.create_context(RequestClass::Bulk));
         let copy = async |index| {
             let [source, destination] =
                 ["a", "b"].map(|name| format!("0000/n{index}/{name}{suffix}"));
-            cache.copy(&source, &destination, length, &context).await
+            copier.copy_object(&source, &destination, length, &context).await
         };
         let copies = join_all((1..=32).map(copy));
         tokio::time::timeout(Duration::from_secs(4), copies).await.unwrap_err();

@@ -75,7 +75,11 @@ async fn check_copy(length: usize) {
     let mut contents = vec![0; length];
     (0..length).step_by(1_000_003).for_each(|offset| contents[offset] = offset as u8);
     cache.upload("0000/source", UploadSource::Bytes(contents.into()), &context).await.unwrap();
-    cache.copy("0000/source", "0000/copy", length as u64, &context).await.unwrap();
+    client
+        .create_copier()
+        .copy_object("0000/source", "0000/copy", length as u64, &context)
+        .await
+        .unwrap();
     let store = store.lock();
     assert!(store.source_parts.values().map(Bytes::len).sum::<usize>() > length);
     assert!(store.source_parts.keys().eq(&store.copied_part_numbers));

@@ -111,14 +111,16 @@ async fn copy_uploads_nothing_if_the_home_bucket_is_the_same() {
         let key = create_key(&format!("copy-{index}"), 4096);
         let context = store.client.create_context(RequestClass::Bulk);
         store.count_operations(|_| true);
-        store.client.create_cache(0, None).copy(&source, &key, length, &context).await.unwrap();
+        store.client.create_copier().copy_object(&source, &key, length, &context).await.unwrap();
         let is_same_bucket =
             store.router.select_bucket(&source) == store.router.select_bucket(&key);
         let requests =
             Vec::from_iter(store.buckets.iter().flat_map(|bucket| bucket.take_requests()));
-        let has_parts =
-            requests.iter().any(|r| matches!(r.operation, Operation::UploadPart { .. }));
-        assert_eq!(!has_parts, is_same_bucket);
+        let has_upload = requests.iter().any(|request| match &request.operation {
+            Operation::Put { body, .. } | Operation::UploadPart { body, .. } => !body.is_empty(),
+            _ => false,
+        });
+        assert_eq!(!has_upload, is_same_bucket);
         // The node reads each stored byte once: of the copy to verify it, or else of the source.
         let read_key = if is_same_bucket { &key } else { &source };
         let mut read_lengths = BTreeMap::<String, u64>::new();

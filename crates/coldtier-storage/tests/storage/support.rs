@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_runtime::{MemoryBudgets, Runtime, VirtualPlatform};
 use coldtier_storage::backend::{Operation, Request};
 use coldtier_storage::{
     Backend, BackendError, BlockCache, CacheConfig, CachedObject, DiskCacheConfig, LoadPolicy,
-    RequestClass, RequestContext, S3Backend, S3Config, S3Credentials, Storage, StorageConfig,
-    UploadSource,
+    ObjectCopier, RequestClass, RequestContext, S3Backend, S3Config, S3Credentials, Storage,
+    StorageConfig, UploadSource,
 };
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -94,6 +94,10 @@ impl Client {
         let send_read = || self.storage.contains_object(key, &context);
         futures::try_join!(send_read(), send_read()).unwrap();
         store.take_requests();
+    }
+
+    pub(crate) fn create_copier(&self) -> ObjectCopier {
+        ObjectCopier::new(self.storage.clone(), &MemoryBudgets::new(0))
     }
 
     pub(crate) fn create_cache(

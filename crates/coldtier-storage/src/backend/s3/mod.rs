@@ -39,7 +39,7 @@ use super::{
     BULK_BODY_LENGTH_MIN, Backend, BackendError, BodySink, ETag, ObjectEntry, Operation,
     PutCondition, Request, Response,
 };
-use crate::{RequestClass, SetupError};
+use crate::RequestClass;
 
 /// S3 returns at most this many keys for one request.
 const LIST_LIMIT_MAX: usize = 1000;
@@ -79,14 +79,7 @@ pub struct S3Backend {
 
 impl S3Backend {
     /// Creates a backend, and starts its background tasks on the current Tokio runtime.
-    pub fn new(config: &S3Config) -> Result<Self, SetupError> {
-        Self::create_clients(config).map_err(|error| SetupError::InvalidStore {
-            store: format!("s3://{}/{}", config.bucket, config.prefix),
-            reason: error.to_string(),
-        })
-    }
-
-    fn create_clients(config: &S3Config) -> Result<Self, BoxError> {
+    pub fn new(config: &S3Config) -> Result<Self, BoxError> {
         let prefix = Path::parse(&config.prefix)?;
         let endpoint = (config.endpoint.clone())
             .unwrap_or_else(|| format!("https://s3.{}.amazonaws.com", config.region));

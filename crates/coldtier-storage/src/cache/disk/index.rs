@@ -7,8 +7,9 @@ use bytes::{Buf, BufMut};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::cache::extent_map::{ExtentMap, get_length};
-use crate::cache::pages::{Block, compute_encoded_length};
+use crate::cache::extent_map::ExtentMap;
+use crate::object::pages::{Block, compute_encoded_length};
+use crate::object::ranges::get_length;
 
 /// Sequence, object id, start, end, position and checksum.
 pub(super) const SLOT_SIZE: usize = 56;

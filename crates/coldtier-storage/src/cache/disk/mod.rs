@@ -23,11 +23,11 @@ use tokio::sync::Semaphore;
 use self::files::CacheFiles;
 pub(super) use self::files::delete_blocks;
 use self::index::{Allocation, DiskIndex, Geometry, Record, SLOT_SIZE};
-use super::extent_map::get_length;
 use super::loader::ResidentSet;
 use super::object::FillToken;
-use super::pages::{Block, PageCodec, compute_encoded_length};
 use super::{CacheMetrics, DiskCacheConfig};
+use crate::object::pages::{Block, PageCodec, compute_encoded_length};
+use crate::object::ranges::get_length;
 
 const BYTES_PER_SLOT: u64 = 32 << 10;
 /// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coldtier_runtime::{Instant, MovingRate};
 
-use crate::cache::extent_map::sum_lengths;
+use crate::object::ranges::sum_lengths;
 
 /// A use counts for this long on average, which is about a working period on a namespace.
 const DECAY_SECONDS: u32 = 120;

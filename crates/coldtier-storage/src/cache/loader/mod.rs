@@ -20,12 +20,12 @@ use parking_lot::Mutex;
 
 pub(super) use self::demand::Demand;
 pub(super) use self::residents::ResidentSet;
-use super::extent_map::{get_length, sum_lengths};
 use super::object::FillToken;
-use super::pages::{BLOCK_SIZE, align_range};
 use super::planner::{ReadRanges, select_chunk_length};
 use super::shared_read::{Fill, ReadKind};
 use super::{CacheMetrics, CachedObject, Tiers};
+use crate::object::pages::{BLOCK_SIZE, align_range};
+use crate::object::ranges::{get_length, sum_lengths};
 use crate::scheduler::Permit;
 use crate::{RequestClass, RequestContext, StorageError};
 

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
-use crate::cache::extent_map::{overlaps_any, sum_lengths};
 use crate::cache::object::Object;
+use crate::object::ranges::{overlaps_any, sum_lengths};
 
 /// An object displaces only those of under half its priority, so that equals do not alternate.
 const DISPLACEMENT_FACTOR: f64 = 2.0;

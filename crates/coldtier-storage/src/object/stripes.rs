@@ -5,34 +5,34 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::extent_map::get_length;
-use super::pages::{compute_encoded_length, split_at_multiples};
+use super::pages::compute_encoded_length;
+use super::ranges::{get_length, split_at_multiples};
 use crate::keys::{self, MEMBER_COUNT};
 
 /// S3's minimum for each part of a multipart upload but the last.
 const MEMBER_PART_LENGTH_MIN: usize = 5 << 20;
 
 /// A range of an object that one GET can read.
-pub(super) struct Extent {
+pub(crate) struct Extent {
     /// The range in the whole object.
-    pub(super) range: Range<u64>,
-    pub(super) stored_key: String,
+    pub(crate) range: Range<u64>,
+    pub(crate) stored_key: String,
     /// The logical offset of `range.start` under `stored_key`.
-    pub(super) stored_offset: u64,
+    pub(crate) stored_offset: u64,
     /// The logical length of everything under `stored_key`.
-    pub(super) stored_length: u64,
+    pub(crate) stored_length: u64,
 }
 
 impl Extent {
     /// Reports whether `next` is stored directly after this extent.
-    pub(super) fn is_followed_by(&self, next: &Self) -> bool {
+    pub(crate) fn is_followed_by(&self, next: &Self) -> bool {
         self.stored_key == next.stored_key
             && self.stored_offset + get_length(&self.range) == next.stored_offset
     }
 }
 
 /// Splits the non-empty `range` of the object `key` of `object_length` bytes at its stripes.
-pub(super) fn locate_range(key: &str, object_length: u64, range: Range<u64>) -> Vec<Extent> {
+pub(crate) fn locate_range(key: &str, object_length: u64, range: Range<u64>) -> Vec<Extent> {
     let Some(stripe_length) = keys::parse_stripe_length(key) else {
         let (stored_key, stored_offset) = (key.to_owned(), range.start);
         return vec![Extent { range, stored_key, stored_offset, stored_length: object_length }];
@@ -52,6 +52,22 @@ pub(super) fn locate_range(key: &str, object_length: u64, range: Range<u64>) -> 
         }
     };
     split_at_multiples(range, stripe_length).map(locate_stripe).collect()
+}
+
+/// Returns the ranges of the whole object `key` that its member `member_index` has in
+/// `stored_range`. An object without stripes is its only member.
+pub(super) fn list_object_ranges(
+    key: &str,
+    member_index: usize,
+    stored_range: Range<u64>,
+) -> Vec<Range<u64>> {
+    let Some(stripe_length) = keys::parse_stripe_length(key) else { return vec![stored_range] };
+    let locate_stripe = |range: Range<u64>| {
+        let stripe_index = range.start / stripe_length * MEMBER_COUNT as u64 + member_index as u64;
+        let start = stripe_index * stripe_length + range.start % stripe_length;
+        start..start + get_length(&range)
+    };
+    split_at_multiples(stored_range, stripe_length).map(locate_stripe).collect()
 }
 
 /// One part of the multipart upload of a member.

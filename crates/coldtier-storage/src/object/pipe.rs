@@ -2,19 +2,21 @@
 
 use std::io::{self, Write};
 
+use futures::stream::{self, Stream};
 use tokio::sync::mpsc;
 
 use super::pages::{BLOCK_SIZE, Block};
 use super::upload::compute_part_length;
+use crate::StorageError;
 
 /// Consecutive blocks that one request uploads.
-pub(super) struct Part {
-    pub(super) blocks: Vec<Block>,
-    pub(super) is_last: bool,
+struct Part {
+    blocks: Vec<Block>,
+    is_last: bool,
 }
 
 /// The source of an upload whose length is not known in advance.
-pub struct PipeReader(pub(super) mpsc::Receiver<Part>);
+pub struct PipeReader(mpsc::Receiver<Part>);
 
 /// Writes the contents of an upload. It blocks while the upload is behind, and fails once that has
 /// failed. Dropping it before [`Self::finish`] aborts the upload.
@@ -33,6 +35,22 @@ pub fn create_upload_pipe(length_max: u64) -> (PipeWriter, PipeReader) {
     let ((sender, receiver), part_length) = (mpsc::channel(1), compute_part_length(length_max));
     let (blocks, buffer) = Default::default();
     (PipeWriter { sender, part_length, blocks, buffer, offset: 0 }, PipeReader(receiver))
+}
+
+impl PipeReader {
+    /// Returns the blocks of each part of the object `key`.
+    pub(crate) fn receive_parts(
+        self,
+        key: &str,
+    ) -> impl Stream<Item = Result<Vec<Block>, StorageError>> {
+        stream::unfold(Some(self), move |reader| async move {
+            let mut reader = reader?;
+            Some(match reader.0.recv().await {
+                Some(Part { blocks, is_last }) => (Ok(blocks), (!is_last).then_some(reader)),
+                None => (Err(StorageError::IncompleteSource { key: key.to_owned() }), None),
+            })
+        })
+    }
 }
 
 impl PipeWriter {

@@ -1,14 +1,17 @@
 //! Builds the backend from the command line and the `AWS_*` environment variables.
 
+mod error;
+mod verify;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use coldtier_runtime::Runtime;
 use url::Url;
 
-use crate::{
-    Backend, BucketRouter, S3Backend, S3Config, S3Credentials, StorageError, verify_store,
-};
+pub use self::error::SetupError;
+pub use self::verify::verify_store;
+use crate::backend::{Backend, BucketRouter, S3Backend, S3Config, S3Credentials};
 
 /// The buckets share these. An idle connection keeps a read buffer of up to 64 KiB.
 const IDLE_CONNECTIONS_MAX: usize = 768;
@@ -31,60 +34,16 @@ pub struct StoreArgs {
     pub spare_connections: u8,
 }
 
-/// The store cannot be used. A `position` counts the `--store` options from 1.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SetupError {
-    /// A `--store` value or its endpoint is invalid.
-    #[error("invalid --store {store}: {reason}")]
-    InvalidStore {
-        /// The option's value.
-        store: String,
-        /// The defect.
-        reason: String,
-    },
-    /// Static keys are absent.
-    #[error("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --instance-credentials")]
-    MissingCredentials,
-    /// The store gave no usable answer. A later attempt may succeed.
-    #[error("--store number {position} is unreachable, so it could not be verified: {error}")]
-    Unreachable {
-        /// The bucket's position.
-        position: usize,
-        /// The last failure.
-        error: StorageError,
-    },
-    /// The store refuses this node's requests.
-    #[error("--store number {position} refuses requests; check the bucket and keys: {reason}")]
-    Refused {
-        /// The bucket's position.
-        position: usize,
-        /// The store's response.
-        reason: String,
-    },
-    /// The store would lose acknowledged writes.
-    #[error("--store number {position} does not enforce conditional writes: {violation}")]
-    ConditionsIgnored {
-        /// The bucket's position.
-        position: usize,
-        /// The observed behavior.
-        violation: &'static str,
-    },
-    /// The `--store` list differs from the one that initialized the buckets.
-    #[error("--store number {position} does not match the list that created the store: {reason}")]
-    BucketMismatch {
-        /// The bucket's position.
-        position: usize,
-        /// The difference.
-        reason: String,
-    },
-}
-
 impl StoreArgs {
     /// Builds the backend and checks it with [`verify_store`].
     pub async fn connect(&self, runtime: &Runtime) -> Result<Arc<dyn Backend>, SetupError> {
         let mut buckets: Vec<Arc<dyn Backend>> = Vec::new();
         for config in self.parse_configs(|name| std::env::var(name).ok())? {
-            buckets.push(Arc::new(S3Backend::new(&config)?));
+            let backend = S3Backend::new(&config).map_err(|error| SetupError::InvalidStore {
+                store: format!("s3://{}/{}", config.bucket, config.prefix),
+                reason: error.to_string(),
+            })?;
+            buckets.push(Arc::new(backend));
         }
         verify_store(&buckets, runtime).await?;
         Ok(Arc::new(BucketRouter::new(buckets)))

@@ -1,5 +1,7 @@
 //! The typed interface to the scheduler.
 
+mod multipart;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,8 +12,9 @@ use coldtier_runtime::Runtime;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use self::multipart::OpenUploads;
+pub(crate) use self::multipart::{MultipartUpload, execute_write};
 use crate::backend::{BodySink, Operation, PutCondition, Response};
-use crate::cache::multipart::OpenUploads;
 use crate::scheduler::Scheduler;
 use crate::{
     Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
@@ -57,7 +60,7 @@ pub enum SwapOutcome {
 #[derive(Clone)]
 pub struct Storage {
     scheduler: Arc<Scheduler>,
-    pub(crate) open_uploads: Arc<Mutex<OpenUploads>>,
+    open_uploads: Arc<Mutex<OpenUploads>>,
 }
 
 impl Storage {
@@ -187,7 +190,7 @@ impl Storage {
     }
 
     /// Copies an object of up to 5 GiB inside one bucket.
-    /// [`BlockCache::copy`](crate::BlockCache::copy) has neither limit.
+    /// [`ObjectCopier`](crate::ObjectCopier) has neither limit.
     pub async fn copy(
         &self,
         source_key: &str,
@@ -270,17 +273,20 @@ impl Storage {
         self.scheduler.get_metrics()
     }
 
-    /// Passes the stored bytes in `range` of an immutable object to `sink`.
+    /// Passes the stored bytes in `range` of an immutable object to `sink`, and returns its version.
     pub(crate) async fn stream_range(
         &self,
         key: &str,
         range: Range<u64>,
         context: &RequestContext,
         sink: Arc<dyn BodySink>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<ETag, StorageError> {
         let operation = Operation::Get { range: Some(range), if_none_match: None };
-        let result = self.scheduler.execute(key, operation, context, Some(sink)).await;
-        result.map(drop).map_err(|error| StorageError::from_backend(key, error))
+        match self.scheduler.execute(key, operation, context, Some(sink)).await {
+            Ok(Response::Object { etag, .. }) => Ok(etag),
+            Ok(_) => Err(StorageError::from_unexpected_response(key)),
+            Err(error) => Err(StorageError::from_backend(key, error)),
+        }
     }
 
     pub(crate) async fn execute(

@@ -18,7 +18,7 @@ const BACKGROUND_ABORT_INTERVAL: Duration = Duration::from_secs(10);
 /// That time grows by the duration of the failures divided by this.
 const ABORT_BACKOFF_DIVISOR: u32 = 64;
 
-pub(super) struct MultipartUpload<'a> {
+pub(crate) struct MultipartUpload<'a> {
     storage: &'a Storage,
     key: String,
     upload_id: String,
@@ -28,7 +28,7 @@ pub(super) struct MultipartUpload<'a> {
 
 /// The uploads of a [`Storage`] that the store has neither completed nor aborted.
 #[derive(Default)]
-pub(crate) struct OpenUploads {
+pub(super) struct OpenUploads {
     /// The key and the id of each.
     ids: BTreeSet<(String, String)>,
     is_stopped: bool,
@@ -55,7 +55,7 @@ impl Storage {
 }
 
 /// Executes `operation`, in a bulk task if its body is large.
-pub(super) async fn execute_write(
+pub(crate) async fn execute_write(
     storage: &Storage,
     key: &str,
     operation: Operation,
@@ -70,7 +70,7 @@ pub(super) async fn execute_write(
 }
 
 impl<'a> MultipartUpload<'a> {
-    pub(super) async fn create(
+    pub(crate) async fn create(
         storage: &'a Storage,
         key: String,
         context: &'a RequestContext,
@@ -93,7 +93,7 @@ impl<'a> MultipartUpload<'a> {
         }
     }
 
-    pub(super) async fn write_part(
+    pub(crate) async fn write_part(
         &self,
         part_index: usize,
         body: Bytes,
@@ -109,7 +109,7 @@ impl<'a> MultipartUpload<'a> {
     }
 
     /// Publishes the object, unless it has no part.
-    pub(super) async fn complete_upload(&self) -> Result<(), StorageError> {
+    pub(crate) async fn complete_upload(&self) -> Result<(), StorageError> {
         let Self { storage, key, upload_id, context, .. } = self;
         let parts = Vec::from_iter(self.etags_by_index.lock().values().cloned());
         if parts.is_empty() {
@@ -130,7 +130,7 @@ impl<'a> MultipartUpload<'a> {
     }
 
     /// Discards the parts. After a failure, the drop of this upload repeats that.
-    pub(super) async fn abort_upload(&self) {
+    pub(crate) async fn abort_upload(&self) {
         let (now, mut context) = (self.storage.get_runtime().now(), self.context.clone());
         context.deadline = context.deadline.max(now + ABORT_TIMEOUT_MIN);
         send_abort(self.storage, &self.key, &self.upload_id, &context).await;

@@ -9,35 +9,35 @@ use std::ops::Range;
 use bytes::Bytes;
 use twox_hash::XxHash3_64;
 
-use super::extent_map::get_length;
+use super::ranges::{get_length, split_at_multiples};
 use crate::keys::parse_page_seed;
 
-pub(super) const PAGE_SIZE: u64 = 4096;
+pub(crate) const PAGE_SIZE: u64 = 4096;
 const CHECKSUM_SIZE: u64 = 8;
 const FORMAT_VERSION: u8 = 1;
 /// The allocation and eviction unit of the memory cache. Blocks end at its multiples. With the
 /// allocator's header, 64 pages would occupy 320 KiB.
-pub(super) const BLOCK_SIZE: u64 = 63 * PAGE_SIZE;
+pub(crate) const BLOCK_SIZE: u64 = 63 * PAGE_SIZE;
 
 /// Consecutive logical bytes of an object.
 #[derive(Clone)]
-pub(super) struct Block {
-    pub(super) start: u64,
-    pub(super) bytes: Bytes,
+pub(crate) struct Block {
+    pub(crate) start: u64,
+    pub(crate) bytes: Bytes,
 }
 
 impl Block {
-    pub(super) fn get_range(&self) -> Range<u64> {
+    pub(crate) fn get_range(&self) -> Range<u64> {
         self.start..self.start + self.bytes.len() as u64
     }
 
     /// Returns `range`, which must lie inside this block, without copying.
-    pub(super) fn slice(&self, range: &Range<u64>) -> Bytes {
+    pub(crate) fn slice(&self, range: &Range<u64>) -> Bytes {
         self.bytes.slice((range.start - self.start) as usize..(range.end - self.start) as usize)
     }
 
     /// Copies this block into blocks that can be evicted separately.
-    pub(super) fn split_for_cache(&self) -> Vec<Block> {
+    pub(crate) fn split_for_cache(&self) -> Vec<Block> {
         let copy = |range: Range<u64>| Block {
             start: range.start,
             bytes: Bytes::copy_from_slice(&self.slice(&range)),
@@ -48,19 +48,19 @@ impl Block {
 
 /// Encodes and verifies the pages of one object.
 #[derive(Clone, Copy)]
-pub(super) struct PageCodec {
+pub(crate) struct PageCodec {
     seed: u64,
 }
 
 impl PageCodec {
     /// Returns the codec of the stored object `key`. It omits all of `key` but the seed, so the store
     /// can copy the object, and the length, so an upload can start before that is known.
-    pub(super) fn for_store(key: &str) -> Self {
+    pub(crate) fn for_store(key: &str) -> Self {
         Self::new(parse_page_seed(key).unwrap_or_default().as_bytes())
     }
 
     /// Returns the codec of an object in the disk cache, where other objects overwrite it.
-    pub(super) fn for_disk(object_id: u128) -> Self {
+    pub(crate) fn for_disk(object_id: u128) -> Self {
         Self::new(&object_id.to_le_bytes())
     }
 
@@ -69,7 +69,7 @@ impl PageCodec {
     }
 
     /// Encodes consecutive `blocks` that start at page boundaries.
-    pub(super) fn encode(self, blocks: &[Block]) -> Vec<u8> {
+    pub(crate) fn encode(self, blocks: &[Block]) -> Vec<u8> {
         let logical_length = blocks.iter().map(|block| block.bytes.len() as u64).sum();
         let mut encoded = Vec::with_capacity(compute_encoded_length(logical_length) as usize);
         for block in blocks {
@@ -83,14 +83,14 @@ impl PageCodec {
     }
 
     /// Verifies the pages of the page-aligned `range`. The error is the first invalid page's offset.
-    pub(super) fn decode(self, range: Range<u64>, encoded: &[u8]) -> Result<Vec<Block>, u64> {
+    pub(crate) fn decode(self, range: Range<u64>, encoded: &[u8]) -> Result<Vec<Block>, u64> {
         let mut decoder = self.create_decoder(range);
         decoder.decode_part(encoded);
         decoder.take_blocks()
     }
 
     /// Returns a decoder of the page-aligned `range`.
-    pub(super) fn create_decoder(self, range: Range<u64>) -> PageDecoder {
+    pub(crate) fn create_decoder(self, range: Range<u64>) -> PageDecoder {
         let (blocks, block, split_page) = Default::default();
         PageDecoder { codec: self, remaining: range, blocks, block, split_page, has_failed: false }
     }
@@ -102,7 +102,7 @@ impl PageCodec {
 }
 
 /// Verifies pages that arrive in parts of any length.
-pub(super) struct PageDecoder {
+pub(crate) struct PageDecoder {
     codec: PageCodec,
     /// The logical bytes that are not verified yet.
     remaining: Range<u64>,
@@ -116,7 +116,7 @@ pub(super) struct PageDecoder {
 
 impl PageDecoder {
     /// Returns the bytes after the last page or an invalid one.
-    pub(super) fn decode_part<'a>(&mut self, mut part: &'a [u8]) -> &'a [u8] {
+    pub(crate) fn decode_part<'a>(&mut self, mut part: &'a [u8]) -> &'a [u8] {
         while !self.has_failed && !self.remaining.is_empty() {
             let page_length = PAGE_SIZE.min(get_length(&self.remaining)) + CHECKSUM_SIZE;
             let Some(rest) = part.split_off(..page_length as usize - self.split_page.len()) else {
@@ -134,7 +134,7 @@ impl PageDecoder {
     }
 
     /// Returns all blocks, or the offset of the first page that is invalid or missing.
-    pub(super) fn take_blocks(&mut self) -> Result<Vec<Block>, u64> {
+    pub(crate) fn take_blocks(&mut self) -> Result<Vec<Block>, u64> {
         match self.remaining.is_empty() {
             true => Ok(std::mem::take(&mut self.blocks)),
             false => Err(self.remaining.start),
@@ -160,19 +160,13 @@ impl PageDecoder {
 }
 
 /// Returns the encoded size of `logical_length` bytes that start at a page boundary.
-pub(super) fn compute_encoded_length(logical_length: u64) -> u64 {
+pub(crate) fn compute_encoded_length(logical_length: u64) -> u64 {
     logical_length + logical_length.div_ceil(PAGE_SIZE) * CHECKSUM_SIZE
 }
 
 /// Extends `range` to whole pages of an object of `object_length` bytes.
-pub(super) fn align_range(range: &Range<u64>, object_length: u64) -> Range<u64> {
+pub(crate) fn align_range(range: &Range<u64>, object_length: u64) -> Range<u64> {
     range.start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE).min(object_length)
-}
-
-/// Splits `range` at every multiple of `size`.
-pub(super) fn split_at_multiples(range: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
-    (range.start / size..range.end.div_ceil(size))
-        .map(move |index| range.start.max(index * size)..range.end.min((index + 1) * size))
 }
 
 #[cfg(test)]
