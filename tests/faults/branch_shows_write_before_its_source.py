@@ -1,19 +1,23 @@
 """Promise: a write that a strong query has shown is in every later one.
 
 Trigger: a branch during a write of its source, whose swap is answered 300 ms late. The control has no delay.
-Cause: a branch does not outwait the swap in flight, during which the source's owner answers from the earlier head.
+With --copy, a copy takes the place of the branch. Either must outwait the swap in flight, during which the source's
+owner answers from the earlier head.
 """
 
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, run_check
 
 OFFSETS_MS = range(0, 240, 2)
+CLONE_FIELD = "copy_from_namespace" if "--copy" in sys.argv else "branch_from_namespace"
 
 
 def check_branches(cluster: Cluster, is_control: bool) -> str | None:
-    cluster.start_store()
+    # With the usual latency, a copy itself lasts longer than the owner ignores its swap.
+    cluster.start_store("instant" if "--copy" in sys.argv else "brief")
     node = cluster.start_nodes(3)[0]
     if not is_control:
         fault = {"kind": {"type": "delay", "delay_ms": 300}, "operations": ["put"]}
@@ -32,7 +36,7 @@ def check_branches(cluster: Cluster, is_control: bool) -> str | None:
         count_rows(source)
         with ThreadPoolExecutor(1) as executor:
             executor.submit(upsert_row, source, 2, offset_ms)
-            assert node.send_write(branch, {"branch_from_namespace": source})[0] == 200
+            assert node.send_write(branch, {CLONE_FIELD: source})[0] == 200
             return count_rows(branch) > count_rows(source)
 
     with ThreadPoolExecutor(10) as executor:

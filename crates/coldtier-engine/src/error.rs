@@ -1,5 +1,5 @@
 use coldtier_index::model::IndexError;
-use coldtier_storage::{BackendError, StorageError, keys};
+use coldtier_storage::{StorageError, keys};
 
 use crate::NamespaceName;
 
@@ -7,8 +7,7 @@ use crate::NamespaceName;
 pub type Result<T, E = EngineError> = std::result::Result<T, E>;
 
 /// An error of the engine. A write that fails with any variant except
-/// [`EngineError::UnknownOutcome`] and [`EngineError::Panicked`] was not applied and never will be,
-/// unless its head is corrupt or missing, or the store has refused its swap.
+/// [`EngineError::UnknownOutcome`] and [`EngineError::Panicked`] was not applied and never will be.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum EngineError {
     /// The request is invalid. The message names the field and value.
@@ -90,19 +89,6 @@ impl From<coldtier_runtime::DeadlineExceeded> for EngineError {
 }
 
 impl EngineError {
-    /// Reports whether the head may reference the objects of a write that has failed with this error.
-    /// A proxy can turn an applied swap into a 412 or a refusal, and only a readable head shows that.
-    pub(crate) fn may_follow_commit(&self) -> bool {
-        match self {
-            Self::Storage(
-                StorageError::NotFound { key }
-                | StorageError::Unavailable { key, source: BackendError::Refused(_) },
-            ) => keys::parse_object_key(key)
-                .is_some_and(|(name, _)| *key == keys::get_head_key(name)),
-            _ => matches!(self, Self::UnknownOutcome(_) | Self::CorruptHead { .. }),
-        }
-    }
-
     /// Reports whether the request is invalid for the state of its namespace.
     pub(crate) fn is_refusal(&self) -> bool {
         matches!(
@@ -123,6 +109,11 @@ impl EngineError {
                 | Self::UnknownOutcome(_)
                 | Self::Storage(StorageError::Overloaded { .. } | StorageError::Unavailable { .. })
         )
+    }
+
+    /// Reports whether the head may reference the objects of a write that has failed with this error.
+    pub(crate) fn is_unknown_outcome(&self) -> bool {
+        matches!(self, Self::UnknownOutcome(_))
     }
 }
 
@@ -175,6 +166,6 @@ impl<E: Into<EngineError>> From<E> for CommitError {
 impl CommitError {
     /// Reports whether the mutation is certain never to be committed.
     pub(crate) fn is_definite(&self) -> bool {
-        !matches!(self, Self::Failed(error) if error.may_follow_commit())
+        !matches!(self, Self::Failed(error) if error.is_unknown_outcome())
     }
 }

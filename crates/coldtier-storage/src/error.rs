@@ -54,6 +54,11 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// Reports whether the store has refused the request, and would refuse a retry too.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Unavailable { source: BackendError::Refused(_), .. })
+    }
+
     pub(crate) fn from_backend(key: &str, error: BackendError) -> Self {
         let key = key.to_owned();
         match error {

@@ -14,9 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_index::segment::FormatVersion;
-use coldtier_storage::{
-    BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
-};
+use coldtier_storage::{ETag, GetOutcome, RequestContext, SwapOutcome, keys};
 use futures::future::{OptionFuture, join};
 
 use super::Catalog;
@@ -270,12 +268,8 @@ impl Catalog {
             }
             match self.storage.swap(&key, body.clone(), Some(&etag), context).await {
                 SwapOutcome::Committed(etag) => return Ok(Some((key, etag))),
-                SwapOutcome::Rejected
-                | SwapOutcome::Unknown(_)
-                | SwapOutcome::NotApplied(StorageError::Unavailable {
-                    source: BackendError::Conflict,
-                    ..
-                }) => {}
+                SwapOutcome::Unknown(error) if error.is_refusal() => return Err(error.into()),
+                SwapOutcome::Rejected | SwapOutcome::Unknown(_) => {}
                 SwapOutcome::NotApplied(error) => return Err(error.into()),
             }
             let retry_at = self.runtime.now() + self.runtime.add_jitter(backoff);

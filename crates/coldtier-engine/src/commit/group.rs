@@ -7,7 +7,6 @@ use coldtier_runtime::{Instant, Ticket};
 use coldtier_storage::RequestClass;
 use futures::future::join_all;
 
-use super::swap::SwapResult;
 use super::{Claimant, CommitScope, Committed, Committer, Mutation, PendingCommit, receipt};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
@@ -15,6 +14,7 @@ use crate::head::{Contents, Head, StoredHead};
 use crate::namespace::Namespace;
 use crate::namespace::observer::MaintenanceEvent;
 use crate::ordering::{WritePosition, WriteStage};
+use crate::snapshot::swap::SwapResult;
 use crate::{EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.

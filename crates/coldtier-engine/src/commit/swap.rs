@@ -1,28 +1,21 @@
-//! The compare-and-swap of a head, and its three outcomes: committed, rejected and unknown.
+//! The swap that ends a commit, and the fence that follows an unknown outcome.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{BackendError, RequestContext, StorageError, SwapOutcome};
+use coldtier_storage::RequestContext;
 use futures::future::{OptionFuture, join};
 
 use super::{Committer, HeadRewrite};
-use crate::error::CommitError;
+use crate::error::{CommitError, is_damaged_head};
 use crate::head::{Head, StoredHead};
 use crate::namespace::{Namespace, SwapState};
+use crate::snapshot::swap::SwapResult;
 use crate::{EngineError, OwnershipError, Result};
 
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// A known outcome of a swap. An unknown one is [`EngineError::UnknownOutcome`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum SwapResult {
-    /// The head is durable, and it or a successor is cached.
-    Committed,
-    /// Another swap replaced the base, so this one never applies. The newer head is cached.
-    Rejected,
-}
+/// A damaged head usually stays so until a client deletes its namespace.
+const DAMAGED_HEAD_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 impl Committer {
     /// Makes `head` the successor of `base`, in memory and in storage.
@@ -42,8 +35,11 @@ impl Committer {
             head.log.snapshot_version = base.head.log.snapshot_version + 1;
         }
         *namespace.swap_state.lock() = SwapState::Sent(self.runtime.now());
-        let (result, confirmation) =
-            join(self.send_swap(namespace, base, head, context), confirmation).await;
+        let (result, confirmation) = join(
+            self.head_cache.swap_head(namespace, base.etag.as_ref(), head, context),
+            confirmation,
+        )
+        .await;
         if matches!(result, Err(EngineError::UnknownOutcome(_)))
             && namespace.record_unknown_swap(head.log.sequence)
         {
@@ -67,75 +63,29 @@ impl Committer {
     /// After a move, the next owner fences it.
     async fn fence_swap(self: Arc<Self>, namespace: Arc<Namespace>, sequence: u64) {
         while namespace.get_cached_head().stored.head.log.sequence < sequence {
-            match self.commit(&namespace, Arc::new(HeadRewrite), None).await {
+            let delay = match self.commit(&namespace, Arc::new(HeadRewrite), None).await {
                 Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => break,
-                _ => self.runtime.sleep(self.runtime.add_jitter(FENCE_RETRY_DELAY)).await,
-            }
+                Err(CommitError::Failed(error)) if is_damaged_head(&error) => {
+                    DAMAGED_HEAD_RETRY_DELAY
+                }
+                _ => FENCE_RETRY_DELAY,
+            };
+            self.runtime.sleep(self.runtime.add_jitter(delay)).await;
         }
     }
 
-    async fn send_swap(
-        &self,
-        namespace: &Namespace,
-        base: &StoredHead,
-        head: &mut Head,
-        context: &RequestContext,
-    ) -> Result<SwapResult> {
-        let swap_id = self.head_cache.generate_swap_id(namespace);
-        head.log.record_swap(swap_id, self.config.swap_id_count_max);
-        let (key, body) = (
-            namespace.get_head_key(),
-            head.encode(&namespace.name, self.ownership.get_write_version()),
-        );
-        // Whether an attempt may have applied, or may still apply.
-        let mut is_in_doubt = false;
+    /// Completes when no swap of this node to `namespace` can still apply, or the namespace has moved.
+    pub(crate) async fn wait_for_fence(&self, namespace: &Namespace) {
         loop {
-            // Resending is safe at any time: the same bytes can only replace the same base.
-            let sent_at = self.runtime.now();
-            match self.storage.swap(&key, body.clone(), base.etag.as_ref(), context).await {
-                SwapOutcome::Committed(etag) => {
-                    let stored = StoredHead::new(head.clone(), etag, body.len() as u64);
-                    namespace.install_head(stored, sent_at);
-                    return Ok(SwapResult::Committed);
-                }
-                // An attempt that a proxy has repeated conflicts with itself.
-                SwapOutcome::NotApplied(StorageError::Unavailable {
-                    source: BackendError::Conflict,
-                    ..
-                })
-                | SwapOutcome::Unknown(_) => is_in_doubt = true,
-                SwapOutcome::NotApplied(error) if !is_in_doubt => return Err(error.into()),
-                SwapOutcome::NotApplied(_) | SwapOutcome::Rejected => {}
+            let head_changed = namespace.head_changed.notified();
+            if !namespace.is_head_in_doubt() {
+                return;
             }
-
-            let unresolved_cause = match self.head_cache.read_head(namespace, context).await {
-                Ok(current) => match current.head.log.get_swap_id(head.log.sequence) {
-                    Some(id) if id == swap_id => return Ok(SwapResult::Committed),
-                    Some(_) => return Ok(SwapResult::Rejected),
-                    // While the base is current, a delayed attempt can still apply.
-                    None if current.etag == base.etag => "storage did not confirm the swap".into(),
-                    None if !is_in_doubt => return Ok(SwapResult::Rejected),
-                    None => {
-                        return Err(EngineError::UnknownOutcome(
-                            "too many commits followed it".into(),
-                        ));
-                    }
-                },
-                Err(error) if !is_in_doubt && !error.is_transient() => {
-                    namespace.invalidate_head();
-                    return Err(error);
-                }
-                Err(error) => {
-                    // A 412 also follows an applied attempt if a proxy has repeated it.
-                    is_in_doubt = true;
-                    error.to_string()
-                }
-            };
-            let retry_at = self.runtime.now() + self.runtime.add_jitter(RETRY_DELAY);
-            if retry_at >= context.deadline {
-                return Err(EngineError::UnknownOutcome(unresolved_cause));
+            tokio::select! {
+                biased;
+                () = head_changed => {}
+                () = self.wait_until_moved(namespace) => return,
             }
-            self.runtime.sleep_until(retry_at).await;
         }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use coldtier_index::model::Schema;
 use coldtier_runtime::{Runtime, catch_panic};
-use coldtier_storage::{BackendError, BlockCache, RequestClass, StorageError};
+use coldtier_storage::{BlockCache, RequestClass, StorageError};
 use futures::future::join;
 use tokio::sync::oneshot;
 
@@ -46,9 +46,6 @@ const OUTAGE_TOLERANCE_DIVISOR: u32 = 8;
 
 /// The time that waiting writes get to join the commit of a merge.
 const REQUEUE_DELAY: Duration = Duration::from_millis(1);
-
-/// The interval at which a merge whose swap was refused checks whether swaps succeed again.
-const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The query rate of a namespace six minutes after a single query.
 const UNQUERIED_RATE_MAX: f64 = 1e-3;
@@ -165,11 +162,6 @@ impl Compactor {
     }
 }
 
-fn is_refused_by_store<T>(result: &CommitResult<T>) -> bool {
-    let Err(CommitError::Failed(EngineError::Storage(error))) = result else { return false };
-    matches!(error, StorageError::Unavailable { source: BackendError::Refused(_), .. })
-}
-
 impl Compaction {
     async fn run(&mut self) -> CommitResult<()> {
         let (compactor, namespace) = (&self.compactor.clone(), &self.namespace.clone());
@@ -210,21 +202,11 @@ impl Compaction {
         let result = self.commit_merge(merge).await;
         if result.as_ref().is_err_and(CommitError::is_definite) {
             compactor.segment_writer.discard_segments(&namespace.name, &outputs);
-        }
-        if is_refused_by_store(&result) {
-            self.wait_until_swap_is_accepted().await;
+        } else if result.is_err() {
+            // The inputs stay reserved, since each further merge would leave another output to the sweep.
+            compactor.committer.wait_for_fence(namespace).await;
         }
         result.map(|()| self.evict_loaded_segments(&outputs))
-    }
-
-    /// Keeps the inputs reserved, since each refused merge leaves its output to the sweep.
-    async fn wait_until_swap_is_accepted(&self) {
-        let Self { compactor, namespace, .. } = self;
-        while is_refused_by_store(
-            &compactor.committer.commit(namespace, Arc::new(HeadRewrite), None).await,
-        ) {
-            compactor.runtime.sleep(compactor.runtime.add_jitter(REFUSAL_CHECK_INTERVAL)).await;
-        }
     }
 
     /// Completes when the merge can no longer commit. Its output may then have purged rows.

@@ -34,7 +34,7 @@ impl Lifecycle {
             let reference = self.create_reference(source, destination);
             let result = self.attempt_branch(source, destination, &reference, &options).await;
             let context = self.create_cleanup_context(&destination.name);
-            if !result.as_ref().map_or_else(EngineError::may_follow_commit, Option::is_some)
+            if !result.as_ref().map_or_else(EngineError::is_unknown_outcome, Option::is_some)
                 && let Err(error) = self.delete_reference(&reference, &context).await
             {
                 tracing::debug!(namespace = %source.name, %error, "cannot delete a branch reference");

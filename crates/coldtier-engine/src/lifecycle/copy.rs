@@ -17,6 +17,7 @@ use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::ordering::Footprint;
+use crate::snapshot::visibility::VisibleHead;
 use crate::{NamespaceName, Result, WriteGuard, WriteOptions, WriteOutcome, WritePosition};
 
 const SHORT_COPY_DURATION_MAX: Duration = Duration::from_secs(1);
@@ -68,8 +69,10 @@ impl Lifecycle {
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
             let (position, guard) = (options.position.as_ref(), &*options.guard);
             let prepare = |stored: Arc<StoredHead>| async move {
-                let contents =
-                    self.copy_contents(source, destination, &stored.head, guard, context).await;
+                let copy = |visible| {
+                    self.copy_contents(source, visible, destination, &stored.head, guard, context)
+                };
+                let contents = self.head_cache.get_newest_head(source).read_rows(copy).await;
                 // The commit waits for earlier writes, which may be copies that wait for this permit.
                 if position.is_some_and(WritePosition::has_earlier_write) {
                     *permit.lock() = None;
@@ -91,13 +94,13 @@ impl Lifecycle {
     async fn copy_contents(
         &self,
         source: &Namespace,
+        source_head: VisibleHead,
         destination: &Arc<Namespace>,
         destination_head: &Head,
         guard: &dyn WriteGuard,
         context: &RequestContext,
     ) -> CommitResult<Contents> {
         check_empty(&destination.name, destination_head).map_err(|_| CommitError::Stale)?;
-        let source_head = &source.get_cached_head().stored;
         let contents = source_head.head.get_contents(&source.name)?;
         let rename =
             |segment| rename_segment(segment, self.segment_writer.create_segment_name(destination));
@@ -148,7 +151,7 @@ impl Lifecycle {
         };
         self.discard_copies(&destination.name, &segments);
         let was_collected =
-            self.head_cache.reload_if_collected(source, source_head, &error, context).await?;
+            self.head_cache.reload_if_collected(source, &source_head, &error, context).await?;
         Err(if was_collected { CommitError::Stale } else { error.into() })
     }
 

@@ -33,7 +33,8 @@ impl Lifecycle {
         let deletion = self.commit_deletion(&namespace, &options, &context);
         let (result, listed) = join(deletion, self.catalog.list_markers(name, &context)).await;
         let result = match result {
-            Err(error) if is_damaged_head(&error) => {
+            // A swap over a cached head that the store has since damaged has an unknown outcome.
+            Err(error) if is_damaged_head(&error) || error.is_unknown_outcome() => {
                 Box::pin(self.delete_damaged_namespace(&namespace, error, &options, &context)).await
             }
             result => result,

@@ -27,11 +27,10 @@ use crate::namespace::Namespace;
 use crate::namespace::registry::Registry;
 use crate::retention::Retention;
 use crate::snapshot::HeadCache;
-use crate::{EngineConfig, NamespaceName, Ownership, Result, WriteOptions, WriteOutcome};
+use crate::{NamespaceName, Ownership, Result, WriteOptions, WriteOutcome};
 
 /// Deletes, copies and branches namespaces.
 pub(crate) struct Lifecycle {
-    config: Arc<EngineConfig>,
     runtime: Runtime,
     storage: Storage,
     block_cache: BlockCache,
@@ -57,7 +56,6 @@ impl Lifecycle {
         collector: &Arc<Collector>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            config: environment.config.clone(),
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
             block_cache: environment.block_cache.clone(),

@@ -7,22 +7,33 @@ mod recall;
 
 use std::sync::Arc;
 
-use coldtier_index::model::{IndexError, QueryRequest};
+use coldtier_index::model::{IndexError, QueryRequest, QueryResponse};
 use coldtier_index::query;
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
+use coldtier_storage::RequestContext;
 
 use self::cost::is_expensive;
 use crate::compaction::Compactor;
 use crate::environment::Environment;
+use crate::head::StoredHead;
+use crate::namespace::Namespace;
 use crate::namespace::observer::{MaintenanceEvent, MaintenanceNotifier};
 use crate::namespace::registry::Registry;
 use crate::retention::Retention;
 use crate::snapshot::HeadCache;
 use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::visibility::VisibleHead;
 use crate::{
     Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome, ReadStatistics,
     Result,
 };
+
+/// One execution of a query on one head.
+struct QueryAttempt {
+    stored: Arc<StoredHead>,
+    result: Result<QueryResponse>,
+    round_trip_count: u64,
+}
 
 /// Answers queries and describes namespaces.
 pub(crate) struct QueryService {
@@ -90,42 +101,23 @@ impl QueryService {
         let request = Arc::new(request);
         let mut storage_round_trips = 0;
         loop {
-            let mut loaded = self.head_cache.load_head(&namespace, consistency, &context).await?;
-            if let Some(version) = consistency.pinned_version
-                && loaded.stored.head.contents.is_some()
-            {
-                loaded.stored = self.retention.renew_pin(name, version, loaded.stored)?;
-            }
-            let wait_until_visible = || async {
-                if consistency.max_staleness.is_none() {
-                    self.head_cache.wait_until_visible(&namespace, &loaded.stored).await;
-                }
+            let (loaded, head_round_trips) =
+                self.head_cache.load_head(&namespace, consistency, &context).await?;
+            let read = |visible| {
+                self.query_head(&namespace, visible, &request, consistency.pinned_version, &context)
             };
-            if loaded.stored.head.contents.is_none() {
-                wait_until_visible().await;
-            }
-            let contents = loaded.stored.head.get_contents(name)?;
-            let row_count = contents.count_rows();
-            let pool = is_expensive(&request, row_count).then_some(BlockingClass::Foreground);
-            let mut executor =
-                self.segment_reader.create_head_executor(name, &loaded.stored, &context, pool);
-            self.segment_reader.record_segment_use(&namespace, &contents.segments, &executor);
-            let create_future = |reader| {
-                let (snapshot, request) = (contents.create_snapshot(), request.clone());
-                async move { query::execute_query(&snapshot, &reader, &request).await }
-            };
-            let result = executor.run_restartable_plan(create_future).await;
-            wait_until_visible().await;
-            storage_round_trips += loaded.round_trip_count + executor.round_trip_count;
+            let QueryAttempt { stored, result, round_trip_count } = loaded.read_rows(read).await?;
+            storage_round_trips += head_round_trips + round_trip_count;
+            let contents = stored.head.get_contents(name)?;
 
             let error = match result {
                 Ok(response) => {
                     self.compactor.upgrade_after_query(&namespace, &contents.segments);
                     return Ok(QueryOutcome {
                         response,
-                        snapshot_version: loaded.stored.head.log.snapshot_version,
+                        snapshot_version: stored.head.log.snapshot_version,
                         schema: contents.schema.clone(),
-                        row_count,
+                        row_count: contents.count_rows(),
                         updated_at_ms: contents.updated_at_ms,
                         statistics: ReadStatistics::new(storage_round_trips, &context.counters),
                     });
@@ -136,7 +128,7 @@ impl QueryService {
                 self.maintenance.send_event(MaintenanceEvent::WorkPending(name));
                 let current = namespace.get_cached_head().stored;
                 if let Some(version) = consistency.pinned_version
-                    && current.head.log.sequence > loaded.stored.head.log.sequence
+                    && current.head.log.sequence > stored.head.log.sequence
                 {
                     if current.head.log.snapshot_version != version {
                         return Err(EngineError::SnapshotLacksIndex(version, attribute.clone()));
@@ -145,11 +137,7 @@ impl QueryService {
                     continue;
                 }
             }
-            if !self
-                .head_cache
-                .reload_if_collected(&namespace, &loaded.stored, &error, &context)
-                .await?
-            {
+            if !self.head_cache.reload_if_collected(&namespace, &stored, &error, &context).await? {
                 return Err(error);
             }
             if let Some(version) = consistency.pinned_version {
@@ -160,6 +148,33 @@ impl QueryService {
             }
             storage_round_trips += 1;
         }
+    }
+
+    /// Runs `request` on `visible`, or on the pinned head with `pinned_version`.
+    async fn query_head(
+        &self,
+        namespace: &Namespace,
+        visible: VisibleHead,
+        request: &Arc<QueryRequest>,
+        pinned_version: Option<u64>,
+        context: &RequestContext,
+    ) -> Result<QueryAttempt> {
+        let name = &namespace.name;
+        let stored = match pinned_version {
+            Some(version) => self.retention.renew_pin(name, version, visible.clone())?,
+            None => visible.clone(),
+        };
+        let contents = stored.head.get_contents(name)?;
+        let pool =
+            is_expensive(request, contents.count_rows()).then_some(BlockingClass::Foreground);
+        let mut executor = self.segment_reader.create_head_executor(name, &stored, context, pool);
+        self.segment_reader.record_segment_use(namespace, &contents.segments, &executor);
+        let create_future = |reader| {
+            let (snapshot, request) = (contents.create_snapshot(), request.clone());
+            async move { query::execute_query(&snapshot, &reader, &request).await }
+        };
+        let result = executor.run_restartable_plan(create_future).await;
+        Ok(QueryAttempt { stored, result, round_trip_count: executor.round_trip_count })
     }
 
     /// Implements [`crate::Engine::warm_cache`].

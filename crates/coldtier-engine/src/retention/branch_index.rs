@@ -19,9 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_storage::{
-    BackendError, ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys,
-};
+use coldtier_storage::{ETag, GetOutcome, RequestContext, SwapOutcome, keys};
 use futures::future::{join_all, try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -271,12 +269,8 @@ impl Retention {
     ) -> Result<bool> {
         match self.swap_branch_index(source, index, context).await {
             SwapOutcome::Committed(_) => Ok(true),
-            SwapOutcome::NotApplied(StorageError::Unavailable {
-                source: BackendError::Conflict,
-                ..
-            })
-            | SwapOutcome::Rejected
-            | SwapOutcome::Unknown(_) => Ok(false),
+            SwapOutcome::Unknown(error) if error.is_refusal() => Err(error.into()),
+            SwapOutcome::Rejected | SwapOutcome::Unknown(_) => Ok(false),
             SwapOutcome::NotApplied(error) => Err(error.into()),
         }
     }

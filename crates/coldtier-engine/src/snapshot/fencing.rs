@@ -14,7 +14,6 @@ use coldtier_storage::{RequestClass, SwapOutcome};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::HeadCache;
-use super::freshness::CLOCK_RATE_MIN;
 use crate::context::create_context;
 use crate::head::StoredHead;
 use crate::namespace::observer::MaintenanceEvent;
@@ -22,7 +21,7 @@ use crate::namespace::{Namespace, SwapState};
 use crate::{NamespaceName, Result};
 
 /// The time for which strong reads may ignore a swap in flight. It exceeds the duration of most.
-const PENDING_SWAP_TIMEOUT: Duration = Duration::from_millis(200);
+pub(super) const PENDING_SWAP_TIMEOUT: Duration = Duration::from_millis(200);
 
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -46,7 +45,7 @@ impl SwapIdGenerator {
 
 impl HeadCache {
     /// Returns a unique id for a swap of `namespace` that is sent after this call.
-    pub(crate) fn generate_swap_id(&self, namespace: &Namespace) -> u64 {
+    pub(super) fn generate_swap_id(&self, namespace: &Namespace) -> u64 {
         let Some(activated_at) = self.ownership.get_activation_time(namespace.slot) else {
             return self.runtime.generate_u64();
         };
@@ -67,17 +66,6 @@ impl HeadCache {
         let state = *namespace.swap_state.lock();
         matches!(state, SwapState::Sent(time) if self.runtime.now() - time >= PENDING_SWAP_TIMEOUT)
             || namespace.is_head_in_doubt()
-    }
-
-    /// Completes when no node answers a new strong read from a head that precedes `stored`.
-    pub(crate) async fn wait_until_visible(&self, namespace: &Namespace, stored: &StoredHead) {
-        let Some(fetched_at) = stored.fetched_at else { return };
-        let visible_at = fetched_at + PENDING_SWAP_TIMEOUT.div_f64(CLOCK_RATE_MIN);
-        while self.runtime.now() < visible_at
-            && self.ownership.get_activation_time(namespace.slot).is_none()
-        {
-            self.runtime.sleep_until(visible_at).await;
-        }
     }
 
     /// Implements [`crate::Engine::fence_namespace`].

@@ -9,6 +9,7 @@ use coldtier_storage::{RequestClass, RequestContext, StorageError};
 use futures::future::{FutureExt, OptionFuture, join, pending};
 
 use super::HeadCache;
+use super::visibility::{LoadedHead, VisibleHead};
 use crate::catalog::lost_head::HeadEvidence;
 use crate::context::create_context;
 use crate::head::StoredHead;
@@ -27,10 +28,10 @@ const HEAD_READ_INTERVAL: Duration = Duration::from_millis(25);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A head that satisfies a [`Consistency`].
-pub(crate) struct LoadedHead {
-    pub(crate) stored: Arc<StoredHead>,
+struct HeadLoad {
+    stored: Arc<StoredHead>,
     /// The sequential storage requests that loading it waited for.
-    pub(crate) round_trip_count: u64,
+    round_trip_count: u64,
 }
 
 impl HeadCache {
@@ -88,14 +89,14 @@ impl HeadCache {
         cached.confirmed_at.is_some() && cached.stored.head.log.sequence >= confirmed_sequence
     }
 
-    /// Returns a head that satisfies `consistency` for a request that arrived before this call. A
-    /// strong read must call [`Self::wait_until_visible`] before it answers.
+    /// Returns a head that satisfies `consistency` for a request that arrived before this call, and
+    /// the number of sequential storage requests for it.
     pub(crate) async fn load_head(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         consistency: Consistency,
         context: &RequestContext,
-    ) -> Result<LoadedHead> {
+    ) -> Result<(LoadedHead<'_>, u64)> {
         let get_activation = || {
             self.get_fenced_activation(namespace).or_else(|| {
                 self.start_fence(namespace);
@@ -109,7 +110,7 @@ impl HeadCache {
         } else if self.config.validate_reads {
             self.start_head_refresh(namespace);
         }
-        Ok(loaded)
+        Ok((LoadedHead::new(self, namespace, loaded.stored, consistency), loaded.round_trip_count))
     }
 
     /// Reads the head in the background if its confirmation is older than [`REFRESH_INTERVAL`].
@@ -136,7 +137,7 @@ impl HeadCache {
         get_activation: impl FnOnce() -> Option<Instant>,
         consistency: Consistency,
         context: &RequestContext,
-    ) -> Result<LoadedHead> {
+    ) -> Result<HeadLoad> {
         let arrived_at = self.runtime.now();
         let activated_at = get_activation();
         let is_current = |confirmed_at: Instant| confirmed_at > activated_at.unwrap_or(arrived_at);
@@ -163,12 +164,11 @@ impl HeadCache {
             .is_some_and(|minimum| stored.head.log.sequence >= minimum);
         let mut loaded = match confirmed_at {
             // Renewing the confirmation lets eventual reads outlast the lease.
-            Some(time) if activated_at.is_some() && is_current(time) => LoadedHead {
-                stored: namespace.install_head(stored, arrived_at),
-                round_trip_count: 0,
-            },
+            Some(time) if activated_at.is_some() && is_current(time) => {
+                HeadLoad { stored: namespace.install_head(stored, arrived_at), round_trip_count: 0 }
+            }
             Some(time) if is_confirmed_by_peer || is_recent(extend_confirmation(time)) => {
-                LoadedHead { stored, round_trip_count: 0 }
+                HeadLoad { stored, round_trip_count: 0 }
             }
             _ => {
                 let is_shareable = |sent_at| is_current(sent_at) || is_recent(sent_at);
@@ -180,7 +180,7 @@ impl HeadCache {
                     }
                     (result, _) => result?,
                 };
-                LoadedHead { stored, round_trip_count: 1 }
+                HeadLoad { stored, round_trip_count: 1 }
             }
         };
 
@@ -287,12 +287,11 @@ impl HeadCache {
     pub(crate) async fn get_current_head(
         self: &Arc<Self>,
         name: &NamespaceName,
-    ) -> Result<Arc<StoredHead>> {
+    ) -> Result<VisibleHead> {
         let namespace = self.registry.open_namespace(name);
         let context = self.create_query_context(name);
-        let stored = self.load_head(&namespace, Consistency::default(), &context).await?.stored;
-        self.wait_until_visible(&namespace, &stored).await;
-        Ok(stored)
+        let (loaded, _) = self.load_head(&namespace, Consistency::default(), &context).await?;
+        Ok(loaded.wait_until_visible().await)
     }
 
     /// Creates the context of storage requests that a reader of `name` waits for.

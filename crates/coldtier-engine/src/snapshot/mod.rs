@@ -4,6 +4,8 @@ pub(crate) mod executor;
 pub(crate) mod fencing;
 pub(crate) mod freshness;
 pub(crate) mod rows;
+pub(crate) mod swap;
+pub(crate) mod visibility;
 
 use std::sync::Arc;
 

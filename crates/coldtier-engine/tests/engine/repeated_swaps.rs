@@ -51,7 +51,6 @@ async fn swap_whose_repeat_is_refused_keeps_its_segment() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a definite error")]
 async fn swap_whose_repeat_is_refused_has_an_unknown_outcome() {
     let (node, error) = (start_with_source().await, Refused("status 403".into()));
     delay_next_swap(&node, error.clone(), error);
@@ -90,7 +89,6 @@ async fn merge_uploads_one_output_while_swaps_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the refused rows remain")]
 async fn purge_erases_the_segment_of_a_refused_first_write() {
     let node = TestNode::start_owner().await;
     node.store.set_handler(|objects, request| match request.operation {
@@ -101,6 +99,62 @@ async fn purge_erases_the_segment_of_a_refused_first_write() {
     });
     node.write_rows(create_upsert(0..300)).await.unwrap_err();
     node.store.set_handler(|objects, request| objects.apply_request(request));
+    let node = node.fail_over().await;
+    assert!(node.store.objects.get_object(&keys::get_head_key(node.name.as_str())).is_none());
+    node.engine.purge_namespace(&node.name).await.unwrap();
+    assert!(node.store.list_segment_keys().is_empty(), "the refused rows remain");
+}
+
+#[tokio::test(start_paused = true)]
+async fn applied_swap_with_a_refusal_is_acknowledged_and_visible() {
+    let node = start_with_source().await;
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if request.key.ends_with("/head") => {
+            objects.apply_request(request).and(Err(Refused("status 403".into())))
+        }
+        _ => objects.apply_request(request),
+    });
+    node.write_rows(create_upsert(300..600)).await.unwrap();
+    node.assert_ids(0..600).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn strong_query_shows_a_refused_swap_once_it_has_applied() {
+    let (node, error) = (start_with_source().await, Refused("status 403".into()));
+    delay_next_swap(&node, error.clone(), error);
+    node.write_rows(create_upsert(300..600)).await.unwrap_err();
+    node.assert_ids(0..300).await;
+    sleep_seconds(3).await;
+    node.assert_ids(0..600).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_of_a_damaged_head_whose_repeat_is_refused_has_an_unknown_outcome() {
+    let node = start_with_source().await;
+    node.store.objects.put_object(&keys::get_head_key(node.name.as_str()), vec![7; 100].into());
+    let (node, error) = (node.fail_over().await, Refused("status 403".into()));
+    delay_next_swap(&node, error.clone(), error);
+    let result = node.delete_namespace().await;
+    assert!(matches!(result, Err(EngineError::UnknownOutcome(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn swap_that_was_never_sent_has_a_definite_error_and_discards_its_segment() {
+    let node = start_with_source().await;
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if request.key.ends_with("/head") => Err(NotSent("reset".into())),
+        _ => objects.apply_request(request),
+    });
+    let result = node.write_rows(create_upsert(300..600)).await;
+    assert!(matches!(result, Err(EngineError::Storage(_))), "{result:?}");
+    sleep_seconds(1).await;
+    assert_eq!(node.store.list_segment_keys().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_an_unused_name_stores_nothing() {
+    let node = TestNode::start_owner().await;
     let result = node.engine.purge_namespace(&node.name).await;
-    assert!(node.store.list_segment_keys().is_empty(), "the refused rows remain: {result:?}");
+    assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+    assert!(node.store.objects.get_object(&keys::get_head_key(node.name.as_str())).is_none());
 }

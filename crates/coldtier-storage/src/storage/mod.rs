@@ -47,12 +47,13 @@ pub enum GetOutcome {
 pub enum SwapOutcome {
     /// The write is durable and has this version.
     Committed(ETag),
-    /// The precondition failed, so the write did not apply.
+    /// The precondition failed, so the write cannot apply later. It may have applied already: a
+    /// request that a proxy has repeated fails against its own result.
     Rejected,
-    /// The write did not apply and never will, unless a proxy has repeated it. Then a
-    /// [`BackendError::Conflict`] can be one with the original.
+    /// No request was sent, so the write never applies.
     NotApplied(StorageError),
-    /// The write may have applied, or may apply later.
+    /// The write may have applied, or may apply later. No error response proves otherwise, since it
+    /// may answer a repeat of the request.
     Unknown(StorageError),
 }
 
@@ -130,10 +131,11 @@ impl Storage {
             Ok(Response::Stored(etag)) => SwapOutcome::Committed(etag),
             Ok(_) => SwapOutcome::Unknown(StorageError::from_unexpected_response(key)),
             Err(BackendError::NotFound | BackendError::PreconditionFailed) => SwapOutcome::Rejected,
-            Err(error @ BackendError::Unknown(_)) => {
-                SwapOutcome::Unknown(StorageError::from_backend(key, error))
+            // The scheduler returns these errors only if no attempt has left this node.
+            Err(error @ (BackendError::NotSent(_) | BackendError::Throttled)) => {
+                SwapOutcome::NotApplied(StorageError::from_backend(key, error))
             }
-            Err(error) => SwapOutcome::NotApplied(StorageError::from_backend(key, error)),
+            Err(error) => SwapOutcome::Unknown(StorageError::from_backend(key, error)),
         }
     }
 

@@ -35,7 +35,7 @@ async fn swap_is_resent_only_after_a_definite_failure() {
         assert!(matches!(result, (SwapOutcome::Committed(_), 2)), "{result:?}");
     }
     let result = swap_with_fault(FaultKind::Error { status: 403 }).await;
-    assert!(matches!(result, (SwapOutcome::NotApplied(_), 1)), "{result:?}");
+    assert!(matches!(result, (SwapOutcome::Unknown(_), 1)), "{result:?}");
 }
 
 #[tokio::test]
