@@ -84,7 +84,7 @@ impl MaintenanceScheduler {
         }
         // A running compaction calls this again when it ends.
         if namespace.compacting_ids.lock().is_empty()
-            && let Some(delay) = self.compactor.get_trim_delay(&stored.head)
+            && let Some(delay) = self.compactor.get_trim_delay(&namespace.name, &stored.head)
         {
             self.schedule_maintenance(&namespace.name, delay);
         }

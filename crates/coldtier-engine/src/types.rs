@@ -73,27 +73,28 @@ impl Idempotency {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestAttempt {
     pub(crate) request_hash: u64,
-    pub(crate) retry_count: u32,
+    /// `None` if the client does not count its retries.
+    pub(crate) retry_count: Option<u32>,
     pub(crate) body_size: usize,
-    /// The client's timeout for each attempt, or zero if it states none.
-    pub(crate) client_timeout: Duration,
+    /// `None` unless the attempt applies only after its client has confirmed it.
+    pub(crate) operation_started_at: Option<Instant>,
 }
 
 impl RequestAttempt {
     /// Describes the attempt with the decompressed `request_body` that follows `retry_count` others.
-    pub fn new(request_body: &[u8], retry_count: u32) -> Self {
+    pub fn new(request_body: &[u8], retry_count: Option<u32>) -> Self {
         let request_hash = xxhash_rust::xxh3::xxh3_64(request_body);
         Self {
             request_hash,
             retry_count,
             body_size: request_body.len(),
-            client_timeout: Duration::ZERO,
+            operation_started_at: None,
         }
     }
 
-    /// States that the client waits `client_timeout` for each attempt.
-    pub fn with_client_timeout(self, client_timeout: Duration) -> Self {
-        Self { client_timeout, ..self }
+    /// States that the client confirms the attempt, and confirmed none before `operation_started_at`.
+    pub fn with_confirmation(self, operation_started_at: Instant) -> Self {
+        Self { operation_started_at: Some(operation_started_at), ..self }
     }
 }
 

@@ -7,6 +7,7 @@ use coldtier_runtime::{Instant, Ticket};
 use coldtier_storage::RequestClass;
 use futures::future::join_all;
 
+use super::receipt_clock::ReceiptTime;
 use super::{Claimant, CommitScope, Committed, Committer, Mutation, PendingCommit, receipt};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
@@ -135,10 +136,6 @@ impl Committer {
         let CommitScope { namespace, context, .. } = *scope;
         let permit = self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
         let base = self.head_cache.load_current_head(namespace, context).await?;
-        let deletion_time_ms = match group.iter().any(|pending| pending.options.is_some()) {
-            true => Box::pin(self.fetch_untracked_deletion_time_ms(scope, &base.head)).await,
-            false => None,
-        };
         let client_options = group.iter().filter_map(|pending| pending.options.as_ref());
         join_all(client_options.map(|options| options.guard.refresh_state())).await;
         // The replay check follows the read of `base` and the choice of the group. No delay after it
@@ -151,12 +148,9 @@ impl Committer {
 
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
-        let (mut head, write_version) = (base.head.clone(), self.ownership.get_write_version());
-        let receipt_time_ms = self.ownership.correct_unix_time_ms(scope.now_ms);
-        if let Some(time_ms) = deletion_time_ms {
-            head.log.request_history.get_or_insert_default().mark_incomplete(time_ms);
-        }
-        self.remove_expired_writes(&mut head, receipt_time_ms);
+        let mut head = base.head.clone();
+        let receipt_time = self.read_receipt_time(namespace.slot);
+        receipt::remove_expired_writes(&mut head, receipt_time);
         let mut outcomes = Vec::with_capacity(group.len());
         let mut earliest_deadline = None::<Instant>;
         for pending in group.iter_mut() {
@@ -166,7 +160,7 @@ impl Committer {
                 pending,
                 &base,
                 &mut head,
-                receipt_time_ms,
+                receipt_time,
                 earliest_deadline,
             );
             let Some(outcome) = apply.await else { break };
@@ -187,10 +181,6 @@ impl Committer {
                 self.runtime.yield_to_ready_tasks().await;
                 yield_at = self.runtime.now() + YIELD_INTERVAL;
             }
-        }
-        // The format version selects the expiry of a receipt, and so its position in the log.
-        if self.ownership.get_write_version() != write_version {
-            return Ok(None);
         }
 
         // A lease excludes acknowledged swaps of other nodes, but not those with an unknown outcome.
@@ -249,7 +239,7 @@ async fn apply_within_limits(
     pending: &mut PendingCommit,
     base: &StoredHead,
     head: &mut Head,
-    receipt_time_ms: i64,
+    receipt_time: ReceiptTime,
     earliest_deadline: Option<Instant>,
 ) -> Option<CommitResult<WriteOutcome>> {
     let CommitScope { committer, namespace, .. } = *scope;
@@ -262,7 +252,7 @@ async fn apply_within_limits(
     let scope = &CommitScope { context, ..*scope };
     let apply = run_with_ticket(
         ticket.as_ref(),
-        apply_pending(scope, &**mutation, options, base, head, receipt_time_ms),
+        apply_pending(scope, &**mutation, options, base, head, receipt_time),
     );
     let apply = committer.runtime.run_until(*deadline, apply);
     let wait_until_swap_is_due = async {
@@ -289,10 +279,9 @@ async fn apply_pending(
     options: &WriteOptions,
     base: &StoredHead,
     head: &mut Head,
-    receipt_time_ms: i64,
+    receipt_time: ReceiptTime,
 ) -> CommitResult<WriteOutcome> {
-    // The group has removed the expired receipts.
-    let mut outcome = match receipt::find_receipt(&head.log, options, i64::MIN) {
+    let mut outcome = match receipt::find_receipt(&head.log, options, receipt_time) {
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
@@ -305,7 +294,8 @@ async fn apply_pending(
                 mutation.check_preparation(head)?;
             }
             order?;
-            let is_ambiguous_retry = scope.committer.is_ambiguous_retry(&head.log, options);
+            let is_ambiguous_retry =
+                receipt::is_ambiguous_attempt(&head.log, options, receipt_time);
             let position = options.position.as_ref();
             let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };
             let was_unchanged = head.contents.as_ref().is_some_and(Contents::is_unchanged_branch);
@@ -328,7 +318,7 @@ async fn apply_pending(
                     .write_order
                     .record_applied_write(position, outcome.snapshot_version);
             }
-            scope.committer.record_write(&mut head.log, options, &outcome, receipt_time_ms);
+            scope.committer.record_write(&mut head.log, options, &outcome, receipt_time);
             if let Some(contents) = &mut head.contents {
                 contents.updated_at_ms = scope.write_time_ms;
                 contents.has_only_inherited_rows =

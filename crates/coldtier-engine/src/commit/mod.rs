@@ -6,6 +6,7 @@ mod group;
 mod head_memory;
 mod queue;
 mod receipt;
+mod receipt_clock;
 mod swap;
 mod tail;
 
@@ -18,7 +19,7 @@ use coldtier_storage::{RequestContext, Storage};
 use tokio::sync::oneshot;
 
 use self::queue::{CommitQueue, lock_commit_queue};
-pub(crate) use self::receipt::get_history_expiry_ms;
+use self::receipt_clock::ReceiptClock;
 use crate::build::SegmentWriter;
 use crate::catalog::Catalog;
 use crate::context::MAINTENANCE_TIMEOUT;
@@ -156,6 +157,7 @@ pub(crate) struct Committer {
     head_cache: Arc<HeadCache>,
     write_order: Arc<WriteOrder>,
     segment_writer: Arc<SegmentWriter>,
+    receipt_clock: ReceiptClock,
 }
 
 impl Committer {
@@ -177,6 +179,7 @@ impl Committer {
             head_cache: head_cache.clone(),
             write_order: write_order.clone(),
             segment_writer: segment_writer.clone(),
+            receipt_clock: ReceiptClock::new(environment.runtime.clone()),
         })
     }
 
@@ -301,8 +304,8 @@ impl Committer {
         // Only the owner prepares. The permit is acquired again for the swap.
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
         let (stored, _head_memory) = self.load_head_for_commit(namespace, context).await?;
-        let now_ms = self.get_expiry_time_ms();
-        let result = if receipt::find_receipt(&stored.head.log, options, now_ms).is_some() {
+        let time = self.read_receipt_time(namespace.slot);
+        let result = if receipt::find_receipt(&stored.head.log, options, time).is_some() {
             options.position.iter().for_each(|p| p.set_footprint(Footprint::default()));
             let result =
                 self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await;

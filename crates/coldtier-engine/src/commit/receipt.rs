@@ -1,30 +1,19 @@
-//! Recognizes a repeated write by its `Idempotency-Key` or commit id, and a retry that may repeat
-//! one by its request hash.
+//! Recognizes a repeated write by its `Idempotency-Key` or commit id, and an attempt that may repeat
+//! another one of its call by its fingerprint.
+//!
+//! A fingerprint never acknowledges a write, since two calls may have one body. It only makes an
+//! attempt *ambiguous*, and such an attempt commits only if it changes nothing.
 
-use std::borrow::Cow;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_index::segment::FormatVersion;
 
+use super::receipt_clock::ReceiptTime;
 use super::{CommitScope, Committer, Mutation};
 use crate::error::{CommitError, CommitResult};
-use crate::head::receipt_time::{
-    COMMIT_ID_WINDOW_MS, IDEMPOTENCY_WINDOW_MS, find_deletion_time_ms, get_time_ms, get_window_ms,
-};
+use crate::head::receipt_time::{COMMIT_ID_WINDOW_MS, IDEMPOTENCY_WINDOW_MS, get_window_ms};
 use crate::head::{Head, Log, Receipt, RequestHistory};
 use crate::{EngineError, Idempotency, RequestAttempt, Result, WriteOptions, WriteOutcome};
-
-/// Separates the commits of consecutive attempts: the SDKs' timeouts of 5 s and 60 s, their backoff
-/// of up to 8 s, and a write's deadline.
-const ATTEMPT_INTERVAL_MAX_MS: i64 = 120 * 1000;
-/// A longer timeout of the client extends that interval.
-const SDK_TIMEOUT_MS: i64 = 60 * 1000;
-
-/// Before format version 3, the request hash of a write without a key has this tag, then the seconds
-/// for which the history had been complete, and then the 32 bits of the fingerprint.
-const HISTORY_TAG: u64 = 0x2d_6b39;
-const COMPLETE_SECONDS_BITS: u32 = 10;
-const COMPLETE_SECONDS_MAX: u64 = (1 << COMPLETE_SECONDS_BITS) - 1;
 
 /// Stands in for a write that already has a receipt, and so needs no preparation.
 pub(super) struct Repeat;
@@ -45,157 +34,127 @@ fn identify_call(options: &WriteOptions, attempt: RequestAttempt) -> u64 {
     options.idempotency.map_or(attempt.request_hash, |key| key.key_hash as u64)
 }
 
-pub(super) fn find_receipt(log: &Log, options: &WriteOptions, now_ms: i64) -> Option<Receipt> {
-    log.find_receipt(identify_write(options).key_hash, now_ms)
+impl ReceiptTime {
+    /// Returns the time until `receipt` expires, which is negative afterwards. The wall clock of an
+    /// earlier owner cannot shorten the window of a commit id.
+    fn get_remaining_ms(self, receipt: &Receipt) -> i64 {
+        let remaining_ms = receipt.expires_at_ms - self.expiry_ms;
+        match receipt.request_hash {
+            0 => remaining_ms.max(self.activated_ms + COMMIT_ID_WINDOW_MS - self.logical_ms),
+            _ => remaining_ms,
+        }
+    }
+
+    /// Returns the time until all receipts of `log` have expired, if it has any.
+    pub(crate) fn get_receipt_expiry_delay(self, log: &Log) -> Option<Duration> {
+        log.list_receipts().map(|receipt| self.get_remaining_ms(receipt)).max().map(compute_delay)
+    }
+
+    /// Returns the time until all fingerprints of `history` have expired, if it has any.
+    pub(crate) fn get_history_expiry_delay(self, history: &RequestHistory) -> Option<Duration> {
+        let latest_ms = self.adopt_date(history.get_latest_time_ms()?);
+        Some(compute_delay(latest_ms + IDEMPOTENCY_WINDOW_MS - self.logical_ms))
+    }
 }
 
-/// Returns the expiry of the last request of `history`.
-pub(crate) fn get_history_expiry_ms(history: &RequestHistory) -> Option<i64> {
-    history.get_latest_time_ms().map(|time_ms| time_ms + IDEMPOTENCY_WINDOW_MS)
+fn compute_delay(remaining_ms: i64) -> Duration {
+    Duration::from_millis((remaining_ms + 1).max(0) as u64)
 }
 
-fn encode_request_hash(request_hash: u64, history: &RequestHistory, now_ms: i64) -> u64 {
-    let seconds = history.get_incomplete_until_ms().map(|ms| (now_ms - ms).max(0) as u64 / 1000);
-    let seconds = seconds.unwrap_or(u64::MAX).min(COMPLETE_SECONDS_MAX);
-    (HISTORY_TAG << COMPLETE_SECONDS_BITS | seconds) << u32::BITS | u64::from(request_hash as u32)
+pub(super) fn find_receipt(
+    log: &Log,
+    options: &WriteOptions,
+    time: ReceiptTime,
+) -> Option<Receipt> {
+    let key = identify_write(options).key_hash;
+    log.list_receipts().find(|r| r.key == key && time.get_remaining_ms(r) >= 0).copied()
 }
 
-/// Returns `None` unless the request hash of `receipt` has [`HISTORY_TAG`].
-fn decode_complete_seconds(receipt: &Receipt) -> Option<u64> {
-    let high_bits = receipt.request_hash >> u32::BITS;
-    (high_bits >> COMPLETE_SECONDS_BITS == HISTORY_TAG).then_some(high_bits & COMPLETE_SECONDS_MAX)
+/// Converts the fingerprints of `head` to this node's logical time, and removes what has expired.
+pub(super) fn remove_expired_writes(head: &mut Head, time: ReceiptTime) {
+    let log = &mut head.log;
+    log.retain_receipts(|receipt| time.get_remaining_ms(receipt) >= 0);
+    // A head from before format version 3 has no history, and a tombstone has no time.
+    let may_be_recent = (head.contents.as_ref())
+        .is_none_or(|contents| contents.updated_at_ms >= time.expiry_ms - IDEMPOTENCY_WINDOW_MS);
+    if log.request_history.is_none() && log.snapshot_version > 0 && may_be_recent {
+        log.request_history.insert(RequestHistory::default()).mark_incomplete(time.activated_ms);
+    }
+    let (requests, calls) = (log.request_history.as_mut(), &mut log.extension.calls);
+    let latest_ms = requests.as_deref().and_then(RequestHistory::get_latest_time_ms);
+    let shift_ms = latest_ms.map_or(0, |latest_ms| time.adopt_date(latest_ms) - latest_ms);
+    let window_start_ms = time.logical_ms - IDEMPOTENCY_WINDOW_MS;
+    for history in requests.into_iter().chain([&mut calls.retries]) {
+        history.shift_times(shift_ms);
+        history.remove_requests_before(window_start_ms);
+    }
+    let latest_ms = latest_ms.map_or(window_start_ms, |latest_ms| latest_ms + shift_ms);
+    let unconfirmed_ms = calls.unconfirmed_until_ms.map_or(latest_ms, |ms| ms + shift_ms);
+    calls.unconfirmed_until_ms = Some(unconfirmed_ms.min(latest_ms));
 }
 
-/// Returns the time of the last write of `head`, if a release without request hashes may have made it.
-fn find_untracked_write_time_ms(head: &Head) -> Option<i64> {
-    let log = &head.log;
-    let time_ms = match &head.contents {
-        Some(contents) => contents.updated_at_ms,
-        None => log.list_receipts().map(get_time_ms).max().max(find_deletion_time_ms(log))?,
+/// Reports whether another attempt of the write's call may have applied. The write has no receipt,
+/// and `log` has been through [`remove_expired_writes`].
+pub(super) fn is_ambiguous_attempt(log: &Log, options: &WriteOptions, time: ReceiptTime) -> bool {
+    let (Some(attempt), Some(requests)) = (options.attempt, &log.request_history) else {
+        return false;
     };
-    // A merge raises the version, but not the time.
-    let is_last =
-        |r: &Receipt| r.snapshot_version == log.snapshot_version || get_time_ms(r) == time_ms;
-    let is_tracked =
-        log.list_receipts().any(|r| is_last(r) && decode_complete_seconds(r).is_some());
-    (log.snapshot_version > 0 && !is_tracked).then_some(time_ms)
+    let (call_hash, calls) = (identify_call(options, attempt), &log.extension.calls);
+    let window_start_ms = time.logical_ms - IDEMPOTENCY_WINDOW_MS;
+    let (history, since_ms) = match (attempt.retry_count, attempt.operation_started_at) {
+        (None, _) | (Some(0), Some(_)) => return false,
+        // A proxy may deliver a first attempt after its retry, unless the client confirms it.
+        (Some(0), None) => (&calls.retries, window_start_ms),
+        // The client has confirmed no attempt before this operation.
+        (_, Some(started_at)) if calls.unconfirmed_until_ms <= Some(window_start_ms) => {
+            (requests, time.convert_instant(started_at))
+        }
+        _ => (requests, window_start_ms),
+    };
+    history.contains_request(call_hash)
+        || (options.idempotency.is_none() && !history.is_complete_since(since_ms))
 }
 
 impl Committer {
-    /// Returns the time by which receipts and fingerprints are dated.
-    pub(crate) fn get_receipt_time_ms(&self) -> i64 {
-        self.ownership.correct_unix_time_ms(self.runtime.get_unix_time_ms())
+    pub(crate) fn read_receipt_time(&self, slot: u16) -> ReceiptTime {
+        let period = self.ownership.get_confirmed_period(slot);
+        self.receipt_clock.read_time(period.map(|period| period.start))
     }
 
-    /// Returns the time by which they expire. It is earlier after a forward step of the clock.
-    pub(crate) fn get_expiry_time_ms(&self) -> i64 {
-        self.ownership.compute_expiry_time_ms(self.runtime.get_unix_time_ms())
+    /// Reports whether a commit to `head` would find the write ambiguous.
+    pub(crate) fn predict_ambiguity(&self, slot: u16, head: &Head, options: &WriteOptions) -> bool {
+        let (mut head, time) = (head.clone(), self.read_receipt_time(slot));
+        remove_expired_writes(&mut head, time);
+        is_ambiguous_attempt(&head.log, options, time)
     }
 
-    /// Returns an upper bound on the time of the deletion, if `head` is a tombstone that has neither a
-    /// request history nor any time.
-    pub(super) async fn fetch_untracked_deletion_time_ms(
-        &self,
-        scope: &CommitScope<'_>,
-        head: &Head,
-    ) -> Option<i64> {
-        let log = &head.log;
-        if head.contents.is_some()
-            || log.snapshot_version == 0
-            || log.request_history.is_some()
-            || log.count_receipts() > 0
-            || find_deletion_time_ms(log).is_some()
-        {
-            return None;
-        }
-        let key = scope.namespace.get_head_key();
-        let entries = self.storage.list(&key, None, 1, scope.context).await.unwrap_or_default();
-        let entry = entries.into_iter().find(|entry| entry.key == key);
-        // The receipt of the deletion has expired.
-        let latest_ms = self.get_receipt_time_ms() - COMMIT_ID_WINDOW_MS;
-        Some(entry.and_then(|entry| entry.modified_at_ms).map_or(latest_ms, |ms| ms.min(latest_ms)))
-    }
-
-    pub(super) fn remove_expired_writes(&self, head: &mut Head, receipt_time_ms: i64) {
-        let now_ms = self.get_expiry_time_ms();
-        if head.log.request_history.is_none()
-            && let Some(time_ms) = find_untracked_write_time_ms(head)
-            && time_ms >= now_ms - IDEMPOTENCY_WINDOW_MS
-        {
-            let history = self.derive_history(&head.log);
-            head.log.request_history.insert(history).mark_incomplete(time_ms.min(receipt_time_ms));
-        }
-        head.log.remove_expired_receipts(now_ms);
-        if let Some(history) = &mut head.log.request_history {
-            history.remove_requests_before(now_ms - IDEMPOTENCY_WINDOW_MS);
-        }
-    }
-
-    /// Adds the receipt and the request hash of an applied write to `log`.
+    /// Adds the receipt and the fingerprint of an applied write to `log`.
     pub(crate) fn record_write(
         &self,
         log: &mut Log,
         options: &WriteOptions,
         outcome: &WriteOutcome,
-        now_ms: i64,
+        time: ReceiptTime,
     ) {
-        let Idempotency { key_hash, mut request_hash } = identify_write(options);
         if let Some(attempt) = options.attempt {
-            let mut history =
-                log.request_history.take().unwrap_or_else(|| self.derive_history(log));
-            history.add_request(identify_call(options, attempt), now_ms);
-            if options.idempotency.is_none()
-                && self.ownership.get_write_version() < FormatVersion::V3
-            {
-                request_hash = encode_request_hash(attempt.request_hash, &history, now_ms);
+            let (call_hash, calls) = (identify_call(options, attempt), &mut log.extension.calls);
+            log.request_history.get_or_insert_default().add_request(call_hash, time.logical_ms);
+            if attempt.retry_count > Some(0) {
+                calls.retries.add_request(call_hash, time.logical_ms);
             }
-            log.request_history = Some(history);
+            if attempt.retry_count.is_some() && attempt.operation_started_at.is_none() {
+                calls.unconfirmed_until_ms = Some(time.logical_ms);
+            }
         }
+        let Idempotency { key_hash, request_hash } = identify_write(options);
         let receipt = Receipt {
             key: key_hash,
             request_hash,
-            expires_at_ms: now_ms + get_window_ms(request_hash),
+            expires_at_ms: time.wall_ms + get_window_ms(request_hash),
             snapshot_version: outcome.snapshot_version,
             row_counts: outcome.row_counts,
         };
         log.add_receipt(receipt, self.config.receipt_count_max);
-    }
-
-    /// Reports whether the write, which has no receipt, is a retry of one that `log` may include.
-    pub(crate) fn is_ambiguous_retry(&self, log: &Log, options: &WriteOptions) -> bool {
-        let Some(attempt) = options.attempt.filter(|attempt| attempt.retry_count > 0) else {
-            return false;
-        };
-        let history = log.request_history.as_ref();
-        let history = history.map_or_else(|| Cow::Owned(self.derive_history(log)), Cow::Borrowed);
-        let now_ms = self.get_expiry_time_ms();
-        let timeout_ms =
-            attempt.client_timeout.as_millis().min(IDEMPOTENCY_WINDOW_MS as u128) as i64;
-        let interval_ms = ATTEMPT_INTERVAL_MAX_MS + (timeout_ms - SDK_TIMEOUT_MS).max(0);
-        let call_duration_ms = i64::from(attempt.retry_count) * interval_ms;
-        let called_at_ms = now_ms - call_duration_ms.min(IDEMPOTENCY_WINDOW_MS);
-        history.contains_request(identify_call(options, attempt), now_ms - IDEMPOTENCY_WINDOW_MS)
-            || (options.idempotency.is_none() && !history.is_complete_since(called_at_ms))
-    }
-
-    /// Returns the history that the receipts of a head of version 1 or 2 prove.
-    fn derive_history(&self, log: &Log) -> RequestHistory {
-        let mut history = RequestHistory::default();
-        for receipt in log.list_receipts() {
-            match receipt.request_hash {
-                0 => history.mark_incomplete(get_time_ms(receipt)),
-                request_hash => history.add_request(request_hash, get_time_ms(receipt)),
-            }
-            if let Some(seconds @ ..COMPLETE_SECONDS_MAX) = decode_complete_seconds(receipt) {
-                history.mark_incomplete(get_time_ms(receipt) - seconds as i64 * 1000);
-            }
-        }
-        if log.count_receipts() >= self.config.receipt_count_max
-            && let Some(oldest) = log.list_receipts().min_by_key(|r| r.snapshot_version)
-        {
-            history.mark_incomplete(get_time_ms(oldest));
-        }
-        history
     }
 }
 

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Compactor;
-use crate::commit::{HeadRewrite, get_history_expiry_ms};
+use crate::NamespaceName;
+use crate::commit::HeadRewrite;
 use crate::context::compute_remaining_time;
 use crate::error::CommitResult;
 use crate::head::{Contents, Head, HeadSegment};
@@ -48,15 +49,12 @@ fn estimate_segment_savings(segments: &[HeadSegment]) -> u64 {
 impl Compactor {
     /// Returns the time until a trim is due, if one is needed: when the last write is as old as
     /// collected garbage, and its receipt has expired. A large request history expires later.
-    pub(crate) fn get_trim_delay(&self, head: &Head) -> Option<Duration> {
-        let get_expiry_delay = |expires_at_ms: i64| {
-            let remaining_ms = expires_at_ms + 1 - self.committer.get_expiry_time_ms();
-            Duration::from_millis(remaining_ms.max(0) as u64)
-        };
+    pub(crate) fn get_trim_delay(&self, name: &NamespaceName, head: &Head) -> Option<Duration> {
+        let read_time = || self.committer.read_receipt_time(name.compute_slot());
         if estimate_trimmable_bytes(head) == 0 {
             let history = head.log.request_history.as_ref();
             let history = history.filter(|history| history.count_bytes() >= SAVED_BYTES_MIN)?;
-            return get_history_expiry_ms(history).map(get_expiry_delay);
+            return read_time().get_history_expiry_delay(history);
         }
         let idle_delay = head.contents.as_ref().map(|contents| {
             compute_remaining_time(
@@ -65,8 +63,7 @@ impl Compactor {
                 self.config.garbage_grace_period,
             )
         });
-        let receipt_delay = head.log.get_last_receipt_expiry_ms().map(get_expiry_delay);
-        idle_delay.max(receipt_delay)
+        idle_delay.max(read_time().get_receipt_expiry_delay(&head.log))
     }
 
     /// If a trim is due, starts to merge all segments or, if they are compact, swaps the head.
@@ -77,7 +74,7 @@ impl Compactor {
         {
             let _commit_guard = namespace.commit_lock.lock().await;
             let head = &namespace.get_cached_head().stored.head;
-            if self.get_trim_delay(head) != Some(Duration::ZERO)
+            if self.get_trim_delay(&namespace.name, head) != Some(Duration::ZERO)
                 || !namespace.compacting_ids.lock().is_empty()
             {
                 return Ok(());

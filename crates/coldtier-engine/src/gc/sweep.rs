@@ -131,7 +131,7 @@ impl Collector {
             .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
         if is_unsettled
             || !head.log.garbage.is_empty()
-            || self.compactor.get_trim_delay(head).is_some()
+            || self.compactor.get_trim_delay(name, head).is_some()
         {
             // Maintenance uses the cached head, which a former owner's late swap may have outdated.
             if !self.head_cache.has_cached_head(name, head.log.sequence) {

@@ -24,7 +24,7 @@ pub(crate) use contents::{BranchPath, Contents, HeadSegment};
 pub(crate) use index_record::IndexRecord;
 pub use objects::SegmentObject;
 pub(crate) use objects::SegmentObjects;
-pub(crate) use request_history::RequestHistory;
+pub(crate) use request_history::{CallHistory, RequestHistory};
 pub use summary::HeadSummary;
 
 /// The state of a namespace. The default value stands for an absent head object.
@@ -53,7 +53,7 @@ pub(crate) struct Log {
     receipts: VecDeque<Receipt>,
     /// Objects that are no longer referenced and await deletion.
     pub(crate) garbage: Vec<Garbage>,
-    /// Stored since version 3. Without it, the next write derives it from the receipts.
+    /// Stored since version 3.
     #[serde(skip)]
     pub(crate) request_history: Option<RequestHistory>,
     /// Stored since version 3.
@@ -69,14 +69,16 @@ pub(crate) struct Log {
 
 /// The fields that format version 4 adds to the log. A head of an earlier version has the defaults.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct LogExtension {}
+pub(crate) struct LogExtension {
+    pub(crate) calls: CallHistory,
+}
 
 /// The result of a recent write, so that a repeat of it is not applied again.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     /// The hash of the `Idempotency-Key`, or else the commit id.
     pub(crate) key: u128,
-    /// 0 if there is no key, and the hash is unknown or in a stored [`RequestHistory`].
+    /// 0 if there is no key.
     pub(crate) request_hash: u64,
     pub(crate) expires_at_ms: i64,
     pub(crate) snapshot_version: u64,
@@ -224,10 +226,6 @@ impl Log {
         self.swap_ids.iter().rev().copied()
     }
 
-    pub(crate) fn find_receipt(&self, key: u128, now_ms: i64) -> Option<Receipt> {
-        self.receipts.iter().find(|r| r.key == key && r.expires_at_ms >= now_ms).copied()
-    }
-
     /// Adds `receipt`. In a full log, it replaces one of an earlier commit: the oldest without a
     /// request hash, or else the oldest. Versions tell the age, since owners' clocks differ.
     pub(crate) fn add_receipt(&mut self, receipt: Receipt, receipt_count_max: usize) {
@@ -251,12 +249,8 @@ impl Log {
         self.receipts.len()
     }
 
-    pub(crate) fn get_last_receipt_expiry_ms(&self) -> Option<i64> {
-        self.receipts.back().map(|receipt| receipt.expires_at_ms)
-    }
-
-    pub(crate) fn remove_expired_receipts(&mut self, now_ms: i64) {
-        self.receipts.drain(..self.receipts.partition_point(|r| r.expires_at_ms < now_ms));
+    pub(crate) fn retain_receipts(&mut self, is_retained: impl Fn(&Receipt) -> bool) {
+        self.receipts.retain(is_retained);
     }
 
     pub(crate) fn add_garbage(&mut self, object: ObjectName, now_ms: i64) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// Bounds the stored history at 512 KiB. The owner's cached head has all of it.
 const STORED_COUNT_MAX: usize = 128 << 10;
@@ -17,13 +17,30 @@ const BLOCK_INTERVAL_MS: i64 = 10_000;
 /// The low bytes of a request hash. A collision only makes a retry ambiguous.
 type Fingerprint = [u8; 4];
 
-/// Times are wall-clock times of commits.
+/// Times are the logical times of commits: see `commit/receipt_clock.rs`.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RequestHistory {
     /// In commit order.
     blocks: VecDeque<Block>,
     /// The latest time of a request that may be missing.
     incomplete_until_ms: Option<i64>,
+}
+
+/// What format version 4 adds about the calls of clients that count their retries.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct CallHistory {
+    /// The requests that a retry has committed. Their first attempts may still arrive.
+    #[serde(serialize_with = "serialize_stored_requests")]
+    pub(crate) retries: RequestHistory,
+    /// No later attempt has applied without its client's confirmation. `None` if that is unknown.
+    pub(crate) unconfirmed_until_ms: Option<i64>,
+}
+
+fn serialize_stored_requests<S: Serializer>(
+    history: &RequestHistory,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    history.select_stored_requests().serialize(serializer)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,18 +78,18 @@ impl RequestHistory {
         self.incomplete_until_ms = self.incomplete_until_ms.max(Some(time_ms));
     }
 
-    pub(crate) fn get_incomplete_until_ms(&self) -> Option<i64> {
-        self.incomplete_until_ms
+    pub(crate) fn shift_times(&mut self, shift_ms: i64) {
+        let times_ms = self.blocks.iter_mut().map(|block| &mut block.latest_ms);
+        times_ms.chain(&mut self.incomplete_until_ms).for_each(|time_ms| *time_ms += shift_ms);
     }
 
     pub(crate) fn is_complete_since(&self, time_ms: i64) -> bool {
         self.incomplete_until_ms < Some(time_ms)
     }
 
-    pub(crate) fn contains_request(&self, request_hash: u64, since_ms: i64) -> bool {
+    pub(crate) fn contains_request(&self, request_hash: u64) -> bool {
         let fingerprint = compute_fingerprint(request_hash);
-        let mut blocks = self.blocks.iter().filter(|block| block.latest_ms >= since_ms);
-        blocks.any(|block| block.fingerprints.binary_search(&fingerprint).is_ok())
+        self.blocks.iter().any(|block| block.fingerprints.binary_search(&fingerprint).is_ok())
     }
 
     pub(crate) fn remove_requests_before(&mut self, time_ms: i64) {
@@ -81,7 +98,7 @@ impl RequestHistory {
     }
 
     pub(crate) fn get_latest_time_ms(&self) -> Option<i64> {
-        self.blocks.iter().map(|block| block.latest_ms).max()
+        self.blocks.iter().map(|block| block.latest_ms).max().max(self.incomplete_until_ms)
     }
 
     pub(crate) fn count_bytes(&self) -> u64 {
@@ -113,9 +130,9 @@ mod tests {
         let stored = history.select_stored_requests();
         assert!(stored.count_bytes() <= 512 << 10);
         for index in 0..request_count {
-            assert!(history.contains_request(index as u64, 0));
+            assert!(history.contains_request(index as u64));
             let is_covered = stored.is_complete_since(index as i64);
-            assert_eq!(stored.contains_request(index as u64, 0), is_covered, "{index}");
+            assert_eq!(stored.contains_request(index as u64), is_covered, "{index}");
         }
     }
 }

@@ -74,7 +74,7 @@ impl Lifecycle {
             log,
             options,
             &WriteOutcome { snapshot_version, ..Default::default() },
-            self.committer.get_receipt_time_ms(),
+            self.committer.read_receipt_time(namespace.slot),
         );
 
         self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;

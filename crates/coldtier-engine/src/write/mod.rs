@@ -216,7 +216,7 @@ impl Writer {
         let prepare = |stored: Arc<StoredHead>| async move {
             // The preparation would store a listing marker for a namespace that stays absent.
             if stored.head.contents.is_none()
-                && self.committer.is_ambiguous_retry(&stored.head.log, options)
+                && self.committer.predict_ambiguity(namespace.slot, &stored.head, options)
             {
                 return Err(EngineError::AmbiguousRetry);
             }

@@ -3,13 +3,9 @@
 use std::time::Duration;
 
 use coldtier_engine::{
-    EngineConfig, HeadSummary, Idempotency, RequestAttempt, WriteArrival, WriteOptions,
+    EngineConfig, EngineError, Idempotency, RequestAttempt, WriteArrival, WriteOptions,
 };
-use coldtier_index::model::{Value, WriteRequest};
-use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
-use coldtier_storage::backend::Response;
-use coldtier_storage::keys;
 use futures::future::{BoxFuture, join_all};
 
 use crate::harness::*;
@@ -105,30 +101,21 @@ async fn clock_offset_does_not_evict_a_newer_receipt() {
     assert_eq!(upsert_with_key(&node, "key", 1).await, version);
 }
 
+fn create_attempt(id: u64, retry_count: u32) -> RequestAttempt {
+    RequestAttempt::new(&id.to_le_bytes(), Some(retry_count))
+}
+
+/// Upserts `id`, and returns false if the attempt is ambiguous.
+async fn send_attempt(node: &TestNode, id: u64, attempt: RequestAttempt) -> bool {
+    let options = WriteOptions { attempt: Some(attempt), ..node.create_options() };
+    match node.engine.write_rows(&node.name, create_upsert(id..id + 1), options).await {
+        Err(EngineError::AmbiguousRetry) => false,
+        result => result.map(|_| true).unwrap(),
+    }
+}
+
 async fn upsert_without_key(node: &TestNode, id: u64, retry_count: u32) -> bool {
-    let attempt = Some(RequestAttempt::new(&id.to_le_bytes(), retry_count));
-    let options = WriteOptions { attempt, ..node.create_options() };
-    node.engine.write_rows(&node.name, create_upsert(id..id + 1), options).await.is_ok()
-}
-
-#[tokio::test(start_paused = true)]
-async fn receipt_without_a_request_hash_makes_a_retry_ambiguous() {
-    let node = TestNode::start_owner().await;
-    node.write_rows(create_upsert(1..2)).await.unwrap();
-    node.write_rows(create_delete(1..2)).await.unwrap();
-    assert!(!upsert_without_key(&node, 1, 1).await);
-    node.assert_ids([]).await;
-}
-
-/// A write without `attempt` leaves a receipt without a request hash, as release 0.2.0 does.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retry of an unapplied write was refused")]
-async fn unapplied_retry_commits_after_a_receipt_without_a_request_hash() {
-    let node = TestNode::start_owner().await;
-    node.write_rows(create_upsert(1..2)).await.unwrap();
-    assert!(upsert_without_key(&node, 2, 0).await);
-    sleep_seconds(12).await;
-    assert!(upsert_without_key(&node, 3, 1).await, "the retry of an unapplied write was refused");
+    send_attempt(node, id, create_attempt(id, retry_count)).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -170,129 +157,124 @@ async fn delayed_repeat_whose_receipt_expires_does_not_follow_a_newer_write() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn receipts_of_a_group_keep_their_order_when_the_format_version_rises() {
-    for delay_ms in (0..1000).step_by(40) {
-        let node = TestNode::start_owner().await;
-        node.set_write_version(FormatVersion::V2);
-        node.write_rows(create_upsert(0..1000)).await.unwrap();
-        let node = node.fail_over().await;
-        node.set_write_version(FormatVersion::V2);
-        let patches = vec![create_row(0, "path", Value::Null)];
-        let patch = WriteRequest { patches, ..Default::default() };
-        // Only the patch reads the segment, and so delays the second receipt of its group.
-        let requests = [WriteRequest::default(), patch];
-        let writes = (1..).zip(requests).map(async |(commit_id, request)| {
-            let attempt = Some(RequestAttempt::new(&[commit_id as u8], 0));
-            let options = WriteOptions { commit_id, attempt, ..node.create_options() };
-            node.engine.write_rows(&node.name, request, options).await.unwrap();
-        });
-        let raise_version = async {
-            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            node.set_write_version(FormatVersion::V3);
-        };
-        tokio::join!(join_all(writes), raise_version);
-        let bytes = node.store.objects.get_object(&keys::get_head_key(node.name.as_str()));
-        let head = HeadSummary::decode(&node.name, &bytes.unwrap()).unwrap();
-        let commit_ids = Vec::from_iter(head.latest_writes.iter().map(|(key, _)| *key));
-        assert!(commit_ids.is_sorted(), "{delay_ms} ms: {commit_ids:?}");
-    }
-}
-
-async fn fail_over_in_version_2(node: TestNode) -> TestNode {
-    let node = node.fail_over().await;
-    node.set_write_version(FormatVersion::V2);
-    node
-}
-
-/// Upserts and deletes row 1 with the receipts of release 0.2.0, which expire.
-async fn start_with_untracked_writes() -> TestNode {
-    let node = fail_over_in_version_2(TestNode::start_owner().await).await;
-    node.write_rows(create_upsert(1..2)).await.unwrap();
-    node.write_rows(create_delete(1..2)).await.unwrap();
-    sleep_seconds(15).await;
-    node
-}
-
-#[tokio::test(start_paused = true)]
-async fn retry_of_an_untracked_write_stays_ambiguous_across_moves() {
-    for (has_keyed_write, move_count) in [(false, 0), (true, 0), (false, 2)] {
-        let mut node = start_with_untracked_writes().await;
-        if has_keyed_write {
-            upsert_with_key(&node, "key", 2).await;
+async fn retry_is_recognized_whatever_the_clocks_of_successive_owners() {
+    for offsets in [[0, 660, 0], [86_400, 0, 86_400], [0, 86_400, 172_800], [660, 330, 0]] {
+        let mut node = replace_owner(TestNode::start_owner().await, offsets[0]).await;
+        for (id, offset_seconds) in (1..).zip(&offsets[1..]) {
+            assert!(upsert_without_key(&node, id, 0).await);
+            node.write_rows(create_delete(id..id + 1)).await.unwrap();
+            node = replace_owner(node, *offset_seconds).await;
+            sleep_seconds(280).await;
         }
-        for _ in 0..move_count {
-            node = fail_over_in_version_2(node).await;
-            assert!(upsert_without_key(&node, 2, 0).await);
+        for id in [1, 2] {
+            assert!(!upsert_without_key(&node, id, 1).await, "{offsets:?}");
         }
-        let node = node.fail_over().await;
-        assert!(!upsert_without_key(&node, 1, 1).await, "{has_keyed_write} {move_count}");
-        sleep_seconds(122).await;
-        assert!(upsert_without_key(&node, 3, 1).await, "{has_keyed_write} {move_count}");
+        node.assert_ids([]).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn unapplied_retry_commits_after_a_failover_in_version_2() {
-    let node = fail_over_in_version_2(TestNode::start_owner().await).await;
+async fn fingerprint_expires_although_no_tenure_lasts_for_its_window() {
+    let mut node = TestNode::start_owner().await;
     assert!(upsert_without_key(&node, 1, 0).await);
-    assert!(upsert_without_key(&node, 2, 0).await);
-    sleep_seconds(15).await;
-    assert!(upsert_without_key(&fail_over_in_version_2(node).await, 3, 1).await);
+    node.write_rows(create_delete(1..2)).await.unwrap();
+    for offset_seconds in [86_400, 0, 3600, 0] {
+        assert!(!upsert_without_key(&node, 1, 1).await);
+        node = replace_owner(node, offset_seconds).await;
+        assert!(upsert_without_key(&node, 2, 0).await);
+        sleep_seconds(155).await;
+        assert!(upsert_without_key(&node, 2, 0).await);
+    }
+    assert!(upsert_without_key(&node, 1, 1).await);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the call applied twice")]
-async fn retry_with_an_unstated_timeout_does_not_repeat_an_untracked_write() {
-    let node = start_with_untracked_writes().await;
-    sleep_seconds(180).await;
-    assert!(!upsert_without_key(&node.fail_over().await, 1, 1).await, "the call applied twice");
-}
-
-async fn check_retry_after_an_untracked_deletion(delay_seconds: u64) {
-    let node = start_with_untracked_writes().await;
-    node.delete_namespace().await.unwrap();
-    sleep_seconds(delay_seconds).await;
-    assert!(!upsert_without_key(&node.fail_over().await, 1, 1).await, "the call applied twice");
-}
-
-#[tokio::test(start_paused = true)]
-async fn retry_does_not_undo_an_untracked_deletion() {
-    check_retry_after_an_untracked_deletion(60).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn retry_after_three_minutes_does_not_undo_an_untracked_deletion() {
-    check_retry_after_an_untracked_deletion(180).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn listed_time_of_a_tombstone_decides_whether_a_retry_is_ambiguous() {
-    for (age_seconds, has_newer_write, expected) in
-        [(30, false, false), (30, true, false), (130, false, true), (130, true, true)]
-    {
-        let node = start_with_untracked_writes().await;
-        node.delete_namespace().await.unwrap();
-        sleep_seconds(150 + age_seconds).await;
-        let modified_at_ms = Some(node.runtime.get_unix_time_ms() - age_seconds as i64 * 1000);
-        node.store.set_handler(move |objects, request| {
-            let mut response = objects.apply_request(request)?;
-            if let Response::Listing { entries, .. } = &mut response {
-                entries.iter_mut().for_each(|entry| entry.modified_at_ms = modified_at_ms);
-            }
-            Ok(response)
-        });
-        let node = node.fail_over().await;
-        assert!(!has_newer_write || upsert_without_key(&node, 2, 0).await);
-        assert_eq!(upsert_without_key(&node, 1, 1).await, expected, "{age_seconds} s");
+async fn repeated_commit_id_is_recognized_by_an_owner_whose_clock_is_ahead() {
+    let mut node = TestNode::start_owner().await;
+    for _ in 0..2 {
+        let options = WriteOptions { commit_id: 7, ..node.create_options() };
+        let outcome = node.engine.write_rows(&node.name, create_upsert(0..1), options).await;
+        assert_eq!(outcome.unwrap().snapshot_version, 1);
+        node = replace_owner(node, 3600).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the call applied twice")]
-async fn retry_is_recognized_after_a_clock_step_of_the_only_node() {
+async fn first_attempt_does_not_apply_after_its_retry() {
     let node = TestNode::start_owner().await;
-    assert!(upsert_without_key(&node, 1, 0).await);
+    assert!(upsert_without_key(&node, 1, 1).await);
     node.write_rows(create_delete(1..2)).await.unwrap();
-    let node = replace_owner(node, 660).await;
-    assert!(!upsert_without_key(&node, 1, 1).await, "the call applied twice");
+    let node = replace_owner(node, 3600).await;
+    sleep_seconds(500).await;
+    assert!(!upsert_without_key(&node, 1, 0).await);
+    node.assert_ids([]).await;
+    // Neither of these can be a late attempt of that call.
+    let confirmed = create_attempt(1, 0).with_confirmation(node.runtime.now());
+    for attempt in [confirmed, RequestAttempt::new(&1u64.to_le_bytes(), None)] {
+        assert!(send_attempt(&node, 1, attempt).await);
+        node.write_rows(create_delete(1..2)).await.unwrap();
+    }
+}
+
+/// Commits `first_attempt`, an upsert of row 1, and deletes that row. The next owner lacks its
+/// fingerprint, because more writes follow than a head stores.
+async fn truncate_history(first_attempt: RequestAttempt) -> TestNode {
+    let node = replace_owner(TestNode::start_owner().await, 0).await;
+    assert!(send_attempt(&node, 1, first_attempt).await);
+    node.write_rows(create_delete(1..2)).await.unwrap();
+    for batch_index in 0..264 {
+        let writes = (0..500).map(async |index| {
+            let attempt = create_attempt(2 + batch_index * 500 + index, 0);
+            let attempt = Some(attempt.with_confirmation(node.runtime.now()));
+            let options = WriteOptions { attempt, ..node.create_options() };
+            node.engine.write_rows(&node.name, Default::default(), options).await.unwrap();
+        });
+        join_all(writes).await;
+    }
+    let node = replace_owner(node, 0).await;
+    sleep_seconds(200).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_is_ambiguous_while_the_history_is_truncated() {
+    let node = truncate_history(create_attempt(1, 0)).await;
+    assert!(!upsert_without_key(&node, 1, 1).await);
+    // The first attempt needed no confirmation, as before an upgrade.
+    let confirmed = create_attempt(1, 1).with_confirmation(node.runtime.now());
+    assert!(!send_attempt(&node, 1, confirmed).await);
+    node.assert_ids([]).await;
+    sleep_seconds(401).await;
+    assert!(upsert_without_key(&node, 0, 1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmed_retry_needs_only_the_history_of_its_operation() {
+    let started_at = Instant::default();
+    let node = truncate_history(create_attempt(1, 0).with_confirmation(started_at)).await;
+    assert!(!send_attempt(&node, 1, create_attempt(1, 1).with_confirmation(started_at)).await);
+    let started_at = node.runtime.now() - Duration::from_secs(100);
+    assert!(send_attempt(&node, 0, create_attempt(0, 1).with_confirmation(started_at)).await);
+    node.assert_ids([0]).await;
+}
+
+/// A write without `attempt` leaves no history, as those before format version 3 did.
+#[tokio::test(start_paused = true)]
+async fn retry_is_ambiguous_for_ten_minutes_after_a_write_without_a_history() {
+    for is_deleted in [false, true] {
+        let node = TestNode::start_owner().await;
+        node.write_rows(create_upsert(1..2)).await.unwrap();
+        match is_deleted {
+            true => drop(node.delete_namespace().await.unwrap()),
+            false => drop(node.write_rows(create_delete(1..2)).await.unwrap()),
+        }
+        sleep_seconds(180).await;
+        let node = node.fail_over().await.fail_over().await;
+        assert!(!upsert_without_key(&node, 1, 1).await);
+        assert!(upsert_without_key(&node, 2, 0).await);
+        let node = node.fail_over().await;
+        assert!(!upsert_without_key(&node, 1, 1).await);
+        sleep_seconds(601).await;
+        assert!(upsert_without_key(&node, 3, 1).await);
+    }
 }

@@ -42,22 +42,14 @@ pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-requ
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 /// The SDKs' count of a request's earlier attempts.
 const RETRY_COUNT_HEADER: HeaderName = HeaderName::from_static("x-stainless-retry-count");
-/// The seconds for which the Python SDK and the TypeScript SDK wait for an attempt.
-const READ_TIMEOUT_HEADER: HeaderName = HeaderName::from_static("x-stainless-read-timeout");
-const TIMEOUT_HEADER: HeaderName = HeaderName::from_static("x-stainless-timeout");
-/// Names the SDK.
-const LANGUAGE_HEADER: HeaderName = HeaderName::from_static("x-stainless-lang");
 
 /// The client's headers that a forwarded request must keep.
-pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 9] = [
+pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 6] = [
     header::AUTHORIZATION,
     header::ACCEPT_ENCODING,
     header::CONTENT_ENCODING,
     IDEMPOTENCY_KEY_HEADER,
     RETRY_COUNT_HEADER,
-    READ_TIMEOUT_HEADER,
-    TIMEOUT_HEADER,
-    LANGUAGE_HEADER,
     REQUEST_ID_HEADER,
 ];
 

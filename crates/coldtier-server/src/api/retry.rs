@@ -4,16 +4,11 @@
 //! `Idempotency-Key`. They only count their retries, so a node knows that there was an earlier
 //! attempt, but not its outcome. See `journal/write-retries.md`.
 
-use std::time::Duration;
-
 use axum::response::{IntoResponse, Response};
 use http::{HeaderMap, HeaderValue};
 
 use super::error::{ApiError, ErrorKind};
-use super::{
-    IDEMPOTENCY_KEY_HEADER, LANGUAGE_HEADER, READ_TIMEOUT_HEADER, RETRY_COUNT_HEADER,
-    TIMEOUT_HEADER,
-};
+use super::{IDEMPOTENCY_KEY_HEADER, RETRY_COUNT_HEADER};
 
 /// What a write's headers say about its earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +25,7 @@ impl WriteAttempt {
     pub(crate) fn from_headers(headers: &HeaderMap) -> Self {
         if headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
             Self::Keyed
-        } else if parse_retry_count(headers) > 0 {
+        } else if parse_retry_count(headers) > Some(0) {
             Self::UnkeyedRetry
         } else {
             Self::First
@@ -54,19 +49,9 @@ fn describe_unknown_outcome(cause: &ApiError) -> ApiError {
     ApiError::new(ErrorKind::UnknownOutcome, format!("{summary}; this attempt: {cause}"))
 }
 
-/// Returns the number of earlier attempts. A malformed header stands for any number.
-pub(super) fn parse_retry_count(headers: &HeaderMap) -> u32 {
+/// Returns the number of earlier attempts, if the client states it. A malformed header stands for
+/// any number.
+pub(super) fn parse_retry_count(headers: &HeaderMap) -> Option<u32> {
     let parse_count = |count: &HeaderValue| count.to_str().ok()?.parse().ok();
-    headers.get(RETRY_COUNT_HEADER).map_or(0, |count| parse_count(count).unwrap_or(u32::MAX))
-}
-
-/// Returns the timeout that an SDK states, or zero. A malformed one counts as unlimited.
-pub(super) fn parse_client_timeout(headers: &HeaderMap) -> Duration {
-    let parse_seconds =
-        |value: &HeaderValue| Duration::try_from_secs_f64(value.to_str().ok()?.parse().ok()?).ok();
-    // The Python SDK states every finite timeout.
-    let is_unlimited = headers.get(LANGUAGE_HEADER).is_some_and(|language| language == "python");
-    let unstated_timeout = if is_unlimited { Duration::MAX } else { Duration::ZERO };
-    (headers.get(READ_TIMEOUT_HEADER).or(headers.get(TIMEOUT_HEADER)))
-        .map_or(unstated_timeout, |value| parse_seconds(value).unwrap_or(Duration::MAX))
+    headers.get(RETRY_COUNT_HEADER).map(|count| parse_count(count).unwrap_or(u32::MAX))
 }

@@ -174,7 +174,7 @@ async fn small_writes_of_many_rows_do_not_wait_for_the_bulk_pool() {
     let node = &fixture.node;
     fixture.select_slow_functions(|class| class == BlockingClass::Bulk);
     for request in [create_large_rows(0..200, 10), create_tag_patch()] {
-        let attempt = Some(RequestAttempt::new(&[0; 512 << 10], 0));
+        let attempt = Some(RequestAttempt::new(&[0; 512 << 10], None));
         let options = WriteOptions { attempt, ..node.create_options() };
         node.engine.write_rows(&node.name, request, options).await.unwrap();
     }
@@ -185,7 +185,7 @@ async fn large_bodies_of_few_rows_use_no_thread_of_small_writes() {
     let fixture = Fixture::start().await;
     let node = &fixture.node;
     fixture.select_slow_functions(|class| class == BlockingClass::Foreground);
-    let attempt = Some(RequestAttempt::new(&vec![0; 1_000_000], 0));
+    let attempt = Some(RequestAttempt::new(&vec![0; 1_000_000], None));
     let options = WriteOptions { attempt, ..node.create_options() };
     node.engine.write_rows(&node.name, create_large_rows(0..100, 10_000), options).await.unwrap();
 }

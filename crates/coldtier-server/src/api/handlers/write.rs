@@ -11,7 +11,7 @@ use super::{RequestScope, encode_json, get_extension, namespace, report_internal
 use crate::api::auth::Permission;
 use crate::api::body::{BodyStage, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
-use crate::api::retry::{parse_client_timeout, parse_retry_count};
+use crate::api::retry::parse_retry_count;
 use crate::api::wire::{
     ParsedWrite, WriteSummary, describe_metadata, encode_write_response, parse_json,
     parse_schema_update, parse_write,
@@ -153,10 +153,9 @@ async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
         )));
     }
     let (body, retry_count) = (scope.body.clone(), parse_retry_count(&scope.parts.headers));
-    let client_timeout = parse_client_timeout(&scope.parts.headers);
     let identify = move || WriteOptions {
         idempotency: key.map(|key| Idempotency::new(key.as_bytes(), &body)),
-        attempt: Some(RequestAttempt::new(&body, retry_count).with_client_timeout(client_timeout)),
+        attempt: Some(RequestAttempt::new(&body, retry_count)),
         ..options
     };
     Ok(run_body_work(&scope.api.runtime, scope.route, scope.body.len(), identify).await)

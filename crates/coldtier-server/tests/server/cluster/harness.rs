@@ -306,6 +306,11 @@ impl Client {
         self.send_json(Request::post(&self.path).header("Idempotency-Key", key), body).await
     }
 
+    pub(crate) async fn send_keyed_retry(&self, key: &str, body: Value) -> Result<Value, String> {
+        let request = Request::post(&self.path).header("Idempotency-Key", key);
+        self.send_json(request.header("x-stainless-retry-count", 1), body).await
+    }
+
     /// Sends a write as the SDKs do after a failed attempt.
     pub(crate) async fn send_unkeyed_retry(&self, body: Value) -> Result<Value, String> {
         self.send_json(Request::post(&self.path).header("x-stainless-retry-count", 1), body).await

@@ -170,40 +170,29 @@ async fn retry_is_classified_after_its_receipt_was_displaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn retry_with_a_long_timeout_does_not_repeat_a_write_whose_receipt_was_displaced() {
-    for (name, value) in [
-        ("x-stainless-read-timeout", "300.0"),
-        ("x-stainless-timeout", "300"),
-        ("x-stainless-lang", "python"),
-    ] {
-        let mut cluster = start_cluster(FormatVersion::V3).await;
-        let clients = [0, 1].map(|index| cluster.create_client(index, NAMESPACE));
-        let last_value = 3 * RECEIPT_COUNT_MAX as u64;
-        for value in 0..=last_value {
-            clients[0].write_value(value).await.unwrap();
-        }
-        cluster.restart_all_nodes().await;
-        sleep(Duration::from_secs(300)).await;
-        for client in &clients {
-            let request = Request::post("/v2/namespaces/retried").header(name, value);
-            let request = request.header("x-stainless-retry-count", 1);
-            let request = request.body(build_upsert(0).to_string().into()).unwrap();
-            assert_eq!(client.send_request(request).await.0, 503, "{name}");
-            assert_eq!(client.read_value().await, Ok(last_value));
-        }
+async fn retry_after_a_long_timeout_does_not_repeat_a_write_whose_receipt_was_displaced() {
+    let mut cluster = start_cluster(FormatVersion::LATEST).await;
+    let last_value = 3 * RECEIPT_COUNT_MAX as u64;
+    for value in 0..=last_value {
+        cluster.create_client(0, NAMESPACE).write_value(value).await.unwrap();
+    }
+    cluster.restart_all_nodes().await;
+    sleep(Duration::from_secs(500)).await;
+    for client in [0, 1].map(|index| cluster.create_client(index, NAMESPACE)) {
+        assert_eq!(client.send_unkeyed_retry(build_upsert(0)).await, Err("unknown_outcome".into()));
+        assert_eq!(client.read_value().await, Ok(last_value));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn retry_with_an_unstated_timeout_does_not_repeat_a_write_whose_receipt_was_displaced() {
-    let mut cluster = start_cluster(FormatVersion::V3).await;
-    let client = cluster.create_client(0, NAMESPACE);
-    for value in 0..=3 * RECEIPT_COUNT_MAX as u64 {
-        client.write_value(value).await.unwrap();
-    }
+async fn late_first_attempt_does_not_undo_a_newer_write() {
+    let mut cluster = start_cluster(FormatVersion::LATEST).await;
+    let (client, route) = (cluster.create_client(0, NAMESPACE), "POST /v2/namespaces/retried");
+    assert_eq!(send_attempt(&client, route, &build_upsert(1), 1).await, 200);
+    client.write_value(2).await.unwrap();
     cluster.restart_all_nodes().await;
-    sleep(Duration::from_secs(300)).await;
-    client.send_unkeyed_retry(build_upsert(0)).await.expect_err("the call applied twice");
+    assert_eq!(send_attempt(&client, route, &build_upsert(1), 0).await, 503);
+    assert_eq!(client.read_value().await, Ok(2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -162,12 +162,13 @@ async fn write_and_delete_row(client: &Client) {
     client.send_write(json!({"deletes": [1]})).await.unwrap();
 }
 
-/// Repeats the upserts of [`write_and_delete_row`], and reports whether one was applied.
+/// Retries the upserts of [`write_and_delete_row`], and reports whether one was applied.
 async fn is_repeat_applied(client: &Client) -> bool {
     let body = json!({"upsert_rows": [{"id": 1, "value": 1}]});
-    client.send_keyed_write("key", body.clone()).await.unwrap();
-    let retry = client.send_unkeyed_retry(body).await;
-    retry.inspect_err(|code| assert_eq!(code, "unknown_outcome")).is_ok()
+    let results =
+        [client.send_keyed_retry("key", body.clone()).await, client.send_unkeyed_retry(body).await];
+    assert!(results.iter().filter_map(|r| r.as_ref().err()).all(|code| code == "unknown_outcome"));
+    !client.list_ids().await.is_empty()
 }
 
 #[tokio::test(start_paused = true)]
@@ -183,6 +184,8 @@ async fn forward_step_of_all_clocks_does_not_change_the_window_of_a_retry() {
         write_and_delete_row(&later).await;
         for (client, delay_seconds) in [(earlier, 390), (later, 180)] {
             sleep(Duration::from_secs(delay_seconds)).await;
+            let body = json!({"upsert_rows": [{"id": 1, "value": 1}]});
+            client.send_keyed_write("key", body).await.unwrap();
             assert!(!is_repeat_applied(&client).await, "{node_count} nodes");
             sleep(Duration::from_secs(20)).await;
             assert!(is_repeat_applied(&client).await, "{node_count} nodes");
@@ -235,9 +238,7 @@ async fn retry_is_recognized_after_a_restart_beside_a_node_with_a_wrong_clock() 
     assert_eq!(results, [false; 20]);
 }
 
-/// A known issue: each node takes the median of only five clocks.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a call applied twice")]
 async fn retry_is_recognized_while_three_neighboring_clocks_trail() {
     let mut cluster = TestCluster::start(9).await;
     let mut ring = Vec::from_iter(0..9);
