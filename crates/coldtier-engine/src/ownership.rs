@@ -41,6 +41,12 @@ pub trait Ownership: Send + Sync {
         None
     }
 
+    /// Returns `now_ms`, which was just read from this node's wall clock, or the time of its peers if
+    /// most clocks disagree with it.
+    fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
+        now_ms
+    }
+
     /// Returns the recent backward step of this node's wall clock, which a peer may not know of.
     fn measure_backward_step_ms(&self) -> i64 {
         0

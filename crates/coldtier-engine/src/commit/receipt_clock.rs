@@ -45,8 +45,8 @@ impl ReceiptClock {
     }
 
     /// `activated_at` is `None` if this node has no tenure.
-    pub(super) fn read_time(&self, activated_at: Option<Instant>) -> ReceiptTime {
-        let (instant, wall_ms) = (self.runtime.now(), self.runtime.get_unix_time_ms());
+    pub(super) fn read_time(&self, activated_at: Option<Instant>, wall_ms: i64) -> ReceiptTime {
+        let instant = self.runtime.now();
         let logical_ms = self.origin.1 + (instant - self.origin.0).as_millis() as i64;
         let lead_ms = wall_ms - logical_ms;
         let mut leads_ms = self.leads_ms.lock();

@@ -73,6 +73,10 @@ impl Ownership for ClusterOwnership {
         self.cluster.convert_commit_time(slot, unix_time_ms, correction_ms)
     }
 
+    fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
+        self.cluster.correct_unix_time_ms(now_ms)
+    }
+
     fn measure_backward_step_ms(&self) -> i64 {
         self.cluster.measure_backward_step_ms()
     }
