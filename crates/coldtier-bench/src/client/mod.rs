@@ -1,5 +1,6 @@
 //! A client of a cluster's HTTP API.
 
+mod confirmation;
 mod retry;
 mod wire;
 
@@ -51,6 +52,9 @@ pub enum RequestError {
     /// The request was not sent, because the node has too many unanswered ones.
     #[error("not sent: the node holds its whole share of the client's file descriptors")]
     ConnectionLimit,
+    /// The node answered 202, and no response to the confirmation arrived.
+    #[error("the confirmation failed")]
+    Confirmation(#[source] Box<RequestError>),
     /// The response had an error status.
     #[error("status {status}: {message}")]
     Status {
@@ -78,7 +82,7 @@ impl RequestError {
             Self::Transport(error) => !error.is_connect(),
             Self::Status { status, .. } => *status >= 500,
             Self::ConnectionLimit => false,
-            Self::Json(_) => true,
+            Self::Confirmation(_) | Self::Json(_) => true,
         }
     }
 
@@ -87,6 +91,7 @@ impl RequestError {
             self,
             Self::Transport(_)
                 | Self::ConnectionLimit
+                | Self::Confirmation(_)
                 | Self::Status { status: 408 | 409 | 429 | 500.., .. }
         )
     }
@@ -208,11 +213,13 @@ impl Client {
             snapshot_version: u64,
         }
         let route = format!("/v2/namespaces/{namespace}");
-        let body = self.send_request(node_index, Method::POST, &route, body).await?;
+        let request = self.build_request(node_index, Method::POST, &route, body);
+        let body = self.send_and_confirm(node_index, request, REQUEST_TIMEOUT).await?;
         Ok(serde_json::from_slice::<WriteResponse>(&body)?.snapshot_version)
     }
 
-    /// Sends a request once, and closes its connection after `timeout`.
+    /// Sends a request once, and closes its connection after `timeout`. With a retry count, it
+    /// confirms a write as the SDKs do.
     pub async fn send_once(
         &self,
         node_index: usize,
@@ -222,11 +229,14 @@ impl Client {
         idempotency_key: Option<&str>,
         timeout: Duration,
     ) -> Result<Bytes, RequestError> {
-        let _permit = self.reserve_connection(node_index)?;
         let mut request = self.build_request(node_index, method, route, body);
         if let Some(key) = idempotency_key {
             request = request.header("Idempotency-Key", key);
         }
+        if self.retry_count.is_some() {
+            return self.send_and_confirm(node_index, request, timeout).await;
+        }
+        let _permit = self.reserve_connection(node_index)?;
         read_response(request.timeout(timeout).send().await?).await
     }
 
@@ -368,8 +378,12 @@ impl Client {
         route: &str,
         body: Bytes,
     ) -> Result<Bytes, RequestError> {
-        retry_request(|| self.send_request(self.choose_node(), method.clone(), route, body.clone()))
-            .await
+        let send_attempt = || {
+            let node_index = self.choose_node();
+            let request = self.build_request(node_index, method.clone(), route, body.clone());
+            self.send_and_confirm(node_index, request, REQUEST_TIMEOUT)
+        };
+        retry_request(send_attempt).await
     }
 
     async fn send_request(

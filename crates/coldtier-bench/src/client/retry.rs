@@ -34,10 +34,22 @@ impl RetryHeaders {
 }
 
 impl RequestError {
+    /// Converts the last error of a confirmation. The SDKs do not send that write again.
+    pub(super) fn into_confirmation_error(self) -> Self {
+        match self {
+            Self::Status { status, message, .. } => {
+                let retry_headers = RetryHeaders { should_retry: Some(false), delay: None };
+                Self::Status { status, message, retry_headers }
+            }
+            error => Self::Confirmation(Box::new(error)),
+        }
+    }
+
     /// Returns the wait before an SDK's next attempt, if it makes one. `jitter` is from 0 to 1.
     pub(crate) fn get_sdk_retry_delay(&self, retry_count: u32, jitter: f64) -> Option<Duration> {
         let headers = match self {
             Self::Status { retry_headers, .. } => *retry_headers,
+            Self::Confirmation(_) => return None,
             _ => RetryHeaders::default(),
         };
         let is_retried =

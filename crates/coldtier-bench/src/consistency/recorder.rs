@@ -321,7 +321,9 @@ fn convert_error(error: RequestError) -> Failure {
             (Some(*status), serde_json::from_str(message).ok().map(|ErrorResponse { code }| code))
         }
         RequestError::Json(_) => (Some(200), None),
-        RequestError::Transport(_) | RequestError::ConnectionLimit => (None, None),
+        RequestError::Transport(_)
+        | RequestError::ConnectionLimit
+        | RequestError::Confirmation(_) => (None, None),
     };
     let is_refusal = !error.is_outcome_unknown() || code.as_deref() == Some("unavailable");
     let message = match error {

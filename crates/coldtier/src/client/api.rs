@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
 use serde::Deserialize;
 use serde_json::Value;
@@ -16,6 +16,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 /// The delays add up to 32 s, several times the duration of a failover.
 const RETRY_COUNT_MAX: u32 = 7;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// With it, a node recognizes a retry whatever its wall clock.
+const RETRY_COUNT_HEADER: &str = "x-stainless-retry-count";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -97,18 +99,22 @@ impl ApiClient {
         self.send_request(request.query(&[("snapshot_version", snapshot_version)])).await
     }
 
-    /// The idempotency key makes a retry safe after an unknown outcome.
     pub(super) async fn send_write(&self, namespace: &str, body: Bytes) -> Result<Bytes> {
-        let request = self
-            .build_request(Method::POST, &["v2", "namespaces", namespace])?
-            .header("idempotency-key", format!("{:032x}", rand::random::<u128>()))
-            .header(CONTENT_TYPE, "application/json");
-        self.send_request(request.body(body)).await
+        let request = self.build_write(Method::POST, namespace)?;
+        self.send_request(request.header(CONTENT_TYPE, "application/json").body(body)).await
     }
 
     pub(super) async fn delete_namespace(&self, namespace: &str) -> Result<Bytes> {
-        self.send_request(self.build_request(Method::DELETE, &["v2", "namespaces", namespace])?)
-            .await
+        self.send_request(self.build_write(Method::DELETE, namespace)?).await
+    }
+
+    /// The key makes a retry safe after an unknown outcome. With the preference, an attempt applies
+    /// only once this client confirms it, so no proxy can deliver it after a later write.
+    fn build_write(&self, method: Method, namespace: &str) -> Result<RequestBuilder> {
+        let request = self.build_request(method, &["v2", "namespaces", namespace])?;
+        Ok(request
+            .header("idempotency-key", format!("{:032x}", rand::random::<u128>()))
+            .header("prefer", "respond-async, return=representation"))
     }
 
     fn build_request(&self, method: Method, path: &[&str]) -> Result<RequestBuilder> {
@@ -121,11 +127,15 @@ impl ApiClient {
             .map_err(|()| anyhow!("--url has no host"))?
             .pop_if_empty()
             .extend(path);
+        Ok(self.build_authorized_request(method, url))
+    }
+
+    fn build_authorized_request(&self, method: Method, url: Url) -> RequestBuilder {
         let request = self.http.request(method, url);
-        Ok(match &self.connection.api_key {
+        match &self.connection.api_key {
             Some(key) => request.bearer_auth(key),
             None => request,
-        })
+        }
     }
 
     /// Returns the body of a successful response.
@@ -133,7 +143,8 @@ impl ApiClient {
         let mut retry_count = 0;
         let result = loop {
             let attempt = request.try_clone().context("the request cannot be repeated")?;
-            let result = receive_response(attempt).await;
+            let result =
+                self.receive_response(attempt.header(RETRY_COUNT_HEADER, retry_count)).await;
             let Some(delay) = get_retry_delay(&result, retry_count) else { break result };
             // Before any response, a refused connection is most likely a wrong URL.
             if result.as_ref().is_err_and(reqwest::Error::is_connect) && !self.has_connected.get() {
@@ -146,13 +157,29 @@ impl ApiClient {
         let Response { status, body, .. } =
             result.with_context(|| format!("no response from {}", self.connection.url))?;
         self.has_connected.set(true);
-        if status.is_success() {
+        if status.is_success() && status != StatusCode::ACCEPTED {
             return Ok(body);
         }
         let document: Value = serde_json::from_slice(&body).unwrap_or_default();
         let message = document["error"].as_str().map(str::to_owned);
         let message = message.unwrap_or_else(|| String::from_utf8_lossy(&body).into_owned());
         Err(ApiError { status, message }.into())
+    }
+
+    /// Sends one attempt, and confirms it after each 202.
+    async fn receive_response(&self, request: RequestBuilder) -> reqwest::Result<Response> {
+        let mut response = request.send().await?;
+        while let Some(url) = find_confirmation_url(&response) {
+            // Reading the body frees the connection.
+            response.bytes().await?;
+            response = self.build_authorized_request(Method::GET, url).send().await?;
+        }
+        let retry_after = response.headers().get(RETRY_AFTER);
+        Ok(Response {
+            status: response.status(),
+            retry_after_seconds: retry_after.and_then(|value| value.to_str().ok()?.parse().ok()),
+            body: response.bytes().await?,
+        })
     }
 }
 
@@ -162,14 +189,11 @@ struct Response {
     body: Bytes,
 }
 
-async fn receive_response(request: RequestBuilder) -> reqwest::Result<Response> {
-    let response = request.send().await?;
-    let retry_after = response.headers().get(RETRY_AFTER);
-    Ok(Response {
-        status: response.status(),
-        retry_after_seconds: retry_after.and_then(|value| value.to_str().ok()?.parse().ok()),
-        body: response.bytes().await?,
-    })
+/// Returns the URL that confirms a write. The API key must not go to another origin.
+fn find_confirmation_url(response: &reqwest::Response) -> Option<Url> {
+    let url = response.url().join(response.headers().get(LOCATION)?.to_str().ok()?).ok()?;
+    (response.status() == StatusCode::ACCEPTED && url.origin() == response.url().origin())
+        .then_some(url)
 }
 
 pub(super) fn parse_response<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
