@@ -10,6 +10,7 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 
+use crate::model::Schema;
 use crate::plan::{DataLocation, SegmentName};
 use crate::segment::Segment;
 
@@ -28,6 +29,13 @@ pub(crate) fn read_fixtures(kind: &str) -> impl Iterator<Item = (Segment, Bytes)
         let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
         (Segment::open(root, location).unwrap(), data)
     })
+}
+
+/// Returns the schema, the root and the data of each segment of `tests/fixtures/earlier_versions/<name>.gz`.
+pub(crate) fn read_earlier_segments(name: &str) -> Vec<(Schema, Bytes, Bytes)> {
+    let (path, mut bytes) = (format!("{DIRECTORY}/earlier_versions/{name}.gz"), Vec::new());
+    GzDecoder::new(File::open(path).unwrap()).read_to_end(&mut bytes).unwrap();
+    postcard::from_bytes(&bytes).unwrap()
 }
 
 /// Replaces the segment of `kind` of the current release.

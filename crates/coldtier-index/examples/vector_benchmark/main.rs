@@ -10,9 +10,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Parser;
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::EmptyCache;
 use rayon::prelude::*;
@@ -37,9 +36,6 @@ struct Arguments {
     /// Uses only this many queries.
     #[arg(long, default_value_t = 1000)]
     query_count: usize,
-    /// The format version of the segments.
-    #[arg(long, default_value_t = FormatVersion::LATEST.get_number())]
-    format_version: u8,
     /// The row counts of further segments, taken from the end of the corpus.
     #[arg(long, value_delimiter = ',')]
     small_segments: Vec<usize>,
@@ -66,10 +62,8 @@ fn main() -> Result<()> {
     let sizes = [base_count].into_iter().chain(arguments.small_segments.iter().copied());
     let ranges = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)..*end));
 
-    let version =
-        FormatVersion::from_number(arguments.format_version).context("unknown format version")?;
     let start = Instant::now();
-    let mut namespace = Namespace::build(&corpus, version, &ranges.collect::<Vec<_>>())?;
+    let mut namespace = Namespace::build(&corpus, &ranges.collect::<Vec<_>>())?;
     let row_microseconds = start.elapsed().as_secs_f64() * 1e6 / row_count as f64;
     let base = &namespace.snapshot.segments[0].segment;
     println!(

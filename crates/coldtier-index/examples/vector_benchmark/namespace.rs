@@ -39,15 +39,11 @@ pub(crate) struct Namespace {
 
 impl Namespace {
     /// Builds one segment for each range of corpus rows.
-    pub(crate) fn build(
-        corpus: &Corpus,
-        version: FormatVersion,
-        ranges: &[Range<usize>],
-    ) -> Result<Self> {
+    pub(crate) fn build(corpus: &Corpus, ranges: &[Range<usize>]) -> Result<Self> {
         let schema = Arc::new(create_schema(corpus.vectors[0].len() as u32));
         let (mut segments, mut all_data, mut all_rows) = (Vec::new(), Vec::new(), Vec::new());
         for (range, nonce) in ranges.iter().zip(0..) {
-            let mut builder = SegmentBuilder::new(schema.clone(), version, None);
+            let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
             for row in range.clone() {
                 let vector = corpus.vectors[row].iter().copied().map(f16::from_f32).collect();
                 let attributes = vec![

@@ -7,7 +7,7 @@ use super::output::DataWriter;
 use super::run::{Run, merge_runs, split_keys};
 use super::spill::SpillBuffer;
 use super::threads::run_pipeline;
-use crate::format::{FormatVersion, KeyRange};
+use crate::format::KeyRange;
 use crate::model::{IndexError, Result};
 use crate::segment::encoding::{Decoder, write_slice, write_varint};
 use crate::segment::field::{FieldLayout, FieldTotals};
@@ -39,7 +39,6 @@ struct MergedTerms {
 
 /// Adds merged terms to the dictionary and the column.
 struct TermWriter<'a, 'w> {
-    version: FormatVersion,
     has_ranks: bool,
     dictionary: DictionaryWriter<'a, 'w>,
     column: &'a mut [u32],
@@ -72,7 +71,7 @@ impl TermWriter<'_, '_> {
     fn flush_long_keys(&mut self) -> Result<()> {
         self.long_keys.flush_terms(|key, postings| {
             let mut stored_postings = Vec::new();
-            write_postings(&mut stored_postings, postings, self.version);
+            write_postings(&mut stored_postings, postings);
             let rank = self.dictionary.add_term(key, postings.len() as u32, &stored_postings)?;
             for posting in postings.iter().filter(|_| self.has_ranks) {
                 self.column[posting.ordinal as usize] = rank + 1;
@@ -89,7 +88,6 @@ fn has_rank_column(source: FieldSource) -> bool {
 /// Writes the field whose `runs` are in `spill`, in ordinal order.
 pub(super) fn write_field(
     output: &mut DataWriter,
-    version: FormatVersion,
     source: FieldSource,
     spill: &SpillBuffer,
     runs: &[Run],
@@ -99,7 +97,7 @@ pub(super) fn write_field(
     let mut estimated_size =
         runs.iter().map(|run| run.get_size() as u64 + run.suffixes.end - run.suffixes.start).sum();
     let mut leading_column = None;
-    if version >= FormatVersion::V2 && matches!(source, FieldSource::Text(..)) {
+    if matches!(source, FieldSource::Text(..)) {
         // The lengths then share a request with the id column that precedes them.
         leading_column = Some(output.write_array(&column)?);
         estimated_size /= TEXT_SIZE_DIVISOR;
@@ -107,7 +105,6 @@ pub(super) fn write_field(
     let long_runs = runs.iter().filter(|run| !run.suffixes.is_empty());
     let suffix_offsets = long_runs.map(|run| (run.id, run.suffixes.start)).collect();
     let mut writer = TermWriter {
-        version,
         has_ranks: has_rank_column(source),
         dictionary: DictionaryWriter::new(output, estimated_size),
         column: &mut column,
@@ -116,7 +113,7 @@ pub(super) fn write_field(
     let write_terms = |terms| writer.write_terms(terms);
     let range_size = (runs.len() * RANGE_SIZE_PER_RUN).clamp(RANGE_SIZE_MIN, RANGE_SIZE_MAX);
     let thread_count = PARALLEL_SIZE / (range_size + DECODED_BYTES_PER_ROW * row_count as usize);
-    let merge_range = |keys: &KeyRange| merge_terms(version, source, spill, runs, keys);
+    let merge_range = |keys: &KeyRange| merge_terms(source, spill, runs, keys);
     run_pipeline(&split_keys(runs, range_size), thread_count, merge_range, write_terms)?;
     writer.flush_long_keys()?;
     let blocks = writer.dictionary.finish()?;
@@ -142,7 +139,6 @@ fn read_lengths(
 }
 
 fn merge_terms(
-    version: FormatVersion,
     source: FieldSource,
     spill: &SpillBuffer,
     runs: &[Run],
@@ -161,7 +157,7 @@ fn merge_terms(
         if key.len() > PREFIX_LENGTH {
             terms.surrogate_postings.extend(postings);
         } else {
-            write_postings(&mut encoded_postings, postings, version);
+            write_postings(&mut encoded_postings, postings);
             if has_rank_column(source) {
                 terms.ordinals.extend(postings.iter().map(|posting| posting.ordinal));
             }

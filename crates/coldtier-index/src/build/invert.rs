@@ -4,7 +4,6 @@ use std::hint::select_unpredictable;
 
 use super::run::RunWriter;
 use super::term_table::TermTable;
-use crate::format::FormatVersion;
 use crate::model::{AttributeId, Document, FullTextOptions, Result, TokenizerKind, Value};
 use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
@@ -53,7 +52,6 @@ struct TermState {
 /// Accumulates the postings of one field, without an allocation per term.
 pub(super) struct Inverter<'a> {
     source: FieldSource<'a>,
-    has_word_keys: bool,
     lengths: Vec<Posting>,
     table: TermTable,
     /// By term number.
@@ -67,14 +65,12 @@ pub(super) struct Inverter<'a> {
 }
 
 impl<'a> Inverter<'a> {
-    pub(super) fn new(source: FieldSource<'a>, version: FormatVersion, row_count: usize) -> Self {
+    pub(super) fn new(source: FieldSource<'a>, row_count: usize) -> Self {
         let term_count =
             if let FieldSource::Text(..) = source { TERMS_PER_ROW * row_count } else { 0 };
         let table = TermTable::with_capacity(term_count.min(RESERVED_TERM_COUNT_MAX));
         let (lengths, terms, postings, pairs) = Default::default();
-        let has_word_keys = version >= FormatVersion::V3;
-        let mut inverter =
-            Self { source, has_word_keys, lengths, table, terms, postings, row_start: 0, pairs };
+        let mut inverter = Self { source, lengths, table, terms, postings, row_start: 0, pairs };
         if let FieldSource::Text(.., CommonTokens(tokens)) = source {
             // The term number of a common token is then its index.
             for token in tokens {
@@ -140,9 +136,7 @@ impl<'a> Inverter<'a> {
                 let term_number = self.table.insert_key(token.as_bytes());
                 self.add_posting(ordinal, term_number, 1);
                 token_count += 1;
-                if self.has_word_keys
-                    && let Some(word) = tokenizer.find_unstemmed_word(token, source)
-                {
+                if let Some(word) = tokenizer.find_unstemmed_word(token, source) {
                     self.add_key(ordinal, &encode_unstemmed_word_key(&word), 0);
                 }
                 if role != TokenRole::Word {
@@ -154,15 +148,11 @@ impl<'a> Inverter<'a> {
                 self.pairs.truncate(self.pairs.len() - usize::from(!is_pair));
                 previous = term_number;
             });
-            if self.has_word_keys {
-                tokenizer.for_each_stop_part(text, |part, symbols| {
-                    self.add_key(ordinal, &encode_stop_part_key(part, symbols), 0);
-                });
-            }
+            tokenizer.for_each_stop_part(text, |part, symbols| {
+                self.add_key(ordinal, &encode_stop_part_key(part, symbols), 0);
+            });
         }
-        if self.has_word_keys
-            && let Some(revision) = Revision::find(options)
-        {
+        if let Some(revision) = Revision::find(options) {
             revision.for_each_omitted_word(value.iter_strings(), |word| {
                 self.add_key(ordinal, &encode_omitted_word_key(word), 0);
             });

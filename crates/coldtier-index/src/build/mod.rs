@@ -220,8 +220,7 @@ impl SegmentBuilder {
 
     fn write_data(&self, mut output: DataWriter) -> Result<BuiltSegment> {
         let first_column = self.vector_columns.iter().find(|column| !column.is_empty());
-        let clustered =
-            first_column.map(|column| column.cluster(&self.rows, self.version)).transpose()?;
+        let clustered = first_column.map(|column| column.cluster(&self.rows)).transpose()?;
         let order = match &clustered {
             Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
             None => (0..self.rows.get_row_count()).collect(),
@@ -257,11 +256,7 @@ impl SegmentBuilder {
         let write_index = |column: &VectorColumn| {
             let section = match first_clustered.take() {
                 Some(clustered) => clustered.write(output, None, &self.schema)?,
-                None => column.cluster(&self.rows, self.version)?.write(
-                    output,
-                    Some(ordinals),
-                    &self.schema,
-                )?,
+                None => column.cluster(&self.rows)?.write(output, Some(ordinals), &self.schema)?,
             };
             Ok((column.attribute_id, section))
         };
@@ -309,10 +304,7 @@ impl SegmentBuilder {
         let texts = attributes.filter_map(|a| {
             Some(FieldSource::Text(a.id, a.full_text.as_ref()?, &common_tokens[&a.id]))
         });
-        match self.version {
-            FormatVersion::V1 => texts.chain([FieldSource::Id]).chain(values).collect(),
-            _ => optional.chain([FieldSource::Id]).chain(texts).chain(values).collect(),
-        }
+        optional.chain([FieldSource::Id]).chain(texts).chain(values).collect()
     }
 
     fn write_rows_and_fields(&self, output: &mut DataWriter, order: &[u32]) -> Result<Root> {
@@ -320,7 +312,7 @@ impl SegmentBuilder {
         let fields = self.list_fields(&common_tokens);
         let mut spill = SpillBuffer::new(self.scratch_directory.clone());
         let (rows, runs_by_field) =
-            RowWriter::new(self.version, &self.rows, order, &fields)?.write(output, &mut spill)?;
+            RowWriter::new(&self.rows, order, &fields)?.write(output, &mut spill)?;
         let mut root = Root {
             version: self.version,
             data_length: 0,
@@ -338,7 +330,7 @@ impl SegmentBuilder {
         }
         let write_source = |output: &mut DataWriter, index: usize| {
             let (runs, row_count) = (&runs_by_field[index], self.rows.get_row_count());
-            write_field(output, self.version, fields[index], &spill, runs, row_count)
+            write_field(output, fields[index], &spill, runs, row_count)
         };
         let mut optional_size = root.rows.size / OPTIONAL_FIELD_SIZE_DIVISOR;
         for (index, &source) in fields.iter().enumerate() {

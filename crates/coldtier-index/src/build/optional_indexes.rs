@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use super::SegmentBuilder;
-use crate::format::FormatVersion;
 use crate::model::{Attribute, AttributeId, FullTextOptions, Result};
 use crate::segment::get_lossless_key_type;
 use crate::segment::root::needs_value_field;
@@ -86,6 +85,6 @@ impl SegmentBuilder {
     }
 
     fn has_optional_indexes(&self) -> bool {
-        self.version >= FormatVersion::V2 && self.rows.get_row_count() >= ROW_COUNT_MIN
+        self.rows.get_row_count() >= ROW_COUNT_MIN
     }
 }

@@ -9,7 +9,6 @@ use super::invert::FieldSource;
 use super::output::DataWriter;
 use super::rows::RowWriter;
 use super::spill::SpillBuffer;
-use crate::format::FormatVersion;
 use crate::model::{Attribute, AttributeId, Result, Value};
 use crate::segment::patterns::PatternLayout;
 
@@ -48,8 +47,7 @@ impl SegmentBuilder {
         let totals = self.value_totals[&attribute.id];
         let mean_size = totals.byte_count / totals.row_count.max(1);
         let distinct_size = mean_size * distinct.estimate_count().min(totals.row_count);
-        self.version >= FormatVersion::V2
-            && distinct_size >= TOTAL_SIZE_MIN.max(totals.row_count * DISTINCT_BYTES_PER_ROW_MIN)
+        distinct_size >= TOTAL_SIZE_MIN.max(totals.row_count * DISTINCT_BYTES_PER_ROW_MIN)
     }
 
     pub(super) fn write_pattern_index(
@@ -61,10 +59,10 @@ impl SegmentBuilder {
         let (rows_start, row_count) = (output.get_offset(), self.rows.get_row_count());
         let mut spill = SpillBuffer::new(self.scratch_directory.clone());
         let source = FieldSource::Trigrams(attribute_id);
-        let (rows, runs) = RowWriter::new(self.version, &self.rows, order, &[source])?
+        let (rows, runs) = RowWriter::new(&self.rows, order, &[source])?
             .select_attribute(attribute_id, self.value_totals[&attribute_id].byte_count)?
             .write(&mut DataWriter::new(output), &mut spill)?;
-        let trigrams = write_field(output, self.version, source, &spill, &runs[0], row_count)?;
+        let trigrams = write_field(output, source, &spill, &runs[0], row_count)?;
         Ok(PatternLayout { rows_start, rows, trigrams })
     }
 }

@@ -13,11 +13,10 @@ use super::run::{Run, RunWriter};
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
 use super::threads::run_pipeline;
-use crate::format::FormatVersion;
 use crate::format::size_threshold::resolve_threshold;
 use crate::model::{AttributeId, Id, Result};
 use crate::segment::compression::SymbolTable;
-use crate::segment::encoding::{PackedArray, encode_offset};
+use crate::segment::encoding::encode_offset;
 use crate::segment::interpolated_array::InterpolatedArray;
 use crate::segment::row::Row;
 use crate::segment::row_block::{BlockOffsets, RowLayout};
@@ -32,10 +31,6 @@ const ROWS_PER_BLOCK_MAX: u64 = 32;
 
 /// Above this row count, block offsets are in the data, to keep the root small.
 const ROWS_WITH_ROOT_OFFSETS_MAX: usize = 2_000_000;
-
-/// The offsets of version 1 have 3.5 bytes a block.
-const V1_ROWS_WITH_ROOT_OFFSETS_MAX: usize = 250_000;
-const V1_ROWS_PER_BLOCK_MIN: u64 = 4;
 
 /// A batch ends at the first block that reaches its size or row count. The size is the square root
 /// of this times the size of all rows: small batches let more threads run within the memory, and
@@ -64,7 +59,6 @@ struct EncodedBatch {
 
 /// Writes the row section.
 pub(super) struct RowWriter<'a> {
-    version: FormatVersion,
     staged: &'a StagedRows,
     /// The staged index of each ordinal.
     order: &'a [u32],
@@ -77,31 +71,18 @@ pub(super) struct RowWriter<'a> {
 
 impl<'a> RowWriter<'a> {
     pub(super) fn new(
-        version: FormatVersion,
         staged: &'a StagedRows,
         order: &'a [u32],
         fields: &'a [FieldSource<'a>],
     ) -> Result<Self> {
         let total_size = staged.get_total_size().max(1);
-        let (block_size, rows_per_block_min) = match version {
-            FormatVersion::V1 => (BLOCK_SIZE_MAX, V1_ROWS_PER_BLOCK_MIN),
-            _ => {
-                ((total_size / BLOCK_SIZE_DIVISOR).isqrt().clamp(BLOCK_SIZE_MIN, BLOCK_SIZE_MAX), 1)
-            }
-        };
+        let block_size =
+            (total_size / BLOCK_SIZE_DIVISOR).isqrt().clamp(BLOCK_SIZE_MIN, BLOCK_SIZE_MAX);
         let rows_per_block = (block_size * u64::from(staged.get_row_count()))
             .div_ceil(total_size)
-            .clamp(rows_per_block_min, ROWS_PER_BLOCK_MAX) as u32;
+            .clamp(1, ROWS_PER_BLOCK_MAX) as u32;
         let compressor = staged.train_compressor(None)?;
-        Ok(Self {
-            version,
-            staged,
-            order,
-            fields,
-            compressor,
-            rows_per_block,
-            selected_attribute: None,
-        })
+        Ok(Self { staged, order, fields, compressor, rows_per_block, selected_attribute: None })
     }
 
     /// Makes the output a copy of one attribute, whose values have `byte_count` bytes.
@@ -144,15 +125,10 @@ impl<'a> RowWriter<'a> {
 
     fn write_layout(&self, output: &mut DataWriter, block_offsets: &[u64]) -> Result<RowLayout> {
         let (row_count, size) = (self.staged.get_row_count(), output.get_offset());
-        let is_within = |threshold| row_count as usize <= resolve_threshold(threshold);
-        let offsets = match self.version {
-            FormatVersion::V1 if is_within(V1_ROWS_WITH_ROOT_OFFSETS_MAX) => {
-                BlockOffsets::Root(PackedArray::pack(block_offsets))
-            }
-            version if version > FormatVersion::V1 && is_within(ROWS_WITH_ROOT_OFFSETS_MAX) => {
-                BlockOffsets::Interpolated(InterpolatedArray::pack(block_offsets))
-            }
-            _ => BlockOffsets::Data(output.write_array(block_offsets)?),
+        let offsets = if row_count as usize <= resolve_threshold(ROWS_WITH_ROOT_OFFSETS_MAX) {
+            BlockOffsets::Interpolated(InterpolatedArray::pack(block_offsets))
+        } else {
+            BlockOffsets::Data(output.write_array(block_offsets)?)
         };
         let symbols =
             self.compressor.as_ref().map(SymbolTable::from_compressor).unwrap_or_default();
@@ -174,7 +150,7 @@ impl<'a> RowWriter<'a> {
     }
 
     fn encode_batch(&self, ordinals: &Range<u32>) -> Result<EncodedBatch> {
-        let create_inverter = |&source| Inverter::new(source, self.version, ordinals.len());
+        let create_inverter = |&source| Inverter::new(source, ordinals.len());
         let mut inverters: Vec<_> = self.fields.iter().map(create_inverter).collect();
         let inverted_ids =
             FxHashSet::from_iter(self.fields.iter().filter_map(|field| field.get_attribute_id()));

@@ -3,7 +3,6 @@
 use super::buckets::bucket_attributes;
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
-use crate::format::FormatVersion;
 use crate::model::{
     AttributeId, Document, ElementType, IndexError, Result, Schema, Value, Vector, VectorType,
 };
@@ -75,16 +74,9 @@ impl VectorColumn {
         self.digests.extend(&other.digests);
     }
 
-    pub(super) fn cluster<'a>(
-        &'a self,
-        rows: &'a StagedRows,
-        version: FormatVersion,
-    ) -> Result<ClusteredColumn<'a>> {
+    pub(super) fn cluster<'a>(&'a self, rows: &'a StagedRows) -> Result<ClusteredColumn<'a>> {
         let source = StagedVectors { column: self, rows };
-        Ok(ClusteredColumn {
-            layout: VectorLayout::compute(self.vector_type, version, &source)?,
-            source,
-        })
+        Ok(ClusteredColumn { layout: VectorLayout::compute(self.vector_type, &source)?, source })
     }
 }
 

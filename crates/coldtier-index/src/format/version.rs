@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-/// A version of the stored format. Each is its predecessor plus optional sections and encodings,
-/// so one reader and one writer serve all of them.
+/// A version of the stored format. Each is its predecessor plus optional sections and encodings.
+/// This build reads all of them, and writes version 3 or later.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(u8)]
 pub enum FormatVersion {
-    /// The format of release 0.1, which every node reads.
+    /// The format of release 0.1.
     #[default]
     V1 = 1,
     /// The format of release 0.2.
@@ -22,9 +22,6 @@ impl FormatVersion {
     /// The newest version that this build reads and writes.
     pub const LATEST: Self = Self::V4;
 
-    /// Every version that a segment can have, in ascending order.
-    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
-
     /// Returns the version with `number`, or `None` if this build does not know it.
     pub fn from_number(number: u8) -> Option<Self> {
         [Self::V1, Self::V2, Self::V3, Self::V4].into_iter().find(|v| v.get_number() == number)
@@ -33,7 +30,7 @@ impl FormatVersion {
     /// Returns the version of the segments that a cluster of this version builds. A switch of the
     /// cluster's version that leaves it unchanged rewrites no segment.
     pub fn get_segment_version(self) -> Self {
-        self.min(Self::V3)
+        Self::V3
     }
 
     /// Returns the number that identifies the version in stored data.

@@ -116,6 +116,7 @@ impl Root {
         [&[self.version.get_number()][..], &checksum, &body].concat().into()
     }
 
+    /// A head stores the root of an earlier version again with each commit.
     fn encode_body(&self) -> postcard::Result<Vec<u8>> {
         let mut body = postcard::to_stdvec(self)?;
         if self.version >= FormatVersion::V2 {

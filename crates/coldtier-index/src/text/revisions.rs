@@ -34,6 +34,13 @@ pub(crate) struct WordVariants {
     pub(crate) may_lack_key: bool,
 }
 
+impl WordVariants {
+    /// Returns the variants that make every row a candidate.
+    pub(crate) fn match_any_row() -> Self {
+        Self { may_lack_key: true, ..Self::default() }
+    }
+}
+
 impl Revision {
     /// Returns `None` if an index with `options` omits nothing.
     pub(crate) fn find(stored: &FullTextOptions) -> Option<Self> {

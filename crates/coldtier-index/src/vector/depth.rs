@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::FormatVersion;
 use crate::format::size_threshold::resolve_threshold;
 
 /// A search reads up to this many bytes of a segment's codes at once. In a larger segment, it starts
@@ -34,12 +33,6 @@ pub(crate) fn get_whole_scan_length_max() -> u64 {
 pub(crate) fn compute_scanned_length(clusters_length: u64) -> u64 {
     let length_max = get_whole_scan_length_max();
     if clusters_length <= length_max { clusters_length } else { length_max.div_ceil(2) }
-}
-
-/// Reports whether a new column gets no replicas and no projection. A scan of all codes needs no
-/// replicas, and a projected code has no error bound for a query outside the main directions.
-pub(crate) fn has_plain_codes(version: FormatVersion) -> bool {
-    version >= FormatVersion::V3
 }
 
 /// For each of [`NEIGHBOR_COUNTS`], the number of rows, in order of cluster rank, among which a

@@ -15,7 +15,7 @@ use super::codes::{
     BlockWriter, LookupTables, ShapedCode, decode_factors, get_block_length, get_scale,
     iterate_blocks, open_block,
 };
-use super::projection::{CodeSize, compute_omitted_share, project_vector};
+use crate::compat::projection::{CodeSize, compute_omitted_share, project_vector};
 use crate::model::{IndexError, Result};
 use crate::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
 
@@ -98,8 +98,6 @@ pub(crate) struct DirectoryWriter {
     centroids: BlockWriter,
     position_count: u32,
     block_count: u32,
-    /// The number of replica blocks up to the end of each cluster.
-    replica_ends: Vec<u32>,
 }
 
 impl DirectoryWriter {
@@ -117,28 +115,16 @@ impl DirectoryWriter {
         self.centroids.add_residual(centroid, code, &vec![0.0; centroid.len()], penalty);
     }
 
-    /// Records the number of replicas of the last cluster.
-    pub(crate) fn add_replicas(&mut self, replica_count: usize) {
-        let start = self.replica_ends.last().unwrap_or(&0);
-        self.replica_ends.push(start + replica_count.div_ceil(BLOCK_ROW_COUNT) as u32);
-    }
-
     fn add_boundary(&mut self) {
         self.boundaries.extend(self.position_count.to_le_bytes());
         self.boundaries.extend(self.block_count.to_le_bytes());
     }
 
-    /// Returns the directory and the numbers of row blocks and of replica blocks.
-    pub(crate) fn finish(mut self, projection: &[u8]) -> (Vec<u8>, u32, u32) {
+    /// Returns the directory and the number of row blocks.
+    pub(crate) fn finish(mut self) -> (Vec<u8>, u32) {
         self.add_boundary();
         self.boundaries.extend(self.centroids.into_bytes());
-        self.boundaries.extend(projection);
-        let replica_block_count = self.replica_ends.last().copied().unwrap_or(0);
-        if replica_block_count > 0 {
-            self.boundaries
-                .extend([0].into_iter().chain(self.replica_ends).flat_map(u32::to_le_bytes));
-        }
-        (self.boundaries, self.block_count, replica_block_count)
+        (self.boundaries, self.block_count)
     }
 }
 

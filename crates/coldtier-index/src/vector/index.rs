@@ -17,9 +17,9 @@ use super::digests::DigestTables;
 use super::directory::{Directory, get_clusters_length, get_directory_length};
 use super::neighbor_model::NeighborModel;
 use super::ordered_copy::{CopyLayout, get_copy_block_length};
-use super::projection::CodeSize;
 use super::rotation::rotate_vector;
 use super::space::{add_scaled, get_padded_dimension_count};
+use crate::compat::projection::CodeSize;
 use crate::format::FormatVersion;
 use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
@@ -65,15 +65,8 @@ pub(crate) struct HeaderExtensions {
 }
 
 impl Header {
-    pub(crate) fn encode(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
-        let mut bytes = postcard::to_stdvec(self)?;
-        if version >= FormatVersion::V2 {
-            bytes = postcard::to_extend(&self.extensions, bytes)?;
-        }
-        if version >= FormatVersion::V3 {
-            bytes = postcard::to_extend(&self.digest_tables, bytes)?;
-        }
-        Ok(bytes)
+    pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
+        postcard::to_stdvec(&(self, &self.extensions, &self.digest_tables))
     }
 
     /// Returns the header at the start of `bytes`, and the remainder.

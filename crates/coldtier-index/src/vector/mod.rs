@@ -14,7 +14,6 @@ pub(crate) mod index;
 pub(crate) mod key_filter;
 pub(crate) mod neighbor_model;
 pub(crate) mod ordered_copy;
-pub(crate) mod projection;
 pub(crate) mod rotation;
 pub(crate) mod space;
 

@@ -21,7 +21,7 @@ pub(super) fn apply_full_text_change(
         None => current_tokenizer,
         // Clients repeat their schema in every write, which must not start a rebuild.
         Some("code") if current_tokenizer.is_code() => current_tokenizer,
-        Some(name) => parse_tokenizer(name, version)?,
+        Some(name) => parse_tokenizer(name)?,
     };
     let can_normalize = tokenizer != TokenizerKind::PreTokenizedArray;
     let unicode_normalization = match change.unicode_normalization {
@@ -43,11 +43,7 @@ pub(super) fn apply_full_text_change(
         Some(Language::Turkish) if current.language.get_revision_name().is_some() => {
             current.language
         }
-        Some(Language::Turkish) if version < FormatVersion::V3 => Language::TurkishV1,
         Some(Language::Turkish) => Language::TurkishV2,
-        Some(Language::TurkishV2) if version < FormatVersion::V3 => {
-            reject!("language turkish_v2 requires that every node reads format version 3")
-        }
         Some(language) => language,
     };
     Ok(FullTextOptions {
@@ -69,21 +65,13 @@ pub(super) fn apply_full_text_change(
     })
 }
 
-fn parse_tokenizer(name: &str, version: FormatVersion) -> Result<TokenizerKind> {
+fn parse_tokenizer(name: &str) -> Result<TokenizerKind> {
     if name == "code" {
-        return Ok(match version {
-            FormatVersion::V1 => TokenizerKind::CodeV1,
-            FormatVersion::V2 => TokenizerKind::Code,
-            FormatVersion::V3 | FormatVersion::V4 => TokenizerKind::CodeV3,
-        });
+        return Ok(TokenizerKind::CodeV3);
     }
     let Ok(tokenizer) = TokenizerKind::deserialize(StrDeserializer::<Error>::new(name)) else {
         reject!("tokenizer {} is not supported", quote_text(name))
     };
-    let required_version = FullTextOptions::new(tokenizer).get_required_version();
-    if version < required_version {
-        reject!("tokenizer {name} requires that every node reads format version {required_version}")
-    }
     Ok(tokenizer)
 }
 
@@ -117,13 +105,13 @@ mod tests {
     #[test]
     fn revisions_require_their_format_version() {
         let parse_change = |json: &str| serde_json::from_str::<FullTextChange>(json).unwrap();
-        for version in FormatVersion::ALL {
+        for version in [FormatVersion::V3, FormatVersion::V4] {
             let latest = parse_change(r#"{"tokenizer": "code", "language": "turkish"}"#);
             let options = apply_full_text_change(None, &latest, version).unwrap();
             assert_eq!(options.get_required_version(), version);
             for json in [r#"{"tokenizer": "code_v3"}"#, r#"{"language": "turkish_v2"}"#] {
                 let result = apply_full_text_change(None, &parse_change(json), version);
-                assert_eq!(result.is_ok(), version == FormatVersion::V3, "{json}");
+                assert!(result.is_ok(), "{json}");
             }
         }
     }

@@ -44,10 +44,8 @@ pub(super) fn evolve_schema(
     schema.id_type = resolve_id_type(schema.id_type, request)?;
     check_limit("the attribute count", schema.attributes.len(), ATTRIBUTE_COUNT_MAX)?;
     check_vector_columns(&schema, request.distance_metric)?;
-    if version >= FormatVersion::V2 {
-        let first_new_id = current.map_or(0, |current| current.next_attribute_id);
-        update_inference_state(&mut schema, request, first_new_id);
-    }
+    let first_new_id = current.map_or(0, |current| current.next_attribute_id);
+    update_inference_state(&mut schema, request, first_new_id);
     Ok(schema)
 }
 

@@ -26,13 +26,7 @@ pub fn bind_write(
     version: FormatVersion,
 ) -> Result<(Schema, BoundWrite)> {
     let schema = evolve_schema(current, request, version)?;
-    bind_to_schema(
-        current,
-        schema,
-        request,
-        [request.upserts.iter(), request.patches.iter()],
-        version,
-    )
+    bind_to_schema(schema, request, [request.upserts.iter(), request.patches.iter()])
 }
 
 /// Like [`bind_write`], but removes the upserts from `request`, and frees each once it is bound.
@@ -50,15 +44,13 @@ pub fn bind_write_and_free_upserts(
     let attributes = distinct_names.into_iter().map(|name| (name.clone(), Value::Null)).collect();
     let summary = UntypedRow { id: Value::Null, attributes };
     let patches = std::mem::replace(&mut request.patches, vec![summary]);
-    bind_to_schema(current, schema, request, [upserts, patches].map(Vec::into_iter), version)
+    bind_to_schema(schema, request, [upserts, patches].map(Vec::into_iter))
 }
 
 fn bind_to_schema(
-    current: Option<&Schema>,
     schema: Schema,
     request: &WriteRequest,
     rows: [impl Iterator<Item: Borrow<UntypedRow>>; 2],
-    version: FormatVersion,
 ) -> Result<(Schema, BoundWrite)> {
     let write = match schema.id_type {
         Some(id_type) => WriteBinder { schema: &schema, id_type }.bind_operations(request, rows)?,
@@ -66,29 +58,7 @@ fn bind_to_schema(
         None => BoundWrite::default(),
     };
     check_unique_ids(&write)?;
-    if version < FormatVersion::V2 {
-        check_complete_vectors(current, &schema, &write.upserts)?;
-    }
     Ok((schema, write))
-}
-
-/// Fails if a row could lack a vector of `schema`, which readers of version 1 report as corrupt.
-fn check_complete_vectors(
-    current: Option<&Schema>,
-    schema: &Schema,
-    upserts: &[Document],
-) -> Result<()> {
-    const REQUIREMENT: &str = "requires that every node reads format version 2";
-    for (name, id, _) in schema.iter_vector_columns() {
-        // Existing documents imply an id type.
-        if current.is_some_and(|old| old.id_type.is_some() && id.0 >= old.next_attribute_id) {
-            reject!("adding vector attribute {name:?} {REQUIREMENT}");
-        }
-        if let Some(document) = upserts.iter().find(|document| document.get_value(id).is_none()) {
-            reject!("upsert of id {} without vector attribute {name:?} {REQUIREMENT}", document.id);
-        }
-    }
-    Ok(())
 }
 
 /// Checks the result of a patch, which may be larger than the patch and the earlier document.

@@ -116,6 +116,9 @@ pub(super) fn compile_with_revision<'a>(
         // The revisions of `code` have the same words.
         filters.push(compile_revised(variants, mode != TokenMode::Any && !revision.changes_case()));
     }
+    if texts.iter().any(|text| !revision.list_misread_parts(text).is_empty()) {
+        filters.push(compile_revised(vec![WordVariants::match_any_row()], false));
+    }
     // A stop word with a capital separates its neighbors only in the index.
     if (mode == TokenMode::Sequence || mode == TokenMode::All && options.tokenizer.is_code())
         && let Some(stop_words) = revision.list_stop_word_variants()

@@ -13,7 +13,7 @@ use super::candidates::{
     Candidate, CandidateCollector, CollectorLimits, FURTHER_CANDIDATE_COUNT_MAX,
 };
 use super::column::{Column, MatchingRows};
-use super::equal_codes::{CopySearch, read_neighbor_vectors};
+use super::compat::{CopySearch, read_neighbor_vectors};
 use super::match_counts::MatchCounts;
 use super::outlier_queries::{bound_omitted_error, is_query_outlier};
 use super::probe::Probe;

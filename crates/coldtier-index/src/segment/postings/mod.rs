@@ -16,7 +16,6 @@ use bytes::Bytes;
 pub(crate) use self::cursor::{PostingCursor, SuspendedCursor};
 use self::packing::Packing;
 pub(crate) use self::writer::{write_postings, write_varint_postings};
-use super::FormatVersion;
 use super::encoding::{Decoder, create_corruption_error};
 use crate::model::Result;
 use crate::simd::prefetch_bytes;
@@ -134,7 +133,7 @@ impl Postings {
         let postings =
             frequencies.into_iter().map(|(ordinal, frequency)| Posting { ordinal, frequency });
         let (postings, mut bytes) = (Vec::from_iter(postings), Vec::new());
-        write_postings(&mut bytes, &postings, FormatVersion::LATEST);
+        write_postings(&mut bytes, &postings);
         Self::new(bytes.into(), postings.len() as u32, row_count)
     }
 

@@ -9,7 +9,6 @@ use bitpacking::{BitPacker, BitPacker4x};
 #[cfg(target_arch = "x86_64")]
 use super::avx512::Avx512;
 use super::{BLOCK_LENGTH, BlockValues};
-use crate::format::FormatVersion;
 
 /// The lowest code with patches. From it, a code has the bit width in its low 4 bits, and each
 /// step of its high 4 bits adds two patches.
@@ -38,17 +37,10 @@ const SIZES: [u16; 256] = {
 pub(super) struct Packing(pub(super) u8);
 
 impl Packing {
-    /// Appends `values` in their smallest packing. Version 1 has no patches.
-    pub(super) fn write_values(
-        output: &mut Vec<u8>,
-        values: &BlockValues,
-        version: FormatVersion,
-    ) -> Self {
+    /// Appends `values` in their smallest packing.
+    pub(super) fn write_values(output: &mut Vec<u8>, values: &BlockValues) -> Self {
         let (packer, start) = (BitPacker4x::new(), output.len());
-        let mut packing = Self(packer.num_bits(values));
-        if version >= FormatVersion::V2 {
-            packing = packing.add_patches(values);
-        }
+        let packing = Self(packer.num_bits(values)).add_patches(values);
         output.resize(start + packing.get_size(), 0);
         let (packed, patches) = output[start..].split_at_mut(packing.get_packed_size());
         let bit_width = packing.get_bit_width();

@@ -1,11 +1,10 @@
 //! Encodes posting lists.
 
 use super::{BLOCK_LENGTH, Packing, Posting, SkipEntry};
-use crate::format::FormatVersion;
 use crate::segment::encoding::write_varint;
 
 /// Appends `postings`, which ascend by ordinal.
-pub(crate) fn write_postings(output: &mut Vec<u8>, postings: &[Posting], version: FormatVersion) {
+pub(crate) fn write_postings(output: &mut Vec<u8>, postings: &[Posting]) {
     let (full_blocks, partial_block) = postings.as_chunks::<BLOCK_LENGTH>();
     let mut packed_blocks = Vec::new();
     let mut previous_ordinal = None;
@@ -14,7 +13,7 @@ pub(crate) fn write_postings(output: &mut Vec<u8>, postings: &[Posting], version
             ordinal - previous_ordinal.replace(ordinal).map_or(0, |previous| previous + 1)
         });
         let [gaps, frequencies] = [gaps, block.map(|posting| posting.frequency - 1)]
-            .map(|values| Packing::write_values(&mut packed_blocks, &values, version));
+            .map(|values| Packing::write_values(&mut packed_blocks, &values));
         SkipEntry { last_ordinal: block[BLOCK_LENGTH - 1].ordinal, gaps, frequencies }
             .write(output);
     }

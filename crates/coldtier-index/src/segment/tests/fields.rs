@@ -141,7 +141,7 @@ fn assert_value_field(fixture: &Fixture, name: &str) {
 #[test]
 fn fields_equal_the_reference() {
     let cases = (0..).zip([0, 1, 17, 300, 5000]);
-    for fixture in cases.flat_map(|(seed, row_count)| Fixture::generate_versions(seed, row_count)) {
+    for fixture in cases.map(|(seed, row_count)| Fixture::generate(seed, row_count)) {
         assert_text_field(&fixture);
         for name in ["path", "int", "uint", "float", "bool", "uuid", "datetime", "tags"] {
             assert_value_field(&fixture, name);

@@ -33,12 +33,8 @@ struct Fixture {
 
 impl Fixture {
     fn build(schema: Schema, documents: Vec<Document>) -> Self {
-        Self::build_version(FormatVersion::LATEST, schema, documents)
-    }
-
-    fn build_version(version: FormatVersion, schema: Schema, documents: Vec<Document>) -> Self {
         let schema = Arc::new(schema);
-        let mut builder = SegmentBuilder::new(schema.clone(), version, None);
+        let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
         documents.iter().for_each(|document| builder.add(document).unwrap());
         let mut data = Vec::new();
         let built = builder.finish(&mut data).unwrap();
@@ -58,12 +54,6 @@ impl Fixture {
 
     fn generate(seed: u64, row_count: u32) -> Self {
         Self::build(create_schema(), generate_documents(seed, row_count))
-    }
-
-    fn generate_versions(seed: u64, row_count: u32) -> [Self; FormatVersion::ALL.len()] {
-        let documents = generate_documents(seed, row_count);
-        FormatVersion::ALL
-            .map(|version| Self::build_version(version, create_schema(), documents.clone()))
     }
 
     fn get_attribute(&self, name: &str) -> &Attribute {

@@ -2,9 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use proptest::sample::select;
 
-use crate::format::FormatVersion;
 use crate::segment::postings::END_ORDINAL;
 use crate::segment::postings::{Posting, write_postings};
 use crate::segment::{BLOCK_LENGTH, Postings};
@@ -30,9 +28,9 @@ fn generate_postings() -> impl Strategy<Value = Vec<Posting>> {
         })
 }
 
-fn encode_postings(expected: &[Posting], version: FormatVersion, extra_row_count: u32) -> Postings {
+fn encode_postings(expected: &[Posting], extra_row_count: u32) -> Postings {
     let mut bytes = Vec::new();
-    write_postings(&mut bytes, expected, version);
+    write_postings(&mut bytes, expected);
     let row_count = expected.last().unwrap().ordinal + 1 + extra_row_count;
     Postings::new(bytes.into(), expected.len() as u32, row_count).unwrap()
 }
@@ -41,9 +39,8 @@ proptest! {
     #[test]
     fn blocks_hold_every_posting(
         expected in generate_postings(),
-        version in select(&FormatVersion::ALL),
     ) {
-        let postings = encode_postings(&expected, version, 0);
+        let postings = encode_postings(&expected, 0);
         let mut ordinals = Vec::new();
         postings.for_each_block(|block| ordinals.extend_from_slice(block)).unwrap();
         prop_assert!(ordinals.into_iter().eq(expected.iter().map(|posting| posting.ordinal)));
@@ -52,11 +49,10 @@ proptest! {
     #[test]
     fn cursor_follows_the_list(
         expected in generate_postings(),
-        version in select(&FormatVersion::ALL),
         extra_row_count in 0..5u32,
         operations in vec((0..3, -20..200isize, 0..3u32), 1..40),
     ) {
-        let postings = encode_postings(&expected, version, extra_row_count);
+        let postings = encode_postings(&expected, extra_row_count);
         let mut cursor = postings.open_cursor().unwrap();
         let mut position = 0usize;
         for (operation, distance, offset) in operations {
@@ -82,7 +78,7 @@ proptest! {
 fn gaps_of_every_varint_length_are_decoded() {
     let create_posting = |bit: u32| Posting { ordinal: (1 << bit) + bit, frequency: 1 + bit % 2 };
     let expected: Vec<_> = (0..32).map(create_posting).collect();
-    let postings = encode_postings(&expected, FormatVersion::LATEST, 0);
+    let postings = encode_postings(&expected, 0);
     let mut cursor = postings.open_cursor().unwrap();
     let (ordinals, frequencies): (Vec<_>, Vec<_>) =
         expected.iter().map(|posting| (posting.ordinal, posting.frequency)).unzip();

@@ -22,7 +22,7 @@ pub(super) fn assert_round_trip(fixture: &Fixture) {
 #[test]
 fn reads_documents_and_ids_of_every_type() {
     for (seed, row_count) in (0..).zip([0, 1, 2, 31, 32, 33, 129, 1000, 3000]) {
-        Fixture::generate_versions(seed, row_count).iter().for_each(assert_round_trip);
+        assert_round_trip(&Fixture::generate(seed, row_count));
     }
 }
 

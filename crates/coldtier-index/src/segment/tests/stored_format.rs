@@ -1,5 +1,7 @@
 //! The optional indexes and encodings of version 2 stay readable. A fixture must give the results
-//! of the same documents in version 1, which has none of them.
+//! of the same documents in small segments, which have none of them.
+
+use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -57,12 +59,21 @@ fn create_document(id: u64) -> Document {
     Document { id: Id::Uint(id), attributes: (0..).map(AttributeId).zip(values).collect() }
 }
 
-fn build_fixture(version: FormatVersion) -> Fixture {
-    Fixture::build_version(
-        version,
-        create_indexed_schema(),
-        (0..ROW_COUNT).map(create_document).collect(),
-    )
+fn build_fixture(ids: Range<u64>) -> Fixture {
+    Fixture::build(create_indexed_schema(), ids.map(create_document).collect())
+}
+
+/// Returns the same documents in two segments that are too small for an optional index.
+fn build_reference() -> Snapshot {
+    let build_segment = |ids| {
+        let Fixture { segment, data, .. } = build_fixture(ids);
+        let extensions = &segment.root.attributes[&AttributeId(0)].extensions;
+        assert!(extensions.patterns.is_none() && extensions.common_tokens.0.is_empty());
+        let segment = Segment::open(segment.encode_root(), DataLocation::Inline(data)).unwrap();
+        LiveSegment::new(Arc::new(segment), Arc::default())
+    };
+    let segments = [0..ROW_COUNT / 2, ROW_COUNT / 2..ROW_COUNT].map(build_segment).into();
+    Snapshot { schema: Arc::new(create_indexed_schema()), segments }
 }
 
 /// Adds a deleted row of 4 MiB, since a query reads a smaller snapshot whole instead of selecting.
@@ -92,8 +103,9 @@ fn create_query(ranking: Ranking, filter: Option<Filter>, limit: usize, attribut
     })
 }
 
-fn run_queries(fixture: &Fixture, queries: Vec<Query>) -> Vec<Vec<ResultRow>> {
-    let (snapshot, request) = (&create_snapshot(fixture), &QueryRequest { queries, fusion: None });
+/// `fixture` has the data of the only segment of `snapshot` that may not be inline.
+fn run_queries(fixture: &Fixture, snapshot: &Snapshot, queries: Vec<Query>) -> Vec<Vec<ResultRow>> {
+    let request = &QueryRequest { queries, fusion: None };
     let (response, _) =
         fixture.run_plan(|reader| async move { execute_query(snapshot, &reader, request).await });
     let get_rows = |result| match result {
@@ -120,37 +132,39 @@ fn list_exact_queries() -> Vec<Query> {
     filters.into_iter().chain([None]).flat_map(create_queries).collect()
 }
 
-fn assert_recall(fixture: &Fixture, reference: &Fixture, filter: Option<Filter>) {
-    let search = |fixture, create_ranking: fn(VectorQuery) -> Ranking| {
+fn assert_recall(fixture: &Fixture, reference: &Snapshot, filter: Option<Filter>) {
+    let search = |snapshot, create_ranking: fn(VectorQuery) -> Ranking| {
         let create = |id| {
             let vector = generate_vector(id).map(f32::from).collect();
             let ranking = create_ranking(VectorQuery { attribute: "vector".into(), vector });
             create_query(ranking, filter.clone(), 10, "path")
         };
-        run_queries(fixture, (ROW_COUNT..).take(16).map(create).collect())
+        run_queries(fixture, snapshot, (ROW_COUNT..).take(16).map(create).collect())
     };
-    let actual = search(fixture, Ranking::ApproximateNearest).concat();
+    let snapshot = create_snapshot(fixture);
+    let actual = search(&snapshot, Ranking::ApproximateNearest).concat();
     let expected = search(reference, Ranking::ExactNearest).concat();
     let found_count = expected.iter().filter(|row| actual.contains(row)).count();
     assert!(found_count * 100 >= expected.len() * 95, "{found_count} rows with {filter:?}");
 }
 
 #[test]
-fn every_fixture_gives_the_results_of_version_1() {
-    let reference = build_fixture(FormatVersion::V1);
+fn every_fixture_gives_the_results_of_segments_without_optional_indexes() {
+    let reference = build_reference();
     for (segment, data) in read_fixtures("indexes") {
-        let get_layout = |name| &segment.root.attributes[&reference.get_attribute(name).id];
+        let get_layout =
+            |name: &str| &segment.root.attributes[&reference.schema.attributes[name].id];
         let extensions = &get_layout("text").extensions;
         assert!(extensions.patterns.is_some() && !extensions.common_tokens.0.is_empty());
         assert!(get_layout("line").values.is_some());
         assert!(matches!(segment.root.rows.offsets, BlockOffsets::Interpolated(_)));
-        let index = segment.get_vector_index(reference.get_attribute("vector").id).unwrap();
+        let index = segment.get_vector_index(reference.schema.attributes["vector"].id).unwrap();
         assert_eq!(index.iterate_ordered_attributes().count(), 2);
 
         let (schema, segment) = (reference.schema.clone(), Arc::new(segment));
         let fixture = Fixture { schema, segment, data, documents: Vec::new() };
-        let [actual, expected] =
-            [&fixture, &reference].map(|fixture| run_queries(fixture, list_exact_queries()));
+        let [actual, expected] = [&create_snapshot(&fixture), &reference]
+            .map(|snapshot| run_queries(&fixture, snapshot, list_exact_queries()));
         assert!(actual == expected);
         let directory =
             Predicate::Glob { pattern: "directory3/**".into(), case_insensitive: false };
@@ -167,7 +181,7 @@ fn every_fixture_gives_the_results_of_version_1() {
 #[test]
 #[ignore = "replaces the fixture of the current version"]
 fn write_fixture() {
-    // This divisor gives replicas and ordered copies, and leaves the directories in the root.
-    let fixture = run_with_divided_thresholds(64, || build_fixture(FormatVersion::LATEST));
+    // This divisor gives ordered copies, and leaves the directories in the root.
+    let fixture = run_with_divided_thresholds(64, || build_fixture(0..ROW_COUNT));
     store_fixture("indexes", &fixture.segment, &fixture.data);
 }

@@ -1,11 +1,11 @@
-//! One builder and one reader serve every format version.
+//! The format version of a segment.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
 
 /// Uses a hash because `rand` may change its output.
-fn build_fixture(version: FormatVersion) -> Fixture {
+fn build_fixture() -> Fixture {
     let string_type = ValueType::Scalar(ScalarType::String);
     let schema = create_schema_with(&[("text", string_type), ("path", string_type)]);
     let create_document = |id: u64| {
@@ -17,25 +17,18 @@ fn build_fixture(version: FormatVersion) -> Fixture {
         let values = [words.join(" "), words[..2].join("/")].map(Value::String);
         Document { id: Id::Uint(id), attributes: (0..).map(AttributeId).zip(values).collect() }
     };
-    Fixture::build_version(version, schema, (0..20_000).map(create_document).collect())
+    Fixture::build(schema, (0..20_000).map(create_document).collect())
 }
 
+/// During a rolling upgrade, nodes of release 0.3 read what this build writes.
 #[test]
-fn every_version_reads_back() {
-    for version in FormatVersion::ALL {
-        let fixture = build_fixture(version);
-        assert_eq!(fixture.segment.get_format_version(), version);
-        round_trip::assert_round_trip(&fixture);
-        fields::assert_text_field(&fixture);
-    }
-}
-
-/// During a rolling upgrade, nodes of release 0.1 read what this build writes.
-#[test]
-fn version_1_has_the_bytes_of_release_0_1() {
-    let fixture = build_fixture(FormatVersion::V1);
+fn segment_has_the_bytes_of_release_0_3() {
+    let fixture = build_fixture();
+    assert_eq!(fixture.segment.get_format_version(), FormatVersion::V3);
+    round_trip::assert_round_trip(&fixture);
+    fields::assert_text_field(&fixture);
     let checksums = [&fixture.segment.encode_root(), &fixture.data].map(|bytes| xxh3_64(bytes));
-    assert_eq!(checksums, [5327574133906662201, 16881118177822824816]);
+    assert_eq!(checksums, [5783471298422998497, 2354579017849079679]);
 }
 
 #[test]

@@ -64,7 +64,6 @@ impl SampleQuery {
 pub(super) struct Calibration {
     pub(super) depths: ProbeDepths,
     pub(super) model: Option<NeighborModel>,
-    pub(super) replica_temperature: Option<f32>,
 }
 
 /// Finds the true neighbors of sample queries, and how deep a search must probe to reach them.
@@ -172,46 +171,35 @@ impl Calibrator {
         }
     }
 
-    /// Fits the model once every vector was added. `replica_clusters` is empty, or has for each
-    /// position a further cluster in which a search finds it, or `u32::MAX`.
+    /// Fits the model once every vector was added.
     pub(super) fn fit_model(
         &self,
         directory: &Directory<'_>,
         cluster_sizes: &[u32],
-        replica_clusters: &[u32],
         parallelism: Parallelism,
     ) -> Calibration {
-        let create_unfitted =
-            |depths| Calibration { depths, model: None, replica_temperature: None };
+        let create_unfitted = |depths| Calibration { depths, model: None };
         if self.queries.is_empty() {
             return create_unfitted(ProbeDepths::UNLIMITED);
         }
         let clusters = cluster_sizes.iter().zip(0..);
         let position_clusters =
             Vec::from_iter(clusters.flat_map(|(&size, index)| repeat_n(index, size as usize)));
-        let measure_query = |query: &_| {
-            locate_neighbors(query, directory, cluster_sizes, &position_clusters, replica_clusters)
-        };
-        let (depths_by_query, own_histograms, replica_histograms): (Vec<_>, Vec<_>, Vec<_>) =
+        let measure_query =
+            |query: &_| locate_neighbors(query, directory, cluster_sizes, &position_clusters);
+        let (depths_by_query, histograms): (Vec<_>, Vec<_>) =
             parallelism.map_items(&self.queries, measure_query).into_iter().collect();
         let depths = compute_depths(&depths_by_query[..QUERY_COUNT]);
         if !depths.has_structure(cluster_sizes.iter().sum()) {
             return create_unfitted(depths);
         }
-        let fit_histograms = |histograms: &[ScoreHistogram]| {
-            let (sums, rows) = histograms.split_at(QUERY_COUNT);
-            (SUM_TEMPERATURE_FACTOR * fit_temperature(sums))
-                .max(ROW_TEMPERATURE_FACTOR * fit_temperature(rows))
-        };
+        let (sums, rows) = histograms.split_at(QUERY_COUNT);
+        let temperature = (SUM_TEMPERATURE_FACTOR * fit_temperature(sums))
+            .max(ROW_TEMPERATURE_FACTOR * fit_temperature(rows));
         let vectors = self.queries.iter().map(|query| &query.vector);
         let mut norms: Vec<_> = vectors.map(|x| Simd::detect().compute_dot_product(x, x)).collect();
         let query_norm = norms.select_nth_unstable_by(QUERY_COUNT, f32::total_cmp).1.sqrt();
-        Calibration {
-            depths,
-            model: Some(NeighborModel { temperature: fit_histograms(&own_histograms), query_norm }),
-            replica_temperature: (!replica_clusters.is_empty())
-                .then(|| fit_histograms(&replica_histograms)),
-        }
+        Calibration { depths, model: Some(NeighborModel { temperature, query_norm }) }
     }
 }
 
@@ -229,15 +217,13 @@ fn compute_depths(depths_by_query: &[Vec<u32>]) -> ProbeDepths {
 }
 
 /// Returns, for each neighbor of `query` from the nearest on, the number of rows in the clusters
-/// that rank no lower than its own; and the histograms of the first [`FITTED_NEIGHBOR_COUNT`],
-/// without and with replicas.
+/// that rank no lower than its own; and the histogram of the first [`FITTED_NEIGHBOR_COUNT`].
 fn locate_neighbors(
     query: &SampleQuery,
     directory: &Directory<'_>,
     cluster_sizes: &[u32],
     position_clusters: &[u32],
-    replica_clusters: &[u32],
-) -> (Vec<u32>, ScoreHistogram, ScoreHistogram) {
+) -> (Vec<u32>, ScoreHistogram) {
     let mut keys = query.neighbor_keys.clone();
     // Only these prefixes are used, so the order within them does not matter.
     const { assert!(FITTED_NEIGHBOR_COUNT == NEIGHBOR_COUNTS[0]) };
@@ -254,20 +240,14 @@ fn locate_neighbors(
     for (index, score) in ClusterRanking::new(&scores) {
         let size = cluster_sizes[index as usize];
         depth += size;
-        let bucket = histogram.add_cluster(score, size as f32 + directory.weigh_replicas(index));
+        let bucket = histogram.add_cluster(score, size as f32);
         locations[index as usize] = (depth, bucket);
     }
     let locate_key = |key: u64| locations[position_clusters[key as u32 as usize] as usize];
-    let mut replica_histogram = histogram.clone();
     for &key in keys.iter().take(FITTED_NEIGHBOR_COUNT) {
-        let (_, bucket) = locate_key(key);
-        let replica = replica_clusters
-            .get(key as u32 as usize)
-            .and_then(|&index| locations.get(index as usize));
-        histogram.add_neighbor(bucket);
-        replica_histogram.add_neighbor(replica.map_or(bucket, |&(_, other)| bucket.min(other)));
+        histogram.add_neighbor(locate_key(key).1);
     }
-    (keys.into_iter().map(|key| locate_key(key).0).collect(), histogram, replica_histogram)
+    (keys.into_iter().map(|key| locate_key(key).0).collect(), histogram)
 }
 
 /// Bounds each query's neighbors among `row_count` rows by a quantile of its distances to `sample`,

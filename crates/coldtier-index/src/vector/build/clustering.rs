@@ -8,7 +8,6 @@ use super::kmeans::{Centroids, refine_clusters, trim_clusters};
 use super::loader::{VectorLoader, select_sample};
 use super::points::Points;
 use super::reassignment::Clustering;
-use super::replicas::assign_replicas;
 use crate::model::Result;
 
 /// The range of the mean cluster size. Small clusters need less depth, but a larger directory.
@@ -38,29 +37,21 @@ const PARTITIONS_PER_TASK_MIN: usize = 5;
 /// The number of vectors from which the centroids of partitions are trained.
 const PARTITION_SAMPLE_COUNT: usize = 2048;
 
-/// The source indexes of the members of a cluster, in ascending order, and of its replicas.
-pub(super) type Cluster = (Vec<u32>, Vec<u32>);
-
-/// Groups `indexes` into non-empty clusters, with near ones adjacent.
+/// Groups `indexes` into non-empty clusters, with near ones adjacent. Each is in ascending order.
 pub(super) fn cluster_vectors(
     loader: &VectorLoader<'_>,
     indexes: Vec<u32>,
-    has_replicas: bool,
-) -> Result<Vec<Cluster>> {
+) -> Result<Vec<Vec<u32>>> {
     if indexes.len() <= SINGLE_CLUSTER_SIZE_MAX {
-        return Ok(Vec::from_iter((!indexes.is_empty()).then_some((indexes, Vec::new()))));
+        return Ok(Vec::from_iter((!indexes.is_empty()).then_some(indexes)));
     }
     let cluster_size =
         (indexes.len() / PREFERRED_CLUSTER_COUNT).clamp(CLUSTER_SIZE_MIN, CLUSTER_SIZE_MAX);
     let center = &loader.compute_center(&indexes)?;
     let mut clustering = Splitter { loader, center, cluster_size }.split_vectors(&indexes, 0)?;
     clustering.refine_across_partitions()?;
-    let replicas = match has_replicas && clustering.clusters.len() > 1 {
-        true => assign_replicas(&clustering)?,
-        false => vec![Vec::new(); clustering.clusters.len()],
-    };
     let order = order_clusters(&clustering.centroids.points);
-    let mut clusters = Vec::from_iter(clustering.clusters.into_iter().zip(replicas));
+    let mut clusters = clustering.clusters;
     Ok(order.into_iter().map(|label| std::mem::take(&mut clusters[label as usize])).collect())
 }
 

@@ -55,28 +55,6 @@ impl PointMatrix {
         }
     }
 
-    /// Like [`Self::visit_products`], with the dot products of the values instead of the elements.
-    #[inline(always)]
-    pub(super) fn visit_dot_products(
-        &self,
-        points: &Points,
-        indexes: &[u32],
-        mut visit: impl FnMut(Point<'_>, &[f32]),
-    ) {
-        let mut values = vec![0.0; self.steps.len()];
-        self.visit_products(
-            points,
-            indexes,
-            #[inline(always)]
-            |point, products| {
-                for ((value, step), &product) in values.iter_mut().zip(&self.steps).zip(products) {
-                    *value = point.step * step * product as f32;
-                }
-                visit(point, &values);
-            },
-        );
-    }
-
     /// Calls `visit` with the squared distances from each point at `indexes` in turn to the columns.
     #[inline(always)]
     pub(super) fn visit_distances(

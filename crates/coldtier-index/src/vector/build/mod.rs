@@ -10,9 +10,7 @@ mod matrix;
 mod ordered_copy;
 mod points;
 mod reassignment;
-mod replicas;
 mod shaping;
-mod subspace;
 mod temperature;
 
 use std::io::Write;
@@ -24,13 +22,12 @@ use self::loader::VectorLoader;
 use self::ordered_copy::CopyOrder;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use super::codes::ErrorSample;
-use super::depth::has_plain_codes;
 use super::digests::DigestTables;
 use super::directory::{Directory, DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
 use super::index::{Header, HeaderExtensions};
 use super::space::VectorClass;
-use crate::format::FormatVersion;
+use crate::compat::projection::CodeSize;
 use crate::format::size_threshold::resolve_threshold;
 use crate::model::{IndexError, Result, VectorType};
 
@@ -51,9 +48,6 @@ const COPIED_CODES_LENGTH_MIN: usize = 256 << 10;
 /// The counts of more clusters would exceed 128 KiB of the root.
 const COUNTED_CLUSTER_COUNT_MAX: usize = 4096;
 
-/// Shorter codes are read in about one request, so they get no replicas.
-const REPLICATED_CODES_LENGTH_MIN: usize = 1 << 20;
-
 /// The destination of an index.
 pub(crate) trait IndexOutput: Write {
     /// Returns the number of bytes written.
@@ -66,7 +60,7 @@ pub(crate) trait IndexOutput: Write {
 /// A cluster in an [`IndexOutput`].
 struct WrittenCluster {
     positions: Range<u32>,
-    /// The bytes of its blocks, and of the replicas that follow them.
+    /// The bytes of its blocks.
     codes: Range<u64>,
     penalty: f32,
 }
@@ -86,22 +80,15 @@ pub(crate) trait VectorSource: Sync {
 /// The vectors of a column, grouped into clusters, with near clusters adjacent.
 pub(crate) struct VectorLayout {
     vector_type: VectorType,
-    version: FormatVersion,
     order: Vec<u32>,
     cluster_sizes: Vec<u32>,
-    /// The source indexes of the replicas of each cluster.
-    replicas: Vec<Vec<u32>>,
     unclustered_count: u32,
     zero_count: u32,
 }
 
 impl VectorLayout {
     /// Clusters the vectors of `source`. A large column uses the current rayon thread pool.
-    pub(crate) fn compute(
-        vector_type: VectorType,
-        version: FormatVersion,
-        source: &dyn VectorSource,
-    ) -> Result<Self> {
+    pub(crate) fn compute(vector_type: VectorType, source: &dyn VectorSource) -> Result<Self> {
         let loader = VectorLoader::new(vector_type, source);
         let select_class = |selected| -> Vec<u32> {
             let classes = (0..).zip(source.get_classes());
@@ -115,16 +102,9 @@ impl VectorLayout {
         {
             unclustered.append(&mut clustered);
         }
-        let codes_length = clustered.len() * loader.bit_count / 8;
-        let has_replicas = version >= FormatVersion::V2
-            && codes_length >= resolve_threshold(REPLICATED_CODES_LENGTH_MIN)
-            && !has_plain_codes(version);
-        let (clusters, replicas): (Vec<_>, _) =
-            clustering::cluster_vectors(&loader, clustered, has_replicas)?.into_iter().unzip();
+        let clusters = clustering::cluster_vectors(&loader, clustered)?;
         Ok(Self {
             vector_type,
-            version,
-            replicas,
             cluster_sizes: clusters.iter().map(|cluster| cluster.len() as u32).collect(),
             unclustered_count: unclustered.len() as u32,
             zero_count: zero.len() as u32,
@@ -140,8 +120,7 @@ impl VectorLayout {
     /// Reports whether the column may have ordered copies.
     pub(crate) fn needs_ordered_copies(&self) -> bool {
         let code_length = self.vector_type.dimension_count.div_ceil(8) as usize;
-        self.version >= FormatVersion::V2
-            && self.cluster_sizes.len() > 1
+        self.cluster_sizes.len() > 1
             && self.order.len() * code_length >= resolve_threshold(COPIED_CODES_LENGTH_MIN)
     }
 
@@ -173,12 +152,9 @@ impl VectorLayout {
             order.write_codes(&clusters, header.bit_count as usize, output)?;
             header.extensions.copy_layout = Some(order.layout);
         }
-        if self.version >= FormatVersion::V3 {
-            let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
-            header.digest_tables = DigestTables::write(digests, data_offset, output)?;
-        }
-        let header =
-            header.encode(self.version).map_err(|error| IndexError::Io(error.to_string()))?;
+        let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
+        header.digest_tables = DigestTables::write(digests, data_offset, output)?;
+        let header = header.encode().map_err(|error| IndexError::Io(error.to_string()))?;
         Ok([header, directory].concat())
     }
 
@@ -192,37 +168,31 @@ impl VectorLayout {
         let clustered = &self.order[..clustered_count as usize];
         let center = loader.compute_center(clustered)?;
         let mut calibrator = Calibrator::new(loader, clustered, &center)?;
-        let encoder = Encoder::train(loader, clustered, &center, self.version)?;
+        let encoder = Encoder::train(loader, clustered, &center)?;
         let (mut directory, mut errors) = (DirectoryWriter::default(), Vec::new());
 
         let positions = self.cluster_sizes.iter().scan(0, |end, &size| {
             *end += size;
             Some(*end - size..*end)
         });
-        let contents: Vec<_> = positions.zip(&self.replicas).collect();
-        let source_positions = invert_permutation(&self.order);
-        let cluster_encoder = ClusterEncoder {
-            loader,
-            center: &center,
-            encoder: &encoder,
-            source_positions: &source_positions,
-        };
+        let contents = Vec::from_iter(positions);
+        let cluster_encoder = ClusterEncoder { loader, center: &center, encoder: &encoder };
         let mut clusters = Vec::with_capacity(contents.len());
         let batch_length = ENCODING_BATCH_ROW_COUNT_MAX * contents.len() / clustered.len().max(1);
         for batch in contents.chunks(batch_length.clamp(1, ENCODING_BATCH_LENGTH_MAX)) {
-            let results = loader.parallelism.map_items(batch, |(positions, replicas)| {
+            let results = loader.parallelism.map_items(batch, |positions| {
                 let members = &clustered[positions.start as usize..positions.end as usize];
                 let (mut matches, mut position) = (Vec::new(), positions.start);
-                let cluster = cluster_encoder.encode_vectors(members, replicas, |vectors| {
+                let cluster = cluster_encoder.encode_vectors(members, |vectors| {
                     matches.extend(calibrator.find_matches(vectors, position));
                     position += (vectors.len() / loader.bit_count) as u32;
                 })?;
                 Ok::<_, IndexError>((cluster, matches))
             });
-            for (result, (positions, replicas)) in results.into_iter().zip(batch) {
+            for (result, positions) in results.into_iter().zip(batch) {
                 let (cluster, matches) = result?;
                 output.write_all(&cluster.bytes)?;
-                let length = split_cluster(&cluster.bytes, encoder.size.dimension_count).1.len();
+                let length = split_cluster(&cluster.bytes, loader.bit_count).1.len();
                 let codes = output.get_offset() - length as u64..output.get_offset();
                 clusters.push(WrittenCluster {
                     positions: positions.clone(),
@@ -236,29 +206,18 @@ impl VectorLayout {
                     code,
                     cluster.penalty,
                 );
-                directory.add_replicas(replicas.len());
                 calibrator.add_matches(matches);
                 errors.extend(cluster.error);
             }
         }
 
-        let (directory, block_count, replica_block_count) = directory.finish(&encoder.projection);
-        let view = Directory::new(&directory, self.cluster_sizes.len(), encoder.size);
-        let mut replica_clusters = Vec::new();
-        for (replicas, cluster_index) in self.replicas.iter().zip(0..) {
-            for &index in replicas {
-                replica_clusters.resize(clustered.len(), u32::MAX);
-                replica_clusters[source_positions[index as usize] as usize] = cluster_index;
-            }
-        }
-        let Calibration { depths, model: neighbor_model, replica_temperature } =
-            calibrator.fit_model(&view, &self.cluster_sizes, &replica_clusters, loader.parallelism);
-        let extensions = HeaderExtensions {
-            has_packed_axes: encoder.size.has_packed_axes,
-            replica_block_count,
-            replica_temperature,
-            ..Default::default()
-        };
+        let (directory, block_count) = directory.finish();
+        let (dimension_count, bit_count) = (loader.bit_count, loader.bit_count);
+        let size = CodeSize { dimension_count, bit_count, has_packed_axes: true };
+        let view = Directory::new(&directory, self.cluster_sizes.len(), size);
+        let Calibration { depths, model: neighbor_model } =
+            calibrator.fit_model(&view, &self.cluster_sizes, loader.parallelism);
+        let extensions = HeaderExtensions { has_packed_axes: true, ..Default::default() };
         let header = Header {
             vector_type: self.vector_type,
             clustered_count,
@@ -266,7 +225,7 @@ impl VectorLayout {
             zero_count: self.zero_count,
             cluster_count: self.cluster_sizes.len() as u32,
             block_count,
-            bit_count: encoder.size.bit_count as u32,
+            bit_count: bit_count as u32,
             has_ordinals: false,
             is_directory_in_root: directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX),
             depths,

@@ -235,11 +235,6 @@ fn add_weights(
     sums
 }
 
-/// Returns the weight of the error in a direction whose `variance` is relative to the mean.
-pub(super) fn compute_direction_weight(variance: f32) -> f32 {
-    variance / (variance + WEIGHT_SATURATION) + WEIGHT_FLOOR
-}
-
 /// Rounds the result of `convert`, which is within [`ELEMENT_MAX`], for each of `values`.
 fn convert_to_bytes(values: &[f32], convert: impl Fn(f32) -> f32 + Copy) -> Vec<[i8; 64]> {
     let mut bytes = vec![[0; 64]; values.len() / 64];

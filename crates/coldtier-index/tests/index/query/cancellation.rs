@@ -4,7 +4,6 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{EmptyCache, Plan, Reader};
 use coldtier_index::query::execute_query;
@@ -17,13 +16,16 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 const SLOW_PATTERN: &str = r"(?s-u)a.{0,30000}[0-9]{40}";
 
-fn create_namespace(text: String, version: FormatVersion) -> Namespace {
+/// With many further rows, the segment has a dictionary of the values instead of a pattern index.
+fn create_namespace(text: String, row_count: u64) -> Namespace {
     let mut schema = create_schema(ScalarType::Uint);
     schema.attributes.get_mut("text").unwrap().regex = true;
-    let document = create_document(&schema, Id::Uint(1), vec![("text", Value::String(text))]);
+    let texts = [text].into_iter().chain(std::iter::repeat(String::new()));
+    let create_row =
+        |(id, text)| create_document(&schema, Id::Uint(id), vec![("text", Value::String(text))]);
+    let documents = Vec::from_iter((0..row_count).zip(texts).map(create_row));
     let mut namespace = Namespace::new(schema);
-    namespace.version = version;
-    namespace.add_segment(&[document], &[], true);
+    namespace.add_segment(&documents, &[], true);
     namespace
 }
 
@@ -56,8 +58,8 @@ fn assert_query_stops(namespace: &Namespace, query: RowQuery) {
 
 #[test]
 fn a_regex_stops_inside_one_value() {
-    for version in [FormatVersion::V1, FormatVersion::LATEST] {
-        let namespace = create_namespace(generate_text(2_000_000), version);
+    for row_count in [20_000, 1] {
+        let namespace = create_namespace(generate_text(2_000_000), row_count);
         for pattern in [SLOW_PATTERN.into(), format!(r"\b{SLOW_PATTERN}|(?u:a\bb)")] {
             let filter = create_filter("text", Predicate::Regex(pattern));
             assert_query_stops(&namespace, create_query(create_ordering("id"), Some(filter)));
@@ -78,6 +80,6 @@ fn a_highlight_stops_in_the_spaces_after_a_full_stop() {
         });
         let computed_attributes = vec![("snippet".into(), highlight)];
         let query = RowQuery { computed_attributes, ..create_query(create_ordering("id"), None) };
-        assert_query_stops(&create_namespace(text, FormatVersion::LATEST), query);
+        assert_query_stops(&create_namespace(text, 1), query);
     }
 }

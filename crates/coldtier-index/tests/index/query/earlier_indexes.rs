@@ -1,8 +1,8 @@
 //! Words that an index of an earlier tokenizer revision has under another token, or lacks.
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 
+use super::earlier_versions::{list_text_queries, load_namespaces};
 use super::fixture::*;
 
 fn assert_text_is_found(options: FullTextOptions, text: &str, query: TextQuery) {
@@ -85,11 +85,7 @@ fn first_turkish_revision_finds_a_long_word_in_capitals_by_a_short_prefix() {
 }
 
 /// Returns 10,000 rows, of which the first starts with `rare_text`, and the others with `common_text`.
-fn create_namespace(
-    options: FullTextOptions,
-    version: FormatVersion,
-    [rare_text, common_text]: [&str; 2],
-) -> Namespace {
+fn create_namespace(options: FullTextOptions, [rare_text, common_text]: [&str; 2]) -> Namespace {
     let mut schema = create_schema(ScalarType::Uint);
     schema.attributes.get_mut("text").unwrap().full_text = Some(options);
     let documents = Vec::from_iter((0..10_000u64).map(|id| {
@@ -99,7 +95,7 @@ fn create_namespace(
         );
         create_document(&schema, Id::Uint(id), vec![("text", Value::String(text))])
     }));
-    let mut namespace = Namespace { version, ..Namespace::new(schema) };
+    let mut namespace = Namespace::new(schema);
     namespace.add_segment(&documents, &[], false);
     namespace
 }
@@ -115,7 +111,7 @@ fn measure_filter_share(namespace: &Namespace, predicate: Predicate) -> f64 {
 fn assert_selective_filter_reads_few_rows(identifier: &str, last_as_prefix: bool, ratio_max: f64) {
     let options = FullTextOptions::new(TokenizerKind::Code);
     let [rare, common] = ["rare", "common"].map(|word| format!("${identifier}++ {word}"));
-    let namespace = create_namespace(options, FormatVersion::LATEST, [&rare, &common]);
+    let namespace = create_namespace(options, [&rare, &common]);
     let measure_read_share = |operand: String| {
         let operand = TextQuery { last_as_prefix, ..create_text_query(&operand) };
         measure_filter_share(&namespace, Predicate::ContainsAllTokens(operand))
@@ -146,9 +142,7 @@ fn second_code_revision_finds_a_stemmed_stop_word_between_two_symbols_by_a_prefi
     }
 }
 
-/// A known issue: the part `SİZ` is no stop word in `turkish_v1`, so the filter requires it.
 #[test]
-#[should_panic(expected = "the query misses")]
 fn first_turkish_revision_drops_a_stop_word_in_an_identifier_in_capitals() {
     let options = FullTextOptions {
         tokenizer: TokenizerKind::Code,
@@ -158,11 +152,60 @@ fn first_turkish_revision_drops_a_stop_word_in_an_identifier_in_capitals() {
     assert_text_is_found(options, "Siz İLİŞKİ", create_text_query("SİZ_İLİŞKİ"));
 }
 
+/// `siz` and `için` are stop words, and `sız` is none.
+#[test]
+fn first_turkish_revision_finds_the_rows_of_the_second_for_identifiers_with_stop_words() {
+    let words = ["SİZ", "SIZ", "Siz", "siz", "sız", "İçin", "İLİŞKİ", "ilişki"];
+    let mut texts = Vec::from_iter(
+        words.iter().flat_map(|w| [w.to_string(), format!("#{w}"), format!("{w}++")]),
+    );
+    for (first, second) in words.iter().flat_map(|first| words.map(|second| (first, second))) {
+        texts.extend([" ", "_", ""].map(|separator| format!("{first}{separator}{second}")));
+    }
+    for (tokenizer, stemming) in
+        [(TokenizerKind::Code, false), (TokenizerKind::Code, true), (TokenizerKind::CodeV3, false)]
+    {
+        let [first, second] = [Language::TurkishV1, Language::TurkishV2].map(|language| {
+            let options = FullTextOptions {
+                language,
+                stemming,
+                remove_stopwords: true,
+                ..FullTextOptions::new(tokenizer)
+            };
+            let mut schema = create_schema(ScalarType::Uint);
+            schema.attributes.get_mut("text").unwrap().full_text = Some(options);
+            let mut namespace = Namespace::new(schema.clone());
+            let create_row = |(id, text): (u64, &String)| {
+                create_document(&schema, Id::Uint(id), vec![("text", Value::String(text.clone()))])
+            };
+            namespace.add_segment(&Vec::from_iter((0..).zip(&texts).map(create_row)), &[], false);
+            namespace
+        });
+        let mut misses = Vec::new();
+        for (text, last_as_prefix) in texts.iter().flat_map(|text| [(text, false), (text, true)]) {
+            for (index, query) in
+                list_text_queries(TextQuery { last_as_prefix, ..create_text_query(text) })
+                    .into_iter()
+                    .enumerate()
+            {
+                let [actual, expected] =
+                    [&first, &second].map(|n| n.query_rows(query.clone()).unwrap());
+                let missed =
+                    expected.iter().find(|row| actual.iter().all(|other| other.id != row.id));
+                if let Some(Id::Uint(id)) = missed.map(|row| &row.id) {
+                    misses.push((text, last_as_prefix, index, &texts[*id as usize]));
+                }
+            }
+        }
+        assert!(misses.is_empty(), "{tokenizer:?}, stemming {stemming}: {misses:?}");
+    }
+}
+
 /// A known issue: a segment without word keys is scanned once for the words that its index omits.
 #[test]
 #[should_panic(expected = "the first query reads all text")]
 fn first_turkish_revision_reads_few_rows_of_a_version_2_segment_for_a_prefix() {
-    let namespace = create_namespace(create_turkish_options(), FormatVersion::V2, ["okul", "ev"]);
+    let namespace = load_namespaces("turkish-2").remove(0);
     let operand = TextQuery { last_as_prefix: true, ..create_text_query("oku") };
     let predicate = Predicate::ContainsAllTokens(operand);
     let shares = [(); 2].map(|()| measure_filter_share(&namespace, predicate.clone()));
@@ -182,7 +225,7 @@ fn second_code_revision_reads_no_other_rows_for_a_symbol_and_a_prefix() {
 fn first_turkish_revision_reads_no_other_rows_for_a_sequence() {
     let options = FullTextOptions { remove_stopwords: true, ..create_turkish_options() };
     let shares = ["İçin ev okul", "için ev okul"].map(|text| {
-        let namespace = create_namespace(options.clone(), FormatVersion::LATEST, ["okul ev", text]);
+        let namespace = create_namespace(options.clone(), ["okul ev", text]);
         measure_filter_share(
             &namespace,
             Predicate::ContainsTokenSequence(create_text_query("okul ev")),

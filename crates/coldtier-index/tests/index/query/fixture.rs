@@ -62,24 +62,18 @@ pub(super) fn create_document(schema: &Schema, id: Id, values: Vec<(&str, Value)
 pub(super) struct Namespace {
     pub(super) snapshot: Snapshot,
     pub(super) documents: Vec<Document>,
-    /// The version of further segments.
-    pub(super) version: FormatVersion,
     pub(super) objects: BTreeMap<SegmentName, Bytes>,
 }
 
 impl Namespace {
     pub(super) fn new(schema: Schema) -> Self {
         let snapshot = Snapshot { schema: Arc::new(schema), segments: Vec::new() };
-        Self {
-            snapshot,
-            documents: Vec::new(),
-            version: FormatVersion::LATEST,
-            objects: BTreeMap::new(),
-        }
+        Self { snapshot, documents: Vec::new(), objects: BTreeMap::new() }
     }
 
     pub(super) fn add_segment(&mut self, live: &[Document], deleted: &[Document], is_inline: bool) {
-        let mut builder = SegmentBuilder::new(self.snapshot.schema.clone(), self.version, None);
+        let mut builder =
+            SegmentBuilder::new(self.snapshot.schema.clone(), FormatVersion::LATEST, None);
         deleted.iter().chain(live).for_each(|document| builder.add(document).unwrap());
         let mut data = Vec::new();
         let built = builder.finish(&mut data).unwrap();

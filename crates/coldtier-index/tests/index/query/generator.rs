@@ -3,7 +3,6 @@
 
 use std::ops::RangeInclusive;
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use rand::prelude::*;
 
@@ -122,7 +121,6 @@ impl Generator {
             let numbers = 0..self.choose_item(&[0, 3, 150]);
             let mut deleted: Vec<_> = numbers.map(|n| self.generate_document(n)).collect();
             deleted.retain(|document| live.iter().all(|other| other.id != document.id));
-            namespace.version = FormatVersion::ALL[live.len() % FormatVersion::ALL.len()];
             namespace.add_segment(&live, &deleted, self.random.random());
         }
         namespace

@@ -2,6 +2,7 @@
 
 mod cancellation;
 mod earlier_indexes;
+mod earlier_versions;
 mod fixture;
 mod generator;
 mod large_rows;

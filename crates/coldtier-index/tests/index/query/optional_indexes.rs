@@ -2,15 +2,14 @@
 
 use std::sync::LazyLock;
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use rand::Rng;
 
 use super::fixture::*;
 use super::generator::Generator;
 
-/// The same rows in each version. Version 1 has no optional index, and reads rows instead.
-static NAMESPACES: LazyLock<[Namespace; 3]> = LazyLock::new(|| {
+/// The same rows in segments that are too small for an optional index, and in a large one.
+static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
     let mut generator = Generator::new(0, create_schema(ScalarType::String), 400, 30);
     let mut schema = generator.schema.clone();
     let mut add_attribute = |name: &str, source: &str, full_text| {
@@ -42,25 +41,19 @@ static NAMESPACES: LazyLock<[Namespace; 3]> = LazyLock::new(|| {
         document
     };
     let documents = Vec::from_iter((0..5000).map(generate_document));
-    FormatVersion::ALL.map(|version| {
-        let mut namespace = Namespace::new(schema.clone());
-        namespace.version = version;
-        namespace.add_segment(&documents[50..], &documents[..50], false);
-        namespace.add_segment(&documents[..50], &[], true);
-        namespace
-    })
+    let [mut small, mut large] = [(); 2].map(|()| Namespace::new(schema.clone()));
+    documents.chunks(2000).for_each(|chunk| small.add_segment(chunk, &[], false));
+    large.add_segment(&documents[50..], &documents[..50], false);
+    large.add_segment(&documents[..50], &[], true);
+    [small, large]
 });
 
-/// Checks that all versions agree. Returns the most rounds from version 2 on, and the greatest share
-/// of the segment that they read.
+/// Checks that both layouts agree. Returns the rounds of the large segment, and the share of it that they read.
 fn measure_reads(query: RowQuery) -> (usize, f64) {
-    let request = create_request(vec![query]);
-    let expected = NAMESPACES[0].run_request(&request).0.unwrap();
-    NAMESPACES[1..].iter().fold((0, 0.0), |(round_count, share), namespace| {
-        let (actual, rounds) = namespace.run_request(&request);
-        assert_eq!(actual.unwrap(), expected, "{request:?}");
-        (rounds.len().max(round_count), namespace.compute_read_share(&rounds).max(share))
-    })
+    let (request, [small, large]) = (create_request(vec![query]), &*NAMESPACES);
+    let (actual, rounds) = large.run_request(&request);
+    assert_eq!(actual.unwrap(), small.run_request(&request).0.unwrap(), "{request:?}");
+    (rounds.len(), large.compute_read_share(&rounds))
 }
 
 fn create_listing(filter: Option<Filter>, attributes: &[&str]) -> RowQuery {

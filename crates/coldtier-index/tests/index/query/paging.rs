@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::query::{VectorSearch, search_vectors};
 use rand::rngs::SmallRng;
@@ -97,13 +96,12 @@ fn any_number_of_vector_ties_is_ordered_by_id() {
 
 /// Returns a segment for each of `id_ranges`, whose rows have the values of `get_values`.
 fn create_wide_namespace(
-    version: FormatVersion,
     dimension_count: usize,
     id_ranges: impl IntoIterator<Item = Range<u64>>,
     get_values: impl Fn(u64) -> (Vec<f32>, i64),
 ) -> Namespace {
     let schema = create_vector_schema(dimension_count, DistanceMetric::CosineDistance);
-    let mut namespace = Namespace { version, ..Namespace::new(schema.clone()) };
+    let mut namespace = Namespace::new(schema.clone());
     for ids in id_ranges {
         let documents = Vec::from_iter(ids.map(|id| {
             let (vector, size) = get_values(id);
@@ -126,7 +124,7 @@ fn generate_topical_vector(seed: u64, dimension_count: usize) -> Vec<f32> {
 fn vector_page_is_full_while_matches_remain() {
     let get_values =
         |id| (generate_topical_vector(id, 768), if id % 3 == 0 { 0 } else { id as i64 });
-    let namespace = create_wide_namespace(FormatVersion::LATEST, 768, Some(0..12_000), get_values);
+    let namespace = create_wide_namespace(768, Some(0..12_000), get_values);
     let mut random = SmallRng::seed_from_u64(0);
     for seed in 12_000..12_060 {
         let ids = BTreeSet::from_iter((0..25).map(|_| random.random_range(0..12_000)));
@@ -153,12 +151,7 @@ fn limit_per_key_continues_beyond_the_deepest_search() {
         vector[..2].copy_from_slice(&[[20.0, 0.0], [0.0, 20.0], [-20.0, 0.0]][id as usize % 3]);
         (vector, get_key(id) as i64)
     };
-    let namespace = create_wide_namespace(
-        FormatVersion::LATEST,
-        DIMENSION_COUNT,
-        [0..30_000, 30_000..33_000],
-        get_values,
-    );
+    let namespace = create_wide_namespace(DIMENSION_COUNT, [0..30_000, 30_000..33_000], get_values);
     let vector = VectorQuery { attribute: "vector".into(), vector: get_values(33_000).0 };
     let below_six = create_filter("size", Predicate::Compare(Comparison::Lt, Value::Int(6)));
     for (filter, expected_count) in [(Filter::And(Vec::new()), 14), (below_six, 12)] {
@@ -174,7 +167,6 @@ fn limit_per_key_continues_beyond_the_deepest_search() {
 
 /// Asserts that no result omits a lower id with the vector of one of its rows, among 30,000 rows.
 fn assert_equal_vectors_are_ordered(
-    version: FormatVersion,
     (distribution, kind, query_count): (Distribution, QueryKind, usize),
     distinct_count: u64,
     first_segment_size: u64,
@@ -182,7 +174,7 @@ fn assert_equal_vectors_are_ordered(
     let generator = VectorGenerator::new(distribution, 30_000, 384);
     let get_values = |id| (generator.generate_row((id % distinct_count) as usize), 0);
     let id_ranges = [0..first_segment_size, first_segment_size..30_000];
-    let namespace = create_wide_namespace(version, 384, id_ranges, get_values);
+    let namespace = create_wide_namespace(384, id_ranges, get_values);
     for index in 0..query_count {
         let query = create_vector_query(generator.generate_query(kind, index));
         let ids = list_paged_ids(&namespace, &query, 1);
@@ -198,38 +190,23 @@ const TOPICAL_QUERIES: (Distribution, QueryKind, usize) =
 
 #[test]
 fn equal_vectors_in_any_cluster_or_segment_are_ordered_by_id() {
-    for version in [FormatVersion::V2, FormatVersion::V3] {
-        assert_equal_vectors_are_ordered(version, UNRELATED_QUERIES, 300, 29_999);
-        assert_equal_vectors_are_ordered(version, UNRELATED_QUERIES, 10_000, 20_000);
-    }
+    assert_equal_vectors_are_ordered(UNRELATED_QUERIES, 300, 29_999);
+    assert_equal_vectors_are_ordered(UNRELATED_QUERIES, 10_000, 20_000);
 }
 
 #[test]
 fn isolated_pairs_of_equal_vectors_are_ordered_by_id() {
-    assert_equal_vectors_are_ordered(FormatVersion::V3, UNRELATED_QUERIES, 27_000, 27_000);
+    assert_equal_vectors_are_ordered(UNRELATED_QUERIES, 27_000, 27_000);
     // The higher id is in another segment, in the same one, and in one without codes.
     for (distinct_count, size) in [(27_000, 27_000), (24_000, 29_999), (29_960, 29_960)] {
-        assert_equal_vectors_are_ordered(FormatVersion::V3, TOPICAL_QUERIES, distinct_count, size);
-    }
-}
-
-#[test]
-fn isolated_pairs_of_equal_vectors_are_ordered_by_id_in_version_2() {
-    assert_equal_vectors_are_ordered(FormatVersion::V2, TOPICAL_QUERIES, 27_000, 27_000);
-}
-
-#[test]
-fn isolated_pairs_of_equal_vectors_are_ordered_by_id_in_version_1() {
-    for (distinct_count, size) in [(27_000, 27_000), (24_000, 29_999)] {
-        assert_equal_vectors_are_ordered(FormatVersion::V1, TOPICAL_QUERIES, distinct_count, size);
+        assert_equal_vectors_are_ordered(TOPICAL_QUERIES, distinct_count, size);
     }
 }
 
 #[test]
 fn search_among_equal_vectors_reads_few_of_their_rows() {
     let get_values = |id: u64| (generate_vector(u64::from(id < 100) * id), id as i64 % 2);
-    let namespace =
-        create_wide_namespace(FormatVersion::LATEST, DIMENSION_COUNT, Some(0..200_000), get_values);
+    let namespace = create_wide_namespace(DIMENSION_COUNT, Some(0..200_000), get_values);
     let query = create_vector_query(generate_vector(0));
     let is_odd = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(1)));
     let filtered = RowQuery { filter: Some(is_odd), offset: 2000, ..query.clone() };

@@ -2,7 +2,6 @@
 
 use std::sync::LazyLock;
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use rand::prelude::*;
 
@@ -93,8 +92,8 @@ fn generate_document(random: &mut StdRng, schema: &Schema, id: u64) -> Document 
     create_document(schema, Id::Uint(id), values)
 }
 
-/// The same rows in version 1, and in version 2 with deletions and a segment too small for an index.
-static NAMESPACES: LazyLock<[Namespace; 3]> = LazyLock::new(|| {
+/// The same rows in segments that are too small for an index, and in a large one with deletions.
+static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
     let mut schema = create_schema(ScalarType::Uint);
     for name in ["text", "titles"] {
         let attribute = schema.attributes.get_mut(name).unwrap();
@@ -102,14 +101,12 @@ static NAMESPACES: LazyLock<[Namespace; 3]> = LazyLock::new(|| {
     }
     let random = &mut StdRng::seed_from_u64(0);
     let documents = Vec::from_iter((0..1500).map(|id| generate_document(random, &schema, id)));
-    FormatVersion::ALL.map(|version| {
-        let mut namespace = Namespace::new(schema.clone());
-        namespace.version = version;
-        namespace.add_segment(&documents[100..], &documents[..100], false);
-        namespace.add_segment(&documents[..100], &[], true);
-        assert!(namespace.snapshot.segments[0].segment.is_built_for(&schema));
-        namespace
-    })
+    let [mut small, mut large] = [(); 2].map(|()| Namespace::new(schema.clone()));
+    documents.chunks(100).for_each(|chunk| small.add_segment(chunk, &[], false));
+    large.add_segment(&documents[100..], &documents[..100], false);
+    large.add_segment(&documents[..100], &[], true);
+    assert!(large.snapshot.segments[0].segment.is_built_for(&schema));
+    [small, large]
 });
 
 fn create_count(filter: Filter) -> Query {
@@ -139,7 +136,7 @@ fn assert_equal_to_scan(namespaces: &[Namespace], filter: Filter) {
 }
 
 #[test]
-fn random_patterns_equal_a_linear_scan_in_both_versions() {
+fn random_patterns_equal_a_linear_scan_with_and_without_an_index() {
     for seed in 0..300 {
         let filter = generate_filter(&mut StdRng::seed_from_u64(seed), seed as u32 % 3);
         assert_equal_to_scan(&NAMESPACES[usize::from(seed % 8 != 0)..], filter);
@@ -205,7 +202,7 @@ fn corrupt_data_gives_an_error_or_a_result() {
 }
 
 fn assert_corruption_is_detected(namespace: &Namespace) {
-    let Namespace { snapshot, objects, version, .. } = namespace;
+    let Namespace { snapshot, objects, .. } = namespace;
     let is_corrupt = |&seed: &u64| {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut objects = objects.clone();
@@ -215,7 +212,7 @@ fn assert_corruption_is_detected(namespace: &Namespace) {
             *object = bytes.into();
         }
         let (snapshot, documents) = (snapshot.clone(), Vec::new());
-        let namespace = Namespace { snapshot, documents, objects, version: *version };
+        let namespace = Namespace { snapshot, documents, objects };
         let request =
             QueryRequest { queries: vec![create_count(generate_filter(random, 1))], fusion: None };
         matches!(namespace.run_request(&request).0, Err(IndexError::Corrupt(_)))
@@ -225,19 +222,16 @@ fn assert_corruption_is_detected(namespace: &Namespace) {
 
 #[test]
 fn long_repeated_strings_keep_their_dictionary() {
+    /// The size of the same rows in format version 1, which has no pattern indexes.
+    const VERSION_1_SIZE: u64 = 1_141_218;
     let schema = create_schema(ScalarType::Uint);
     let create_row = |id: u64| {
         let path = Value::String(format!("{}{}.java", "directory/".repeat(20), id / 10));
         Document { id: Id::Uint(id), attributes: vec![(schema.attributes["path"].id, path)] }
     };
     let documents = Vec::from_iter((0..20_000).map(create_row));
-    let [first_size, later_sizes @ ..] = FormatVersion::ALL.map(|version| {
-        let mut namespace = Namespace::new(schema.clone());
-        namespace.version = version;
-        namespace.add_segment(&documents, &[], false);
-        namespace.snapshot.segments[0].segment.get_data_length()
-    });
-    for size in later_sizes {
-        assert!(size <= first_size, "{size} bytes exceed the {first_size} of version 1");
-    }
+    let mut namespace = Namespace::new(schema.clone());
+    namespace.add_segment(&documents, &[], false);
+    let size = namespace.snapshot.segments[0].segment.get_data_length();
+    assert!(size <= VERSION_1_SIZE, "{size} bytes exceed the {VERSION_1_SIZE} of version 1");
 }

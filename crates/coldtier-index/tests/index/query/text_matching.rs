@@ -1,6 +1,5 @@
 //! Token filters, prefixes and highlights, with expectations from `docs/api.md`.
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::query::Condition;
 use rand::prelude::*;
@@ -10,8 +9,6 @@ use super::fixture::*;
 /// One row for each text, whose id is its index.
 struct Corpus<'a> {
     namespace: Namespace,
-    /// The same rows without word keys. Each query must have the same result there.
-    version_2: Namespace,
     texts: Vec<&'a str>,
 }
 
@@ -22,18 +19,14 @@ impl<'a> Corpus<'a> {
         let documents = Vec::from_iter(texts.iter().zip(0..).map(|(&text, id)| {
             create_document(&schema, Id::Uint(id), vec![("text", Value::String(text.into()))])
         }));
-        let [namespace, version_2] = [FormatVersion::LATEST, FormatVersion::V2].map(|version| {
-            let mut namespace = Namespace { version, ..Namespace::new(schema.clone()) };
-            namespace.add_segment(&documents, &[], false);
-            namespace
-        });
-        Self { namespace, version_2, texts }
+        let mut namespace = Namespace::new(schema);
+        namespace.add_segment(&documents, &[], false);
+        Self { namespace, texts }
     }
 
     fn query_texts(&self, query: RowQuery) -> Vec<&'a str> {
         let query = RowQuery { limit: 1000, ..query };
-        let rows = self.namespace.query_rows(query.clone()).unwrap();
-        assert_eq!(rows, self.version_2.query_rows(query.clone()).unwrap(), "{query:?}");
+        let rows = self.namespace.query_rows(query).unwrap();
         let get_text = |row: &ResultRow| match row.id {
             Id::Uint(index) => self.texts[index as usize],
             _ => unreachable!("the id type is uint"),

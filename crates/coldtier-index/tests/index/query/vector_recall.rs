@@ -1,6 +1,5 @@
 //! Recall@10 against brute force, over seeded distributions that break the assumptions of the index.
 
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use coldtier_index::model::*;
 use coldtier_index::query::find_matches;
@@ -18,7 +17,6 @@ struct Layout {
     /// Each segment has a range of ids.
     segment_sizes: &'static [usize],
     dimension_count: usize,
-    version: FormatVersion,
 }
 
 /// A label, a filter, and the same condition on an id.
@@ -56,7 +54,6 @@ fn shuffle_id(id: usize, row_count: usize) -> usize {
 
 fn create_namespace(layout: Layout, metric: DistanceMetric, vectors: &[Vec<f32>]) -> Namespace {
     let mut namespace = Namespace::new(create_vector_schema(layout.dimension_count, metric));
-    namespace.version = layout.version;
     let mut rows = vectors.iter().enumerate();
     for &size in layout.segment_sizes {
         let documents = Vec::from_iter(rows.by_ref().take(size).map(|(id, vector)| {
@@ -228,7 +225,7 @@ fn assert_recall_of_data(
 }
 
 fn create_layout(segment_sizes: &'static [usize], dimension_count: usize) -> Layout {
-    Layout { segment_sizes, dimension_count, version: FormatVersion::LATEST }
+    Layout { segment_sizes, dimension_count }
 }
 
 #[test]
@@ -257,26 +254,14 @@ fn recall_holds_at_production_size() {
 }
 
 #[test]
-fn recall_holds_with_shaped_and_replicated_codes() {
-    let layout = create_layout(&[24_000], 384);
-    assert_recall(Layout { version: FormatVersion::V2, ..layout }, &DISTRIBUTIONS);
-}
-
-#[test]
-fn recall_holds_with_projected_codes_at_production_size() {
-    let layout = create_layout(&[125_000], 768);
-    assert_recall(Layout { version: FormatVersion::V2, ..layout }, &[Distribution::Drift]);
-}
-
-#[test]
 fn recall_holds_in_three_dimensions() {
     assert_recall(create_layout(&[50_000], 3), &DISTRIBUTIONS);
 }
 
 #[test]
-fn recall_holds_in_several_segments_of_format_version_1() {
+fn recall_holds_in_several_segments() {
     let layout = create_layout(&[12_000, 6000, 1900, 100], 64);
-    assert_recall(Layout { version: FormatVersion::V1, ..layout }, &DISTRIBUTIONS);
+    assert_recall(layout, &DISTRIBUTIONS);
 }
 
 #[test]
@@ -314,15 +299,9 @@ fn recall_holds_for_a_rare_and_a_common_topic() {
 }
 
 #[test]
-fn recall_holds_for_a_rare_and_a_common_topic_in_segments_of_format_version_1() {
+fn recall_holds_for_a_rare_and_a_common_topic_in_several_segments() {
     use Distribution::*;
-    let layout = Layout { version: FormatVersion::V1, ..create_layout(&[20_000, 6000, 100], 128) };
+    let layout = create_layout(&[20_000, 6000, 100], 128);
     let distributions = [EqualTopics, LogNormalNorms, NearDuplicates];
     assert_recall_of_data(layout, &distributions, generate_mixed_data);
-}
-
-#[test]
-fn recall_holds_for_a_rare_topic_outside_the_directions_of_projected_codes() {
-    let layout = Layout { version: FormatVersion::V2, ..create_layout(&[125_000], 768) };
-    assert_recall_of_data(layout, &[Distribution::EqualTopics], generate_mixed_data);
 }

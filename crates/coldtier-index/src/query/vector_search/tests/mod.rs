@@ -1,6 +1,7 @@
 //! Fixtures, and the naive reference that searches are compared with.
 
 mod build;
+mod earlier_versions;
 mod exact;
 mod reads;
 mod recall;
@@ -51,14 +52,6 @@ impl Fixture {
         Self::build_with(metric, ElementType::F32, FIRST_COLUMN, vectors, &segment_sizes)
     }
 
-    fn build_in_version(version: FormatVersion, vectors: Vec<Vec<f32>>) -> Self {
-        let size = vectors.len();
-        let mut fixture =
-            Self::build_with(CosineDistance, ElementType::F32, FIRST_COLUMN, vectors, &[]);
-        fixture.add_segment(ElementType::F32, size, version);
-        fixture
-    }
-
     /// `element_type` must represent `vectors` exactly.
     fn build_with(
         metric: DistanceMetric,
@@ -74,15 +67,16 @@ impl Fixture {
         let mut fixture =
             Self { snapshot, data: Vec::new(), attribute_id, metric, vectors, rows: Vec::new() };
         for &size in segment_sizes {
-            fixture.add_segment(element_type, size, FormatVersion::LATEST);
+            fixture.add_segment(element_type, size);
         }
         fixture
     }
 
-    fn add_segment(&mut self, element_type: ElementType, size: usize, version: FormatVersion) {
+    fn add_segment(&mut self, element_type: ElementType, size: usize) {
         let first_row = self.rows.iter().map(Vec::len).sum();
         let mut rows: Vec<usize> = (first_row..first_row + size).collect();
-        let mut builder = SegmentBuilder::new(self.snapshot.schema.clone(), version, None);
+        let mut builder =
+            SegmentBuilder::new(self.snapshot.schema.clone(), FormatVersion::LATEST, None);
         for &row in &rows {
             let create_attribute = |id| {
                 let is_searched = id == self.attribute_id.0;

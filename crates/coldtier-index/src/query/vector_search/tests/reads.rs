@@ -196,7 +196,7 @@ fn search_pauses_before_it_scores_a_dense_group() {
 }
 
 /// Asserts that each search reads only codes and then rows. A query has also read the head.
-fn assert_two_rounds(fixture: &Fixture, queries: &[Vec<f32>]) {
+pub(super) fn assert_two_rounds(fixture: &Fixture, queries: &[Vec<f32>]) {
     for query in queries {
         let round_count = fixture.try_search(&fixture.create_search(query, 10), None).1.len();
         assert!(round_count <= 2, "a search takes a further round: {round_count} in all");
@@ -209,12 +209,4 @@ fn assert_two_rounds(fixture: &Fixture, queries: &[Vec<f32>]) {
 fn verification_adds_no_round() {
     let fixture = Fixture::build(CosineDistance, generate_anisotropic(1, 20_000));
     assert_two_rounds(&fixture, &generate_anisotropic(2, 1000));
-}
-
-/// A known issue: only the rows show what projected codes omit.
-#[test]
-#[should_panic(expected = "a search takes a further round")]
-fn query_outside_the_directions_of_projected_codes_takes_no_further_round() {
-    let fixture = Fixture::build_in_version(FormatVersion::V2, generate_anisotropic(1, 20_000));
-    assert_two_rounds(&fixture, &generate_uniform(2, 1, 256));
 }

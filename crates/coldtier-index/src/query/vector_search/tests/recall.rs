@@ -5,7 +5,7 @@ use super::*;
 const QUERY_COUNT: usize = 50;
 
 /// Asserts the mean recall of `queries`, with a whole and with a modeled scan. `create_filter` returns the matching rows of a query.
-fn assert_recall<F: Fn(usize) -> bool>(
+pub(super) fn assert_recall<F: Fn(usize) -> bool>(
     label: &str,
     fixture: &Fixture,
     queries: &[Vec<f32>],
@@ -37,11 +37,16 @@ fn assert_recall<F: Fn(usize) -> bool>(
     assert!(recalls.iter().all(|&recall| recall >= 0.95), "{label}, top_k {top_k}: {recalls:?}");
 }
 
-fn assert_unfiltered_recall(label: &str, fixture: &Fixture, queries: &[Vec<f32>], top_k: usize) {
+pub(super) fn assert_unfiltered_recall(
+    label: &str,
+    fixture: &Fixture,
+    queries: &[Vec<f32>],
+    top_k: usize,
+) {
     assert_recall(label, fixture, queries, top_k, |_| None::<fn(usize) -> bool>);
 }
 
-fn assert_recall_without_nearest_rows(
+pub(super) fn assert_recall_without_nearest_rows(
     fixture: &Fixture,
     queries: &[Vec<f32>],
     excluded_counts: &[usize],
@@ -167,28 +172,24 @@ fn recall_holds_when_isolated_clusters_are_dropped() {
 }
 
 #[test]
-fn recall_holds_with_projected_codes() {
-    let count_bits = |fixture: &Fixture| {
-        let segment = &fixture.snapshot.segments[0].segment;
-        segment.get_vector_index(FIRST_COLUMN).unwrap().header.bit_count
-    };
+fn recall_holds_in_and_outside_the_main_directions() {
     // The last rows lie outside the main directions.
     let mut vectors = generate_anisotropic(1, 20_000);
     vectors.extend(generate_uniform(3, 20, 256));
-    for (version, bit_count) in [(FormatVersion::V2, 192), (FormatVersion::LATEST, 256)] {
-        let fixture = Fixture::build_in_version(version, vectors.clone());
-        assert_eq!(count_bits(&fixture), bit_count);
-        let queries = generate_anisotropic(2, QUERY_COUNT);
-        assert_unfiltered_recall("similar", &fixture, &queries, 10);
-        assert_recall("one in 50", &fixture, &queries, 10, |_| Some(|row| row % 50 == 0));
-        for row in 20_000..20_020 {
-            let search = fixture.create_search(&fixture.vectors[row], 1);
-            assert_eq!(fixture.search_rows(&search, None), [row]);
-        }
-    }
+    assert_recall_with_outliers(&Fixture::build(CosineDistance, vectors), 256);
+}
 
-    let fixture = Fixture::build_in_version(FormatVersion::V2, generate_uniform(1, 20_000, 256));
-    assert_eq!(count_bits(&fixture), 256);
+/// The last 20 rows of `fixture` lie outside the directions of [`generate_anisotropic`].
+pub(super) fn assert_recall_with_outliers(fixture: &Fixture, expected_bit_count: u32) {
+    let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
+    assert_eq!(index.header.bit_count, expected_bit_count);
+    let queries = generate_anisotropic(2, QUERY_COUNT);
+    assert_unfiltered_recall("similar", fixture, &queries, 10);
+    assert_recall("one in 50", fixture, &queries, 10, |_| Some(|row| row % 50 == 0));
+    for row in fixture.vectors.len() - 20..fixture.vectors.len() {
+        let search = fixture.create_search(&fixture.vectors[row], 1);
+        assert_eq!(fixture.search_rows(&search, None), [row]);
+    }
 }
 
 #[test]

@@ -192,28 +192,27 @@ fn query_that_is_nearly_orthogonal_to_all_rows_takes_few_passes() {
     assert_eq!(actual, expected);
 }
 
-/// Asserts that no result has a copy of a rare row, from a second segment, without that row.
-fn assert_copies_are_ordered(version: FormatVersion, length_ratio: f64) {
-    let (mut vectors, queries) = generate_mixed_topics();
-    vectors.extend_from_within(..10 * QUERY_COUNT);
-    let mut fixture =
-        Fixture::build_with(CosineDistance, ElementType::F32, FIRST_COLUMN, vectors, &[]);
-    for size in [ROW_COUNT, 10 * QUERY_COUNT] {
-        fixture.add_segment(ElementType::F32, size, version);
-    }
-    for rows in search_queries(&fixture, &queries, length_ratio) {
-        let mut originals = rows.iter().filter_map(|row| row.checked_sub(ROW_COUNT));
+/// Asserts that no result has a copy of a rare row without that row. The copies follow `original_count` rows.
+pub(super) fn assert_copies_are_ordered(
+    fixture: &Fixture,
+    original_count: usize,
+    queries: &[Vec<f32>],
+    length_ratio: f64,
+) {
+    let results = search_queries(fixture, queries, length_ratio);
+    assert!(results.iter().flatten().any(|&row| row >= original_count));
+    for rows in results {
+        let mut originals = rows.iter().filter_map(|row| row.checked_sub(original_count));
         assert!(originals.all(|row| rows.contains(&row)), "a lower id is missing in {rows:?}");
     }
 }
 
 #[test]
-fn copies_are_found_by_their_digests_or_in_the_scanned_codes() {
-    assert_copies_are_ordered(FormatVersion::V3, 8.0);
-    assert_copies_are_ordered(FormatVersion::V2, 1.0);
-}
-
-#[test]
-fn copies_are_found_beyond_the_scanned_codes_in_version_2() {
-    assert_copies_are_ordered(FormatVersion::V2, 8.0);
+fn copies_are_found_by_their_digests() {
+    let (mut vectors, queries) = generate_mixed_topics();
+    vectors.extend_from_within(..10 * QUERY_COUNT);
+    let sizes = [ROW_COUNT, 10 * QUERY_COUNT];
+    let fixture =
+        Fixture::build_with(CosineDistance, ElementType::F32, FIRST_COLUMN, vectors, &sizes);
+    assert_copies_are_ordered(&fixture, ROW_COUNT, &queries, 8.0);
 }

@@ -12,7 +12,6 @@
 
 use std::borrow::Cow;
 
-use super::space::add_scaled;
 use crate::simd::Simd;
 
 /// The share of a column's variance that its axes must span.
@@ -23,9 +22,6 @@ const DESCENT_STEP_COUNT: usize = 4;
 
 /// The mean of the codes of a packed element.
 const PACKED_OFFSET: f32 = 7.5;
-
-/// The step of 16 levels that has the least error for a normal variable, in standard deviations.
-const PACKED_STEP: f32 = 0.335;
 
 /// The lengths of a column's rotated vectors and codes. Both are multiples of 64.
 #[derive(Clone, Copy)]
@@ -108,8 +104,8 @@ pub(crate) fn compute_omitted_share(
     share_min: f32,
 ) -> f32 {
     let compute_product = |x: &[f32], y: &[f32]| Simd::detect().compute_dot_product(x, y);
-    let mut residual = vec![0.0; vector.len()];
-    add_scaled(&mut residual, compute_product(vector, vector).sqrt().max(1e-18).recip(), vector);
+    let scale = compute_product(vector, vector).sqrt().max(1e-18).recip();
+    let mut residual = Vec::from_iter(vector.iter().map(|value| scale * value));
     for _ in 0..DESCENT_STEP_COUNT {
         if compute_product(&residual, &residual) < share_min {
             break;
@@ -117,22 +113,7 @@ pub(crate) fn compute_omitted_share(
         let direction = sum_axes(projection, size, &project_vector(projection, size, &residual));
         let squared_norm = compute_product(&direction, &direction).max(f32::MIN_POSITIVE);
         let step = compute_product(&residual, &direction) / squared_norm;
-        add_scaled(&mut residual, -step, &direction);
+        residual.iter_mut().zip(direction).for_each(|(value, change)| *value -= step * change);
     }
     compute_product(&residual, &residual)
-}
-
-/// Returns the packed form of `axis`, and rounds `axis` to it.
-pub(crate) fn pack_axis(axis: &mut [f32]) -> Vec<u8> {
-    let variance = Simd::detect().compute_dot_product(axis, axis) / axis.len() as f32;
-    let step = (PACKED_STEP * variance.sqrt()).max(1e-30);
-    let round_element = |element: &mut f32| {
-        let code = (*element / step + PACKED_OFFSET).round().clamp(0.0, 15.0);
-        *element = step * (code - PACKED_OFFSET);
-        code as u8
-    };
-    let (low, high) = axis.split_at_mut(axis.len() / 2);
-    let bytes =
-        low.iter_mut().zip(high).map(|(low, high)| round_element(low) | round_element(high) << 4);
-    step.to_le_bytes().into_iter().chain(bytes).collect()
 }
