@@ -89,6 +89,7 @@ impl MaintenanceScheduler {
             self.schedule_maintenance(&namespace.name, delay);
         }
         let Some(contents) = &stored.head.contents else { return };
+        self.compactor.upgrade_after_request(namespace, &contents.segments);
         if policy::is_compaction_deferred(contents, &self.config) {
             return;
         }
@@ -130,9 +131,6 @@ impl MaintenanceScheduler {
                 break;
             }
             self.compactor.start_compaction(namespace, &contents.schema, inputs);
-        }
-        if !namespace.write_activity.lock().is_idle() {
-            self.compactor.start_upgrade(namespace, contents);
         }
     }
 

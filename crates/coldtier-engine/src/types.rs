@@ -286,4 +286,11 @@ pub struct EngineMetrics {
     pub compaction_backlog: u64,
     /// Bytes of segments that compaction has written.
     pub compacted_bytes: u64,
+    /// Owned slots whose heads and markers this process has not all swept. They may hold further
+    /// outdated namespaces.
+    pub unchecked_slot_count: u64,
+    /// Owned namespaces that are known to have a head or a segment of format version 1 or 2.
+    pub outdated_namespace_count: u64,
+    /// Live bytes of their outdated segments.
+    pub outdated_bytes: u64,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_index::model::IndexError;
 use coldtier_index::plan::{DataLocation, SegmentName};
-use coldtier_index::segment::{BuiltSegment, FormatVersion, Segment, SegmentBuilder};
+use coldtier_index::segment::{BuiltSegment, Segment, SegmentBuilder};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestContext, StorageError, UploadSource, create_upload_pipe};
 use futures::future::join_all;
@@ -194,16 +194,12 @@ impl SegmentWriter {
 
     /// Returns the new `name` with the page seed and stripe length of an object of `data_length` bytes.
     fn select_layout(&self, name: SegmentName, data_length: u64) -> SegmentName {
-        let has_seed = self.ownership.get_write_version() >= FormatVersion::V3;
-        name.with_page_seed(has_seed.then_some((name.nonce >> 96) as u32))
+        name.with_page_seed(Some((name.nonce >> 96) as u32))
             .with_stripe_length(self.select_stripe_length(data_length))
     }
 
     fn select_stripe_length(&self, data_length: u64) -> Option<u64> {
-        self.config.stripe_bytes.filter(|_| {
-            data_length >= self.config.striped_segment_bytes_min
-                && self.ownership.get_write_version() >= FormatVersion::V2
-        })
+        self.config.stripe_bytes.filter(|_| data_length >= self.config.striped_segment_bytes_min)
     }
 
     /// Names a new object in the newest known upload generation.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use coldtier_storage::{ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys};
-use futures::future::FutureExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Catalog;
@@ -21,23 +20,13 @@ impl Catalog {
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
         loop {
-            let evidence = Box::pin(self.read_head_evidence(name, context)).shared();
-            let known = CachedHead::default();
-            let stored = self.fetch_verified_head(name, &known, evidence.clone(), context).await?;
-            if stored.etag.is_some() {
+            let evidence = Box::pin(self.read_head_evidence(name, context));
+            let stored =
+                self.fetch_verified_head(name, &CachedHead::default(), evidence, context).await?;
+            if stored.etag.is_some() || self.read_head_record(name, context).await?.is_none() {
                 return Ok(stored);
             }
-            match evidence.await? {
-                HeadEvidence::Absent if self.read_head_record(name, context).await?.is_none() => {
-                    return Ok(stored);
-                }
-                // They may have acknowledged rows, so only a client may replace the head.
-                HeadEvidence::Ambiguous { has_segments: true } => {
-                    let key = keys::get_head_key(name.as_str());
-                    return Err(StorageError::NotFound { key }.into());
-                }
-                _ => Box::pin(self.replace_absent_head(name, context)).await?,
-            }
+            Box::pin(self.replace_absent_head(name, context)).await?;
         }
     }
 

@@ -61,8 +61,7 @@ impl Catalog {
                 let listings =
                     behind.into_iter().map(|s| self.advance_shard(s, key_count, &context));
                 for (name, state) in try_join_all(listings).await?.into_iter().flatten() {
-                    *names.entry(name).or_default() |=
-                        !matches!(state, MarkerState::Empty | MarkerState::Confirmed);
+                    *names.entry(name).or_default() |= state != MarkerState::Confirmed;
                 }
                 key_count = (key_count * 2).min(page_size + SPARE_KEY_COUNT * 2);
                 continue;

@@ -1,7 +1,7 @@
 //! Tells a lost head from one that never existed, by the listing markers and the head record.
 //!
 //! The *head record* says that a name has had a head. It is stored where no first marker in the
-//! head's bucket says so: for a name that was deleted, and before a foreign marker is confirmed.
+//! head's bucket says so: for a name that was deleted. Release 0.3 also stored it for a foreign marker.
 
 use std::time::Duration;
 
@@ -11,18 +11,12 @@ use futures::future::{FutureExt, pending, try_join};
 
 use super::Catalog;
 use super::markers::{Marker, MarkerState};
-use super::objects::parse_segment_names;
-use crate::context::compute_remaining_time;
 use crate::head::{Head, ObjectName};
 use crate::namespace::Namespace;
 use crate::{EngineError, NamespaceName, Result};
 
 /// Exceeds the swaps between two replacements of a head, so counters rise even if the clock is behind.
 const COUNTER_STEP_MIN: u64 = 1 << 36;
-
-/// Every release's daily sweep deletes the marker of a failed first write, or makes it headless. So
-/// an empty marker of this age had a head during two of them.
-const UNCOMMITTED_MARKER_AGE_MAX: Duration = Duration::from_hours(48);
 
 /// The time after which a client's request tries to do without the listing of its markers.
 const MARKER_LISTING_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -32,9 +26,6 @@ const MARKER_LISTING_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) enum HeadEvidence {
     /// The namespace is absent. Only the head record tells whether the store has lost a tombstone.
     Absent,
-    /// There is the empty first marker of an earlier release, whose write may have failed. The
-    /// namespace counts as absent, but its versions must not restart.
-    Ambiguous { has_segments: bool },
     /// The store has lost the head.
     Lost,
 }
@@ -94,26 +85,9 @@ impl Catalog {
         {
             markers.extend(self.list_marker_prefix(&prefix, context).await?);
         }
-        let is_old =
-            |ms| compute_remaining_time(&self.runtime, ms, UNCOMMITTED_MARKER_AGE_MAX).is_zero();
-        let implies_head = |marker: &Marker| match marker.state {
-            MarkerState::Confirmed | MarkerState::Provisional => true,
-            MarkerState::Empty if marker.modified_at_ms.is_some_and(is_old) => true,
-            _ => marker.incarnation > 0,
-        };
-        if markers.iter().any(implies_head) {
-            return Ok(HeadEvidence::Lost);
-        }
-        if markers.iter().all(|marker| marker.state == MarkerState::Pending) {
-            return Ok(HeadEvidence::Absent);
-        }
-        let listing = Box::pin(self.list_stored_keys(name));
-        let stored_keys = self.runtime.run_until(context.deadline, listing).await??;
-        // Only a stored head has an upload generation above 0.
-        Ok(match parse_segment_names(&stored_keys).iter().map(|name| name.generation).max() {
-            Some(1..) => HeadEvidence::Lost,
-            generation => HeadEvidence::Ambiguous { has_segments: generation.is_some() },
-        })
+        let implies_head =
+            |marker: &Marker| marker.state != MarkerState::Pending || marker.incarnation > 0;
+        Ok(if markers.iter().any(implies_head) { HeadEvidence::Lost } else { HeadEvidence::Absent })
     }
 
     /// Reports whether `namespace` may have had a head, provided that it has none.

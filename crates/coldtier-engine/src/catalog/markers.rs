@@ -6,19 +6,18 @@
 //! a tombstone makes its marker *provisional* during its swap, which saves a round trip.
 //!
 //! Before format version 3, a marker is in the bucket of its shard, which may be *foreign* to its
-//! head. Since then it is in the head's bucket, and no request depends on a foreign one for long.
+//! head. Since then it is in the head's bucket, no request depends on a foreign one for long, and the
+//! sweep moves it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_index::segment::FormatVersion;
 use coldtier_storage::{ETag, GetOutcome, RequestContext, SwapOutcome, keys};
 use futures::future::{OptionFuture, join};
 
 use super::Catalog;
-use super::lost_head::HeadEvidence;
 use super::objects::LIST_PAGE_SIZE;
 use crate::context::create_sweep_context;
 use crate::head::Head;
@@ -26,7 +25,6 @@ use crate::namespace::Namespace;
 use crate::{EngineError, NamespaceName, Result};
 
 const CONFIRMED_BODY: Bytes = Bytes::from_static(b"1");
-const HEADLESS_BODY: Bytes = Bytes::from_static(b"00");
 const CONFIRMATION_INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 
 /// The time after which a request continues without an answer from a foreign bucket.
@@ -35,23 +33,19 @@ const FOREIGN_BUCKET_TIMEOUT: Duration = Duration::from_secs(1);
 /// What the length of a marker says about its incarnation.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MarkerState {
-    /// Releases 0.1 and 0.2 store the marker empty, and leave it so after the commit.
-    Empty,
     Confirmed,
     Pending,
     /// A head exists, but the incarnation may not be committed.
     Provisional,
-    /// An empty marker that a sweep has kept for its segments, although it found no head.
-    Headless,
 }
 
 impl MarkerState {
     pub(crate) fn from_length(length: u64) -> Self {
         match length {
-            0 => Self::Empty,
             1 => Self::Confirmed,
-            2 => Self::Headless,
-            16 => Self::Provisional,
+            // Releases 0.1 and 0.2 leave the marker empty, and 0.3 gives it two bytes if it has no head.
+            // A failed first write then looks like a lost head, which must not pass for an absent one.
+            0 | 2 | 16 => Self::Provisional,
             _ => Self::Pending,
         }
     }
@@ -62,7 +56,6 @@ impl MarkerState {
 pub(crate) struct Marker {
     pub(crate) incarnation: u64,
     pub(crate) state: MarkerState,
-    pub(crate) modified_at_ms: Option<i64>,
 }
 
 /// The prefixes of the markers of one name.
@@ -101,7 +94,7 @@ impl Catalog {
         if head.contents.is_some() {
             return Ok(());
         }
-        let key = self.select_marker_key(name, head.log.incarnation);
+        let key = self.get_marker_key(name, head.log.incarnation);
         // A concurrent first write may have confirmed the marker.
         let put = self.storage.put_if_absent(&key, || self.create_pending_body(), context);
         if let Some(etag) = put.await? {
@@ -110,11 +103,9 @@ impl Catalog {
         Ok(())
     }
 
-    /// Returns the key of a new marker.
-    fn select_marker_key(&self, name: &NamespaceName, incarnation: u64) -> String {
-        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
-        let foreign = foreign.filter(|_| self.ownership.get_write_version() < FormatVersion::V3);
-        format!("{}{incarnation}", foreign.unwrap_or(home))
+    /// Returns the key of a marker in the bucket of its head.
+    fn get_marker_key(&self, name: &NamespaceName, incarnation: u64) -> String {
+        format!("{}{incarnation}", self.get_marker_prefixes(name).home)
     }
 
     /// Stores the marker of `incarnation` again, if that is live and the store has lost it.
@@ -137,30 +128,36 @@ impl Catalog {
         {
             return Ok(());
         }
+        if !self.read_uncached_head(name, context).await?.head.is_live(incarnation) {
+            return Ok(());
+        }
+        tracing::warn!(namespace = %name, "the store has lost a listing marker, which is stored again");
+        self.store_live_marker(name, incarnation, context).await
+    }
+
+    /// Stores and confirms the marker of `incarnation`, which has been live, in the bucket of its head.
+    pub(crate) async fn store_live_marker(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let key = self.get_marker_key(name, incarnation);
+        self.storage.put_if_absent(&key, || self.create_pending_body(), context).await?;
+        self.confirm_live_marker(name, incarnation, context).await
+    }
+
+    /// Confirms the marker of `incarnation`, if it exists and the stored head has that incarnation.
+    pub(crate) async fn confirm_live_marker(
+        &self,
+        name: &NamespaceName,
+        incarnation: u64,
+        context: &RequestContext,
+    ) -> Result<()> {
         let is_live = || async move {
             Ok(self.read_uncached_head(name, context).await?.head.is_live(incarnation))
         };
-        if !is_live().await? {
-            return Ok(());
-        }
-        let key = self.select_marker_key(name, incarnation);
-        tracing::warn!(key, "the store has lost a listing marker, which is stored again");
-        self.storage.put_if_absent(&key, || self.create_pending_body(), context).await?;
         self.confirm_marker(name, incarnation, None, is_live, context).await
-    }
-
-    /// Makes the first marker of `name`, which has no head, headless if its write may have failed.
-    /// Its age then no longer counts as evidence of a head.
-    pub(crate) async fn store_headless_marker(
-        &self,
-        name: &NamespaceName,
-        context: &RequestContext,
-    ) -> Result<()> {
-        let is_ambiguous = || async move {
-            let evidence = self.read_head_evidence(name, context).await?;
-            Ok(matches!(evidence, HeadEvidence::Ambiguous { .. }))
-        };
-        self.swap_marker(name, 0, None, HEADLESS_BODY, is_ambiguous, context).await.map(drop)
     }
 
     /// Returns random bytes, so that no two pending markers have the same ETag.
@@ -248,24 +245,17 @@ impl Catalog {
         is_live: impl Fn() -> F,
         context: &RequestContext,
     ) -> Result<Option<(String, ETag)>> {
-        let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
-        let home_key = format!("{home}{incarnation}");
-        let foreign_key = foreign.map(|prefix| format!("{prefix}{incarnation}"));
-        let marker_keys = Vec::from_iter([home_key].into_iter().chain(foreign_key.clone()));
-        pending.take_if(|(key, _)| !marker_keys.contains(key));
+        let marker_key = self.get_marker_key(name, incarnation);
+        pending.take_if(|(key, _)| *key != marker_key);
         let mut backoff = CONFIRMATION_INITIAL_BACKOFF;
         loop {
             if pending.is_none() {
-                pending = self.find_unconfirmed_marker(&marker_keys, context).await?;
+                pending = self.find_unconfirmed_marker(&marker_key, context).await?;
                 if pending.is_none() || !is_live().await? {
                     return Ok(None);
                 }
             }
             let (key, etag) = pending.take().expect("a marker was found");
-            if Some(&key) == foreign_key.as_ref() {
-                // A missing head must be evident from its own bucket.
-                self.ensure_head_record(name, 0, context).await?;
-            }
             match self.storage.swap(&key, body.clone(), Some(&etag), context).await {
                 SwapOutcome::Committed(etag) => return Ok(Some((key, etag))),
                 SwapOutcome::Unknown(error) if error.is_refusal() => return Err(error.into()),
@@ -278,18 +268,18 @@ impl Catalog {
         }
     }
 
-    /// Returns the key and ETag of the first of `marker_keys` that exists, unless it is confirmed.
+    /// Returns the key and ETag of the marker at `key`, unless it is absent or confirmed.
     async fn find_unconfirmed_marker(
         &self,
-        marker_keys: &[String],
+        key: &str,
         context: &RequestContext,
     ) -> Result<Option<(String, ETag)>> {
-        for key in marker_keys {
-            if let GetOutcome::Found { bytes, etag } = self.storage.get(key, None, context).await? {
-                return Ok((bytes != CONFIRMED_BODY).then(|| (key.clone(), etag)));
+        Ok(match self.storage.get(key, None, context).await? {
+            GetOutcome::Found { bytes, etag } if bytes != CONFIRMED_BODY => {
+                Some((key.into(), etag))
             }
-        }
-        Ok(None)
+            _ => None,
+        })
     }
 
     /// Returns the incarnation of each marker that [`Self::find_markers`] finds. A failed write
@@ -330,7 +320,7 @@ impl Catalog {
         Ok(Vec::from_iter(entries.iter().filter_map(|entry| {
             let incarnation = keys::parse_marker_key(&entry.key)?.1.parse().ok()?;
             let state = MarkerState::from_length(entry.length);
-            Some(Marker { incarnation, state, modified_at_ms: entry.modified_at_ms })
+            Some(Marker { incarnation, state })
         })))
     }
 

@@ -2,9 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use coldtier_runtime::{BlockingClass, Instant};
+use coldtier_runtime::BlockingClass;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 const MIB: u64 = 1 << 20;
@@ -31,8 +30,6 @@ pub(crate) struct MergeAdmission {
     /// Lets a small or medium merge that a write waits for pass the queue of its class.
     reserved_permits: Semaphore,
     waiter_count: AtomicU64,
-    /// The earliest start of the next format upgrade.
-    pub(crate) next_upgrade_at: Mutex<Option<Instant>>,
     pub(crate) backlog: AtomicU64,
     pub(crate) compacted_bytes: AtomicU64,
 }
@@ -47,7 +44,6 @@ impl MergeAdmission {
             large_permits: Semaphore::new(concurrency.div_ceil(2)),
             reserved_permits: Semaphore::new(concurrency.min(1)),
             waiter_count: AtomicU64::new(0),
-            next_upgrade_at: Mutex::default(),
             backlog: AtomicU64::new(0),
             compacted_bytes: AtomicU64::new(0),
         }

@@ -15,9 +15,11 @@ use coldtier_index::model::Schema;
 use coldtier_runtime::{Runtime, catch_panic};
 use coldtier_storage::{BlockCache, RequestClass, StorageError};
 use futures::future::join;
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::admission::MergeAdmission;
+use self::upgrade::UpgradeBacklog;
 use crate::build::merge::Merge;
 use crate::build::policy::count_live_bytes;
 use crate::build::{SegmentWriter, policy};
@@ -29,6 +31,7 @@ use crate::head::{Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
 use crate::namespace::activity::WriteKind;
 use crate::namespace::observer::{MaintenanceEvent, MaintenanceNotifier};
+use crate::namespace::registry::Registry;
 use crate::snapshot::HeadCache;
 use crate::{EngineConfig, EngineError, Ownership, OwnershipError, WriteOutcome};
 
@@ -68,7 +71,9 @@ pub(crate) struct Compactor {
     head_cache: Arc<HeadCache>,
     segment_writer: Arc<SegmentWriter>,
     committer: Arc<Committer>,
+    registry: Arc<Registry>,
     admission: MergeAdmission,
+    upgrade_backlog: Mutex<UpgradeBacklog>,
 }
 
 impl Compactor {
@@ -87,6 +92,8 @@ impl Compactor {
             head_cache: head_cache.clone(),
             segment_writer: segment_writer.clone(),
             committer: committer.clone(),
+            registry: environment.registry.clone(),
+            upgrade_backlog: Mutex::default(),
             admission: MergeAdmission::new(environment.config.compaction_concurrency),
         })
     }

@@ -1,58 +1,219 @@
-//! Rewrites the segment objects of namespaces in use in the current format version. Nothing waits
-//! for an upgrade: a namespace that finds the node's budget used tries again at its next request.
+//! Rewrites the heads and segments of format versions 1 and 2, which lack the checks that detect a
+//! misplaced head or page.
+//!
+//! The sweep, queries and commits report outdated namespaces. One task upgrades them in turn, those in
+//! use first, and no request waits for it. A branch gets its own copy of each outdated segment that
+//! it shares. A namespace whose upgrade fails stays in the backlog, and the next sweep queues it again.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
+use coldtier_runtime::catch_panic;
+use coldtier_storage::keys;
 
 use super::Compactor;
-use crate::build::policy::count_live_bytes;
-use crate::head::{Contents, HeadSegment};
+use crate::NamespaceName;
+use crate::commit::HeadRewrite;
+use crate::context::create_sweep_context;
+use crate::error::{CommitError, CommitResult};
+use crate::head::{HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 
 /// It takes about a tenth of a core, and covers a node's daily 2,700 namespaces of 100 MB in a day.
 const UPGRADED_BYTES_PER_SECOND: f64 = 4e6;
 
-/// The tail is rewritten by later writes, and a branch keeps sharing its source's objects.
-fn is_outdated(segment: &HeadSegment, version: FormatVersion) -> bool {
-    segment.live.segment.get_format_version() < version.get_segment_version()
-        && !segment.is_inline()
-        && segment.origin.is_none()
+/// Another compaction can hold or replace the inputs of an attempt.
+const ATTEMPT_COUNT_MAX: usize = 5;
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum UpgradeState {
+    Queued,
+    /// Queued ahead of the idle namespaces.
+    Prioritized,
+    Running,
+    Failed,
+}
+
+struct Upgrade {
+    state: UpgradeState,
+    live_bytes: u64,
+}
+
+/// The outdated namespaces that this node knows.
+#[derive(Default)]
+pub(super) struct UpgradeBacklog {
+    upgrades: BTreeMap<NamespaceName, Upgrade>,
+    idle_queue: VecDeque<NamespaceName>,
+    priority_queue: VecDeque<NamespaceName>,
+    has_task: bool,
+    /// By slot, whether its latest sweep has reached every head and marker.
+    checked_slots: BTreeMap<u16, bool>,
+}
+
+impl UpgradeBacklog {
+    fn add_namespace(&mut self, name: &NamespaceName, live_bytes: u64, is_in_use: bool) {
+        use UpgradeState::*;
+        let (state, queue) = match (self.upgrades.get(name).map(|upgrade| upgrade.state), is_in_use)
+        {
+            (None | Some(Queued), true) => (Prioritized, &mut self.priority_queue),
+            (None | Some(Failed), false) => (Queued, &mut self.idle_queue),
+            _ => return,
+        };
+        queue.push_back(name.clone());
+        self.upgrades.insert(name.clone(), Upgrade { state, live_bytes });
+    }
+
+    /// Skips the second queue entry of a prioritized namespace.
+    fn start_next_upgrade(&mut self) -> Option<(NamespaceName, u64)> {
+        while let Some(name) =
+            self.priority_queue.pop_front().or_else(|| self.idle_queue.pop_front())
+        {
+            if let Some(upgrade) = self.upgrades.get_mut(&name)
+                && upgrade.state != UpgradeState::Failed
+            {
+                upgrade.state = UpgradeState::Running;
+                return Some((name, upgrade.live_bytes));
+            }
+        }
+        self.has_task = false;
+        None
+    }
+}
+
+/// What remains to be upgraded in the slots of one node. Nothing does if all fields are 0.
+pub(crate) struct UpgradeProgress {
+    pub(crate) unchecked_slot_count: u64,
+    pub(crate) namespace_count: u64,
+    pub(crate) live_bytes: u64,
+}
+
+fn select_outdated(segments: &[HeadSegment]) -> impl Iterator<Item = &HeadSegment> {
+    segments.iter().filter(|segment| segment.live.segment.get_format_version() < FormatVersion::V3)
+}
+
+fn is_outdated(stored: &StoredHead) -> bool {
+    stored.etag.is_some() && stored.head.log.format_version < FormatVersion::V3
+        || select_outdated(stored.head.get_segments()).next().is_some()
 }
 
 impl Compactor {
-    /// Calls [`Self::start_upgrade`] after a query of `segments`, if this node owns the namespace.
-    pub(crate) fn upgrade_after_query(
-        self: &Arc<Self>,
-        namespace: &Arc<Namespace>,
-        segments: &[HeadSegment],
-    ) {
-        if segments.iter().any(|segment| is_outdated(segment, FormatVersion::LATEST))
-            && self.ownership.get_activation_time(namespace.slot).is_some()
-            && let Ok(_commit_guard) = namespace.commit_lock.try_lock()
-            && let Some(contents) = &namespace.get_cached_head().stored.head.contents
-        {
-            self.start_upgrade(namespace, contents);
+    /// Queues the upgrade of namespace `name`, if its `stored` head needs one.
+    pub(crate) fn upgrade_after_sweep(self: &Arc<Self>, name: &NamespaceName, stored: &StoredHead) {
+        if is_outdated(stored) {
+            self.queue_upgrade(name, stored.head.get_segments(), false);
         }
     }
 
-    /// Starts to merge the outdated objects of `contents`, unless the namespace is being compacted
-    /// or the node's budget is used. The caller holds the namespace's commit lock.
-    pub(crate) fn start_upgrade(self: &Arc<Self>, namespace: &Arc<Namespace>, contents: &Contents) {
-        let version = self.ownership.get_write_version();
-        let inputs = Vec::from_iter(contents.segments.iter().filter(|s| is_outdated(s, version)));
-        if inputs.iter().all(|input| input.count_live_rows() == 0)
-            || !namespace.compacting_ids.lock().is_empty()
+    /// Queues the upgrade of `namespace` ahead of idle ones, if this node owns it and one of its
+    /// `segments` is outdated.
+    pub(crate) fn upgrade_after_request(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        segments: &[HeadSegment],
+    ) {
+        if select_outdated(segments).next().is_some()
+            && self.ownership.get_activation_time(namespace.slot).is_some()
         {
-            return;
+            self.queue_upgrade(&namespace.name, segments, true);
         }
-        let (now, mut next_upgrade_at) =
-            (self.runtime.now(), self.admission.next_upgrade_at.lock());
-        if *next_upgrade_at <= Some(now) {
-            let seconds = count_live_bytes(&inputs) as f64 / UPGRADED_BYTES_PER_SECOND;
-            *next_upgrade_at = Some(now + Duration::from_secs_f64(seconds));
-            self.start_compaction(namespace, &contents.schema, inputs);
+    }
+
+    /// Records whether the sweep of `slot` has reached every head and marker.
+    pub(crate) fn record_sweep(&self, slot: u16, is_complete: bool) {
+        self.upgrade_backlog.lock().checked_slots.insert(slot, is_complete);
+    }
+
+    pub(crate) fn get_upgrade_progress(&self) -> UpgradeProgress {
+        let is_owned = |slot| self.ownership.get_activation_time(slot).is_some();
+        let owned_slots =
+            Vec::from_iter((0..keys::SLOT_COUNT as u16).filter(|&slot| is_owned(slot)));
+        let backlog = self.upgrade_backlog.lock();
+        let is_unchecked = |slot: &&u16| backlog.checked_slots.get(slot) != Some(&true);
+        let upgrades = (backlog.upgrades.iter())
+            .filter(|(name, _)| owned_slots.binary_search(&name.compute_slot()).is_ok());
+        UpgradeProgress {
+            unchecked_slot_count: owned_slots.iter().filter(is_unchecked).count() as u64,
+            namespace_count: upgrades.clone().count() as u64,
+            live_bytes: upgrades.map(|(_, upgrade)| upgrade.live_bytes).sum(),
+        }
+    }
+
+    fn queue_upgrade(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        segments: &[HeadSegment],
+        is_in_use: bool,
+    ) {
+        let live_bytes = select_outdated(segments).map(HeadSegment::estimate_live_bytes).sum();
+        let mut backlog = self.upgrade_backlog.lock();
+        backlog.add_namespace(name, live_bytes, is_in_use);
+        if !std::mem::replace(&mut backlog.has_task, true) {
+            self.runtime.spawn(self.clone().run_upgrades());
+        }
+    }
+
+    async fn run_upgrades(self: Arc<Self>) {
+        let start_next_upgrade = || self.upgrade_backlog.lock().start_next_upgrade();
+        while let Some((name, live_bytes)) = start_next_upgrade() {
+            let started_at = self.runtime.now();
+            let result = catch_panic(self.upgrade_namespace(&name)).await;
+            match result.unwrap_or_else(|error| Err(error.into())) {
+                Ok(()) => drop(self.upgrade_backlog.lock().upgrades.remove(&name)),
+                Err(error) => {
+                    let upgrade = Upgrade { state: UpgradeState::Failed, live_bytes };
+                    self.upgrade_backlog.lock().upgrades.insert(name.clone(), upgrade);
+                    if self.ownership.get_activation_time(name.compute_slot()).is_none() {
+                        continue;
+                    }
+                    tracing::warn!(namespace = %name, %error, "cannot upgrade the stored format");
+                }
+            }
+            let duration = Duration::from_secs_f64(live_bytes as f64 / UPGRADED_BYTES_PER_SECOND);
+            self.runtime.sleep_until(started_at + duration).await;
+        }
+    }
+
+    async fn upgrade_namespace(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
+        let namespace = self.registry.open_namespace(name);
+        for _ in 0..ATTEMPT_COUNT_MAX {
+            let context = create_sweep_context(&self.runtime);
+            self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
+            let stored = self.head_cache.read_head(&namespace, &context).await?;
+            if !is_outdated(&stored) {
+                return Ok(());
+            }
+            match self.rewrite_outdated_data(&namespace).await {
+                Ok(()) if !is_outdated(&namespace.get_cached_head().stored) => return Ok(()),
+                Err(CommitError::Failed(error)) if !error.is_transient() => {
+                    return Err(error.into());
+                }
+                _ => self.runtime.sleep(RETRY_DELAY).await,
+            }
+        }
+        Err(CommitError::Backpressure)
+    }
+
+    /// Merges the outdated segments of the cached head, or else rewrites that head.
+    async fn rewrite_outdated_data(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+    ) -> CommitResult<()> {
+        let commit_guard = namespace.commit_lock.lock().await;
+        let stored = namespace.get_cached_head().stored;
+        let inputs = Vec::from_iter(select_outdated(stored.head.get_segments()));
+        if inputs.iter().any(|input| namespace.compacting_ids.lock().contains(&input.id)) {
+            return Err(CommitError::Backpressure);
+        }
+        let contents = stored.head.contents.as_ref().filter(|_| !inputs.is_empty());
+        let merge =
+            contents.map(|contents| self.spawn_compaction(namespace, &contents.schema, inputs));
+        drop(commit_guard);
+        match merge {
+            Some(receiver) => receiver.await.unwrap_or(Err(CommitError::Stale)),
+            None => self.committer.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop),
         }
     }
 }

@@ -23,7 +23,7 @@ impl Engine {
 
     /// Sweeps the marker prefixes that belong to `shard`, if this node owns the slot with that number.
     pub async fn sweep_marker_shard(&self, shard: u16) -> Result<()> {
-        self.collector.sweep_marker_shard(shard).await
+        self.collector.sweep_marker_shard(shard).await.map(drop)
     }
 
     /// Stores the record of a purge that has deleted objects of namespace `name`.
@@ -40,6 +40,6 @@ impl Engine {
     /// Sweeps every namespace of `slot`, if this node owns it and is not sweeping it already.
     /// Overlapping sweeps would repeat each other's deletions and starve compaction.
     pub async fn sweep_slot(&self, slot: u16) -> Result<()> {
-        self.collector.sweep_slot(slot).await
+        self.collector.sweep_slot(slot).await.map(drop)
     }
 }

@@ -165,7 +165,16 @@ impl Engine {
     pub fn get_metrics(&self) -> EngineMetrics {
         let (cached_head_count, cached_head_bytes) = self.environment.registry.get_usage();
         let (compaction_backlog, compacted_bytes) = self.compactor.get_counters();
-        EngineMetrics { cached_head_count, cached_head_bytes, compaction_backlog, compacted_bytes }
+        let upgrades = self.compactor.get_upgrade_progress();
+        EngineMetrics {
+            cached_head_count,
+            cached_head_bytes,
+            compaction_backlog,
+            compacted_bytes,
+            unchecked_slot_count: upgrades.unchecked_slot_count,
+            outdated_namespace_count: upgrades.namespace_count,
+            outdated_bytes: upgrades.live_bytes,
+        }
     }
 
     /// Returns the newest format version that every node of the cluster reads.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, RequestContext, keys};
 use tokio::sync::oneshot;
@@ -104,15 +103,14 @@ impl Collector {
     }
 
     /// Rewrites the segments of `head` whose first deletion is older than the rewrite delay.
-    /// Version 1 stores no such times, so under it any deletion may be. A long rewrite continues
+    /// A long rewrite continues
     /// in the background, so that the sweep reaches the other namespaces in time.
     pub(crate) async fn erase_overdue_rows(
         self: &Arc<Self>,
         name: &NamespaceName,
         head: &Head,
     ) -> CommitResult<()> {
-        let has_times = self.ownership.get_write_version() >= FormatVersion::V2;
-        let delay = if has_times { self.config.get_rewrite_delay() } else { Duration::ZERO };
+        let delay = self.config.get_rewrite_delay();
         let times = head.contents.iter().flat_map(|contents| &contents.deletion_times_ms);
         let overdue =
             times.filter(|&(_, &ms)| compute_remaining_time(&self.runtime, ms, delay).is_zero());

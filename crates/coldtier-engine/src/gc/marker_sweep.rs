@@ -1,12 +1,13 @@
 //! Deletes the marker of a name whose first write failed before its swap, and
-//! [confirms](crate::catalog::markers) the markers of live namespaces.
+//! [confirms](crate::catalog::markers) the markers of live namespaces. It also moves the markers of
+//! format versions 1 and 2 to the bucket of their head.
 //!
 //! Such a name has no object in its slot, so only a scan of the markers finds it. The scanning node
 //! need not own the name: it replaces an absent head by a tombstone, which no query can tell apart,
 //! and a concurrent first write loses its swap and stores the marker of the next incarnation.
 
-use coldtier_storage::{ObjectEntry, StorageError, keys};
-use futures::future::{join_all, ready};
+use coldtier_storage::{ObjectEntry, keys};
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 
 use super::Collector;
@@ -15,58 +16,94 @@ use crate::catalog::markers::MarkerState;
 use crate::catalog::objects::LIST_PAGE_SIZE;
 use crate::context::create_sweep_context;
 use crate::error::is_damaged_head;
-use crate::{EngineError, NamespaceName, Result};
+use crate::{NamespaceName, Result};
 
 const HEAD_CHECK_CONCURRENCY: usize = 32;
 /// This many failed names in one page indicate an outage, and end the pass.
 const PAGE_ERROR_COUNT_MAX: usize = 32;
 
+/// A listed marker that is unconfirmed, or in another bucket than its head.
+struct UnsettledMarker {
+    name: NamespaceName,
+    incarnation: u64,
+    foreign_key: Option<String>,
+}
+
 impl Collector {
-    /// Implements [`crate::Engine::sweep_marker_shard`].
-    pub(crate) async fn sweep_marker_shard(&self, shard: u16) -> Result<()> {
+    /// Implements [`crate::Engine::sweep_marker_shard`]. Returns whether it has swept every marker.
+    pub(crate) async fn sweep_marker_shard(&self, shard: u16) -> Result<bool> {
         let prefixes = keys::get_marker_prefixes(self.storage.count_buckets());
         let prefixes = prefixes.iter().skip(shard.into()).step_by(keys::MARKER_SHARD_COUNT.into());
         let sweeps = prefixes.map(|prefix| self.sweep_marker_prefix(shard, prefix));
-        join_all(sweeps).await.into_iter().collect()
+        join_all(sweeps)
+            .await
+            .into_iter()
+            .try_fold(true, |is_complete, result| Ok(result? && is_complete))
     }
 
-    async fn sweep_marker_prefix(&self, shard: u16, prefix: &str) -> Result<()> {
-        let mut start_after = None;
+    async fn sweep_marker_prefix(&self, shard: u16, prefix: &str) -> Result<bool> {
+        let (mut start_after, mut is_complete) = (None, true);
         while self.ownership.get_activation_time(shard).is_some() {
             let context = create_sweep_context(&self.runtime);
             let mut entries =
                 self.storage.list(prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context).await?;
-            let markers: Vec<_> = entries.iter().filter_map(parse_unconfirmed_marker).collect();
-            let checks =
-                stream::iter(markers).map(|(name, number)| self.sweep_marker(name, number));
-            let errors = checks
-                .buffer_unordered(HEAD_CHECK_CONCURRENCY)
-                .filter_map(|result| ready(result.err().filter(|error| !is_damaged_head(error))));
-            let errors: Vec<_> = errors.take(PAGE_ERROR_COUNT_MAX).collect().await;
-            if let Some(error) = errors.get(PAGE_ERROR_COUNT_MAX - 1) {
-                return Err(error.clone());
-            }
-            errors.iter().for_each(|error| tracing::warn!(%error, "cannot sweep a listing marker"));
+            let markers = entries.iter().filter_map(|entry| self.parse_unsettled_marker(entry));
+            is_complete &= self.sweep_markers(markers.collect()).await?;
             if entries.len() < LIST_PAGE_SIZE {
-                break;
+                return Ok(is_complete);
             }
             start_after = entries.pop().map(|entry| entry.key);
         }
-        Ok(())
+        Ok(false)
     }
 
-    async fn sweep_marker(&self, name: NamespaceName, incarnation: u64) -> Result<()> {
-        let (name, context) = (&name, &create_sweep_context(&self.runtime));
-        let result = self.catalog.read_uncached_head(name, context).await;
-        if let Err(EngineError::Storage(StorageError::NotFound { .. })) = result {
-            self.catalog.store_headless_marker(name, context).await?;
+    fn parse_unsettled_marker(&self, entry: &ObjectEntry) -> Option<UnsettledMarker> {
+        let (name, incarnation) = keys::parse_marker_key(&entry.key)?;
+        let (name, incarnation) = (NamespaceName::parse(name).ok()?, incarnation.parse().ok()?);
+        let is_foreign = (self.catalog.get_marker_prefixes(&name).foreign)
+            .is_some_and(|prefix| entry.key.starts_with(&prefix));
+        let foreign_key = is_foreign.then(|| entry.key.clone());
+        (is_foreign || MarkerState::from_length(entry.length) != MarkerState::Confirmed)
+            .then_some(UnsettledMarker { name, incarnation, foreign_key })
+    }
+
+    /// Returns whether it has swept each of `markers` whose head is intact.
+    async fn sweep_markers(&self, markers: Vec<UnsettledMarker>) -> Result<bool> {
+        let sweeps = stream::iter(markers).map(|marker| self.sweep_marker(marker));
+        let mut results = sweeps.buffer_unordered(HEAD_CHECK_CONCURRENCY);
+        let (mut replaced_keys, mut error_count) = (Vec::new(), 0);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(replaced_key) => replaced_keys.extend(replaced_key),
+                Err(error) if is_damaged_head(&error) => {}
+                Err(error) if error_count + 1 == PAGE_ERROR_COUNT_MAX => return Err(error),
+                Err(error) => {
+                    error_count += 1;
+                    tracing::warn!(%error, "cannot sweep a listing marker");
+                }
+            }
         }
-        let stored = result?;
+        if !replaced_keys.is_empty() {
+            // A running listing may have passed the new key before it was stored.
+            self.runtime.sleep(2 * self.config.query_timeout).await;
+            self.catalog
+                .delete_objects(replaced_keys, || create_sweep_context(&self.runtime))
+                .await?;
+        }
+        Ok(error_count == 0)
+    }
+
+    /// Returns the foreign key of `marker`, if a marker in the bucket of its head has replaced it.
+    async fn sweep_marker(&self, marker: UnsettledMarker) -> Result<Option<String>> {
+        let UnsettledMarker { name, incarnation, foreign_key } = marker;
+        let (name, context) = (&name, &create_sweep_context(&self.runtime));
+        let stored = self.catalog.read_uncached_head(name, context).await?;
         if stored.head.is_live(incarnation) {
-            let is_live = || async move {
-                Ok(self.catalog.read_uncached_head(name, context).await?.head.is_live(incarnation))
-            };
-            return self.catalog.confirm_marker(name, incarnation, None, is_live, context).await;
+            match foreign_key {
+                Some(_) => self.catalog.store_live_marker(name, incarnation, context).await?,
+                None => self.catalog.confirm_live_marker(name, incarnation, context).await?,
+            }
+            return Ok(foreign_key);
         }
         // After any other outcome of the swap, the next pass finds either the same marker or a head.
         if incarnation < stored.head.log.incarnation
@@ -76,12 +113,6 @@ impl Collector {
         {
             self.catalog.delete_markers(name, &[incarnation], context).await?;
         }
-        Ok(())
+        Ok(None)
     }
-}
-
-fn parse_unconfirmed_marker(entry: &ObjectEntry) -> Option<(NamespaceName, u64)> {
-    let (name, incarnation) = keys::parse_marker_key(&entry.key)?;
-    let marker = (NamespaceName::parse(name).ok()?, incarnation.parse().ok()?);
-    (MarkerState::from_length(entry.length) != MarkerState::Confirmed).then_some(marker)
 }

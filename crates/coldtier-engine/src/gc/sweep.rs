@@ -48,12 +48,13 @@ impl Drop for SweepGuard<'_> {
 }
 
 impl Collector {
-    /// Implements [`crate::Engine::sweep_slot`].
-    pub(crate) async fn sweep_slot(self: &Arc<Self>, slot: u16) -> Result<()> {
+    /// Implements [`crate::Engine::sweep_slot`]. Returns whether it has swept every namespace.
+    pub(crate) async fn sweep_slot(self: &Arc<Self>, slot: u16) -> Result<bool> {
         if self.ownership.get_activation_time(slot).is_none() {
-            return Ok(());
+            return Ok(false);
         }
-        let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(()) };
+        let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(false) };
+        let mut is_complete = true;
         let (prefix, mut listed_keys) = (keys::get_slot_prefix(slot), Vec::new());
         let (mut has_striped_flag, mut permanent_keys) = (false, BTreeSet::new());
         loop {
@@ -72,10 +73,10 @@ impl Collector {
             let last_name = listed_keys.last().and_then(|key| parse_namespace_name(key));
             let is_earlier = |key: &String| parse_namespace_name(key) != last_name;
             let key_count = listed_keys.iter().rposition(is_earlier).map_or(0, |index| index + 1);
-            self.sweep_namespaces(&listed_keys[..key_count], &permanent_keys).await;
+            is_complete &= self.sweep_namespaces(&listed_keys[..key_count], &permanent_keys).await;
             listed_keys.drain(..key_count);
         }
-        self.sweep_namespaces(&listed_keys, &permanent_keys).await;
+        is_complete &= self.sweep_namespaces(&listed_keys, &permanent_keys).await;
         if has_striped_flag {
             let striped_keys = self
                 .storage
@@ -83,22 +84,26 @@ impl Collector {
                 .await?;
             self.sweep_namespaces(&Vec::from_iter(striped_keys), &BTreeSet::new()).await;
         }
-        Ok(())
+        Ok(is_complete)
     }
 
     /// Also restores the references of each source whose branch index is in `permanent_keys`.
+    /// Returns whether no namespace has failed.
     async fn sweep_namespaces(
         self: &Arc<Self>,
         listed_keys: &[String],
         permanent_keys: &BTreeSet<String>,
-    ) {
+    ) -> bool {
+        let mut is_complete = true;
         for (name, listed_keys) in group_by_namespace(listed_keys) {
             // The store may have lost the root, whose key is a prefix of those of the shards.
             let root_key = keys::get_branch_index_key(name.as_str());
             let next_key = permanent_keys.range(root_key.clone()..).next();
             let has_index = next_key.is_some_and(|key| key.starts_with(&root_key));
             let sweep = self.sweep_namespace(&name, listed_keys, has_index);
-            if let Ok(Err(error)) = catch_panic(sweep).await {
+            let result = catch_panic(sweep).await;
+            is_complete &= matches!(result, Ok(Ok(())));
+            if let Ok(Err(error)) = result {
                 tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
                 if contains_reference(listed_keys)
                     && let Err(error) = self.retention.index_stored_references(&name).await
@@ -112,6 +117,7 @@ impl Collector {
                 tracing::warn!(namespace = %name, %error, "cannot restore the branch references");
             }
         }
+        is_complete
     }
 
     /// Deletes the orphans among `listed_keys`, and resumes pending maintenance.
@@ -123,6 +129,7 @@ impl Collector {
     ) -> CommitResult<()> {
         let context = create_sweep_context(&self.runtime);
         let stored = self.catalog.read_uncached_head(name, &context).await?;
+        self.compactor.upgrade_after_sweep(name, &stored);
         let head = &stored.head;
         if head.get_segments().is_empty() && self.copy_destinations.lock().contains(name) {
             return Ok(());

@@ -90,15 +90,20 @@ impl Collector {
         if self.ownership.get_activation_time(slot).is_none() {
             return false;
         }
-        if let Err(error) = self.sweep_slot(slot).await {
-            tracing::warn!(slot, %error, "cannot list the slot for the sweep");
-            return false;
+        let mut is_complete = match self.sweep_slot(slot).await {
+            Ok(is_complete) => is_complete,
+            Err(error) => {
+                tracing::warn!(slot, %error, "cannot list the slot for the sweep");
+                return false;
+            }
+        };
+        if slot < keys::MARKER_SHARD_COUNT {
+            is_complete &= self.sweep_marker_shard(slot).await.unwrap_or_else(|error| {
+                tracing::warn!(shard = slot, %error, "cannot sweep the listing markers");
+                false
+            });
         }
-        if slot < keys::MARKER_SHARD_COUNT
-            && let Err(error) = self.sweep_marker_shard(slot).await
-        {
-            tracing::warn!(shard = slot, %error, "cannot sweep the listing markers");
-        }
+        self.compactor.record_sweep(slot, is_complete);
         if slot == PURGE_RECORD_SLOT
             && let Err(error) = self.delete_expired_purge_records().await
         {

@@ -17,8 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BranchPath, Contents, Head, HeadSegment, IndexRecord, Log, LogExtension, ObjectName,
-    RequestHistory,
+    BranchPath, Contents, Head, HeadSegment, IndexRecord, Log, LogExtension, RequestHistory,
 };
 use crate::NamespaceName;
 
@@ -95,13 +94,8 @@ impl Head {
         let record = HeadRecord { log: Cow::Borrowed(&self.log), contents };
         let mut header = [MAGIC, &u32::from(version.get_number()).to_le_bytes()].concat();
         let record_size = postcard::serialize_with_flavor(&record, Size::default()).unwrap_or(0);
-        let extension = match version {
-            FormatVersion::V1 => Vec::new(),
-            FormatVersion::V2 => self.encode_extension(),
-            FormatVersion::V3 | FormatVersion::V4 => {
-                [self.encode_extension(), self.encode_log_extension(name, version)].concat()
-            }
-        };
+        let extension =
+            [self.encode_extension(), self.encode_log_extension(name, version)].concat();
         header.reserve_exact(record_size + extension.len() + size_of::<u64>());
         let mut bytes = postcard::to_extend(&record, header).expect("a Vec accepts any record");
         bytes.extend(extension);
@@ -112,22 +106,7 @@ impl Head {
     fn get_required_version(&self) -> FormatVersion {
         let attributes = self.contents.iter().flat_map(|c| c.schema.attributes.values());
         let text_versions = attributes.flat_map(|a| &a.full_text).map(|o| o.get_required_version());
-        if let Some(version) = text_versions.max().filter(|&version| version > FormatVersion::V1) {
-            return version;
-        }
-        let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
-        let requires_version_2 = |object| match object {
-            ObjectName::Segment(name) => name.get_stripe_length().is_some(),
-            ObjectName::Marker(_) => false,
-            ObjectName::Shared(..) => true,
-        };
-        if self.list_live_objects().chain(garbage).any(requires_version_2)
-            || self.contents.as_ref().is_some_and(|contents| needs_version_2(&contents.schema))
-        {
-            return FormatVersion::V2;
-        }
-        let versions = self.get_segments().iter().map(|s| s.live.segment.get_format_version());
-        versions.max().unwrap_or(FormatVersion::V1)
+        text_versions.fold(FormatVersion::V3, Ord::max)
     }
 
     fn encode_extension(&self) -> Vec<u8> {
@@ -273,10 +252,6 @@ fn decode_contents(
         branch_paths: BTreeMap::new(),
         has_only_inherited_rows: false,
     })
-}
-
-fn needs_version_2(schema: &Schema) -> bool {
-    schema.inference != InferenceState::default()
 }
 
 /// With a NaN, a schema differs from itself, so writes and compactions would repeat forever.

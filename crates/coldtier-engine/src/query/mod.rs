@@ -112,7 +112,7 @@ impl QueryService {
 
             let error = match result {
                 Ok(response) => {
-                    self.compactor.upgrade_after_query(&namespace, &contents.segments);
+                    self.compactor.upgrade_after_request(&namespace, &contents.segments);
                     return Ok(QueryOutcome {
                         response,
                         snapshot_version: stored.head.log.snapshot_version,

@@ -10,7 +10,6 @@ use futures::future::{FutureExt, OptionFuture, join, pending};
 
 use super::HeadCache;
 use super::visibility::{LoadedHead, VisibleHead};
-use crate::catalog::lost_head::HeadEvidence;
 use crate::context::create_context;
 use crate::head::StoredHead;
 use crate::namespace::observer::MaintenanceEvent;
@@ -243,7 +242,7 @@ impl HeadCache {
         self.read_head_and_markers(namespace, is_absence_likely, context).await
     }
 
-    /// Like [`Self::read_head`]. An absent head needs its [`HeadEvidence`], which
+    /// Like [`Self::read_head`]. An absent head needs its markers, which
     /// `is_absence_likely` moves into the same round trip.
     pub(crate) async fn read_head_and_markers(
         &self,
@@ -259,9 +258,6 @@ impl HeadCache {
             result = self.catalog.fetch_verified_head(name, &known, evidence.clone(), context) => result?,
             never = evidence.clone().then(|_| pending()), if is_absence_likely && is_first_read => never,
         };
-        if stored.etag.is_none() && matches!(evidence.await?, HeadEvidence::Ambiguous { .. }) {
-            *namespace.is_name_used.lock() = Some(true);
-        }
         if is_first_read {
             self.registry.was_last_head_absent.store(stored.etag.is_none(), Ordering::Relaxed);
         }

@@ -442,8 +442,11 @@ async fn branch_that_is_created_again_keeps_one_reference() {
 
 #[tokio::test(start_paused = true)]
 async fn read_only_flag_does_not_end_the_sharing_of_a_branch() {
-    for (version, flags) in [(FormatVersion::V2, &[true][..]), (FormatVersion::V3, &[true, false])]
-    {
+    for (version, flags) in [
+        (FormatVersion::V3, &[true][..]),
+        (FormatVersion::V3, &[true, false]),
+        (FormatVersion::V4, &[true, false]),
+    ] {
         let source = TestNode::start_owner().await;
         source.set_write_version(version);
         for start in [0, 300] {

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use coldtier_engine::{CloneMode, Consistency, EngineError, Idempotency, WriteOptions};
-use coldtier_index::segment::FormatVersion;
 use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::{RequestClass, StorageError, keys};
 use futures::future::join;
@@ -267,9 +266,9 @@ async fn source_of_a_branch_with_a_damaged_head_settles_and_is_purged() {
 }
 
 /// The two segments have the same data, so only their checksums can tell the pages apart.
-async fn check_page_of_another_segment(version: FormatVersion) {
+#[tokio::test(start_paused = true)]
+async fn page_of_another_segment_is_an_error() {
     let node = TestNode::start_owner().await;
-    node.set_write_version(version);
     for name in ["a", "b"] {
         node.select_namespace(name).write_rows(create_upsert(0..300)).await.unwrap();
     }
@@ -281,13 +280,17 @@ async fn check_page_of_another_segment(version: FormatVersion) {
     assert!(matches!(error, EngineError::Storage(StorageError::Corrupt { .. })), "{error}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn page_of_another_segment_is_an_error() {
-    check_page_of_another_segment(FormatVersion::V3).await;
-}
-
+/// The pages of format versions 1 and 2 have no seed. `upgrade` checks the same page after the sweep.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the page was accepted")]
-async fn page_of_another_segment_of_format_version_2_is_an_error() {
-    check_page_of_another_segment(FormatVersion::V2).await;
+async fn page_of_another_segment_is_an_error_before_the_upgrade_of_the_store() {
+    let node = TestNode::start_on_earlier_store(2).await;
+    let (segment_keys, objects) = (node.store.list_segment_keys(), &node.store.objects);
+    let find_key = |part: &str| {
+        segment_keys.iter().find(|key| key.contains(part) && !key.contains('!')).unwrap()
+    };
+    let segment_keys = ["/repository/", "/twin/"].map(find_key);
+    let [own, other] = segment_keys.map(|key| objects.get_object(key).unwrap());
+    objects.put_object(segment_keys[0], [&other[..4104], &own[4104..]].concat().into());
+    node.query_ids(Consistency::default()).await.expect_err("the page was accepted");
 }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use coldtier_engine::{CloneMode, Consistency, EngineConfig, EngineError, PurgeOutcome};
 use coldtier_index::model::{AttributeChange, Value, WriteRequest};
 use coldtier_index::plan::SegmentName;
-use coldtier_index::segment::FormatVersion;
 use coldtier_storage::BackendError;
 use coldtier_storage::backend::Operation;
 use rand::rngs::StdRng;
@@ -224,23 +223,6 @@ async fn pin_in_use_ends_in_time_for_the_deadline_of_its_deleted_rows() {
         }
         assert!(!is_secret_stored(&node));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn writes_do_not_extend_the_deadline_under_version_1() {
-    let config = EngineConfig { erasure_deadline: Duration::from_hours(16), ..create_config() };
-    let node = TestNode::start_owner().await;
-    node.revoke_lease();
-    let node = node.start_peer(config).activate().await;
-    node.set_write_version(FormatVersion::V1);
-    let mut request = create_upsert(0..3000);
-    request.upserts[0].attributes.push(("secret".into(), Value::Bytes(create_secret())));
-    node.write_rows(request).await.unwrap();
-    for id in 0..11 {
-        node.write_rows(create_delete(id..id + 1)).await.unwrap();
-        sleep(Duration::from_hours(1)).await;
-    }
-    assert!(!is_secret_stored(&node));
 }
 
 #[tokio::test(start_paused = true)]

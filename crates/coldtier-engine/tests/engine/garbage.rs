@@ -135,7 +135,7 @@ async fn sweep_deletes_the_markers_of_failed_and_delayed_writes() {
 async fn sweep_unlists_a_name_whose_only_write_failed() {
     let node = TestNode::start_owner().await;
     node.write_rows(create_upsert(0..1)).await.unwrap();
-    node.store.objects.put_object(&keys::get_marker_key("failed", "0"), Default::default());
+    node.store.objects.put_object(&keys::get_marker_key("failed", "0"), "pending!".into());
     sleep_seconds(25 * 60 * 60).await;
     assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
     node.assert_ids(0..1).await;

@@ -127,23 +127,39 @@ async fn outage_of_another_bucket_blocks_no_creation_deletion_or_query() {
     assert_eq!(list_marker_keys(&node), [""; 0]);
 }
 
-/// Release 0.2 lists and deletes only the marker in the bucket of the shard.
+/// Replaces the only marker by one with `body` in the bucket of its shard, as in format version 2.
+fn store_foreign_marker(node: &TestNode, body: &'static str) {
+    let [key] = list_marker_keys(node).try_into().unwrap();
+    delete_object(node, key);
+    node.store.objects.put_object(&keys::get_marker_key(node.name.as_str(), "0"), body.into());
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the creation needs another bucket")]
-async fn outage_of_another_bucket_blocks_no_creation_in_format_version_2() {
-    let node = start_with_foreign_shard().await;
-    node.set_write_version(FormatVersion::V2);
-    *node.store.is_second_bucket_hanging.lock() = true;
-    node.write_rows(create_upsert(0..1)).await.expect("the creation needs another bucket");
+async fn sweep_moves_a_foreign_marker_and_every_listing_shows_its_name() {
+    for body in ["", "1", "12345678"] {
+        let node = start_with_foreign_shard().await;
+        node.write_rows(create_upsert(0..1)).await.unwrap();
+        let home_keys = list_marker_keys(&node);
+        store_foreign_marker(&node, body);
+        let shard = node.name.compute_slot() % keys::MARKER_SHARD_COUNT;
+        let list_repeatedly = async {
+            while list_marker_keys(&node) != home_keys {
+                assert_eq!(list_names(&node).await, [node.name.as_str()]);
+            }
+        };
+        let started_at = tokio::time::Instant::now();
+        tokio::join!(node.engine.sweep_marker_shard(shard), list_repeatedly).0.unwrap();
+        // No listing that has missed the new marker outlasts the foreign one.
+        assert!(started_at.elapsed() > create_config().query_timeout);
+        assert_eq!(node.store.objects.get_object(&home_keys[0]).unwrap(), "1");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn namespace_with_a_marker_in_a_failing_bucket_is_deleted_and_unlisted() {
     let node = start_with_foreign_shard().await;
-    node.set_write_version(FormatVersion::V2);
     node.write_rows(create_upsert(0..1)).await.unwrap();
-    // Release 0.2 looks only there.
-    assert_eq!(list_marker_keys(&node), [keys::get_marker_key(node.name.as_str(), "0")]);
+    store_foreign_marker(&node, "1");
     node.store.set_handler(|objects, request| match request.operation {
         Operation::Delete if keys::parse_marker_bucket(&request.key).is_none() => {
             Err(BackendError::NotSent("connection refused".into()))
@@ -161,10 +177,13 @@ async fn namespace_with_a_marker_in_a_failing_bucket_is_deleted_and_unlisted() {
 
 #[tokio::test(start_paused = true)]
 async fn missing_head_is_detected_while_another_bucket_is_down() {
-    for version in [FormatVersion::V2, FormatVersion::V3] {
+    for has_earlier_marker in [true, false] {
         let node = start_with_foreign_shard().await;
-        node.set_write_version(version);
         node.write_rows(create_upsert(0..1)).await.unwrap();
+        if has_earlier_marker {
+            store_foreign_marker(&node, "");
+            sleep_seconds(DAY_SECONDS).await;
+        }
         delete_object(&node, keys::get_head_key(node.name.as_str()));
         let node = restart_node(&node).await;
         for is_hanging in [true, false] {
@@ -205,56 +224,42 @@ async fn versions_rise_after_the_loss_of_a_tombstone() {
     }
 }
 
-/// Returns a node whose store has lost a head with an empty marker, and the version of that head.
-async fn lose_head_of_earlier_release() -> (TestNode, u64) {
+/// Returns a node whose store has lost a head, and the version of that head. The marker has `body`.
+async fn lose_head_of_earlier_release(body: &'static str) -> (TestNode, u64) {
     let node = TestNode::start_owner().await;
     let version = node.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version;
-    node.store.objects.put_object(&keys::get_marker_key(node.name.as_str(), "0"), Bytes::new());
+    node.store.objects.put_object(&keys::get_marker_key(node.name.as_str(), "0"), body.into());
     delete_object(&node, keys::get_head_key(node.name.as_str()));
     (restart_node(&node).await, version)
 }
 
 #[tokio::test(start_paused = true)]
-async fn versions_rise_after_the_loss_of_an_unconfirmed_head() {
-    for idle_seconds in [0, DAY_SECONDS] {
-        let (node, version) = lose_head_of_earlier_release().await;
+async fn loss_of_a_head_of_an_earlier_release_is_an_error_until_a_deletion() {
+    for (body, idle_seconds) in [("", 0), ("", DAY_SECONDS), ("00", 0), ("00", DAY_SECONDS)] {
+        let (node, version) = lose_head_of_earlier_release(body).await;
         sleep_seconds(idle_seconds).await;
-        assert!(node.write_rows(create_upsert(1..2)).await.unwrap().snapshot_version > version);
+        assert_head_is_lost(&node).await;
+        assert_eq!(list_names(&node).await, ["repository"]);
+        assert!(node.delete_namespace().await.unwrap().snapshot_version > version);
+        assert_eq!(list_names(&node).await, [""; 0]);
+        node.write_rows(create_upsert(1..2)).await.unwrap();
         sleep_seconds(200).await;
         assert_eq!(list_names(&node).await, ["repository"]);
     }
 }
 
-fn set_listed_age(node: &TestNode, age_hours: i64) {
-    let modified_at_ms = Some(node.runtime.get_unix_time_ms() - age_hours * 3_600_000);
-    node.store.set_handler(move |objects, request| {
-        let mut response = objects.apply_request(request)?;
-        if let Response::Listing { entries, .. } = &mut response {
-            entries.iter_mut().for_each(|entry| entry.modified_at_ms = modified_at_ms);
-        }
-        Ok(response)
-    });
+#[tokio::test(start_paused = true)]
+async fn marker_of_an_earlier_release_does_not_list_a_deleted_namespace() {
+    let node = TestNode::start_on_earlier_store(2).await;
+    node.store.objects.put_object(&keys::get_marker_key("deleted", "1"), Bytes::new());
+    let names = list_names(&node).await;
+    assert!(names.len() == 8 && !names.contains(&"deleted".into()), "{names:?}");
 }
 
 async fn assert_head_is_lost(node: &TestNode) {
     let result = node.query_ids(Consistency::default()).await;
     assert!(matches!(result, Err(EngineError::Storage(_))), "{result:?}");
     node.write_rows(create_upsert(0..1)).await.unwrap_err();
-}
-
-#[tokio::test(start_paused = true)]
-async fn unconfirmed_marker_that_has_outlasted_two_sweeps_shows_a_lost_head() {
-    let (node, version) = lose_head_of_earlier_release().await;
-    for age_hours in [47, 49] {
-        set_listed_age(&node, age_hours);
-        if age_hours == 47 {
-            assert_not_found(&node).await;
-        }
-    }
-    let node = restart_node(&node).await;
-    sleep_seconds(DAY_SECONDS).await;
-    assert_head_is_lost(&node).await;
-    assert!(node.delete_namespace().await.unwrap().snapshot_version > version);
 }
 
 /// Writes a segment, and deletes the head and its confirmation. Returns a new node and that head.
@@ -287,7 +292,7 @@ async fn segments_of_an_unconfirmed_head_stay_until_it_is_restored_or_deleted() 
             node.store.objects.put_object(&keys::get_head_key(node.name.as_str()), head);
             restart_node(&node).await.assert_ids(0..300).await;
         } else {
-            node.delete_namespace().await.unwrap_err();
+            node.delete_namespace().await.unwrap();
             sleep_seconds(DAY_SECONDS).await;
             assert_eq!(node.store.list_segment_keys(), [""; 0]);
         }
@@ -346,15 +351,6 @@ async fn purge_fails_if_its_listing_omits_the_head() {
     });
     let error = node.engine.purge_namespace(&node.name).await.unwrap_err();
     assert!(error.to_string().contains("omits the head"), "{error}");
-}
-
-/// The stored objects are those of a first write that has just failed on the earlier release.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the namespace looks absent")]
-async fn loss_of_an_unconfirmed_head_is_an_error() {
-    let (node, _) = lose_head_of_earlier_release().await;
-    let result = node.query_ids(Consistency::default()).await;
-    assert!(matches!(result, Err(EngineError::Storage(_))), "the namespace looks absent");
 }
 
 /// Returns a branch after `prepare`, and a purge of its source under listings without references.
@@ -445,33 +441,17 @@ async fn failed_branch_is_not_listed() {
     }
 }
 
-/// Without its head, a committed first write of an earlier release equals a failed one.
-#[tokio::test(start_paused = true)]
-async fn failed_first_write_of_an_earlier_release_does_not_become_a_lost_head() {
-    let (node, _) = lose_unconfirmed_head_with_segment(TestNode::start_owner().await).await;
-    sleep_seconds(DAY_SECONDS).await;
-    set_listed_age(&node, 49);
-    let node = restart_node(&node).await;
-    assert_not_found(&node).await;
-    assert_eq!(list_names(&node).await, [""; 0]);
-    node.write_rows(create_upsert(0..1)).await.unwrap();
-    sleep_seconds(DAY_SECONDS).await;
-    assert_eq!(list_names(&node).await, ["repository"]);
-    assert_eq!(node.store.list_segment_keys(), [""; 0]);
-}
-
 /// The stored objects are those of an old namespace that has lost its head.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the name is unusable")]
-async fn failed_first_write_of_an_earlier_release_is_repeated_after_two_days_without_a_sweep() {
-    let (node, _) = lose_head_of_earlier_release().await;
-    set_listed_age(&node, 49);
+async fn failed_first_write_of_an_earlier_release_can_be_repeated() {
+    let (node, _) = lose_head_of_earlier_release("").await;
     node.write_rows(create_upsert(0..1)).await.expect("the name is unusable");
 }
 
 #[tokio::test(start_paused = true)]
 async fn sweep_restores_the_lost_marker_of_a_live_namespace() {
-    for version in [FormatVersion::V2, FormatVersion::V3] {
+    for version in [FormatVersion::V3, FormatVersion::V4] {
         let node = start_with_foreign_shard().await;
         node.set_write_version(version);
         for _ in 0..2 {
@@ -515,15 +495,4 @@ async fn damaged_confirmed_marker_does_not_become_provisional() {
         source.engine.clone_namespace(&source.name, &branch.name, CloneMode::Branch, options);
     clone.await.unwrap_err();
     assert_eq!(source.store.objects.get_object(&key).unwrap(), "3");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "an earlier release omits the namespace")]
-async fn namespace_of_format_version_3_is_listed_by_an_earlier_release() {
-    let node = start_with_foreign_shard().await;
-    node.write_rows(create_upsert(0..1)).await.unwrap();
-    // Releases 0.1 and 0.2 list only the prefixes of the shards.
-    let shard_prefix = keys::get_marker_key(node.name.as_str(), "");
-    let is_listed = list_marker_keys(&node).iter().any(|key| key.starts_with(&shard_prefix));
-    assert!(is_listed, "an earlier release omits the namespace");
 }

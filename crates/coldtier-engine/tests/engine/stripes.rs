@@ -22,11 +22,10 @@ fn count_members(node: &TestNode) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_large_segments_of_version_2_are_striped() {
+async fn only_large_segments_are_striped() {
     for (version, bytes_min, member_count) in [
-        (FormatVersion::V1, 0, 0),
-        (FormatVersion::V2, 1 << 20, 0),
-        (FormatVersion::V2, 0, MEMBER_COUNT),
+        (FormatVersion::V3, 1 << 20, 0),
+        (FormatVersion::V3, 0, MEMBER_COUNT),
         (FormatVersion::LATEST, 1 << 20, 0),
         (FormatVersion::LATEST, 0, MEMBER_COUNT),
     ] {

@@ -1,98 +1,154 @@
-//! The upgrade of stored segments to the current format version.
+//! The upgrade of stored heads and segments to the current format version.
 
-use coldtier_engine::{Consistency, HeadSummary};
-use coldtier_index::model::Value;
-use coldtier_index::segment::FormatVersion;
-use coldtier_storage::keys;
+use coldtier_engine::{CloneMode, Consistency, EngineError, HeadSummary};
+use coldtier_index::format::FormatVersion;
+use coldtier_storage::backend::Operation;
+use coldtier_storage::{BackendError, StorageError, keys};
 
 use crate::harness::*;
 
-async fn list_object_versions(node: &TestNode) -> Vec<u8> {
-    let segments = node.get_metadata().await.segments.into_iter();
-    segments.filter(|segment| segment.name.is_some()).map(|object| object.format_version).collect()
+const EARLIER_VERSIONS: [u8; 2] = [1, 2];
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+
+/// The live namespaces of an earlier store, with their ids.
+const NAMESPACES: [(&str, std::ops::Range<u64>); 8] = [
+    ("backup", 0..300),
+    ("erased", 1..300),
+    ("fork", 0..300),
+    ("large-0", 0..300),
+    ("large-1", 0..300),
+    ("repository", 0..300),
+    ("small", 0..3),
+    ("twin", 0..300),
+];
+
+async fn list_segment_versions(node: &TestNode) -> Vec<u8> {
+    node.get_metadata().await.segments.iter().map(|segment| segment.format_version).collect()
 }
 
-/// Returns namespaces of one node that each have 300 rows of about `row_bytes` in version 1.
-async fn create_namespaces<const N: usize>(row_bytes: usize) -> [TestNode; N] {
-    let owner = TestNode::start_owner().await;
-    owner.set_write_version(FormatVersion::V1);
-    let nodes = std::array::from_fn(|index| owner.select_namespace(&format!("namespace-{index}")));
-    for node in &nodes {
-        let mut request = create_upsert(0..300);
-        for row in &mut request.upserts {
-            row.attributes.push(("payload".into(), Value::Bytes(vec![7; row_bytes])));
+/// Returns the unchecked slots, the outdated namespaces and their bytes.
+fn get_progress(node: &TestNode) -> [u64; 3] {
+    let metrics = node.engine.get_metrics();
+    [metrics.unchecked_slot_count, metrics.outdated_namespace_count, metrics.outdated_bytes]
+}
+
+async fn sweep_namespace(node: &TestNode) {
+    node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_upgrades_every_head_segment_and_marker() {
+    for (version, write_version) in
+        [(1, FormatVersion::V4), (2, FormatVersion::V3), (2, FormatVersion::V4)]
+    {
+        let owner = TestNode::start_on_earlier_store(version).await;
+        owner.set_write_version(write_version);
+        let mut earlier_keys = owner.store.list_segment_keys();
+        earlier_keys.retain(|key| !key.contains("/branch!"));
+        assert_eq!(get_progress(&owner), [keys::SLOT_COUNT as u64, 0, 0]);
+        sleep_seconds(2 * DAY_SECONDS).await;
+        assert_eq!(get_progress(&owner), [0; 3]);
+
+        let objects = &owner.store.objects;
+        assert!(earlier_keys.iter().all(|key| objects.get_object(key).is_none()));
+        assert_eq!(
+            get_head_version(&owner.select_namespace("deleted")),
+            write_version.get_number()
+        );
+        let reader = owner.start_peer(create_config());
+        for (name, ids) in NAMESPACES {
+            let node = reader.select_namespace(name);
+            assert_eq!(get_head_version(&node), write_version.get_number(), "{name}");
+            assert_eq!(list_segment_versions(&node).await, [3], "{name}");
+            assert_eq!(objects.get_object(&keys::get_marker_key(name, "0")).unwrap(), "1");
+            node.assert_ids(ids).await;
         }
-        node.write_rows(request).await.unwrap();
-        node.assert_ids(0..300).await;
-    }
-    sleep_seconds(20).await;
-    owner.set_write_version(FormatVersion::V2);
-    nodes
-}
-
-#[tokio::test(start_paused = true)]
-async fn only_a_queried_or_written_namespace_is_upgraded() {
-    let [queried, written, idle] = create_namespaces(10).await;
-    queried.assert_ids(0..300).await;
-    sleep_seconds(1).await;
-    written.write_rows(create_delete(0..1)).await.unwrap();
-    written.write_rows(create_delete(1..2)).await.unwrap();
-    sleep_seconds(2 * create_config().sweep_interval.as_secs()).await;
-    for (node, expected_version) in [(&queried, 2), (&written, 2), (&idle, 1)] {
-        assert_eq!(list_object_versions(node).await, [expected_version], "{}", node.name);
-    }
-    queried.assert_ids(0..300).await;
-    written.assert_ids(2..300).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_query_upgrades_a_segment_to_each_later_version() {
-    let [node] = create_namespaces(10).await;
-    for version in [FormatVersion::V2, FormatVersion::V3] {
-        node.set_write_version(version);
-        node.assert_ids(0..300).await;
-        sleep_seconds(2).await;
-        assert_eq!(list_object_versions(&node).await, [version.get_number()]);
+        assert!(reader.select_namespace("backup").get_metadata().await.read_only);
+        let secret = b"value of a deleted row";
+        let has_secret = |key: &String| {
+            objects.get_object(key).unwrap().windows(secret.len()).any(|w| w == secret)
+        };
+        assert!(!objects.list_keys().iter().any(has_secret));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn upgrades_keep_to_their_byte_rate() {
-    // 12 MB use the budget of 3 s.
-    let [first, second] = create_namespaces(40_000).await;
-    for expected_version in [1, 1, 2] {
-        for node in [&first, &second] {
-            node.query_ids(Consistency::default()).await.unwrap();
+async fn upgraded_segment_detects_a_page_of_another_one() {
+    for version in EARLIER_VERSIONS {
+        let node = TestNode::start_on_earlier_store(version).await;
+        sleep_seconds(DAY_SECONDS).await;
+        let (segment_keys, objects) = (node.store.list_segment_keys(), &node.store.objects);
+        let find_key = |part: &str| {
+            segment_keys.iter().find(|key| key.contains(part) && !key.contains('!')).unwrap()
+        };
+        let segment_keys = ["/repository/", "/twin/"].map(find_key);
+        let [own, other] = segment_keys.map(|key| objects.get_object(key).unwrap());
+        objects.put_object(segment_keys[0], [&other[..4104], &own[4104..]].concat().into());
+        let error = node.fail_over().await.query_ids(Consistency::default()).await.unwrap_err();
+        assert!(matches!(error, EngineError::Storage(StorageError::Corrupt { .. })), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_write_or_clone_starts_the_upgrade_before_the_sweep() {
+    for version in EARLIER_VERSIONS {
+        let queried = TestNode::start_on_earlier_store(version).await;
+        let [written, idle, branch, copy] =
+            ["twin", "erased", "branch", "copy"].map(|name| queried.select_namespace(name));
+        queried.assert_ids(0..300).await;
+        written.write_rows(create_delete(0..1)).await.unwrap();
+        branch
+            .clone_namespace(&queried.select_namespace("large-0"), CloneMode::Branch)
+            .await
+            .unwrap();
+        copy.clone_namespace(&queried.select_namespace("large-1"), CloneMode::Copy).await.unwrap();
+        sleep_seconds(20).await;
+        for (node, expected) in
+            [(&queried, 3), (&written, 3), (&branch, 3), (&copy, 3), (&idle, version)]
+        {
+            assert_eq!(list_segment_versions(node).await, [expected], "{}", node.name);
         }
-        sleep_seconds(2).await;
-        assert_eq!(list_object_versions(&first).await, [2]);
-        assert_eq!(list_object_versions(&second).await, [expected_version]);
+        written.assert_ids(1..300).await;
+        branch.assert_ids(0..300).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn version_1_stores_no_row_without_one_of_its_vectors() {
-    let node = TestNode::start_owner().await;
-    let mut new_column = create_upsert(1..1);
-    new_column.schema.insert("embedding".into(), new_column.schema["vector"].clone());
-    let mut missing_vector = create_upsert(1..2);
-    missing_vector.upserts[0].attributes.retain(|(name, _)| &**name != "vector");
-    missing_vector.allow_missing_vectors = true;
-    let mut one_of_two_vectors = new_column.clone();
-    one_of_two_vectors.upserts = create_upsert(0..1).upserts;
-    let other = node.select_namespace("other");
-    let writes = [(&node, new_column), (&node, missing_vector), (&other, one_of_two_vectors)];
+async fn upgrades_keep_to_their_byte_rate_and_prefer_namespaces_in_use() {
+    let queried = TestNode::start_on_earlier_store(2).await;
+    let [first, second] = ["large-0", "large-1"].map(|name| queried.select_namespace(name));
+    tokio::join!(sweep_namespace(&first), sweep_namespace(&second));
+    queried.assert_ids(0..300).await;
+    // The first 12 MB use the budget of 3 s.
+    sleep_seconds(2).await;
+    let [_, namespace_count, byte_count] = get_progress(&queried);
+    assert!(
+        namespace_count == 2 && (12_000_000..13_000_000).contains(&byte_count),
+        "{namespace_count} {byte_count}"
+    );
+    sleep_seconds(3).await;
+    assert_eq!(list_segment_versions(&queried).await, [3]);
+    assert_eq!(get_progress(&queried)[1..], [0, 0]);
+}
 
-    node.set_write_version(FormatVersion::V1);
-    node.write_rows(create_upsert(0..1)).await.unwrap();
-    for (node, request) in writes.clone() {
-        let message = node.write_rows(request).await.map(drop).unwrap_err().to_string();
-        assert!(message.contains("format version 2"), "{message}");
-    }
-    node.set_write_version(FormatVersion::V2);
-    for (node, request) in writes {
-        node.write_rows(request).await.unwrap();
-    }
+#[tokio::test(start_paused = true)]
+async fn failed_upgrade_is_reported_and_repeated_by_the_next_sweep() {
+    let node = TestNode::start_on_earlier_store(2).await;
+    node.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if request.key.contains("/twin/") => {
+            Err(BackendError::Refused("status 403".into()))
+        }
+        Operation::Get { .. } if request.key.ends_with("/small/head") => {
+            Err(BackendError::Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    sleep_seconds(DAY_SECONDS).await;
+    // The slot of `small` and that of its marker's shard are unchecked.
+    assert_eq!(get_progress(&node)[..2], [2, 1]);
+    node.store.set_handler(|objects, request| objects.apply_request(request));
+    sleep_seconds(DAY_SECONDS).await;
+    assert_eq!(get_progress(&node), [0; 3]);
 }
 
 fn get_head_version(node: &TestNode) -> u8 {

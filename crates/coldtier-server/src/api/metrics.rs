@@ -219,6 +219,9 @@ fn list_cache_metrics(api: &Api) -> Vec<Metric> {
         ("memory_cache_bytes", "Bytes in the memory cache", cache.memory_bytes),
         ("disk_cache_bytes", "Bytes in the disk cache", cache.disk_bytes),
         ("active_prefetches", "Objects that are being prefetched", cache.active_prefetch_count),
+        ("unchecked_slots", "Owned slots without a complete sweep", engine.unchecked_slot_count),
+        ("outdated_namespaces", "Namespaces of format 1 or 2", engine.outdated_namespace_count),
+        ("outdated_bytes", "Segment bytes of format 1 or 2", engine.outdated_bytes),
         ("cached_heads", "Namespace heads in memory", engine.cached_head_count),
         ("cached_head_bytes", "Bytes of namespace heads in memory", engine.cached_head_bytes),
         (

@@ -1,3 +1,4 @@
+mod earlier_stores;
 mod ownership;
 mod requests;
 mod store;

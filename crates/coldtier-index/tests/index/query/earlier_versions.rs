@@ -113,8 +113,8 @@ fn text_queries_equal_those_of_a_segment_with_word_keys() {
             let text = TextQuery { last_as_prefix, ..create_text_query(operand) };
             let request = create_request(list_text_queries(text));
             assert_eq!(
-                namespace.run_request(&request).0.unwrap(),
-                rebuilt.run_request(&request).0.unwrap(),
+                namespace.run_request(&request).0,
+                rebuilt.run_request(&request).0,
                 "{request:?}"
             );
         }
