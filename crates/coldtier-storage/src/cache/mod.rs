@@ -253,6 +253,13 @@ impl BlockCache {
         }
     }
 
+    /// Stops writing to the disk cache and syncs it, so that it survives a reboot.
+    pub async fn close_disk(&self) {
+        if let Some(disk) = self.tiers.disk.clone() {
+            disk.close().await;
+        }
+    }
+
     /// Returns [`CacheConfig::memory_capacity`].
     pub fn get_memory_capacity(&self) -> u64 {
         self.tiers.memory.get_capacity()

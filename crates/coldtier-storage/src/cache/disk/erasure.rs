@@ -5,13 +5,12 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_runtime::BlockingClass;
 
 use super::index::{SLOT_SIZE, get_encoded_length};
-use super::{CacheFiles, DiskCache, DiskRead, delete_blocks};
+use super::{CacheFiles, DiskCache, delete_blocks};
 use crate::cache::object::get_directory_hash;
 
 /// Each step expires an equal share of the directories.
@@ -19,9 +18,6 @@ const EXPIRY_STEP_COUNT: u32 = 256;
 
 /// Each failed attempt to open the files counts as an error, so that the alert stays on.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(30);
-
-/// A purge waits for the verification, and so do the writes to the cache.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl DiskCache {
     /// Starts the task that erases each directory once in every `period` of wall-clock time.
@@ -85,31 +81,11 @@ impl DiskCache {
         files: &CacheFiles,
         is_erased: impl Fn(u128) -> bool,
     ) -> io::Result<()> {
-        self.remove_unfinished_records(files);
         self.erase_single_records(files, is_erased).or_else(|error| {
             self.report_error("erasure of records", &error);
             self.clear();
             files.data.set_len(0)
         })
-    }
-
-    /// Removes the recovered records whose pages a crash has kept from the disk.
-    fn remove_unfinished_records(&self, files: &CacheFiles) {
-        let mut remaining_bytes = self.unverified_bytes.swap(0, Ordering::Relaxed);
-        if remaining_bytes == 0 {
-            return;
-        }
-        let (mut records, mut buffer) = (self.index.lock().retain_objects(|_| true), Vec::new());
-        let deadline = self.runtime.now() + VERIFICATION_TIMEOUT;
-        while remaining_bytes > 0
-            && let Some(record) = records.pop()
-        {
-            remaining_bytes = remaining_bytes.saturating_sub(get_encoded_length(&record));
-            self.read_pages(files, &DiskRead { range: record.range.clone(), record }, &mut buffer);
-            if self.runtime.now() >= deadline {
-                break;
-            }
-        }
     }
 
     fn erase_single_records(
@@ -118,17 +94,6 @@ impl DiskCache {
         is_erased: impl Fn(u128) -> bool,
     ) -> io::Result<()> {
         let records = self.index.lock().retain_objects(|id| !is_erased(id));
-        let mut slots = vec![0; files.index.metadata()?.len() as usize];
-        files.index.read_exact_at(&mut slots, 0)?;
-        for slot in slots.as_chunks_mut::<SLOT_SIZE>().0 {
-            if let Some((_, record)) = self.geometry.decode_slot(slot)
-                && records.binary_search_by_key(&record.position, |live| live.position).is_err()
-            {
-                slot.fill(0);
-            }
-        }
-        files.index.write_all_at(&slots, 0)?;
-
         let file_length = files.data.metadata()?.len();
         let mut extents = vec![(file_length, 0)];
         let data_size = self.geometry.data_size;
@@ -141,7 +106,18 @@ impl DiskCache {
             }
             unused_start = offset + length;
         }
-        Ok(())
+
+        // A crash may revive any of these slots, so their pages are erased first.
+        let mut slots = vec![0; files.index.metadata()?.len() as usize];
+        files.index.read_exact_at(&mut slots, 0)?;
+        for slot in slots.as_chunks_mut::<SLOT_SIZE>().0 {
+            if let Some((_, record)) = self.geometry.decode_slot(slot)
+                && records.binary_search_by_key(&record.position, |live| live.position).is_err()
+            {
+                slot.fill(0);
+            }
+        }
+        files.index.write_all_at(&slots, 0)
     }
 }
 

@@ -14,8 +14,8 @@ use crate::object::ranges::get_length;
 /// Sequence, object id, start, end, position and checksum.
 pub(super) const SLOT_SIZE: usize = 56;
 
-/// Invalidates the slots of earlier releases, whose object ids may lack the directory hash.
-const SLOT_SEED_MASK: u64 = 3 << 56;
+/// Invalidates the slots of other releases, whose records may cover the pages of other objects.
+const SLOT_SEED_MASK: u64 = 4 << 56;
 
 /// A range of an object and the position of its first page. Positions only grow; a file offset is a
 /// position modulo the size of the data file.
@@ -24,6 +24,13 @@ pub(super) struct Record {
     pub(super) object_id: u128,
     pub(super) range: Range<u64>,
     pub(super) position: u64,
+}
+
+impl Record {
+    /// Returns an empty record at the end of this one. It evicts what this one overwrites.
+    pub(super) fn create_placeholder(&self) -> Self {
+        Self { object_id: 0, range: 0..0, position: self.position + get_encoded_length(self) }
+    }
 }
 
 /// Space for one record.
@@ -92,13 +99,17 @@ impl DiskIndex {
         let mut records: Vec<_> = slots.as_chunks().0.iter().filter_map(decode).collect();
         records.sort_unstable_by_key(|(sequence, _)| *sequence);
         for (sequence, record) in records {
+            let end = record.position + get_encoded_length(&record);
+            index.next_position = index.next_position.max(end);
+            index.next_sequence = sequence;
+            if record.range.is_empty() {
+                index.evict_records();
+                continue;
+            }
             // A record is published only if no other contains it, so those were removed earlier.
             while let Some(position) = index.find_container(&record) {
                 index.remove_record(position);
             }
-            let end = record.position + get_encoded_length(&record);
-            index.next_position = index.next_position.max(end);
-            index.next_sequence = sequence;
             index.publish_record(record);
         }
         index

@@ -1,7 +1,11 @@
 //! The disk tier: a ring file of pages and a ring file of index slots.
 //!
 //! The index is only a hint. Each page's checksum covers its object and offset, so a crash, a torn
-//! write, a concurrent overwrite or a corrupt disk causes a miss. Nothing is synced or locked.
+//! write, a concurrent overwrite or a corrupt disk causes a miss.
+//!
+//! Erasure needs more: a record must cover no page of another object. The order of the writes ensures
+//! that after a crash of the process. Nothing is synced before [`DiskCache::close`], so a machine that
+//! restarts without that call starts with an empty cache. See `journal/cache-after-power-loss.md`.
 
 mod erasure;
 mod files;
@@ -40,8 +44,6 @@ const READS_PER_JOB: usize = 64;
 const CONCURRENT_READ_JOBS_MAX: usize = 8;
 /// For this long after a failed write, nothing is loaded for the disk's sake.
 const WRITE_FAILURE_PERIOD: Duration = Duration::from_secs(60);
-/// A crash can leave evicted pages under the newest records. The first erasure verifies this much.
-const UNVERIFIED_BYTES_MAX: u64 = 1 << 30;
 
 pub(super) struct DiskCache {
     runtime: Runtime,
@@ -60,8 +62,6 @@ pub(super) struct DiskCache {
     bulk_readers: Arc<Semaphore>,
     /// The ring passes over the records of these objects.
     pub(super) residents: Arc<ResidentSet>,
-    /// The size of the newest records that the next erasure verifies.
-    unverified_bytes: AtomicU64,
     read_bytes: AtomicU64,
     error_count: AtomicU64,
 }
@@ -91,7 +91,6 @@ impl DiskCache {
             readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             bulk_readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             residents: Arc::default(),
-            unverified_bytes: AtomicU64::new(UNVERIFIED_BYTES_MAX),
             read_bytes: AtomicU64::new(0),
             error_count: AtomicU64::new(0),
         };
@@ -112,6 +111,16 @@ impl DiskCache {
         *self.index.lock() = index;
         *self.write_failed_at.lock() = None;
         Ok(files)
+    }
+
+    /// Syncs the files after the current write. Later writes and erasures never start.
+    pub(super) async fn close(self: Arc<Self>) {
+        self.writer.acquire().await.expect("the semaphore is never closed").forget();
+        let disk = self.clone();
+        let sync = move || disk.files.get().map_or(Ok(()), CacheFiles::sync_files);
+        if let Err(error) = self.runtime.run_blocking(BlockingClass::Disk, sync).await {
+            self.report_error("sync", &error);
+        }
     }
 
     /// Reports whether no write has failed recently.
@@ -309,14 +318,15 @@ impl DiskCache {
             }
             let sequence = index.get_next_sequence();
             drop(index);
-            // After a crash, the slot keeps an overwritten record from hiding the pages from a purge.
-            self.write_slot(files, sequence, &record)?;
+            // Until all pages are written, no slot covers their space, so any erasure clears it.
+            self.write_slot(files, sequence, &record.create_placeholder())?;
             let mut offset = position % self.geometry.data_size;
             // Encoding block by block keeps the buffer in the CPU's cache and out of fresh pages.
             for pages in written.chunks(1).map(|block| codec.encode(block)) {
                 files.data.write_all_at(&pages, offset)?;
                 offset += pages.len() as u64;
             }
+            self.write_slot(files, sequence, &record)?;
             let mut index = self.index.lock();
             if token.is_valid() {
                 index.publish_record(record);
@@ -351,7 +361,7 @@ mod tests {
     use coldtier_runtime::VirtualPlatform;
 
     use super::*;
-    use crate::cache::object::ObjectRegistry;
+    use crate::cache::object::{ObjectRegistry, compute_object_id};
 
     #[tokio::test(start_paused = true)]
     async fn record_that_is_overwritten_during_its_read_is_no_error() {
@@ -369,42 +379,81 @@ mod tests {
         assert_eq!(disk.get_metrics().disk_error_count, 0);
     }
 
-    /// The slot of a record reaches the disk, but its pages do not replace the purged ones.
-    async fn check_purge_after_lost_pages(unverified_bytes: u64) {
-        let directory = tempfile::tempdir().unwrap();
-        let open_cache = || {
-            let config = DiskCacheConfig { directory: directory.path().into(), capacity: 150_000 };
-            Arc::new(DiskCache::open(config, Runtime::new(VirtualPlatform::new(0))))
-        };
-        let (disk, data_path) = (open_cache(), directory.path().join("blocks.data"));
-        let write_object = |byte: u8| {
-            let token =
-                FillToken::new(&ObjectRegistry::default().open(&format!("a/a/{byte}"), 65_536));
-            let blocks = [Block { start: 0, bytes: Bytes::from(vec![byte; 65_536]) }];
-            disk.write_records(&token, &blocks).unwrap();
-            token.object.id
-        };
-        let purged_id = write_object(1);
-        let purged_pages = std::fs::read(&data_path).unwrap();
-        let [_, _, intact_id] = [2, 3, 4].map(write_object);
-        disk.open_files().unwrap().data.write_all_at(&purged_pages, 0).unwrap();
+    /// A cache whose ring has room for two objects.
+    struct Fixture(tempfile::TempDir);
 
-        let disk = open_cache();
-        disk.unverified_bytes.fetch_min(unverified_bytes, Ordering::Relaxed);
-        disk.clone().erase_objects(move |id| id == purged_id).await.unwrap();
-        let data = std::fs::read(data_path).unwrap();
-        assert!(!data.windows(64).any(|bytes| bytes == [1; 64]), "the purged pages remain");
-        assert_eq!(disk.list_object_ids(), [intact_id]);
+    impl Fixture {
+        fn open_cache(&self) -> Arc<DiskCache> {
+            let config = DiskCacheConfig { directory: self.0.path().into(), capacity: 150_000 };
+            Arc::new(DiskCache::open(config, Runtime::new(VirtualPlatform::new(0))))
+        }
+
+        fn read_data(&self) -> Vec<u8> {
+            std::fs::read(self.0.path().join("blocks.data")).unwrap()
+        }
+
+        /// Makes the state file look as if an earlier boot of the machine had written it.
+        fn simulate_reboot(&self) {
+            let path = self.0.path().join("blocks.state");
+            let state = std::fs::read_to_string(&path).unwrap();
+            std::fs::write(path, state.replace('-', "0")).unwrap();
+        }
+
+        /// Restarts, erases the object of `byte`, and returns the remaining objects.
+        async fn purge_after_restart(&self, byte: u8) -> Vec<u128> {
+            let disk = self.open_cache();
+            disk.clone().erase_objects(move |id| id == get_object_id(byte)).await.unwrap();
+            let has_pages = self.read_data().windows(64).any(|bytes| bytes == [byte; 64]);
+            assert!(!has_pages, "the purged pages remain");
+            disk.list_object_ids()
+        }
+    }
+
+    fn get_object_id(byte: u8) -> u128 {
+        compute_object_id(&format!("a/a/{byte}"))
+    }
+
+    fn write_object(disk: &DiskCache, byte: u8) -> io::Result<()> {
+        let token = FillToken::new(&ObjectRegistry::default().open(&format!("a/a/{byte}"), 65_536));
+        disk.write_records(&token, &[Block { start: 0, bytes: Bytes::from(vec![byte; 65_536]) }])
     }
 
     #[tokio::test(start_paused = true)]
     async fn purge_erases_the_pages_under_an_unfinished_record() {
-        check_purge_after_lost_pages(u64::MAX).await;
+        for (purged_byte, written_length) in [(1, 0), (1, 4104), (3, 4104)] {
+            let fixture = Fixture(tempfile::tempdir().unwrap());
+            let mut disk = Arc::into_inner(fixture.open_cache()).unwrap();
+            [1, 2].into_iter().try_for_each(|byte| write_object(&disk, byte)).unwrap();
+            // The write of the third object stops after `written_length` bytes.
+            let read_only = std::fs::File::open(fixture.0.path().join("blocks.data")).unwrap();
+            let data = std::mem::replace(&mut disk.files.get_mut().unwrap().data, read_only);
+            write_object(&disk, 3).unwrap_err();
+            data.write_all_at(&vec![3; written_length], 0).unwrap();
+            assert_eq!(fixture.purge_after_restart(purged_byte).await, [get_object_id(2)]);
+        }
+    }
+
+    /// The slots of later records reach the disk, but their pages do not replace the purged ones.
+    #[tokio::test(start_paused = true)]
+    async fn purge_erases_the_pages_under_the_records_that_a_power_loss_has_kept() {
+        let fixture = Fixture(tempfile::tempdir().unwrap());
+        let disk = fixture.open_cache();
+        write_object(&disk, 1).unwrap();
+        disk.close().await;
+        let (disk, purged_pages) = (fixture.open_cache(), fixture.read_data());
+        [2, 3, 4].into_iter().try_for_each(|byte| write_object(&disk, byte)).unwrap();
+        disk.open_files().unwrap().data.write_all_at(&purged_pages, 0).unwrap();
+        fixture.simulate_reboot();
+        assert_eq!(fixture.purge_after_restart(1).await, []);
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the purged pages remain")]
-    async fn purge_erases_the_pages_under_a_lost_record_beyond_the_verified_ones() {
-        check_purge_after_lost_pages(1).await;
+    async fn closed_cache_survives_a_reboot() {
+        let fixture = Fixture(tempfile::tempdir().unwrap());
+        let disk = fixture.open_cache();
+        write_object(&disk, 1).unwrap();
+        disk.close().await;
+        fixture.simulate_reboot();
+        assert_eq!(fixture.open_cache().list_object_ids(), [get_object_id(1)]);
     }
 }
