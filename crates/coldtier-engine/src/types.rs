@@ -226,6 +226,8 @@ pub struct NamespaceMetadata {
 pub struct SegmentMetadata {
     /// The object's name; `None` for a segment of the tail.
     pub name: Option<String>,
+    /// Whether a check has found that the store lacks its object.
+    pub is_missing: bool,
     /// Stored rows, including deleted ones.
     pub row_count: u64,
     /// Deleted rows.

@@ -18,7 +18,12 @@ impl Engine {
         self.query_service.explain_query(name, request).await
     }
 
-    /// Describes the current state of namespace `name`.
+    /// Like [`Self::get_metadata`], and marks the segments that the store lacks.
+    pub async fn get_verified_metadata(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
+        self.query_service.get_verified_metadata(name).await
+    }
+
+    /// Describes the current state of namespace `name`, from its head alone.
     pub async fn get_metadata(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
         self.query_service.get_metadata(name).await
     }

@@ -47,6 +47,8 @@ pub(crate) struct Namespace {
     pub(crate) refresh_lock: Arc<tokio::sync::Mutex<()>>,
     /// Orders the namespaces of a handover.
     pub(crate) query_rate: Mutex<MovingRate<300>>,
+    /// The XOR of the ids of the segments whose objects were all present, and the time of that check.
+    pub(crate) complete_segments: Mutex<Option<(u128, Instant)>>,
     /// The latest read of the head, while it is in flight.
     pub(crate) shared_read: Mutex<Option<SharedRead>>,
     /// Signalled when a newer head is installed.
@@ -130,6 +132,7 @@ impl Namespace {
             fence_lock: Arc::default(),
             refresh_lock: Arc::default(),
             query_rate: Mutex::default(),
+            complete_segments: Mutex::default(),
             shared_read: Mutex::default(),
             head_changed: Notify::new(),
             write_blocked: Notify::new(),

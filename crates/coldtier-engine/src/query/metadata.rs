@@ -1,4 +1,4 @@
-//! Describes a namespace from its head alone.
+//! Describes a namespace.
 
 use super::QueryService;
 use crate::build::policy;
@@ -11,13 +11,23 @@ impl QueryService {
     /// Implements [`crate::Engine::get_metadata`].
     pub(crate) async fn get_metadata(&self, name: &NamespaceName) -> Result<NamespaceMetadata> {
         let stored = self.head_cache.get_current_head(name).await?;
-        self.describe_head(name, &stored)
+        self.describe_head(name, &stored, &[])
+    }
+
+    /// Implements [`crate::Engine::get_verified_metadata`].
+    pub(crate) async fn get_verified_metadata(
+        &self,
+        name: &NamespaceName,
+    ) -> Result<NamespaceMetadata> {
+        let (stored, missing_indexes) = self.find_missing_segments(name).await?;
+        self.describe_head(name, &stored, &missing_indexes)
     }
 
     pub(crate) fn describe_head(
         &self,
         name: &NamespaceName,
         stored: &StoredHead,
+        missing_indexes: &[usize],
     ) -> Result<NamespaceMetadata> {
         let (log, contents) = (&stored.head.log, stored.head.get_contents(name)?);
         let unsettled = policy::select_idle_inputs(contents, &self.config);
@@ -37,7 +47,9 @@ impl QueryService {
             read_only: contents.read_only,
             unsettled_row_count: unsettled.iter().map(|s| s.count_live_rows()).sum(),
             unsettled_bytes: unsettled.iter().map(|s| s.estimate_live_bytes()).sum(),
-            segments: contents.segments.iter().map(describe_segment).collect(),
+            segments: (contents.segments.iter().enumerate())
+                .map(|(index, segment)| describe_segment(segment, missing_indexes.contains(&index)))
+                .collect(),
             garbage_count: log.garbage.len(),
             trimmable_bytes: estimate_trimmable_bytes(&stored.head),
         })
@@ -48,13 +60,18 @@ impl QueryService {
         self.retention.check_pin_ownership(name)?;
         let stored = self.head_cache.get_current_head(name).await?;
         self.retention.renew_pin(name, stored.head.log.snapshot_version, stored.clone())?;
-        self.describe_head(name, &stored)
+        let segments = stored.head.get_segments();
+        let context = self.head_cache.create_query_context(name);
+        let missing_indexes =
+            self.check_objects(&self.registry.open_namespace(name), segments, &context).await?;
+        self.describe_head(name, &stored, &missing_indexes)
     }
 }
 
-fn describe_segment(segment: &HeadSegment) -> SegmentMetadata {
+fn describe_segment(segment: &HeadSegment, is_missing: bool) -> SegmentMetadata {
     SegmentMetadata {
         name: segment.get_name().map(|name| name.to_string()),
+        is_missing,
         row_count: segment.count_rows(),
         deleted_row_count: segment.live.deleted.len(),
         format_version: segment.live.segment.get_format_version().get_number(),

@@ -3,6 +3,7 @@
 pub(crate) mod cost;
 mod explain;
 pub(crate) mod metadata;
+mod missing_segments;
 mod recall;
 
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use coldtier_index::model::{IndexError, QueryRequest, QueryResponse};
 use coldtier_index::query;
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
-use coldtier_storage::RequestContext;
+use coldtier_storage::{RequestContext, Storage};
 
 use self::cost::is_expensive;
 use crate::compaction::Compactor;
@@ -41,6 +42,7 @@ pub(crate) struct QueryService {
     runtime: Runtime,
     ownership: Arc<dyn Ownership>,
     registry: Arc<Registry>,
+    storage: Storage,
     maintenance: MaintenanceNotifier,
     head_cache: Arc<HeadCache>,
     segment_reader: Arc<SegmentReader>,
@@ -61,6 +63,7 @@ impl QueryService {
             runtime: environment.runtime.clone(),
             ownership: environment.ownership.clone(),
             registry: environment.registry.clone(),
+            storage: environment.storage.clone(),
             maintenance: environment.maintenance.clone(),
             head_cache: head_cache.clone(),
             segment_reader: segment_reader.clone(),

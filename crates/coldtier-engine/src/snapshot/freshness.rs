@@ -274,9 +274,11 @@ impl HeadCache {
         error: &EngineError,
         context: &RequestContext,
     ) -> Result<bool> {
-        Ok(matches!(error, EngineError::Storage(StorageError::NotFound { .. }))
-            && self.read_head(namespace, context).await?.head.log.sequence
-                > stored.head.log.sequence)
+        if !matches!(error, EngineError::Storage(StorageError::NotFound { .. })) {
+            return Ok(false);
+        }
+        *namespace.complete_segments.lock() = None;
+        Ok(self.read_head(namespace, context).await?.head.log.sequence > stored.head.log.sequence)
     }
 
     /// Returns the current head of namespace `name`, on behalf of a reader.

@@ -3,6 +3,7 @@
 
 mod ambiguous_retry;
 mod build;
+mod dropped_vectors;
 mod prebuild;
 mod resolve;
 mod rewrite;
@@ -25,6 +26,7 @@ use futures::future::{ready, try_join};
 use parking_lot::Mutex;
 
 use self::build::{check_build_size, estimate_staged_size};
+use self::dropped_vectors::VectorDrop;
 use self::prebuild::PrebuildState;
 use self::resolve::unchanged_rows::UnchangedRowCache;
 use self::resolve::{Resolution, RowOperations};
@@ -434,6 +436,7 @@ impl Mutation for PreparedWrite {
         self.writer.compactor.check_capacity(namespace, head, &self.get_new_segments())?;
 
         self.check_widened_types(scope, head).await?;
+        self.check_dropped_vectors(scope, head).await?;
         self.apply_operations(scope, head).await
     }
 
@@ -467,6 +470,20 @@ impl PreparedWrite {
                 .await?;
         }
         Ok(())
+    }
+
+    async fn check_dropped_vectors(&self, scope: &CommitScope<'_>, head: &Head) -> Result<()> {
+        let CommitScope { namespace, context, .. } = *scope;
+        let Some(Contents { schema, segments, .. }) = &head.contents else { return Ok(()) };
+        let change = VectorDrop::detect_change(schema, &self.schema);
+        let Some(change) = change.filter(|_| !self.operations.allow_missing_vectors) else {
+            return Ok(());
+        };
+        let (snapshot, operations) = (create_snapshot(schema, segments), self.operations.clone());
+        let check =
+            |reader| async move { change.check_rows(&snapshot, &reader, &operations).await };
+        let (reader, pool) = (&self.writer.segment_reader, Some(BlockingClass::Throttled));
+        reader.create_executor(&namespace.name, segments, context, pool).run_plan(check).await
     }
 
     async fn apply_operations(

@@ -47,6 +47,7 @@ pub(super) struct RowOperations {
     allow_partial_delete: bool,
     allow_partial_patch: bool,
     return_affected_ids: bool,
+    pub(super) allow_missing_vectors: bool,
     pub(super) disable_backpressure: bool,
 }
 
@@ -73,6 +74,7 @@ impl RowOperations {
             allow_partial_delete: request.delete_by_filter_allow_partial,
             allow_partial_patch: request.patch_by_filter_allow_partial,
             return_affected_ids: request.return_affected_ids,
+            allow_missing_vectors: request.allow_missing_vectors,
             disable_backpressure: request.disable_backpressure,
         }
     }

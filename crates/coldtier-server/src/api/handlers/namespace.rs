@@ -59,7 +59,7 @@ pub(super) async fn get_schema(scope: &RequestScope<'_>, name: &NamespaceName) -
 }
 
 pub(super) async fn get_metadata(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
-    encode_json(&describe_metadata(&api.engine.get_metadata(name).await?))
+    encode_json(&describe_metadata(&api.engine.get_verified_metadata(name).await?))
 }
 
 pub(super) async fn pin_snapshot(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
@@ -70,7 +70,7 @@ pub(super) async fn pin_snapshot(api: &Api, name: &NamespaceName) -> Result<Vec<
 }
 
 pub(super) async fn inspect_namespace(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
-    let metadata = api.engine.get_metadata(name).await?;
+    let metadata = api.engine.get_verified_metadata(name).await?;
     let mut body = json!(metadata);
     body["schema"] = json!(describe_schema(&metadata.schema));
     for (name, _, vector_type) in metadata.schema.iter_vector_columns() {

@@ -127,7 +127,7 @@ pub(super) async fn update_metadata(
     };
     let (engine, options) = (&scope.api.engine, build_write_options(scope).await?);
     let snapshot_version = engine.set_read_only(name, read_only, options).await?.snapshot_version;
-    let metadata = match engine.get_metadata(name).await {
+    let metadata = match engine.get_verified_metadata(name).await {
         // A repeat is acknowledged even if a deletion has followed the update.
         Err(EngineError::NamespaceNotFound(_)) => NamespaceMetadata::default(),
         // Any other error kind would claim that the update was not applied.

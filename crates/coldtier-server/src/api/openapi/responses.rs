@@ -35,8 +35,13 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
 fn describe_metadata() -> Value {
     let (integer, time) = (describe_integer(), json!({"type": "string", "format": "date-time"}));
     let index = describe_object(
-        json!({"status": {"enum": ["up-to-date", "updating"]}}),
-        json!({"unindexed_rows": integer, "unindexed_bytes": integer}),
+        json!({"status": {"enum": ["up-to-date", "updating", "damaged"]}}),
+        json!({
+            "unindexed_rows": integer,
+            "unindexed_bytes": integer,
+            "missing_segments": describe_array(describe_type("string")),
+            "missing_rows": integer,
+        }),
     );
     let required = json!({
         "schema": refer_to("Schema"),

@@ -169,7 +169,13 @@ pub(in crate::api) fn describe_metadata(metadata: &NamespaceMetadata) -> serde_j
     for (name, _, vector_type) in metadata.schema.iter_vector_columns() {
         schema.entry(name).or_default()["ann"] = json!({"distance_metric": vector_type.metric});
     }
+    let missing = Vec::from_iter(metadata.segments.iter().filter(|segment| segment.is_missing));
     let index = match metadata.unsettled_row_count {
+        _ if !missing.is_empty() => json!({
+            "status": "damaged",
+            "missing_segments": Vec::from_iter(missing.iter().map(|segment| &segment.name)),
+            "missing_rows": missing.iter().map(|s| s.row_count - s.deleted_row_count).sum::<u64>(),
+        }),
         0 => json!({"status": "up-to-date"}),
         row_count => json!({
             "status": "updating",

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::client::{QUERY_PATH, TestNode, collect_ids};
+use super::client::{NAMESPACE_PATH, QUERY_PATH, TestNode, collect_ids};
 
 /// Of `row_count` rows, the ids 1 and 2 have only `vector`, and the id 3 has only `embedding`.
 async fn start_node(row_count: u32) -> TestNode {
@@ -43,4 +43,44 @@ async fn filter_finds_the_rows_without_a_vector() {
         assert_eq!(node.write(json!({"delete_by_filter": is_missing})).await["rows_deleted"], 1);
         node.assert_matches(json!([[is_missing, []]])).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drop_that_removes_the_last_vector_of_a_row_is_refused() {
+    for row_count in [4, 20_000] {
+        let node = start_node(row_count).await;
+        let (expected_rows, schema) = (node.export_rows().await, json!({"vector": {"drop": true}}));
+        let reply = node.post("/v1/namespaces/documents/schema", schema.clone()).await;
+        reply.assert_error(400, "would remove the last vector of 2 rows, such as id");
+        reply.assert_error(400, r#"["embedding", "Eq", null]"#);
+        let patches = json!([{"id": 1, "embedding": [1, 1, 1]}, {"id": 2, "size": 1}]);
+        let reply =
+            node.post(NAMESPACE_PATH, json!({"schema": schema, "patch_rows": patches})).await;
+        reply.assert_error(400, "of 1 rows, such as id 2");
+        let replacement = json!({
+            "distance_metric": "euclidean_squared",
+            "schema": {"vector": {"drop": true}, "embedding": {"drop": true}, "new": "[2]f32"},
+        });
+        node.post(NAMESPACE_PATH, replacement)
+            .await
+            .assert_error(400, &format!("of {row_count} rows"));
+        assert_eq!(node.export_rows().await, expected_rows);
+
+        node.write(json!({"schema": schema, "patch_rows": [patches[0]], "deletes": [2]})).await;
+        node.assert_matches(json!([[["embedding", "Eq", null], []]])).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn explicit_removal_of_last_vectors_is_accepted() {
+    let node = start_node(4).await;
+    node.write(json!({"schema": {"vector": {"drop": true}}, "allow_missing_vectors": true})).await;
+    node.assert_matches(json!([[["embedding", "Eq", null], [1, 2]]])).await;
+    // A row that has no vector before a drop does not prevent it.
+    let schema =
+        json!({"other": {"type": "[2]f32", "ann": {"distance_metric": "euclidean_squared"}}});
+    node.write(json!({"schema": schema})).await;
+    node.write(json!({"schema": {"other": {"drop": true}}})).await;
+    node.write(json!({"schema": {"embedding": {"drop": true}}})).await;
+    assert_eq!(node.export_rows().await, Value::from_iter((1..=4).map(|id| json!({"id": id}))));
 }

@@ -9,6 +9,7 @@ mod highlights;
 mod inference;
 mod invalid_input;
 mod limits;
+mod missing_segments;
 mod missing_vectors;
 mod namespaces;
 mod numbers;
