@@ -144,6 +144,19 @@ def test_column_that_no_type_holds_is_refused(importer: Importer, first: Any, la
     assert 'line 151: column "a": value is' in message and "--skip-column" in message
 
 
+@pytest.mark.parametrize(
+    ("type_name", "value", "expected"),
+    [("uint", str(2**64 - 1), 2**64 - 1), ("[]float", ["-4.2", "1e3"], [-4.2, 1000])],
+)
+def test_quoted_number_takes_its_declared_type(
+    importer: Importer, type_name: str, value: Any, expected: Any
+) -> None:
+    exit_status, messages = importer.run_import([{"b": value, "c": "007"}])
+    assert exit_status == 0 and '"b" has numbers in quotes' in messages and '"c"' not in messages
+    actual = importer.import_column([{"a": value}], "a", declare_type("a", type_name))
+    assert actual == (type_name, [expected])
+
+
 @pytest.mark.parametrize("text", ["NaN", "Infinity", "-Infinity"])
 def test_non_finite_number_is_named(importer: Importer, text: str) -> None:
     message = importer.get_refusal([{"a": 1}, {"license": float(text)}])

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::numbers::NumberForm;
 use super::row::{Cell, ListShape, SourceRow, classify_list};
 use super::vectors::{VectorType, encode_api_vector};
 use crate::client::parse_json;
@@ -17,8 +18,7 @@ pub(super) enum Conversion {
     Attribute {
         /// `[]` and lists of nulls become JSON text, as lists of objects always do.
         is_text: bool,
-        /// Numbers become strings of their digits.
-        quotes_numbers: bool,
+        number_form: Option<NumberForm>,
     },
 }
 
@@ -55,31 +55,27 @@ impl RowMapping {
     }
 
     fn convert_cell(&self, attribute: &str, cell: Cell) -> Result<String> {
-        let (is_text, quotes_numbers) = match self.conversions.get(attribute) {
+        let (is_text, number_form) = match self.conversions.get(attribute) {
             _ if cell.is_null() => return cell.into_json(),
             Some(Conversion::Vector(vector_type)) => {
                 return Ok(encode_api_vector(&vector_type.read_vector(&cell)?));
             }
-            Some(&Conversion::Attribute { is_text, quotes_numbers }) => (is_text, quotes_numbers),
-            None => anyhow::bail!("the file has changed during the import"),
+            Some(&Conversion::Attribute { is_text, number_form }) => (is_text, number_form),
+            None => bail!("the file has changed during the import"),
         };
         let json = cell.into_json()?;
-        Ok(match classify_list(&json) {
-            Some(ListShape::Empty) if is_text => r#""[]""#.into(),
-            Some(ListShape::Objects | ListShape::Nulls) if is_text => serde_json::to_string(&json)?,
-            Some(ListShape::Other) if quotes_numbers => {
+        Ok(match (classify_list(&json), number_form) {
+            (Some(ListShape::Empty), _) if is_text => r#""[]""#.into(),
+            (Some(ListShape::Objects | ListShape::Nulls), _) if is_text => {
+                serde_json::to_string(&json)?
+            }
+            (Some(ListShape::Other), Some(form)) => {
                 let elements: Vec<&RawValue> = serde_json::from_str(&json)?;
-                let elements = elements.iter().map(|element| quote_number(element.to_string()));
+                let elements = elements.iter().map(|element| form.convert_scalar(element.get()));
                 format!("[{}]", Vec::from_iter(elements).join(","))
             }
-            None if quotes_numbers => quote_number(json),
+            (None, Some(form)) => form.convert_scalar(&json).into_owned(),
             _ => json,
         })
     }
-}
-
-/// Returns the JSON value `json`, as a string if it is a number.
-fn quote_number(json: String) -> String {
-    let is_number = json.starts_with(|start: char| start == '-' || start.is_ascii_digit());
-    if is_number { format!("\"{json}\"") } else { json }
 }

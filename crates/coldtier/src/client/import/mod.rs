@@ -82,8 +82,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
     let ImportArgs { namespace, file, batch_size, id_column, vector_columns, .. } = args;
     let format = args.format.unwrap_or(FileFormat::infer_from_path(&file));
     let declared_schema = args.schema_file.as_deref().map(read_schema).transpose()?.or(args.schema);
-    let mut quoted_types = list_types(&declared_schema);
-    quoted_types.retain(|_, type_name| matches!(type_name.as_str(), "string" | "[]string"));
+    let explicit_types = list_types(&declared_schema);
     let mut source = Source::open_path(&file, format, args.skipped_columns)
         .with_context(|| format!("cannot read {}", file.display()))?;
     if let (Some(schema), Some(metric)) = (&mut source.schema, &args.distance_metric) {
@@ -104,7 +103,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         id_column,
         vector_columns,
         types: list_types(schemas()),
-        quoted_names: quoted_types.into_keys().collect(),
+        explicit_types,
         allows_missing_vectors: args.allow_missing_vectors || has_missing_vectors,
         row_noun,
     };

@@ -1,6 +1,9 @@
 //! Conversions between the numbers of files and the 64-bit numbers of attributes.
 
+use std::borrow::Cow;
+
 use half::f16;
+use serde::de::IgnoredAny;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum FloatWidth {
@@ -40,6 +43,45 @@ pub(super) fn normalize_decimal(text: &str) -> String {
     let integer = text.trim_end_matches('0').strip_suffix('.');
     let is_rounded = |integer: &&str| integer.parse().is_ok_and(|x| !fits_float(x));
     integer.filter(is_rounded).unwrap_or(text.trim_end_matches('.')).to_owned()
+}
+
+/// Returns the number in the JSON value `json`, if that is a string such as `"12"`.
+pub(super) fn unquote_number(json: &str) -> Option<&str> {
+    let text = json.strip_prefix('"')?.strip_suffix('"')?;
+    let is_number = starts_like_number(text) && serde_json::from_str::<IgnoredAny>(text).is_ok();
+    is_number.then_some(text)
+}
+
+fn starts_like_number(json: &str) -> bool {
+    json.starts_with(|start: char| start == '-' || start.is_ascii_digit())
+}
+
+/// The form that the type in `--schema` gives to the numbers of a column.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum NumberForm {
+    /// A number becomes the string of its digits.
+    Quoted,
+    /// A string that holds a number becomes that number.
+    Unquoted,
+}
+
+impl NumberForm {
+    pub(super) fn select_for_type(type_name: &str) -> Option<Self> {
+        match type_name.trim_start_matches("[]") {
+            "string" => Some(Self::Quoted),
+            "int" | "uint" | "float" => Some(Self::Unquoted),
+            _ => None,
+        }
+    }
+
+    /// Returns the JSON scalar `json`, in this form if it is a number.
+    pub(super) fn convert_scalar(self, json: &str) -> Cow<'_, str> {
+        match self {
+            Self::Quoted if starts_like_number(json) => format!("\"{json}\"").into(),
+            Self::Quoted => json.into(),
+            Self::Unquoted => unquote_number(json).unwrap_or(json).into(),
+        }
+    }
 }
 
 fn fits_float(integer: i128) -> bool {

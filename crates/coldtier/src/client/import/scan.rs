@@ -1,6 +1,6 @@
 //! The first pass over a file. It checks every row, and chooses the types that a node cannot infer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use coldtier_server::api::BODY_BYTES_MAX;
@@ -8,6 +8,7 @@ use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use super::mapping::{Conversion, ID_ATTRIBUTE, RowMapping};
+use super::numbers::NumberForm;
 use super::row::{Cell, ListShape, SourceRow, classify_list};
 use super::value_kinds::ValueKinds;
 use super::vector_detection::VectorEvidence;
@@ -28,8 +29,8 @@ pub(super) struct Declarations {
     pub(super) vector_columns: Vec<String>,
     /// The type of each attribute that has one.
     pub(super) types: BTreeMap<String, String>,
-    /// The attributes that `--schema` declares as `string` or `[]string`.
-    pub(super) quoted_names: BTreeSet<String>,
+    /// The types that `--schema` gives, which also convert between numbers and strings.
+    pub(super) explicit_types: BTreeMap<String, String>,
     pub(super) allows_missing_vectors: bool,
     pub(super) row_noun: &'static str,
 }
@@ -125,7 +126,7 @@ impl Scan<'_> {
     }
 
     fn create_plan(&self) -> Result<ImportPlan> {
-        let Declarations { id_column, types, quoted_names, row_noun, .. } = self.declarations;
+        let Declarations { id_column, types, explicit_types, row_noun, .. } = self.declarations;
         let (mut conversions, mut attributes) = (BTreeMap::new(), BTreeMap::new());
         for (name, type_name) in types {
             let vector_type = VectorType::parse_name(type_name);
@@ -149,14 +150,22 @@ impl Scan<'_> {
                 continue;
             }
             let declared_type = types.get(name).map(String::as_str);
-            let quotes_numbers = quoted_names.contains(name);
+            let number_form =
+                explicit_types.get(name).and_then(|name| NumberForm::select_for_type(name));
+            let quotes_numbers = number_form == Some(NumberForm::Quoted);
             let column_name = if name == ID_ATTRIBUTE { id_column } else { name };
             column.kinds.check_values(column_name, declared_type, quotes_numbers, row_noun)?;
             if let (None, Some(type_name)) = (declared_type, column.kinds.infer_required_type()) {
                 attributes.insert(name.clone(), json!({"type": type_name, "inferred": true}));
             }
+            if declared_type.is_none() && column.kinds.has_only_quoted_numbers() {
+                print_notice(format_args!(
+                    "Column {column_name:?} has numbers in quotes, which are imported as strings; \
+                     --schema can declare a numeric type."
+                ));
+            }
             let is_text = declared_type == Some("string") || column.kinds.has_object_list();
-            conversions.insert(name.clone(), Conversion::Attribute { is_text, quotes_numbers });
+            conversions.insert(name.clone(), Conversion::Attribute { is_text, number_form });
         }
         self.check_vector_columns(&conversions)?;
         let mapping = RowMapping { id_column: id_column.clone(), conversions };

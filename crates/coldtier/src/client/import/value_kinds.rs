@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use serde_json::value::RawValue;
 
-use super::numbers::{NumberKind, classify_number};
+use super::numbers::{NumberKind, classify_number, unquote_number};
 use super::row::{Cell, ListShape, classify_list, truncate_text};
 
 /// A property of a value, or of an element of a list.
@@ -21,6 +21,8 @@ enum Kind {
     IrregularList,
     Bool,
     String,
+    /// A string that is not a number in quotes.
+    Text,
     Number,
     Float,
     NegativeInteger,
@@ -41,7 +43,7 @@ const CONFLICTS: [(Kind, Kind, &str); 7] = [
     (
         Kind::String,
         Kind::Number,
-        "write null for a missing number, or declare string with --schema",
+        "write null for a missing number, declare a numeric type or string with --schema",
     ),
     (Kind::NegativeInteger, Kind::LargeInteger, "declare string with --schema"),
     (
@@ -69,7 +71,7 @@ impl ValueKinds {
                 return Ok(());
             }
             Cell::Binary(_) => {
-                self.add_kinds(&[Kind::Scalar, Kind::String], number, "binary");
+                self.add_kinds(&[Kind::Scalar, Kind::String, Kind::Text], number, "binary");
                 return Ok(());
             }
         };
@@ -81,7 +83,7 @@ impl ValueKinds {
             }
             Some(ListShape::Empty) => &[Kind::EmptyList],
             Some(ListShape::Nulls) => &[Kind::NullList],
-            Some(ListShape::Objects) => &[Kind::ObjectList, Kind::Scalar, Kind::String],
+            Some(ListShape::Objects) => &[Kind::ObjectList, Kind::Scalar, Kind::String, Kind::Text],
             Some(ListShape::Other) => {
                 for element in serde_json::from_str::<Vec<&RawValue>>(json)? {
                     match element.get().starts_with(['n', '[', '{']) {
@@ -99,7 +101,8 @@ impl ValueKinds {
     fn add_scalar(&mut self, number: u64, json: &str, is_decimal: bool) {
         let mut add_kinds = |kinds: &[Kind]| self.add_kinds(kinds, number, json);
         match json.as_bytes()[0] {
-            b'"' => add_kinds(&[Kind::String]),
+            b'"' if unquote_number(json).is_some() => add_kinds(&[Kind::String]),
+            b'"' => add_kinds(&[Kind::String, Kind::Text]),
             b't' | b'f' => add_kinds(&[Kind::Bool]),
             _ => match classify_number(json, is_decimal) {
                 NumberKind::Float => add_kinds(&[Kind::Number, Kind::Float]),
@@ -132,6 +135,10 @@ impl ValueKinds {
     /// A list of objects is stored as JSON text, and so are `[]` and lists of nulls in its column.
     pub(super) fn has_object_list(&self) -> bool {
         self.has_kind(Kind::ObjectList)
+    }
+
+    pub(super) fn has_only_quoted_numbers(&self) -> bool {
+        self.has_kind(Kind::String) && !self.has_kind(Kind::Text)
     }
 
     /// Returns the array type that the column must have from its first write: a node stores `[]` as a
