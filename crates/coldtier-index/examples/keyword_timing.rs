@@ -16,7 +16,7 @@ use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use rand::prelude::*;
 use roaring::RoaringBitmap;
 use serde::Deserialize;
@@ -58,7 +58,7 @@ fn main() -> Result<()> {
                 texts.map(|record| create_request(&record.text, glob.map(create_glob))).collect();
             let mut durations = vec![f64::MAX; requests.len()];
             for _ in 0..5 {
-                let live = LiveSegment::new(segment.clone(), deleted.clone());
+                let live = LiveSegment::new(SegmentId(0), segment.clone(), deleted.clone());
                 let mut snapshot = Snapshot { schema: schema.clone(), segments: vec![live] };
                 for (request, duration) in requests.iter().zip(&mut durations) {
                     if follows_write {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
 use coldtier_index::model::{InferenceState, Schema};
 use coldtier_index::plan::DataLocation;
-use coldtier_index::segment::{FormatVersion, LiveSegment, Segment};
+use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentId};
 use postcard::ser_flavors::Size;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -275,5 +275,5 @@ fn decode_segment(record: SegmentRecord, known: &[HeadSegment]) -> DecodeResult<
     if let Some(ordinal) = deleted.max().filter(|&ordinal| ordinal >= segment.get_row_count()) {
         return Err(format!("deleted ordinal {ordinal} exceeds its segment").into());
     }
-    Ok(LiveSegment::new(segment, Arc::new(deleted)))
+    Ok(LiveSegment::new(SegmentId(record.id), segment, Arc::new(deleted)))
 }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use coldtier_index::model::Schema;
 use coldtier_index::plan::{DataLocation, SegmentName};
-use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use roaring::RoaringBitmap;
 
 use super::ObjectName;
@@ -59,7 +59,9 @@ impl Contents {
     }
 
     pub(crate) fn create_snapshot(&self) -> Snapshot {
-        let segments = self.segments.iter().map(|segment| segment.live.clone()).collect();
+        // A branch or a copy gives a new id to the segment of its source.
+        let segments =
+            self.segments.iter().map(|s| s.live.clone().with_id(SegmentId(s.id))).collect();
         Snapshot { schema: self.schema.clone(), segments }
     }
 
@@ -88,7 +90,11 @@ pub(crate) struct HeadSegment {
 
 impl HeadSegment {
     pub(crate) fn new(id: u128, segment: Segment) -> Self {
-        Self { id, live: LiveSegment::new(Arc::new(segment), Arc::default()), origin: None }
+        Self {
+            id,
+            live: LiveSegment::new(SegmentId(id), Arc::new(segment), Arc::default()),
+            origin: None,
+        }
     }
 
     /// Returns the name of the segment's object; `None` in the tail.

@@ -10,7 +10,7 @@ use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, Plan, Reader, Round, SegmentCache, SegmentName};
 use coldtier_index::query::{VectorSearch, execute_query, find_matches, search_vectors};
-use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use half::f16;
 
 use crate::corpus::{Corpus, get_language, get_random_value};
@@ -59,7 +59,7 @@ impl Namespace {
             let built = builder.finish(&mut data)?;
             let location = DataLocation::Object(SegmentName { generation: 0, nonce });
             let segment = Arc::new(Segment::open(built.root, location)?);
-            segments.push(LiveSegment::new(segment, Arc::default()));
+            segments.push(LiveSegment::new(SegmentId(nonce), segment, Arc::default()));
             all_data.push(data.into());
             let mut rows: Vec<usize> = range.clone().collect();
             rows.sort_by_key(|row| built.ordinals[row - range.start]);

@@ -22,6 +22,19 @@ pub struct RankFusion {
     pub offset: usize,
 }
 
+impl RankFusion {
+    /// Returns the offset plus the limit, for the subqueries `queries`.
+    pub(crate) fn get_page_end(&self, queries: &[&RowQuery]) -> usize {
+        let limit = self.limit.or_else(|| queries.iter().map(|query| query.limit).max());
+        self.offset + limit.unwrap_or(1)
+    }
+
+    /// Returns what row `row_index` of a page with `weight` adds to its score.
+    pub(crate) fn compute_score(&self, weight: f64, row_index: usize) -> f64 {
+        weight / (self.rank_constant + (row_index + 1) as f64)
+    }
+}
+
 /// A subquery.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Query {
@@ -29,6 +42,16 @@ pub enum Query {
     Rows(RowQuery),
     /// Returns aggregates.
     Aggregate(AggregateQuery),
+}
+
+impl Query {
+    /// Returns `None` for an aggregate.
+    pub(crate) fn as_rows(&self) -> Option<&RowQuery> {
+        match self {
+            Self::Rows(query) => Some(query),
+            Self::Aggregate(_) => None,
+        }
+    }
 }
 
 /// A query that ranks rows.
@@ -48,6 +71,15 @@ pub struct RowQuery {
     pub projection: Projection,
     /// Labelled values to compute for each returned row.
     pub computed_attributes: Vec<(String, ComputedAttribute)>,
+}
+
+impl RowQuery {
+    pub(crate) fn iter_computed_scores(&self) -> impl Iterator<Item = &Score> {
+        self.computed_attributes.iter().filter_map(|(_, computed)| match computed {
+            ComputedAttribute::Score(score) => Some(score),
+            _ => None,
+        })
+    }
 }
 
 /// A cap on the rows with equal values of `attributes`.

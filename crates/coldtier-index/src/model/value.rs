@@ -2,11 +2,12 @@ use std::borrow::Cow;
 
 use half::f16;
 use half::slice::HalfFloatSliceExt;
+use serde::{Deserialize, Serialize};
 
 use super::{AttributeId, ScalarType, Schema};
 
 /// A document id. All ids of a namespace have one variant.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Id {
     /// An unsigned integer.
     Uint(u64),
@@ -17,7 +18,7 @@ pub enum Id {
 }
 
 /// A dense vector in its stored element type.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Vector {
     /// Single precision.
     F32(Vec<f32>),
@@ -39,7 +40,7 @@ impl Vector {
 }
 
 /// An attribute value or operand. Before binding, only the variants that JSON can express occur.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Value {
     /// No value. A [`Document`] never stores it.
     Null,

@@ -204,9 +204,9 @@ impl Reader {
         self.counters.scanned_code_count.fetch_add(code_count, Ordering::Relaxed);
     }
 
-    /// Returns the number of vector codes that the plan has scored, padding included.
-    pub(crate) fn get_scanned_code_count(&self) -> u64 {
-        self.counters.scanned_code_count.load(Ordering::Relaxed) as u64
+    /// Returns the number of vector codes scored since the previous call, padding included.
+    pub(crate) fn take_scanned_code_count(&self) -> u64 {
+        self.counters.scanned_code_count.swap(0, Ordering::Relaxed) as u64
     }
 
     /// Pauses the plan unless its driver has provided `byte_count` bytes in total.

@@ -42,6 +42,13 @@ impl<'a> Context<'a> {
         AttributeRef::find(&self.snapshot.schema, name)
     }
 
+    pub(super) fn find_attributes(
+        self,
+        names: impl IntoIterator<Item = &'a String>,
+    ) -> Result<Vec<AttributeRef<'a>>> {
+        names.into_iter().map(|name| self.find_attribute(name)).collect()
+    }
+
     /// Runs `read` for all segments in shared rounds, and returns the results in segment order.
     pub(super) fn join_segments<T, F: Future<Output = Result<T>>>(
         self,

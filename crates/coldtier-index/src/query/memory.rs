@@ -2,14 +2,11 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use futures::TryFutureExt;
-
 use super::context::{AttributeRef, Context};
 use super::score::SharedColumns;
 use crate::model::bind::ExpressionSize;
 use crate::model::limits::{RESULT_BYTES_MAX, RESULT_OVERHEAD_BYTES_MAX, WORKING_BYTES_MAX};
 use crate::model::{IndexError, NamedValues, Result, Value};
-use crate::plan::try_join_all;
 use crate::query::ResultRow;
 use crate::query::packed_values::{PackedArray, PackedValues, ValuePacker};
 use crate::segment::Row;
@@ -42,6 +39,22 @@ pub(super) struct RequestMemory {
     /// The subqueries that share rounds; 0 counts as 1.
     joined_query_count: AtomicUsize,
     pub(super) columns: SharedColumns,
+}
+
+impl RequestMemory {
+    pub(super) fn set_joined_query_count(&self, query_count: usize) {
+        self.joined_query_count.store(query_count, Ordering::Relaxed);
+    }
+
+    /// Follows the end of all running subqueries.
+    pub(super) fn release_working_memory(&self) {
+        self.working_bytes.store(0, Ordering::Relaxed);
+        self.columns.clear();
+    }
+
+    pub(super) fn get_result_bytes(&self) -> usize {
+        self.result_bytes.load(Ordering::Relaxed)
+    }
 }
 
 impl Context<'_> {
@@ -103,7 +116,7 @@ impl Context<'_> {
 
     pub(super) fn count_result_bytes(self, size: usize) -> Result<()> {
         let total = self.memory.result_bytes.fetch_add(size, Ordering::Relaxed) + size;
-        check_result_size(total, RESULT_BYTES_MAX, "")
+        check_result_bytes(total)
     }
 
     /// Adds `size` to the working memory, and fails if that exceeds its limit. Then waits until the
@@ -133,49 +146,15 @@ impl Context<'_> {
         (ROUND_ROW_BYTES_MAX / self.memory.joined_query_count.load(Ordering::Relaxed).max(1)) as u64
     }
 
-    /// Runs `evaluate` for each index of `sizes` in shared rounds, or one at a time if they
-    /// do not fit the working memory together.
-    pub(super) async fn join_subqueries<T, F: Future<Output = Result<T>>>(
-        self,
-        sizes: &[ExpressionSize],
-        evaluate: impl Fn(usize) -> F,
-    ) -> Result<Vec<T>> {
-        let RequestMemory {
-            result_bytes,
-            result_overhead_bytes,
-            working_bytes,
-            joined_query_count,
-            columns,
-        } = self.memory;
-        let evaluate = |index: usize| {
-            let ExpressionSize { operator_count, pattern_bytes } = sizes[index];
-            let pending_count = operator_count.min(BATCH_OPERATOR_COUNT_MAX);
-            let pending_bytes =
-                pending_count * self.snapshot.segments.len() * PENDING_OPERATOR_BYTES;
-            // The segment count must not decide whether a query is valid.
-            let size = 2 * pattern_bytes + pending_bytes.min(WORKING_BYTES_MAX / 8);
-            let evaluate = &evaluate;
-            self.reserve_memory(size).and_then(move |()| evaluate(index))
-        };
-        let query_count = sizes.len();
-        joined_query_count.store(query_count, Ordering::Relaxed);
-        let joined = try_join_all((0..query_count).map(&evaluate)).await;
-        if query_count == 1 || self.check_working_memory().is_ok() {
-            return joined;
-        }
-        joined_query_count.store(1, Ordering::Relaxed);
-        result_bytes.store(0, Ordering::Relaxed);
-        result_overhead_bytes.store(0, Ordering::Relaxed);
-        let mut results = Vec::new();
-        for index in 0..query_count {
-            working_bytes.store(0, Ordering::Relaxed);
-            columns.clear();
-            results.push(Box::pin(evaluate(index)).await?);
-        }
-        Ok(results)
+    /// Reserves the memory of a subquery's compiled patterns and pending operators.
+    pub(super) async fn reserve_expression_memory(self, size: ExpressionSize) -> Result<()> {
+        let pending_count = size.operator_count.min(BATCH_OPERATOR_COUNT_MAX);
+        let pending_bytes = pending_count * self.snapshot.segments.len() * PENDING_OPERATOR_BYTES;
+        // The segment count must not decide whether a query is valid.
+        self.reserve_memory(2 * size.pattern_bytes + pending_bytes.min(WORKING_BYTES_MAX / 8)).await
     }
 
-    fn check_working_memory(self) -> Result<()> {
+    pub(super) fn check_working_memory(self) -> Result<()> {
         let size = self.memory.working_bytes.load(Ordering::Relaxed);
         if size <= WORKING_BYTES_MAX {
             return Ok(());
@@ -200,6 +179,10 @@ pub(super) fn check_working_size(size: usize, size_max: usize) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+pub(super) fn check_result_bytes(size: usize) -> Result<()> {
+    check_result_size(size, RESULT_BYTES_MAX, "")
 }
 
 fn check_result_overhead(size: usize) -> Result<()> {

@@ -1,6 +1,16 @@
 //! Query evaluation, as read plans over a [`Snapshot`].
 //!
-//! All subqueries, segments, terms and filter operands are joined, so they share rounds:
+//! A *unit* is a subset of a snapshot's segments. The coordinator in [`merge`] sends each unit the
+//! [`Task`]s of three phases, and merges the outputs:
+//!
+//! | Phase | A unit returns | The coordinator |
+//! |---|---|---|
+//! | [`statistics`] | the live rows and tokens of each BM25 operand | sums them |
+//! | [`rank`] | its first rows or groups; on request, their ids or keys | orders, caps, pages and fuses the rows, or sums the groups |
+//! | [`fetch`] | the attributes of its rows on the page | restores their order |
+//!
+//! The phases add no storage round. All subqueries, segments, terms and filter operands are joined,
+//! so they share rounds:
 //!
 //! | Round | Reads |
 //! |---|---|
@@ -12,24 +22,21 @@
 //! two each time that it needs more candidates. A request that would exceed its [`memory`] otherwise
 //! evaluates its operands or its subqueries in batches.
 
-mod aggregate;
 mod context;
+mod fetch;
 mod filter;
-mod fusion;
-mod grouping;
-mod highlight;
 mod hits;
 mod memory;
-mod neighbors;
+mod merge;
 mod packed_values;
-mod projection;
 mod query_tokens;
-mod ranking;
+mod rank;
 mod response;
 mod row_set;
 mod score;
-mod sort;
-mod stored_values;
+mod statistics;
+mod task;
+mod unit;
 mod value_column;
 mod values;
 mod vector_presence;
@@ -38,53 +45,73 @@ mod vector_search;
 use roaring::RoaringBitmap;
 
 use self::context::Context;
+pub use self::fetch::FetchedRows;
 use self::filter::CompiledFilter;
 use self::memory::RequestMemory;
+use self::merge::{Coordinator, Schedule};
 pub use self::packed_values::{PackedArray, PackedValues};
-use self::projection::Projector;
+pub use self::rank::{PartialGroups, PartialRanking, RankedRow};
 pub use self::response::{QueryResponse, QueryResult, ResultRow};
 use self::row_set::RowSet;
+pub use self::statistics::Statistics;
+pub use self::task::{QueryUnit, RowAddress, ScoreScope, Task, TaskOutput};
+pub use self::unit::BoundRequest;
+use self::unit::{LocalUnit, UnitMemory};
+pub use self::values::{KeyTuple, LongKeyForm};
 pub use self::vector_presence::find_rows_with_vectors;
 pub use self::vector_search::{Neighbor, VectorSearch, search_vectors};
-use crate::model::bind::bind_query;
-use crate::model::{Document, Filter, Query, QueryRequest, Ranking, Result, RowQuery, Schema};
+use crate::model::{Document, Filter, QueryRequest, Result, Schema};
 use crate::plan::Reader;
 use crate::segment::Snapshot;
 
-/// Binds `request` to the snapshot's schema and evaluates its subqueries in shared rounds.
+/// Binds `request` to the snapshot's schema, and runs its phases with all segments as one unit.
 pub async fn execute_query(
     snapshot: &Snapshot,
     reader: &Reader,
     request: &QueryRequest,
 ) -> Result<QueryResponse> {
-    let mut sizes = Vec::new();
-    let request = bind_query(&snapshot.schema, request, |size| {
-        sizes.push(size);
-        reader.check_cancellation()
-    })?;
-    let memory = RequestMemory::default();
-    let context = Context::new(snapshot, reader, &memory);
-    if let Some(fusion) = &request.fusion {
-        let queries = request.queries.iter().filter_map(|query| match query {
-            Query::Rows(query) => Some(query),
-            Query::Aggregate(_) => None,
-        });
-        let queries: Vec<_> = queries.collect();
-        let rows = fusion::execute_fusion(context, &queries, &sizes, fusion).await?;
-        let scanned_code_count = reader.get_scanned_code_count();
-        return Ok(QueryResponse { results: vec![QueryResult::Rows(rows)], scanned_code_count });
-    }
-    let queries = &request.queries;
-    let results = context.join_subqueries(&sizes, |index| async move {
-        match &queries[index] {
-            Query::Rows(query) => execute_row_query(context, query).await.map(QueryResult::Rows),
-            Query::Aggregate(query) => aggregate::execute_aggregate(context, query).await,
+    let bound = &BoundRequest::bind(&snapshot.schema, request, || reader.check_cancellation())?;
+    let request = &bound.request;
+    {
+        let memory = UnitMemory::default();
+        memory.request.set_joined_query_count(request.queries.len());
+        let unit = LocalUnit::new(snapshot, reader, bound, &memory, false);
+        let result = coordinate_query(bound, &[&unit]).await;
+        if request.queries.len() == 1 || unit.context.check_working_memory().is_ok() {
+            return result;
         }
-    });
-    Ok(QueryResponse {
-        results: results.await?,
-        scanned_code_count: reader.get_scanned_code_count(),
-    })
+    }
+    // The subqueries do not fit the working memory together.
+    let memory = UnitMemory::default();
+    let unit = LocalUnit::new(snapshot, reader, bound, &memory, false);
+    let release_memory = || memory.request.release_working_memory();
+    Coordinator::new(request, &[&unit], Schedule::Sequential(&release_memory))
+        .execute_request()
+        .await
+}
+
+/// Answers `request` from `units`, of which there is at least one. Each segment must be in exactly
+/// one of them. Units of several namespaces must have the same types and tokenizers for the
+/// attributes that rank or group rows. An error of any unit fails the query.
+///
+/// Only an approximate vector search depends on which segments share a unit.
+pub async fn coordinate_query(
+    request: &BoundRequest,
+    units: &[&dyn QueryUnit],
+) -> Result<QueryResponse> {
+    Coordinator::new(&request.request, units, Schedule::Concurrent).execute_request().await
+}
+
+/// Runs one `task` of `request`, which is bound to the schema of `unit`. It keeps no state: a task
+/// finds the reads of the previous one in the node's cache, or else repeats them.
+pub async fn execute_task(
+    unit: &Snapshot,
+    reader: &Reader,
+    request: &BoundRequest,
+    task: Task,
+) -> Result<TaskOutput> {
+    let memory = UnitMemory::default();
+    LocalUnit::new(unit, reader, request, &memory, true).run_task(task).await
 }
 
 /// Returns, for each segment, the live ordinals that match the bound `filter`.
@@ -118,14 +145,4 @@ impl<'a> Condition<'a> {
     ) -> Result<bool> {
         self.0.matches_document(reader, current, new)
     }
-}
-
-async fn execute_row_query(context: Context<'_>, query: &RowQuery) -> Result<Vec<ResultRow>> {
-    let id_source = projection::select_id_source(context, query);
-    let (hits, projector) = futures::try_join!(
-        ranking::rank_rows(context, query, id_source, query.limit),
-        Projector::read(context, query),
-    )?;
-    let has_scores = !matches!(query.ranking, Ranking::Attributes(_));
-    projection::read_result_rows(context, &hits, id_source, has_scores, &[projector]).await
 }

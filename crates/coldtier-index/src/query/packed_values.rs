@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::build::{write_row, write_value};
 use crate::model::{AttributeId, Id, NamedValues, Result, Value, measure_named_values};
@@ -14,7 +15,7 @@ use crate::segment::row::{Row, iter_slices};
 const VALUE_OVERHEAD_BYTES: usize = 8;
 
 /// Values with their names, which [`Self::unpack_values`] restores.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PackedValues {
     /// By attribute id.
     names: Arc<[String]>,
@@ -36,7 +37,7 @@ impl PackedValues {
     /// Decodes the values.
     pub fn unpack_values(&self) -> NamedValues {
         let document = Row::from_uncompressed(self.row.clone()).decode_document(|_| true);
-        let attributes = document.expect("this process has encoded the row").attributes;
+        let attributes = document.expect("a query unit has encoded the row").attributes;
         attributes
             .into_iter()
             .map(|(id, value)| (self.names[id.0 as usize].clone(), value))
@@ -45,7 +46,7 @@ impl PackedValues {
 }
 
 /// A long array of a result row. Only one of its elements is decoded at a time.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PackedArray {
     /// The name of the attribute.
     pub name: String,
@@ -89,7 +90,7 @@ impl PackedArray {
         let row = Row::from_uncompressed(Bytes::new());
         iter_slices(&self.elements).map(move |bytes| {
             let element = bytes.and_then(|bytes| row.decode_element(bytes));
-            element.expect("this process has encoded the array")
+            element.expect("a query unit has encoded the array")
         })
     }
 }

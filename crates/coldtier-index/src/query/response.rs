@@ -1,5 +1,7 @@
 //! The results of a request.
 
+use serde::{Deserialize, Serialize};
+
 use super::packed_values::{PackedArray, PackedValues};
 use crate::model::{Fragment, Id, NamedValues};
 
@@ -24,7 +26,7 @@ pub enum QueryResult {
 }
 
 /// A returned row.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResultRow {
     /// The id.
     pub id: Id,
@@ -37,5 +39,42 @@ pub struct ResultRow {
     /// Further attributes: the arrays that would take too much memory if they were decoded.
     pub packed_arrays: Vec<PackedArray>,
     /// The result of each [`ComputedAttribute::Highlight`](crate::model::ComputedAttribute), with its label.
+    #[serde(with = "positional_highlights")]
     pub highlights: Vec<(String, Vec<Fragment>)>,
+}
+
+/// The JSON form of a [`Fragment`] omits fields, which a positional encoding cannot represent.
+mod positional_highlights {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    type Highlights = Vec<(String, Vec<Fragment>)>;
+
+    pub(super) fn serialize<S: Serializer>(
+        highlights: &Highlights,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(highlights.iter().map(|(label, fragments)| {
+            let fields = fragments
+                .iter()
+                .map(|f| (&f.text, f.fragment_range, &f.match_ranges, f.array_index));
+            (label, Vec::from_iter(fields))
+        }))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Highlights, D::Error> {
+        let create_fragment = |(text, fragment_range, match_ranges, array_index)| Fragment {
+            text,
+            fragment_range,
+            match_ranges,
+            array_index,
+        };
+        let highlights = Vec::<(String, Vec<_>)>::deserialize(deserializer)?.into_iter();
+        Ok(highlights
+            .map(|(label, fields)| (label, fields.into_iter().map(create_fragment).collect()))
+            .collect())
+    }
 }

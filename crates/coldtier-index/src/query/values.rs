@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::context::{AttributeRef, Context};
 use super::hits::{Hit, read_by_segment};
 use super::row_set::RowSet;
 use crate::model::limits::KEY_ATTRIBUTE_COUNT_MAX;
-use crate::model::{Result, Value};
+use crate::model::{Result, SortKey, Value};
 use crate::plan::try_join_all;
 use crate::segment::{ColumnValues, Field, KeyConversion, Row, TERM_BATCH_SIZE, encode_key};
 
@@ -22,14 +23,15 @@ const SMALL_FIELD_SIZE: u64 = 4 << 20;
 const BATCH_TUPLE_COUNT_MAX: usize = 1 << 16;
 
 /// The order-preserving keys of a row's values. `None`, a missing value, sorts lowest.
-pub(super) type KeyTuple = Vec<Option<Arc<[u8]>>>;
+pub type KeyTuple = Vec<Option<Arc<[u8]>>>;
 
 /// A key up to this length is copied for each hit, since that is faster than sharing it.
 const UNSHARED_KEY_LENGTH_MAX: usize = 128;
 
-/// What a [`KeyTuple`] holds of a key above [`UNSHARED_KEY_LENGTH_MAX`].
-#[derive(Clone, Copy)]
-pub(super) enum LongKeyForm {
+/// What a [`KeyTuple`] holds of a key above 128 bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum LongKeyForm {
+    /// All of it.
     Whole,
     /// Its start, of that length.
     Truncated,
@@ -100,7 +102,7 @@ pub(super) async fn read_sort_tuples<'a>(
 }
 
 /// Returns the indexes of the `tuples` that share a possibly truncated key of one attribute.
-fn find_truncated_ties(tuples: &[KeyTuple]) -> BTreeSet<usize> {
+pub(super) fn find_truncated_ties(tuples: &[KeyTuple]) -> BTreeSet<usize> {
     let (mut indexes_by_key, mut tied_indexes) = (FxHashMap::default(), BTreeSet::new());
     for (index, tuple) in tuples.iter().enumerate() {
         for (position, key) in tuple.iter().enumerate() {
@@ -252,6 +254,25 @@ async fn read_keys(
         }
     }
     Ok(keys)
+}
+
+/// Yields the index of each of `tuples` in the order of `keys`, with its dense rank. Ties keep their order.
+pub(super) fn sort_by_keys(
+    tuples: &[KeyTuple],
+    keys: &[SortKey],
+) -> impl Iterator<Item = (usize, usize)> {
+    let mut indexes = Vec::from_iter(0..tuples.len());
+    indexes.sort_by(|&left, &right| {
+        compare_tuples(
+            tuples[left].iter().zip(&tuples[right]),
+            keys.iter().map(|key| key.descending),
+        )
+    });
+    let (mut previous, mut rank) = (None, 0);
+    indexes.into_iter().map(move |index| {
+        rank += usize::from(previous.replace(&tuples[index]).is_some_and(|p| *p != tuples[index]));
+        (index, rank)
+    })
 }
 
 /// Compares tuples lexicographically, and reverses the components for which `descending` is true.

@@ -50,7 +50,7 @@ pub use reader::Segment;
 pub use row::Row;
 pub(crate) use row::StoredString;
 pub(crate) use row_block::RowSection;
-pub use snapshot::{LiveSegment, Snapshot};
+pub use snapshot::{LiveSegment, SegmentId, Snapshot};
 pub use term_block::Term;
 pub(crate) use token_pairs::CommonTokens;
 pub(crate) use word_keys::{

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 
 use super::deleted_postings::DeletedPostingCache;
 use super::{FieldTotals, Segment, Term};
@@ -15,7 +16,7 @@ use crate::plan::Reader;
 /// save no round, and on a busy network more bytes take longer than the round that they save.
 const SMALL_SNAPSHOT_SIZE: u64 = 4_000_000;
 
-/// The state of a namespace at one version. An id is live in at most one segment.
+/// The state of a namespace at one version, or some of its segments. An id is live in at most one segment.
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
     /// The schema.
@@ -32,10 +33,16 @@ impl Snapshot {
     }
 }
 
+/// Identifies a segment among those of a namespace, in every snapshot and on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(pub u128);
+
 /// A segment and the rows of it that were deleted or overwritten. Clones share a cache, so create
-/// a new value when either field changes.
+/// a new value when `segment` or `deleted` changes.
 #[derive(Clone, Debug)]
 pub struct LiveSegment {
+    /// The id of the segment.
+    pub id: SegmentId,
     /// The segment.
     pub segment: Arc<Segment>,
     /// The ordinals that are not live.
@@ -61,8 +68,13 @@ struct CachedTotals {
 
 impl LiveSegment {
     /// Returns `segment` without the `deleted` ordinals.
-    pub fn new(segment: Arc<Segment>, deleted: Arc<RoaringBitmap>) -> Self {
-        Self { segment, deleted, cache: Arc::default() }
+    pub fn new(id: SegmentId, segment: Arc<Segment>, deleted: Arc<RoaringBitmap>) -> Self {
+        Self { id, segment, deleted, cache: Arc::default() }
+    }
+
+    /// Returns this segment under another `id`.
+    pub fn with_id(self, id: SegmentId) -> Self {
+        Self { id, ..self }
     }
 
     /// Returns this segment without `ordinals` too. It keeps what queries have derived, so the next
@@ -77,6 +89,7 @@ impl LiveSegment {
         }
         let totals = Mutex::new(self.cache.totals.lock().clone());
         Self {
+            id: self.id,
             segment: self.segment.clone(),
             deleted: Arc::new(&*self.deleted | newly_deleted),
             cache: Arc::new(DeletionCache { live_rows, totals, deleted_postings }),

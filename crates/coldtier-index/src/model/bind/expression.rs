@@ -55,7 +55,7 @@ pub(super) fn find_scalar_type(schema: &Schema, name: &str) -> Result<ScalarType
 }
 
 /// The size of the expressions of one subquery.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct ExpressionSize {
     /// The filter and score operators.
     pub operator_count: usize,

@@ -78,10 +78,7 @@ fn check_fusion(fusion: &RankFusion, queries: &[Query]) -> Result<()> {
 
 /// A fused row has the attributes of all subqueries, so each name must have one definition.
 fn check_fused_labels(schema: &Schema, queries: &[Query]) -> Result<()> {
-    let queries = queries.iter().filter_map(|query| match query {
-        Query::Rows(query) => Some(query),
-        Query::Aggregate(_) => None,
-    });
+    let queries = queries.iter().filter_map(Query::as_rows);
     let mut definitions = FxHashMap::default();
     for query in queries.clone() {
         for (label, computed) in &query.computed_attributes {

@@ -1,17 +1,20 @@
-//! BM25 weights from the statistics of the live rows of all segments.
+//! BM25 weights from the statistics of the live rows of all units.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
 
+use super::inputs::count_matches;
 use super::missed_words::{Frequencies, MissedWords};
 use super::weighted_sum::{Clause, LengthNorms, Source, WeightedSum};
-use crate::model::{Result, TextQuery};
+use crate::model::{FullTextOptions, Result, TextQuery};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::filter::read_prefix_rows;
 use crate::query::hits::request_id_ranks_up_to;
 use crate::query::query_tokens::{QueryTokens, find_prefix};
+use crate::query::row_set::RowSet;
+use crate::query::statistics::OperandStatistics;
 use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Postings, Term};
 use crate::text::{Revision, Tokenizer};
 
@@ -31,77 +34,122 @@ struct SegmentTerms {
     live_totals: FieldTotals,
 }
 
-/// Returns a clause for each distinct token of `query`. Only a stemmed prefix and [`MissedWords`] may
-/// take further rounds.
-pub(super) async fn read_terms(
-    context: Context<'_>,
-    attribute: AttributeRef<'_>,
-    query: &TextQuery,
-) -> Result<WeightedSum> {
-    let options = attribute.get_text_options()?;
-    let QueryTokens { mut exact, prefix } = QueryTokens::new(&Tokenizer::new(options), query);
-    exact.sort_unstable();
-    let (tokens, query_frequencies): (Vec<_>, Vec<_>) =
-        exact.chunk_by(|a, b| a == b).map(|run| (run[0].as_str(), run.len() as f64)).unzip();
-    request_id_ranks(context, attribute, tokens.len())?;
-    let clause_size = size_of::<Clause>() + context.snapshot.segments.len() * size_of::<Source>();
-    let prefix_size = if prefix.is_some() { context.count_stored_rows() / 8 } else { 0 };
-    context.reserve_memory(tokens.len() * clause_size + prefix_size).await?;
-    let missed = Revision::find(options).and_then(|r| MissedWords::find(r, query, &tokens));
-    let segments = context
-        .join_segments(|live| read_segment(context, live, attribute, &tokens, missed.as_ref()));
-    let prefix_rows = async {
-        let Some((prefix, _)) = find_prefix(&Tokenizer::new(options), query) else {
-            return Ok(None);
+/// The postings of a BM25 operand in a unit.
+pub(super) struct TermInputs<'a> {
+    name: &'a str,
+    options: &'a FullTextOptions,
+    /// For each distinct token, its count in the query.
+    query_frequencies: Vec<f64>,
+    /// For each segment, the postings of each distinct token.
+    postings: Vec<Vec<Option<Postings>>>,
+    lengths: Arc<[ColumnValues]>,
+    prefix_rows: Option<Vec<RowSet>>,
+}
+
+impl<'a> TermInputs<'a> {
+    /// Takes one round. Only a stemmed prefix and [`MissedWords`] may take further ones.
+    pub(super) async fn read(
+        context: Context<'_>,
+        attribute: AttributeRef<'a>,
+        query: &TextQuery,
+    ) -> Result<(Self, OperandStatistics)> {
+        let options = attribute.get_text_options()?;
+        let QueryTokens { mut exact, prefix } = QueryTokens::new(&Tokenizer::new(options), query);
+        exact.sort_unstable();
+        let (tokens, query_frequencies): (Vec<_>, Vec<_>) =
+            exact.chunk_by(|a, b| a == b).map(|run| (run[0].as_str(), run.len() as f64)).unzip();
+        request_id_ranks(context, attribute, tokens.len())?;
+        let clause_size =
+            size_of::<Clause>() + context.snapshot.segments.len() * size_of::<Source>();
+        let prefix_size = if prefix.is_some() { context.count_stored_rows() / 8 } else { 0 };
+        context.reserve_memory(tokens.len() * clause_size + prefix_size).await?;
+        let missed = Revision::find(options).and_then(|r| MissedWords::find(r, query, &tokens));
+        let segments = context
+            .join_segments(|live| read_segment(context, live, attribute, &tokens, missed.as_ref()));
+        let prefix_rows = async {
+            let Some((prefix, _)) = find_prefix(&Tokenizer::new(options), query) else {
+                return Ok(None);
+            };
+            read_prefix_rows(context, attribute, prefix).boxed().await.map(Some)
         };
-        read_prefix_rows(context, attribute, prefix).boxed().await.map(Some)
-    };
-    let (segments, prefix_rows) = futures::try_join!(segments, prefix_rows)?;
+        let (segments, prefix_rows) = futures::try_join!(segments, prefix_rows)?;
 
-    let totals = segments.iter().map(|segment| segment.live_totals);
-    let document_count: f64 = totals.clone().map(|t| f64::from(t.document_count)).sum();
-    // An index without tokens can still have missed words.
-    let mean_length = totals.map(|t| t.token_count).sum::<u64>().max(1) as f64 / document_count;
-    let (k1, b, k3) = (options.k1, options.b, options.k3);
-
-    let create_clause =
-        |_| Clause { sources: Vec::with_capacity(segments.len()), ..Clause::default() };
-    let mut clauses: Vec<_> = tokens.iter().map(create_clause).collect();
-    let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
-    let norms = segments
-        .iter()
-        .map(|s| Arc::new(LengthNorms { lengths: s.lengths.clone(), intercept, slope }));
-    let norms = context.memory.columns.norms.get_or_insert(attribute.name, norms.collect());
-    for ((mut segment, live), norms) in
-        segments.into_iter().zip(&context.snapshot.segments).zip(&*norms)
-    {
-        segment.terms.iter().flatten().for_each(|term| term.postings.prefetch_start());
-        let live_counts =
-            live.count_live_postings(attribute.get_definition()?.id, &segment.terms)?;
-        let terms = segment.terms.into_iter().zip(live_counts).enumerate();
-        for (clause, (index, (term, count))) in clauses.iter_mut().zip(terms) {
-            let mut postings = term.map(|term| term.postings);
-            if let Some(frequencies) = segment.missed.remove(&index) {
-                let stored_count = postings.as_ref().map_or(0, Postings::get_document_count);
-                let merged = Postings::merge_frequencies(
-                    postings,
-                    frequencies,
-                    live.segment.get_row_count(),
-                )?;
-                clause.row_count += (merged.get_document_count() - stored_count) as usize;
-                postings = Some(merged);
-            }
-            clause.row_count += count as usize;
-            clause.sources.push(postings.map(|postings| Source::Term(postings, norms.clone())));
+        let mut statistics =
+            OperandStatistics { match_counts: vec![0; tokens.len()], ..Default::default() };
+        let lengths = segments.iter().map(|segment| segment.lengths.clone()).collect();
+        let lengths = context.memory.columns.lengths.get_or_insert(attribute.name, lengths);
+        let mut postings = Vec::with_capacity(segments.len());
+        for (segment, live) in segments.into_iter().zip(&context.snapshot.segments) {
+            postings.push(segment.count_postings(live, attribute, &mut statistics)?);
         }
+        statistics.match_counts.extend(prefix_rows.as_deref().map(count_matches));
+        let name = attribute.name;
+        Ok((Self { name, options, query_frequencies, postings, lengths, prefix_rows }, statistics))
     }
-    for (clause, qf) in clauses.iter_mut().zip(query_frequencies) {
-        let df = clause.row_count as f64;
-        let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
-        clause.weight = idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3));
+
+    /// Returns a clause for each distinct token, weighted by the `statistics` of all units.
+    pub(super) fn create_sum(
+        self,
+        context: Context<'_>,
+        statistics: &OperandStatistics,
+    ) -> WeightedSum {
+        let FullTextOptions { k1, b, k3, .. } = *self.options;
+        let document_count = statistics.document_count as f64;
+        // An index without tokens can still have missed words.
+        let mean_length = statistics.token_count.max(1) as f64 / document_count;
+        let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
+        let create_norms = |lengths| Arc::new(LengthNorms { lengths, intercept, slope });
+        let norms = self.lengths.iter().cloned().map(create_norms).collect();
+        let norms = context.memory.columns.norms.get_or_insert(self.name, norms);
+
+        let create_clause = |(&qf, &row_count): (&f64, &u64)| {
+            let df = row_count as f64;
+            let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
+            let weight = idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3));
+            Clause { weight, row_count, sources: Vec::with_capacity(norms.len()) }
+        };
+        let counts = self.query_frequencies.iter().zip(&statistics.match_counts);
+        let mut clauses = Vec::from_iter(counts.map(create_clause));
+        for (postings, norms) in self.postings.into_iter().zip(&*norms) {
+            for (clause, postings) in clauses.iter_mut().zip(postings) {
+                clause.sources.push(postings.map(|postings| Source::Term(postings, norms.clone())));
+            }
+        }
+        let prefix = self.prefix_rows.zip(statistics.match_counts.last());
+        clauses.extend(prefix.map(|(rows, &row_count)| Clause::from_matches(rows, row_count)));
+        WeightedSum::new(clauses)
     }
-    clauses.extend(prefix_rows.map(Clause::from_matches));
-    Ok(WeightedSum::new(clauses))
+}
+
+impl SegmentTerms {
+    /// Adds the segment's live rows to `statistics`, and returns the postings of each token.
+    fn count_postings(
+        mut self,
+        live: &LiveSegment,
+        attribute: AttributeRef<'_>,
+        statistics: &mut OperandStatistics,
+    ) -> Result<Vec<Option<Postings>>> {
+        statistics.document_count += u64::from(self.live_totals.document_count);
+        statistics.token_count += self.live_totals.token_count;
+        self.terms.iter().flatten().for_each(|term| term.postings.prefetch_start());
+        let mut live_counts =
+            live.count_live_postings(attribute.get_definition()?.id, &self.terms)?;
+        let mut postings = Vec::from_iter(self.terms.into_iter().map(|term| Some(term?.postings)));
+        while let Some((index, frequencies)) = self.missed.pop_first() {
+            let stored = postings[index].take();
+            let stored_count = stored.as_ref().map_or(0, Postings::get_document_count);
+            let merged =
+                Postings::merge_frequencies(stored, frequencies, live.segment.get_row_count())?;
+            live_counts[index] += merged.get_document_count() - stored_count;
+            postings[index] = Some(merged);
+        }
+        statistics
+            .match_counts
+            .iter_mut()
+            .zip(live_counts)
+            .for_each(|(sum, n)| *sum += u64::from(n));
+        Ok(postings)
+    }
 }
 
 fn request_id_ranks(

@@ -9,17 +9,20 @@ use rustc_hash::FxHashMap;
 use super::weighted_sum::LengthNorms;
 use crate::model::Score;
 use crate::query::value_column::ValueColumn;
+use crate::segment::ColumnValues;
 
 /// The columns that the operands of a request have read, so that each is in memory once.
 #[derive(Default)]
 pub(in crate::query) struct SharedColumns {
     pub(super) values: ColumnCache<ValueColumn<f64>>,
+    pub(super) lengths: ColumnCache<ColumnValues>,
     pub(super) norms: ColumnCache<Arc<LengthNorms>>,
 }
 
 impl SharedColumns {
     pub(in crate::query) fn clear(&self) {
         self.values.clear();
+        self.lengths.clear();
         self.norms.clear();
     }
 }

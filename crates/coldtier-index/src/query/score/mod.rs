@@ -8,6 +8,7 @@
 
 mod bm25;
 mod columns;
+mod inputs;
 mod max_score;
 mod missed_words;
 mod partial_scores;
@@ -16,21 +17,19 @@ mod weighted_sum;
 
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
-
 use self::columns::Dependencies;
 pub(super) use self::columns::SharedColumns;
+use self::inputs::Operand;
+pub(super) use self::inputs::ScoreInputs;
 use self::precision::{ExtendedScore, ScoreValue};
-use self::weighted_sum::WeightedSum;
+use self::weighted_sum::{Clause, WeightedSum};
 use super::context::Context;
-use super::filter::read_matches;
-use super::hits::{Hit, SegmentBatches, request_id_ranks, retain_best_hits};
-use super::memory::split_operands;
+use super::hits::{Hit, SegmentBatches, retain_best_hits};
 use super::row_set::RowSet;
+use super::statistics::OperandStatistics;
 use super::value_column::{LARGE_INTEGER_MIN, Number, ValueColumn};
 use crate::model::{Curve, Result, Score};
-use crate::plan::{Reader, try_join_all};
+use crate::plan::Reader;
 use crate::simd::Simd;
 
 /// The number of rows that exhaustive scoring evaluates at once.
@@ -57,83 +56,51 @@ pub(super) enum Function {
 }
 
 impl<'a> Scorer<'a> {
-    /// Reads the inputs of each batch of operands in one round.
-    pub(super) fn read(context: Context<'a>, score: &'a Score) -> BoxFuture<'a, Result<Self>> {
-        let read_all = move |scores: &'a [Score]| async move {
-            let mut operands = Vec::new();
-            for batch in split_operands(scores, Score::count_operators) {
-                let reads = Vec::from_iter(batch.iter().map(|score| Self::read(context, score)));
-                operands.extend(try_join_all(reads).await?);
-            }
-            Result::<_>::Ok(operands)
-        };
+    /// Takes the innermost operands of `score` from `inputs`, with the statistics of all units.
+    fn new(
+        context: Context<'a>,
+        score: &Score,
+        inputs: &mut impl Iterator<Item = (Operand<'a>, OperandStatistics)>,
+    ) -> Self {
         let reader = context.reader;
-        async move {
-            let (operand, function) = match score {
-                Score::Bm25(name, query) => {
-                    let attribute = context.find_attribute(name)?;
-                    return Ok(Self::Weighted(
-                        bm25::read_terms(context, attribute, query).await?,
-                        reader,
-                    ));
-                }
-                Score::Filter(filter) => {
-                    request_id_ranks(context);
-                    context.reserve_memory(context.count_stored_rows() / 8).await?;
-                    let matches = read_matches(context, Some(filter)).await?;
-                    return Ok(Self::Weighted(WeightedSum::from_matches(matches), reader));
-                }
-                Score::Attribute(name) => return Self::read_attribute(context, name).await,
-                Score::Sum(scores) => return Ok(Self::create_sum(read_all(scores).await?, reader)),
-                Score::Max(scores) => return Ok(Self::Max(read_all(scores).await?)),
-                Score::Product(weight, score) => (score, Function::Product { weight: *weight }),
-                Score::Distance(score, origin) => {
-                    (score, Function::Distance { origin: ExtendedScore::from_value(origin) })
-                }
-                Score::Saturate(score, curve) => (score, Function::Saturate(*curve)),
-                Score::Decay(score, curve) => (score, Function::Decay(*curve)),
-            };
-            Ok(match (Self::read(context, operand).await?, function) {
-                (Self::Weighted(sum, _), Function::Product { weight }) => {
-                    Self::Weighted(sum.multiply_weights(weight), reader)
-                }
-                // Only these functions give 0 another score than NaN.
-                (
-                    scorer
-                    @ (Self::Weighted(..) | Self::Sum(_) | Self::Max(_) | Self::Function(..)),
-                    Function::Distance { .. } | Function::Decay(_),
-                ) if let Some(dependencies) =
-                    Dependencies::find(&context.memory.columns, operand) =>
-                {
-                    Self::Function(
-                        Box::new(Self::Nullable(Box::new(scorer), dependencies)),
-                        function,
-                    )
-                }
-                (operand, function) => Self::Function(Box::new(operand), function),
-            })
+        let mut create_all = |scores: &[Score]| {
+            Vec::from_iter(scores.iter().map(|score| Self::new(context, score, inputs)))
+        };
+        let (operand, function) = match score {
+            Score::Bm25(..) | Score::Filter(_) | Score::Attribute(_) => {
+                return match inputs.next().expect("the inputs are those of the score") {
+                    (Operand::Terms(terms), statistics) => {
+                        Self::Weighted(terms.create_sum(context, &statistics), reader)
+                    }
+                    (Operand::Matches(matches), statistics) => {
+                        let clause = Clause::from_matches(matches, statistics.match_counts[0]);
+                        Self::Weighted(WeightedSum::new(vec![clause]), reader)
+                    }
+                    (Operand::Attribute(columns), _) => Self::Attribute(columns, reader),
+                };
+            }
+            Score::Sum(scores) => return Self::create_sum(create_all(scores), reader),
+            Score::Max(scores) => return Self::Max(create_all(scores)),
+            Score::Product(weight, score) => (score, Function::Product { weight: *weight }),
+            Score::Distance(score, origin) => {
+                (score, Function::Distance { origin: ExtendedScore::from_value(origin) })
+            }
+            Score::Saturate(score, curve) => (score, Function::Saturate(*curve)),
+            Score::Decay(score, curve) => (score, Function::Decay(*curve)),
+        };
+        match (Self::new(context, operand, inputs), function) {
+            (Self::Weighted(sum, _), Function::Product { weight }) => {
+                Self::Weighted(sum.multiply_weights(weight), reader)
+            }
+            // Only these functions give 0 another score than NaN.
+            (
+                scorer @ (Self::Weighted(..) | Self::Sum(_) | Self::Max(_) | Self::Function(..)),
+                Function::Distance { .. } | Function::Decay(_),
+            ) if let Some(dependencies) = Dependencies::find(&context.memory.columns, operand) => {
+                Self::Function(Box::new(Self::Nullable(Box::new(scorer), dependencies)), function)
+            }
+            (operand, function) => Self::Function(Box::new(operand), function),
         }
-        .boxed()
-    }
-
-    async fn read_attribute(context: Context<'a>, name: &str) -> Result<Self> {
-        let cache = &context.memory.columns.values;
-        if let Some(columns) = cache.get(name) {
-            return Ok(Self::Attribute(columns, context.reader));
-        }
-        request_id_ranks(context);
-        let attribute = context.find_attribute(name)?;
-        let columns = context.join_segments(|live| async move {
-            let field = attribute.open_value_field(&live.segment, context.reader)?;
-            ValueColumn::read(field, attribute.get_key_type(&live.segment)?).await
-        });
-        let columns = columns.await?;
-        // Another operand may have read the attribute in the same round.
-        let size =
-            cache.get(name).map_or(columns.iter().map(ValueColumn::get_decoded_size).sum(), |_| 0);
-        let columns = cache.get_or_insert(name, columns);
-        context.reserve_memory(size).await?;
-        Ok(Self::Attribute(columns, context.reader))
     }
 
     fn create_sum(operands: Vec<Self>, reader: &'a Reader) -> Self {
@@ -222,12 +189,7 @@ impl<'a> Scorer<'a> {
         hits: &mut [Hit],
     ) -> Result<()> {
         context.reserve_hit_memory(hits.len() * 2 * size_of::<(ExtendedScore, Hit)>()).await?;
-        let segments = SegmentBatches::new(hits);
-        let scores = segments
-            .batches
-            .iter()
-            .map(|(index, rows)| self.evaluate_final_scores::<ExtendedScore>(*index, rows));
-        let scores = segments.restore_order(scores.collect::<Result<_>>()?);
+        let scores = self.compute_extended_scores(hits)?;
         let mut entries = Vec::from_iter(scores.into_iter().zip(hits.iter().copied()));
         entries.sort_by(|a, b| b.0.partial_cmp(&a.0).expect("a final score is not NaN"));
         let groups = entries.chunk_by(|a, b| a.0 == b.0).enumerate();
@@ -236,6 +198,12 @@ impl<'a> Scorer<'a> {
         });
         hits.iter_mut().zip(ranked).for_each(|(hit, ranked)| *hit = ranked);
         Ok(())
+    }
+
+    pub(super) fn compute_extended_scores(&self, hits: &[Hit]) -> Result<Vec<ExtendedScore>> {
+        let segments = SegmentBatches::new(hits);
+        let scores = segments.batches.iter().map(|(i, rows)| self.evaluate_final_scores(*i, rows));
+        Ok(segments.restore_order(scores.collect::<Result<_>>()?))
     }
 
     fn evaluate_final_scores<T: ScoreValue>(

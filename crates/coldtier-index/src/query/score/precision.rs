@@ -65,7 +65,7 @@ impl ExtendedScore {
         Self { rounded, remainder: Some(if remainder.is_finite() { remainder } else { 0.0 }) }
     }
 
-    fn get_remainder(self) -> f64 {
+    pub(in crate::query) fn get_remainder(self) -> f64 {
         self.remainder.unwrap_or(0.0)
     }
 }

@@ -20,11 +20,10 @@ pub(in crate::query) struct WeightedSum {
 }
 
 /// Adds between 0 and `weight` to the score of a row.
-#[derive(Default)]
 pub(super) struct Clause {
     pub(super) weight: f64,
-    /// The number of live rows that the clause applies to, in all segments.
-    pub(super) row_count: usize,
+    /// The number of live rows that the clause applies to, in all units.
+    pub(super) row_count: u64,
     /// For each segment, the rows that the clause applies to, if there are any.
     pub(super) sources: Vec<Option<Source>>,
 }
@@ -134,11 +133,6 @@ impl WeightedSum {
         Self { clauses }
     }
 
-    /// Returns the sum that scores 1 for the rows of `matches`, which has a set for each segment.
-    pub(super) fn from_matches(matches: Vec<RowSet>) -> Self {
-        Self::new(vec![Clause::from_matches(matches)])
-    }
-
     pub(super) fn multiply_weights(mut self, factor: f64) -> Self {
         self.clauses.iter_mut().for_each(|clause| clause.weight *= factor);
         Self::new(self.clauses)
@@ -192,8 +186,7 @@ impl WeightedSum {
 }
 
 impl Clause {
-    pub(super) fn from_matches(matches: Vec<RowSet>) -> Self {
-        let row_count = matches.iter().map(RowSet::count_rows).sum();
+    pub(super) fn from_matches(matches: Vec<RowSet>, row_count: u64) -> Self {
         Self {
             weight: 1.0,
             row_count,

@@ -3,7 +3,7 @@
 use roaring::RoaringBitmap;
 
 use super::*;
-use crate::segment::{FieldTotals, LiveSegment};
+use crate::segment::{FieldTotals, LiveSegment, SegmentId};
 
 pub(super) fn assert_round_trip(fixture: &Fixture) {
     let (segment, ordinals) = (&fixture.segment, &fixture.list_ordinals());
@@ -131,7 +131,7 @@ fn text_totals_exclude_deleted_rows() {
     let fixture = &Fixture::generate(4, 300);
     let text = fixture.get_attribute("text");
     let deleted: RoaringBitmap = (0..300).step_by(3).collect();
-    let live = &LiveSegment::new(fixture.segment.clone(), Arc::new(deleted));
+    let live = &LiveSegment::new(SegmentId(0), fixture.segment.clone(), Arc::new(deleted));
     let mut expected = FieldTotals::default();
     for ordinal in (0..300).filter(|&ordinal| !live.deleted.contains(ordinal)) {
         if let Some(Value::String(text)) = fixture.documents[ordinal as usize].get_value(text.id) {
@@ -169,7 +169,7 @@ fn live_posting_counts_follow_successive_deletions() {
     assert!(postings.iter().any(|ordinals| ordinals.len() >= 1024), "expected a cached term");
 
     // The sets overlap, and the last but one overflows the log. Some snapshots get no query.
-    let mut live = LiveSegment::new(segment.clone(), Arc::default());
+    let mut live = LiveSegment::new(SegmentId(0), segment.clone(), Arc::default());
     for (step, is_queried) in
         [(1000, true), (700, false), (500, true), (20, true), (900, true), (2, true), (701, true)]
     {
@@ -177,7 +177,7 @@ fn live_posting_counts_follow_successive_deletions() {
         if is_queried {
             let expected = postings.iter().map(|rows| rows.difference_len(&live.deleted) as u32);
             assert!(live.count_live_postings(text.id, &terms).unwrap().into_iter().eq(expected));
-            let uncached = LiveSegment::new(segment.clone(), live.deleted.clone());
+            let uncached = LiveSegment::new(live.id, segment.clone(), live.deleted.clone());
             assert_eq!(live.get_live_rows(), uncached.get_live_rows());
             let [totals, expected_totals] = [&live, &uncached].map(|live| {
                 fixture

@@ -10,7 +10,7 @@ use crate::fixture_file::{read_fixtures, store_fixture};
 use crate::format::size_threshold::run_with_divided_thresholds;
 use crate::query::execute_query;
 use crate::segment::row_block::BlockOffsets;
-use crate::segment::{LiveSegment, Snapshot};
+use crate::segment::{LiveSegment, SegmentId, Snapshot};
 
 const ROW_COUNT: u64 = 2200;
 const VECTOR_TYPE: VectorType = VectorType {
@@ -65,12 +65,13 @@ fn build_fixture(ids: Range<u64>) -> Fixture {
 
 /// Returns the same documents in two segments that are too small for an optional index.
 fn build_reference() -> Snapshot {
-    let build_segment = |ids| {
+    let build_segment = |ids: std::ops::Range<_>| {
+        let id = SegmentId(ids.start as u128);
         let Fixture { segment, data, .. } = build_fixture(ids);
         let extensions = &segment.root.attributes[&AttributeId(0)].extensions;
         assert!(extensions.patterns.is_none() && extensions.common_tokens.0.is_empty());
         let segment = Segment::open(segment.encode_root(), DataLocation::Inline(data)).unwrap();
-        LiveSegment::new(Arc::new(segment), Arc::default())
+        LiveSegment::new(id, Arc::new(segment), Arc::default())
     };
     let segments = [0..ROW_COUNT / 2, ROW_COUNT / 2..ROW_COUNT].map(build_segment).into();
     Snapshot { schema: Arc::new(create_indexed_schema()), segments }
@@ -85,8 +86,8 @@ fn create_snapshot(fixture: &Fixture) -> Snapshot {
         Fixture::build(schema, vec![Document { id: Id::Uint(0), attributes }]);
     let padding = Segment::open(segment.encode_root(), DataLocation::Inline(data)).unwrap();
     let segments = vec![
-        LiveSegment::new(fixture.segment.clone(), Arc::default()),
-        LiveSegment::new(Arc::new(padding), Arc::new([0].into())),
+        LiveSegment::new(SegmentId(0), fixture.segment.clone(), Arc::default()),
+        LiveSegment::new(SegmentId(1), Arc::new(padding), Arc::new([0].into())),
     ];
     Snapshot { schema: fixture.schema.clone(), segments }
 }

@@ -2,12 +2,12 @@
 
 use super::*;
 use crate::query::{VectorSearch, search_vectors};
-use crate::segment::{LiveSegment, Snapshot};
+use crate::segment::{LiveSegment, SegmentId, Snapshot};
 
 /// Checks that the nearest neighbor of a stored vector is its own row.
 fn assert_rows_find_themselves(fixture: &Fixture, name: &str) {
     let attribute_id = fixture.get_attribute(name).id;
-    let segments = vec![LiveSegment::new(fixture.segment.clone(), Arc::default())];
+    let segments = vec![LiveSegment::new(SegmentId(0), fixture.segment.clone(), Arc::default())];
     let snapshot = &Snapshot { schema: fixture.schema.clone(), segments };
     for (ordinal, document) in (0..).zip(&fixture.documents).step_by(37) {
         let vector: &Vec<f32> = &match document.get_value(attribute_id) {

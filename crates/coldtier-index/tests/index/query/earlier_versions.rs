@@ -9,7 +9,7 @@ use bytes::Bytes;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, SegmentName};
-use coldtier_index::segment::{LiveSegment, Segment};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentId};
 use flate2::read::GzDecoder;
 
 use super::fixture::*;
@@ -27,7 +27,11 @@ pub(super) fn load_namespaces(name: &str) -> Vec<Namespace> {
         let segment = Arc::new(Segment::open(root, DataLocation::Object(name)).unwrap());
         assert!(segment.get_format_version() < FormatVersion::V3);
         namespace.objects.insert(name, data);
-        namespace.snapshot.segments.push(LiveSegment::new(segment.clone(), Arc::default()));
+        namespace.snapshot.segments.push(LiveSegment::new(
+            SegmentId(0),
+            segment.clone(),
+            Arc::default(),
+        ));
         let ordinals = Vec::from_iter(0..segment.get_row_count());
         let read_documents =
             |reader| async move { segment.read_documents(&reader, &schema, &ordinals).await };

@@ -9,7 +9,7 @@ use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader, Round, SegmentName};
 use coldtier_index::query::execute_query;
-use coldtier_index::segment::{LiveSegment, Segment, Snapshot};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 
 pub(super) const DIMENSION_COUNT: usize = 32;
 
@@ -86,7 +86,11 @@ impl Namespace {
         };
         let segment = Arc::new(Segment::open(built.root, location).unwrap());
         let deleted = Arc::new(built.ordinals[..deleted.len()].iter().collect());
-        self.snapshot.segments.push(LiveSegment::new(segment, deleted));
+        self.snapshot.segments.push(LiveSegment::new(
+            SegmentId(self.snapshot.segments.len() as u128),
+            segment,
+            deleted,
+        ));
         self.documents.extend_from_slice(live);
     }
 

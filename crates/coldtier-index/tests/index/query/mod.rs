@@ -15,6 +15,7 @@ mod reference;
 mod rounds;
 mod semantics;
 mod text_matching;
+mod units;
 mod vector_distributions;
 mod vector_recall;
 mod widened_types;

@@ -8,6 +8,7 @@ use coldtier_index::plan::Round;
 use super::fixture::*;
 use super::generator::Generator;
 use super::reference::{Reference, assert_results_match};
+use super::units::run_partitioned;
 
 fn create_generator(seed: u64) -> Generator {
     Generator::new(seed, create_schema(ScalarType::String), 20_000, 80)
@@ -68,6 +69,12 @@ fn assert_round_count(request: &QueryRequest, expected: usize) {
         let (results, rounds) = namespace.run_request(request);
         assert_ne!(results.unwrap()[0], QueryResult::Rows(Vec::new()), "{request:?}");
         let segment_count = namespace.snapshot.segments.len();
+        let partition = Vec::from_iter((0..segment_count).map(|index| vec![index]));
+        let (_, round_count) = run_partitioned(namespace, request, &partition);
+        assert!(
+            round_count <= expected,
+            "{round_count} rounds, {segment_count} units: {request:?}"
+        );
         assert!(
             rounds.len() <= expected,
             "{} rounds, {segment_count} segments: {request:?}",

@@ -53,7 +53,7 @@ fn corrupt_bytes_never_panic() {
             continue;
         };
         let deleted = Arc::new((0..iteration % 2).collect());
-        fixture.snapshot.segments[0] = LiveSegment::new(Arc::new(corrupt), deleted);
+        fixture.snapshot.segments[0] = LiveSegment::new(SegmentId(0), Arc::new(corrupt), deleted);
         let _ = fixture.try_search(&fixture.create_search(&[1.0; 8], 10), None);
     }
 }

@@ -45,7 +45,8 @@ fn load_fixture(name: &str) -> Fixture {
         };
         let rows = documents.unwrap().into_iter().map(store_vector).collect();
         fixture.rows.push(rows);
-        fixture.snapshot.segments.push(LiveSegment::new(segment.clone(), Arc::default()));
+        let id = SegmentId(fixture.data.len() as u128);
+        fixture.snapshot.segments.push(LiveSegment::new(id, segment.clone(), Arc::default()));
         fixture.data.push(data.clone());
     }
     fixture

@@ -24,7 +24,7 @@ use crate::format::size_threshold::run_with_divided_thresholds;
 use crate::model::DistanceMetric::{CosineDistance, EuclideanSquared};
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Round, SegmentName};
-use crate::segment::{LiveSegment, Segment, Snapshot};
+use crate::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use crate::vector::{FilterSummary, KeyFilter};
 
 /// Holds the vectors, and determines the order of the rows.
@@ -90,7 +90,11 @@ impl Fixture {
         let built = builder.finish(&mut data).unwrap();
         let name = SegmentName { generation: 0, nonce: self.data.len() as u128 };
         let segment = Segment::open(built.root, DataLocation::Object(name)).unwrap();
-        self.snapshot.segments.push(LiveSegment::new(Arc::new(segment), Arc::default()));
+        self.snapshot.segments.push(LiveSegment::new(
+            SegmentId(self.snapshot.segments.len() as u128),
+            Arc::new(segment),
+            Arc::default(),
+        ));
         self.data.push(data.into());
         rows.sort_by_key(|row| built.ordinals[row - first_row]);
         self.rows.push(rows);
@@ -106,7 +110,7 @@ impl Fixture {
     fn delete_rows(&mut self, is_deleted: impl Fn(usize) -> bool) {
         let bitmaps = self.select_rows(is_deleted);
         for (live, deleted) in self.snapshot.segments.iter_mut().zip(bitmaps) {
-            *live = LiveSegment::new(live.segment.clone(), Arc::new(deleted));
+            *live = LiveSegment::new(live.id, live.segment.clone(), Arc::new(deleted));
         }
     }
 

@@ -116,7 +116,10 @@ fn large_directory_costs_one_round_beside_the_filter() {
     let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
     let segment = Arc::new(Segment::open(built.root, location).unwrap());
     let fixture = Fixture {
-        snapshot: Snapshot { schema, segments: vec![LiveSegment::new(segment, Arc::default())] },
+        snapshot: Snapshot {
+            schema,
+            segments: vec![LiveSegment::new(SegmentId(0), segment, Arc::default())],
+        },
         data: vec![data.into()],
         attribute_id: FIRST_COLUMN,
         metric: EuclideanSquared,

@@ -42,7 +42,7 @@ fn load_fixture((segment, data): (Segment, Bytes)) -> Fixture {
         assert_eq!(document.attributes, [(FIRST_COLUMN, Value::Vector(expected))]);
         id as usize
     };
-    let segments = vec![LiveSegment::new(segment.clone(), Arc::default())];
+    let segments = vec![LiveSegment::new(SegmentId(0), segment.clone(), Arc::default())];
     Fixture {
         snapshot: Snapshot { schema: schema.clone(), segments },
         rows: vec![documents.unwrap().into_iter().map(check_document).collect()],

@@ -6,11 +6,11 @@ use std::ops::Range;
 
 use unicode_segmentation::UnicodeSegmentation;
 
-use super::query_tokens::QueryTokens;
 use crate::model::{
     Fragment, FragmentBoundary, FullTextOptions, Highlight, OffsetUnit, Result, TextQuery, Value,
 };
 use crate::plan::Reader;
+use crate::query::query_tokens::QueryTokens;
 use crate::text::{Prefix, Revision, Tokenizer, locate_slice, revise_operand};
 
 /// The characters after which the sentence splitter looks ahead.

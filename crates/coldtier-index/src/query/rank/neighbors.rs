@@ -10,13 +10,13 @@ use fixedbitset::FixedBitSet;
 use futures::future::{BoxFuture, FutureExt};
 use rustc_hash::FxHashSet;
 
-use super::context::Context;
-use super::filter::{Candidates, CompiledFilter};
-use super::hits::{self, Hit, IdSource};
-use super::row_set::RowSet;
 use crate::model::limits::RESULT_ROW_COUNT_MAX;
 use crate::model::{Filter, Result, VectorQuery};
 use crate::plan::try_join_all;
+use crate::query::context::Context;
+use crate::query::filter::{Candidates, CompiledFilter};
+use crate::query::hits::{self, Hit, IdSource};
+use crate::query::row_set::RowSet;
 use crate::query::vector_search::{Neighbor, VectorSearch, search_filtered_vectors};
 use crate::vector::{FilterSummary, KeyFilter};
 
@@ -48,7 +48,7 @@ pub(super) async fn find_staged_neighbors(
 }
 
 /// Sorts `hits` by distance and then by id.
-pub(super) async fn sort_neighbors(context: Context<'_>, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
+async fn sort_neighbors(context: Context<'_>, mut hits: Vec<Hit>) -> Result<Vec<Hit>> {
     hits.sort_by(|a, b| a.score.total_cmp(&b.score));
     hits::order_ties_by_id(context, &hits, IdSource::Rows, |group| group.len() > 1).await
 }

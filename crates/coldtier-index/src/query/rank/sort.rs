@@ -2,13 +2,13 @@
 
 use std::iter;
 
-use super::context::{AttributeRef, Context};
-use super::filter::Candidates;
-use super::hits::Hit;
-use super::row_set::{RowSet, WORD_ROW_COUNT};
-use super::values::{compare_tuples, read_sort_tuples, request_small_fields};
 use crate::model::{Filter, Result, SortKey};
 use crate::plan::try_join_all;
+use crate::query::context::{AttributeRef, Context};
+use crate::query::filter::Candidates;
+use crate::query::hits::Hit;
+use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
+use crate::query::values::{compare_tuples, read_sort_tuples, request_small_fields, sort_by_keys};
 use crate::segment::ColumnValues;
 use crate::simd::{Simd, compute_mask, iterate_set_bits};
 
@@ -21,8 +21,7 @@ pub(super) async fn sort_rows(
     allowed_rows: Option<&[RowSet]>,
     count: usize,
 ) -> Result<Vec<Hit>> {
-    let attributes = keys.iter().map(|key| context.find_attribute(&key.attribute));
-    let attributes = attributes.collect::<Result<Vec<_>>>()?;
+    let attributes = context.find_attributes(keys.iter().map(|key| &key.attribute))?;
     // Ranks order the rows of one segment; merging segments needs the dictionary keys.
     let needs_merge = context.snapshot.segments.len() > 1;
     if needs_merge {
@@ -114,13 +113,7 @@ async fn merge_segments(
     hits: Vec<Hit>,
 ) -> Result<Vec<Hit>> {
     let tuples = read_sort_tuples(context, attributes, &hits).await?;
-    let mut entries: Vec<_> = tuples.into_iter().zip(hits).collect();
-    entries.sort_by(|(left, _), (right, _)| {
-        compare_tuples(left.iter().zip(right), keys.iter().map(|key| key.descending))
-    });
-    let groups = entries.chunk_by(|(left, _), (right, _)| left == right).enumerate();
-    let hits = groups.flat_map(|(group_index, group)| {
-        group.iter().map(move |(_, hit)| Hit { score: group_index as f64, ..*hit })
-    });
-    Ok(hits.collect())
+    Ok(sort_by_keys(&tuples, keys)
+        .map(|(index, rank)| Hit { score: rank as f64, ..hits[index] })
+        .collect())
 }

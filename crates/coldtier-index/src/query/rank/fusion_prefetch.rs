@@ -3,24 +3,30 @@
 //! A vector subquery ends only after it has read its rows. So that the result needs no further
 //! round, that round also reads those rows of the other pages that may be in the result.
 
-use super::compute_score;
-use crate::model::{RankFusion, RowQuery};
+use super::is_vector_ranking;
+use crate::model::{Query, QueryRequest, RankFusion, RowQuery};
 use crate::query::context::Context;
 use crate::query::hits::{Hit, SegmentBatches, split_hits};
-use crate::query::ranking::is_vector_ranking;
 
-pub(super) struct RowPrefetch<'a> {
-    pub(super) context: Context<'a>,
-    pub(super) queries: &'a [&'a RowQuery],
-    pub(super) fusion: &'a RankFusion,
+pub(in crate::query) struct RowPrefetch<'a> {
+    context: Context<'a>,
+    queries: Vec<&'a RowQuery>,
+    fusion: &'a RankFusion,
     /// The offset plus the limit of the result.
-    pub(super) count: usize,
+    count: usize,
 }
 
-impl RowPrefetch<'_> {
+impl<'a> RowPrefetch<'a> {
+    /// Returns `None` unless `request` is a fusion.
+    pub(in crate::query) fn new(context: Context<'a>, request: &'a QueryRequest) -> Option<Self> {
+        let fusion = request.fusion.as_ref()?;
+        let queries = Vec::from_iter(request.queries.iter().filter_map(Query::as_rows));
+        Some(Self { context, count: fusion.get_page_end(&queries), queries, fusion })
+    }
+
     /// Returns how many hits of `query` may be in the result although no vector page has them. A
     /// row that just one page has must be among the first `count` of that page.
-    pub(super) fn count_eligible_hits(&self, query: &RowQuery) -> usize {
+    pub(in crate::query) fn count_eligible_hits(&self, query: &RowQuery) -> usize {
         if self.has_one_non_vector_query() { self.count } else { query.limit }
     }
 
@@ -29,7 +35,7 @@ impl RowPrefetch<'_> {
     }
 
     /// If the next round reads rows, adds those of the finished `page` of subquery `query_index`.
-    pub(super) fn request_rows(&self, query_index: usize, page: &[Hit]) {
+    pub(in crate::query) fn request_rows(&self, query_index: usize, page: &[Hit]) {
         let (context, query) = (self.context, self.queries[query_index]);
         if is_vector_ranking(&query.ranking)
             || !context.iter_segments().any(|segment| segment.has_pending_rows(context.reader))
@@ -45,13 +51,13 @@ impl RowPrefetch<'_> {
         // earlier hits, and also the better vector hits and the earlier unread rows together.
         let (vector_limit, vector_weight) = self.find_covering_page(query).unwrap_or_default();
         let vector_scores = Vec::from_iter(
-            (0..vector_limit.min(page.len())).map(|i| compute_score(self.fusion, vector_weight, i)),
+            (0..vector_limit.min(page.len())).map(|i| self.fusion.compute_score(vector_weight, i)),
         );
         let mut unread_count = 0;
         for (index, range) in batches.restore_order(unread_ranges.collect()).into_iter().enumerate()
         {
             let Some(range) = range else { continue };
-            let score = compute_score(self.fusion, self.fusion.weights[query_index], index);
+            let score = self.fusion.compute_score(self.fusion.weights[query_index], index);
             let better_count = vector_scores.partition_point(|&other| other > score);
             if better_count + unread_count >= self.count && self.has_one_non_vector_query() {
                 break;

@@ -2,9 +2,9 @@
 
 use std::sync::OnceLock;
 
-use super::context::AttributeRef;
-use super::row_set::RowSet;
 use crate::model::{Result, ValueType};
+use crate::query::context::AttributeRef;
+use crate::query::row_set::RowSet;
 use crate::segment::{ColumnValues, Dictionary, Field, KeyConversion, PostingLists, Segment};
 
 /// Rows are partitioned by a counting sort unless the key has this many times more values.

@@ -1,22 +1,36 @@
-//! Converts hits to result rows.
+//! The last phase: converts the hits of a page to result rows.
+
+mod highlight;
+mod stored_values;
 
 use std::sync::LazyLock;
 
-use super::context::{AttributeRef, Context};
-use super::highlight::Highlighter;
-use super::hits::{Hit, IdSource, read_ids, read_rows, split_hits};
-use super::ranking::is_vector_ranking;
-use super::score::Scorer;
-use super::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
+use serde::{Deserialize, Serialize};
+
+use self::highlight::Highlighter;
+use self::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
 use crate::model::{
-    AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Ranking, Result, RowQuery,
-    Schema, Value, ValueType, VectorType,
+    AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Result, RowQuery, Schema,
+    Value, ValueType, VectorType,
 };
 use crate::plan::try_join_all;
 use crate::query::ResultRow;
+use crate::query::context::{AttributeRef, Context};
+use crate::query::hits::{Hit, IdSource, read_ids, read_rows, split_hits};
 use crate::query::packed_values::ValuePacker;
+use crate::query::rank::is_vector_ranking;
+use crate::query::score::Scorer;
 use crate::segment::Row;
 use crate::vector::ExactScorer;
+
+/// The rows of a page that one unit has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FetchedRows {
+    /// The rows, without their scores.
+    pub rows: Vec<ResultRow>,
+    /// What their values count against the size limit of a result.
+    pub value_bytes: usize,
+}
 
 /// Returns [`IdSource::Index`] if `query` should be answered without reading the rows of its hits.
 pub(super) fn select_id_source(context: Context<'_>, query: &RowQuery) -> IdSource {
@@ -55,15 +69,38 @@ enum Computation<'a> {
 }
 
 impl<'a> Projector<'a> {
-    /// Reads what the computed attributes need. It does not depend on the hits, so it shares the
-    /// first round of the ranking.
-    pub(super) async fn read(context: Context<'a>, query: &'a RowQuery) -> Result<Self> {
-        let computations = query.computed_attributes.iter().map(|(label, computed)| async move {
-            Ok((label, Computation::read(context, computed, &query.ranking).await?))
-        });
-        let computed: Result<_> = try_join_all(computations).await;
-        let stored = select_attributes(&context.snapshot.schema, &query.projection);
-        Ok(Self { stored, computed: computed? })
+    /// `scorers` has an element for each computed score of `query`.
+    pub(super) async fn new(
+        context: Context<'a>,
+        query: &'a RowQuery,
+        scorers: Vec<Scorer<'a>>,
+    ) -> Result<Self> {
+        let (mut scorers, mut computed) = (scorers.into_iter(), Vec::new());
+        for (label, attribute) in &query.computed_attributes {
+            let computation = match attribute {
+                ComputedAttribute::Score(_) => {
+                    Computation::Score(scorers.next().expect("each score has a scorer"))
+                }
+                ComputedAttribute::Highlight(highlight) => {
+                    let attribute = context.find_attribute(&highlight.attribute)?;
+                    let queries = highlight.list_queries(&query.ranking);
+                    let highlighter =
+                        Highlighter::new(highlight, &queries, attribute.get_text_options()?);
+                    context.reserve_memory(highlighter.estimate_memory()).await?;
+                    Computation::Highlight(attribute.get_definition()?.id, highlighter)
+                }
+                ComputedAttribute::VectorDistance(query) => {
+                    let attribute = context.find_attribute(&query.attribute)?;
+                    let attribute_id = attribute.get_definition()?.id;
+                    Computation::Distance(attribute_id, attribute.get_vector_type()?, &query.vector)
+                }
+            };
+            computed.push((label, computation));
+        }
+        Ok(Self {
+            stored: select_attributes(&context.snapshot.schema, &query.projection),
+            computed,
+        })
     }
 
     fn list_names(&self) -> impl Iterator<Item = String> {
@@ -135,32 +172,7 @@ impl<'a> Projector<'a> {
     }
 }
 
-impl<'a> Computation<'a> {
-    async fn read(
-        context: Context<'a>,
-        computed: &'a ComputedAttribute,
-        ranking: &Ranking,
-    ) -> Result<Self> {
-        match computed {
-            ComputedAttribute::Score(score) => Ok(Self::Score(Scorer::read(context, score).await?)),
-            ComputedAttribute::Highlight(highlight) => {
-                let attribute = context.find_attribute(&highlight.attribute)?;
-                let highlighter = Highlighter::new(
-                    highlight,
-                    &highlight.list_queries(ranking),
-                    attribute.get_text_options()?,
-                );
-                context.reserve_memory(highlighter.estimate_memory()).await?;
-                Ok(Self::Highlight(attribute.get_definition()?.id, highlighter))
-            }
-            ComputedAttribute::VectorDistance(query) => {
-                let attribute = context.find_attribute(&query.attribute)?;
-                let attribute_id = attribute.get_definition()?.id;
-                Ok(Self::Distance(attribute_id, attribute.get_vector_type()?, &query.vector))
-            }
-        }
-    }
-
+impl Computation<'_> {
     /// Returns the number of each hit, or `None` if it lacks the vector. A highlight has none.
     fn compute_values(&self, hits: &[Hit], rows: &[Row<'_>]) -> Result<Vec<Option<f64>>> {
         match *self {
@@ -183,27 +195,26 @@ pub(super) async fn read_result_rows(
     context: Context<'_>,
     hits: &[Hit],
     id_source: IdSource,
-    has_scores: bool,
     projectors: &[Projector<'_>],
-) -> Result<Vec<ResultRow>> {
+) -> Result<FetchedRows> {
     let batches = match id_source {
         IdSource::Index => vec![hits],
         IdSource::Rows => split_hits(context, hits),
     };
-    let mut results = Vec::new();
+    let mut fetched = FetchedRows { rows: Vec::with_capacity(hits.len()), value_bytes: 0 };
     for batch in batches {
-        results.extend(read_result_batch(context, batch, id_source, has_scores, projectors).await?);
+        read_result_batch(context, batch, id_source, projectors, &mut fetched).await?;
     }
-    Ok(results)
+    Ok(fetched)
 }
 
 async fn read_result_batch(
     context: Context<'_>,
     hits: &[Hit],
     id_source: IdSource,
-    has_scores: bool,
     projectors: &[Projector<'_>],
-) -> Result<Vec<ResultRow>> {
+    fetched: &mut FetchedRows,
+) -> Result<()> {
     let (ids, rows, columns) = match id_source {
         IdSource::Index => {
             let columns = projectors.iter().map(|projector| {
@@ -219,30 +230,38 @@ async fn read_result_batch(
             (rows.iter().map(Row::get_id).collect::<Result<_>>()?, rows, Vec::new())
         }
     };
-    let create_result = |(hit, id): (&Hit, _)| ResultRow {
+    let create_result = |id| ResultRow {
         id,
-        score: has_scores.then_some(hit.score),
+        score: None,
         attributes: Vec::new(),
         packed_attributes: None,
         packed_arrays: Vec::new(),
         highlights: Vec::new(),
     };
-    let mut results: Vec<_> = hits.iter().zip(ids).map(create_result).collect();
     let computed = projectors.iter().map(|projector| projector.compute_values(hits, &rows));
     let computed: Vec<_> = computed.collect::<Result<_>>()?;
     let packer = LazyLock::new(|| {
         ValuePacker::new(projectors.iter().flat_map(Projector::list_names).collect())
     });
-    for (hit_index, result) in results.iter_mut().enumerate() {
+    for (hit_index, id) in ids.into_iter().enumerate() {
         context.reserve_memory(0).await?;
+        let (mut result, previous_bytes) = (create_result(id), context.memory.get_result_bytes());
         for (index, (projector, computed)) in projectors.iter().zip(&computed).enumerate() {
             let columns = columns.get(index).map_or(&[][..], Vec::as_slice);
-            projector.add_attributes(context, (hit_index, result), &rows, columns, computed)?;
+            projector.add_attributes(
+                context,
+                (hit_index, &mut result),
+                &rows,
+                columns,
+                computed,
+            )?;
         }
         if context.is_result_large() {
-            context.pack_attributes(result, &packer);
+            context.pack_attributes(&mut result, &packer);
         }
-        context.count_packed_arrays(result)?;
+        context.count_packed_arrays(&result)?;
+        fetched.value_bytes += context.memory.get_result_bytes() - previous_bytes;
+        fetched.rows.push(result);
     }
-    Ok(results)
+    Ok(())
 }

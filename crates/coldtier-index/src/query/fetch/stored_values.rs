@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use super::context::{AttributeRef, Context};
-use super::hits::{Hit, read_by_segment};
 use crate::model::{AttributeId, Result, ScalarType, Value};
 use crate::plan::Reader;
+use crate::query::context::{AttributeRef, Context};
+use crate::query::hits::{Hit, read_by_segment};
 use crate::segment::{Dictionary, Field, Row, Segment, decode_key, get_lossless_key_type};
 
 /// A shorter page always reads its rows.

@@ -3,15 +3,16 @@
 
 use std::collections::BTreeMap;
 
-use super::context::Context;
-use super::filter::read_matches;
+use serde::{Deserialize, Serialize};
+
 use super::grouping::{KeyColumn, for_each_group};
-use super::row_set::RowSet;
-use super::value_column::ValueColumn;
 use crate::model::limits::WORKING_BYTES_MAX;
-use crate::model::{Aggregate, AggregateQuery, NamedValues, Result, ScalarType, Value};
+use crate::model::{Aggregate, AggregateQuery, Result, ScalarType, Value};
 use crate::plan::{Reader, try_join_all};
-use crate::query::QueryResult;
+use crate::query::context::Context;
+use crate::query::filter::read_matches;
+use crate::query::row_set::RowSet;
+use crate::query::value_column::ValueColumn;
 use crate::segment::{LiveSegment, decode_key};
 
 /// The number of rows whose values are added at once.
@@ -29,10 +30,25 @@ type GroupKeys = Vec<Option<Vec<u8>>>;
 /// The key's elements and the totals of a group in one segment.
 type SegmentGroup = (Vec<u32>, Vec<Total>);
 
-pub(super) async fn execute_aggregate(
+/// The first groups of one unit, in the order of their keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartialGroups {
+    pub(in crate::query) aggregate_types: Vec<ScalarType>,
+    /// Without `group_by`, there is exactly one.
+    pub(in crate::query) groups: Vec<PartialGroup>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::query) struct PartialGroup {
+    pub(in crate::query) keys: Vec<Value>,
+    /// The total of each aggregate in each segment that has rows of the group.
+    pub(in crate::query) totals: Vec<Vec<Total>>,
+}
+
+pub(in crate::query) async fn find_groups(
     context: Context<'_>,
     query: &AggregateQuery,
-) -> Result<QueryResult> {
+) -> Result<PartialGroups> {
     let mut fields_size = 0;
     for key in &query.group_by {
         let attribute = context.find_attribute(&key.attribute)?;
@@ -54,10 +70,9 @@ pub(super) async fn execute_aggregate(
         cursors.push(groups.into_iter());
     }
     // Many groups may share a large key, so the merge holds only the next key of each segment.
-    let mut heads: BTreeMap<GroupKeys, (Vec<Total>, Vec<usize>)> = BTreeMap::new();
-    let zeros = vec![Total::default(); query.aggregates.len()];
+    let mut heads: BTreeMap<GroupKeys, Vec<(usize, Vec<Total>)>> = BTreeMap::new();
     if query.group_by.is_empty() {
-        heads.insert(GroupKeys::new(), (zeros.clone(), Vec::new()));
+        heads.insert(GroupKeys::new(), Vec::new());
     }
     let (mut groups, mut segment_indexes) = (Vec::new(), Vec::from_iter(0..segments.len()));
     while groups.len() < query.limit.max(1) {
@@ -75,47 +90,43 @@ pub(super) async fn execute_aggregate(
         try_join_all(reads).await?;
         for index in segment_indexes {
             let Some((elements, totals)) = cursors[index].next() else { continue };
-            let head = heads.entry(segments[index].get_keys(&elements)?);
-            let (merged, sources) = head.or_insert_with(|| (zeros.clone(), Vec::new()));
-            merged.iter_mut().zip(totals).for_each(|(merged, total)| merged.merge_total(total));
-            sources.push(index);
+            heads.entry(segments[index].get_keys(&elements)?).or_default().push((index, totals));
         }
-        let Some((keys, (totals, sources))) = heads.pop_first() else { break };
-        groups.push(format_group(context, query, keys, &totals)?);
+        let Some((keys, sources)) = heads.pop_first() else { break };
+        let totals;
+        (segment_indexes, totals) = sources.into_iter().unzip();
+        groups.push(PartialGroup { keys: decode_group_keys(context, query, keys)?, totals });
         context.reserve_memory(0).await?;
-        segment_indexes = sources;
     }
-    Ok(match query.group_by.is_empty() {
-        true => QueryResult::Aggregates(groups.remove(0)),
-        false => QueryResult::Groups(groups),
-    })
+    let find_type = |(_, aggregate): &(String, Aggregate)| match aggregate {
+        Aggregate::Count => Ok(ScalarType::Uint),
+        Aggregate::Sum(name) => context.find_attribute(name)?.get_scalar_type(),
+    };
+    let aggregate_types = query.aggregates.iter().map(find_type).collect::<Result<_>>()?;
+    Ok(PartialGroups { aggregate_types, groups })
 }
 
-fn format_group(
+/// Decodes `keys`, and counts the group as part of the result.
+fn decode_group_keys(
     context: Context<'_>,
     query: &AggregateQuery,
     keys: GroupKeys,
-    totals: &[Total],
-) -> Result<NamedValues> {
-    let mut values = NamedValues::new();
+) -> Result<Vec<Value>> {
+    let mut values = Vec::with_capacity(keys.len());
     for (group_key, key) in query.group_by.iter().zip(keys) {
         let scalar_type = context.find_attribute(&group_key.attribute)?.get_scalar_type()?;
         let value = key.map_or(Ok(Value::Null), |key| decode_key(scalar_type, &key))?;
-        values.push((group_key.label.clone(), value));
+        context.count_result_value(&group_key.label, &value)?;
+        values.push(value);
     }
-    for ((label, aggregate), total) in query.aggregates.iter().zip(totals) {
-        let scalar_type = match aggregate {
-            Aggregate::Count => ScalarType::Uint,
-            Aggregate::Sum(name) => context.find_attribute(name)?.get_scalar_type()?,
-        };
-        values.push((label.clone(), total.to_value(scalar_type)));
+    for (label, _) in &query.aggregates {
+        context.count_result_value(label, &Value::Uint(0))?;
     }
-    values.iter().try_for_each(|(label, value)| context.count_result_value(label, value))?;
     Ok(values)
 }
 
 /// A sum of floats, by Neumaier's compensated summation.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct FloatSum {
     sum: f64,
     compensation: f64,
@@ -141,8 +152,8 @@ impl FloatSum {
 }
 
 /// A count or a sum. Integers are exact.
-#[derive(Clone, Copy, Default)]
-struct Total {
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(in crate::query) struct Total {
     integer: i128,
     float: FloatSum,
     /// In units of [`LARGE_FLOAT_UNIT`].
@@ -158,6 +169,16 @@ impl Total {
         }
     }
 
+    /// The rounding of a float sum depends on its order, which therefore depends only on the summands.
+    pub(in crate::query) fn sum_totals(mut summands: Vec<Self>) -> Self {
+        summands.sort_unstable_by_key(|total| {
+            [total.float, total.large_float].map(|s| [s.sum.to_bits(), s.compensation.to_bits()])
+        });
+        let mut sum = Self::default();
+        summands.into_iter().for_each(|total| sum.merge_total(total));
+        sum
+    }
+
     fn merge_total(&mut self, other: Self) {
         self.integer += other.integer;
         self.float.merge_sum(other.float);
@@ -165,7 +186,7 @@ impl Total {
     }
 
     /// An integer sum that overflows its type becomes a float, and a float sum becomes null.
-    fn to_value(self, scalar_type: ScalarType) -> Value {
+    pub(in crate::query) fn to_value(self, scalar_type: ScalarType) -> Value {
         let integer = match scalar_type {
             ScalarType::Int => self.integer.try_into().map(Value::Int),
             ScalarType::Uint => self.integer.try_into().map(Value::Uint),

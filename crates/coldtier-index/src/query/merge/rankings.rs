@@ -1,0 +1,225 @@
+//! Merges the rankings of all units into one page.
+//!
+//! The merge repeatedly takes the best of each unit's next row. For exact rankings that is their
+//! order. An approximate search is ordered only within its stages, but a prefix of the merge depends
+//! only on prefixes of the units' sequences, so all pages still share one sequence.
+//!
+//! Each unit applies `limit.per` to its own rows, and the merge applies it again. No row of the
+//! result is lost: under any key, the cap leaves no more rows before it in its unit than in all units.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::atomic::Ordering;
+
+use rustc_hash::FxHashMap;
+
+use super::{Coordinator, UnitRow, reject_output};
+use crate::model::{Id, LimitPerKey, Ranking, Result, RowQuery, SortKey};
+use crate::query::task::{ScoreScope, Task, TaskOutput};
+use crate::query::values::{KeyTuple, LongKeyForm, find_truncated_ties, sort_by_keys};
+
+/// The score and its remainder, as integers that ascend in the order of the ranking.
+type OrderKey = [i64; 2];
+
+/// Orders tied rows: the index of the namespace, and the id.
+type TieKey = (usize, Id);
+
+impl Coordinator<'_> {
+    /// Returns the rows from `offset` to `offset + limit`.
+    pub(super) async fn rank_page(
+        &self,
+        query_index: usize,
+        query: &RowQuery,
+    ) -> Result<Vec<UnitRow>> {
+        let statistics = self.read_statistics(query_index, query, ScoreScope::Ranking).await?;
+        let outputs = self.broadcast_task(Task::Rank { query_index, statistics }).await?;
+        let mut rows = Vec::new();
+        for (unit_index, output) in outputs.into_iter().enumerate() {
+            let TaskOutput::Ranking(ranking) = output else { return reject_output() };
+            self.scanned_code_count.fetch_add(ranking.scanned_code_count, Ordering::Relaxed);
+            rows.extend(ranking.rows.into_iter().map(|row| UnitRow { unit_index, row }));
+        }
+        if rows.first().map(|row| row.unit_index) != rows.last().map(|row| row.unit_index) {
+            rows = Box::pin(self.merge_rankings(query_index, query, rows)).await?;
+        }
+        rows.truncate(query.offset + query.limit);
+        rows.drain(..query.offset.min(rows.len()));
+        let may_span_stages = query.offset > 0 || query.limit_per_key.is_some();
+        if may_span_stages && matches!(query.ranking, Ranking::ApproximateNearest(_)) {
+            rows.sort_by(|a, b| a.row.score.total_cmp(&b.row.score));
+            self.order_ties(query_index, &mut rows, 0..0).await?;
+        }
+        Ok(rows)
+    }
+
+    /// `rows` has the ranking of one unit after another.
+    async fn merge_rankings(
+        &self,
+        query_index: usize,
+        query: &RowQuery,
+        rows: Vec<UnitRow>,
+    ) -> Result<Vec<UnitRow>> {
+        let keys = self.read_order_keys(&query.ranking, &rows).await?;
+        let page_end = query.offset + query.limit;
+        let count = if query.limit_per_key.is_some() { rows.len() } else { page_end };
+        let select_rows = |indexes: &[usize]| Vec::from_iter(indexes.iter().map(|&i| rows[i]));
+        let mut order = merge_sequences(&rows, count, |index| keys[index]);
+
+        // Only the ties between units that reach into the merged rows need ids.
+        let mut ties =
+            FxHashMap::from_iter(order.iter().map(|&i| (keys[i], (rows[i].unit_index, false))));
+        for (key, row) in keys.iter().zip(&rows) {
+            if let Some((unit_index, spans_units)) = ties.get_mut(key) {
+                *spans_units |= *unit_index != row.unit_index;
+            }
+        }
+        let is_tied = |&index: &usize| ties.get(&keys[index]).is_some_and(|tie| tie.1);
+        let tied_indexes = Vec::from_iter((0..rows.len()).filter(is_tied));
+        if !tied_indexes.is_empty() {
+            let page =
+                select_rows(order.get(query.offset..page_end.min(order.len())).unwrap_or_default());
+            let tie_keys =
+                self.read_tie_keys(query_index, &select_rows(&tied_indexes), &page).await?;
+            let tie_keys = FxHashMap::from_iter(tied_indexes.into_iter().zip(tie_keys));
+            order = merge_sequences(&rows, count, |index| (keys[index], tie_keys.get(&index)));
+        }
+        match &query.limit_per_key {
+            Some(limit_per_key) => self.cap_rows(limit_per_key, select_rows(&order)).await,
+            None => Ok(select_rows(&order)),
+        }
+    }
+
+    async fn read_order_keys(&self, ranking: &Ranking, rows: &[UnitRow]) -> Result<Vec<OrderKey>> {
+        let sign = match ranking {
+            Ranking::Attributes(keys) => return self.read_sort_ranks(keys, rows).await,
+            Ranking::ApproximateNearest(_) | Ranking::ExactNearest(_) => 1.0,
+            Ranking::Score(_) => -1.0,
+        };
+        let convert_number = |number: f64| {
+            let magnitude = number.abs().to_bits().cast_signed();
+            if sign * number < 0.0 { -magnitude } else { magnitude }
+        };
+        Ok(rows.iter().map(|r| [r.row.score, r.row.score_remainder].map(convert_number)).collect())
+    }
+
+    /// Returns the dense rank of each row's attributes.
+    async fn read_sort_ranks(&self, keys: &[SortKey], rows: &[UnitRow]) -> Result<Vec<OrderKey>> {
+        let attributes = Vec::from_iter(keys.iter().map(|key| key.attribute.clone()));
+        let mut tuples = self.read_keys(&attributes, LongKeyForm::Truncated, rows).await?;
+        let tied_indexes = find_truncated_ties(&tuples);
+        let tied_rows = Vec::from_iter(tied_indexes.iter().map(|&index| rows[index]));
+        let whole = self.read_keys(&attributes, LongKeyForm::Whole, &tied_rows).await?;
+        tied_indexes.into_iter().zip(whole).for_each(|(index, tuple)| tuples[index] = tuple);
+        let mut ranks = vec![OrderKey::default(); rows.len()];
+        sort_by_keys(&tuples, keys).for_each(|(index, rank)| ranks[index][0] = rank as i64);
+        Ok(ranks)
+    }
+
+    async fn cap_rows(
+        &self,
+        limit_per_key: &LimitPerKey,
+        rows: Vec<UnitRow>,
+    ) -> Result<Vec<UnitRow>> {
+        let keys = self.read_keys(&limit_per_key.attributes, LongKeyForm::Digest, &rows).await?;
+        let mut counts_by_key = FxHashMap::default();
+        let capped = rows.into_iter().zip(keys).filter_map(|(row, key)| {
+            let key_count = counts_by_key.entry(key).or_insert(0);
+            *key_count += 1;
+            (*key_count <= limit_per_key.limit).then_some(row)
+        });
+        Ok(capped.collect())
+    }
+
+    /// Sorts each run of `rows` with equal scores. A round for that also reads `prefetch_range`.
+    pub(super) async fn order_ties(
+        &self,
+        query_index: usize,
+        rows: &mut [UnitRow],
+        prefetch_range: std::ops::Range<usize>,
+    ) -> Result<()> {
+        let is_tied = |a: &UnitRow, b: &UnitRow| a.row.score == b.row.score;
+        let tied_rows: Vec<_> =
+            rows.chunk_by(is_tied).filter(|run| run.len() > 1).flatten().copied().collect();
+        if tied_rows.is_empty() {
+            return Ok(());
+        }
+        let prefetched_rows =
+            rows.get(prefetch_range.start..prefetch_range.end.min(rows.len())).unwrap_or_default();
+        let tie_keys = self.read_tie_keys(query_index, &tied_rows, prefetched_rows).await?;
+        let mut entries = Vec::from_iter(tie_keys.into_iter().zip(tied_rows));
+        let mut remaining = &mut entries[..];
+        for run in rows.chunk_by_mut(is_tied).filter(|run| run.len() > 1) {
+            let run_entries;
+            (run_entries, remaining) = remaining.split_at_mut(run.len());
+            run_entries.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+            run.iter_mut().zip(run_entries).for_each(|(row, entry)| *row = entry.1);
+        }
+        Ok(())
+    }
+
+    async fn read_tie_keys(
+        &self,
+        query_index: usize,
+        rows: &[UnitRow],
+        prefetched_rows: &[UnitRow],
+    ) -> Result<Vec<TieKey>> {
+        let prefetched_rows = self.split_by_unit(prefetched_rows);
+        let create_task = |unit_index: usize, rows: Vec<_>| {
+            let prefetched_rows = prefetched_rows[unit_index].clone();
+            let has_rows = !rows.is_empty() || !prefetched_rows.is_empty();
+            has_rows.then_some(Task::ReadIds { query_index, rows, prefetched_rows })
+        };
+        let extract_ids = |output| match output {
+            TaskOutput::Ids(ids) => Ok(ids),
+            _ => reject_output(),
+        };
+        let ids = self.gather_by_unit(rows, create_task, extract_ids).await?;
+        Ok(rows
+            .iter()
+            .map(|row| self.units[row.unit_index].get_namespace_index())
+            .zip(ids)
+            .collect())
+    }
+
+    async fn read_keys(
+        &self,
+        attributes: &[String],
+        form: LongKeyForm,
+        rows: &[UnitRow],
+    ) -> Result<Vec<KeyTuple>> {
+        let create_task = |_, rows: Vec<_>| {
+            (!rows.is_empty()).then(|| Task::ReadKeys {
+                attributes: attributes.to_vec(),
+                form,
+                rows,
+            })
+        };
+        let extract_keys = |output| match output {
+            TaskOutput::Keys(keys) => Ok(keys),
+            _ => reject_output(),
+        };
+        self.gather_by_unit(rows, create_task, extract_keys).await
+    }
+}
+
+/// Returns the indexes of the first `count` of the merged `rows`, in which each unit keeps its order.
+fn merge_sequences<K: Ord>(
+    rows: &[UnitRow],
+    count: usize,
+    get_key: impl Fn(usize) -> K,
+) -> Vec<usize> {
+    let continues_unit =
+        |index: usize| index > 0 && rows[index - 1].unit_index == rows[index].unit_index;
+    let create_entry = |index| Reverse((get_key(index), index));
+    let starts = (0..rows.len()).filter(|&index| !continues_unit(index));
+    let (mut next_rows, mut order) = (BinaryHeap::from_iter(starts.map(create_entry)), Vec::new());
+    while order.len() < count
+        && let Some(Reverse((_, index))) = next_rows.pop()
+    {
+        order.push(index);
+        if index + 1 < rows.len() && continues_unit(index + 1) {
+            next_rows.push(create_entry(index + 1));
+        }
+    }
+    order
+}

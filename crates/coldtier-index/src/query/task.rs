@@ -1,0 +1,79 @@
+//! The messages between the coordinator of a query and its units. They are serializable, and name a
+//! row by its segment's id, so they mean the same on every node.
+
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use super::fetch::FetchedRows;
+use super::rank::{PartialGroups, PartialRanking};
+use super::statistics::Statistics;
+use super::values::{KeyTuple, LongKeyForm};
+use crate::model::{Id, IndexError, Result};
+use crate::segment::SegmentId;
+
+/// Some segments of one snapshot, on any node, with the request that they answer.
+pub trait QueryUnit: Sync {
+    /// Returns the result of [`execute_task`](super::execute_task) for the unit's segments.
+    fn run_task(&self, task: Task) -> BoxFuture<'_, Result<TaskOutput>>;
+
+    /// In a query of several namespaces, this index orders tied rows before their ids do.
+    fn get_namespace_index(&self) -> usize {
+        0
+    }
+}
+
+/// The location of a row in a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowAddress {
+    /// The segment.
+    pub segment_id: SegmentId,
+    /// The row's position in the segment.
+    pub ordinal: u32,
+}
+
+/// The scores of a subquery that [`Statistics`] describe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScoreScope {
+    /// The score of `rank_by`.
+    Ranking,
+    /// Those of `compute_attributes`.
+    ComputedAttributes,
+}
+
+/// One step of a query in one unit. Its output depends only on the task, the request and the unit's
+/// segments, so any node can run it or repeat it. `query_index` selects a subquery of the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants describe their fields")]
+pub enum Task {
+    /// Counts what the weights of scores depend on. A round for the counts also reads the other
+    /// inputs of the ranking.
+    ReadStatistics { query_index: usize, scope: ScoreScope },
+    /// Finds the unit's first `offset + limit` rows, with the `statistics` of all units.
+    Rank { query_index: usize, statistics: Statistics },
+    /// Finds the unit's first `limit` groups.
+    Aggregate { query_index: usize },
+    /// Reads the ids that order tied `rows`. A round for them also reads `prefetched_rows`.
+    ReadIds { query_index: usize, rows: Vec<RowAddress>, prefetched_rows: Vec<RowAddress> },
+    /// Reads the keys that order or group `rows`.
+    ReadKeys { attributes: Vec<String>, form: LongKeyForm, rows: Vec<RowAddress> },
+    /// Reads `rows` with the attributes of some subqueries. Each has its index, and the statistics of
+    /// all units for its computed attributes.
+    Fetch { subqueries: Vec<(usize, Statistics)>, rows: Vec<RowAddress> },
+}
+
+/// The result of the [`Task`] at the same position. A list has an element for each of its `rows`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants are those of `Task`")]
+pub enum TaskOutput {
+    Statistics(Statistics),
+    Ranking(PartialRanking),
+    Groups(PartialGroups),
+    Ids(Vec<Id>),
+    Keys(Vec<KeyTuple>),
+    Rows(FetchedRows),
+}
+
+/// Returns the error for units or messages that disagree about `subject`.
+pub(super) fn create_mismatch_error(subject: &str) -> IndexError {
+    IndexError::InvalidRequest(format!("the units of the query disagree about {subject}"))
+}

@@ -1,0 +1,300 @@
+//! Runs the tasks of a query on segments that this plan reads.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use super::context::Context;
+use super::fetch::{self, FetchedRows, Projector};
+use super::hits::{self, Hit, IdSource};
+use super::memory::RequestMemory;
+use super::rank::{self, PartialRanking, RankedRow, RankingInputs, RowPrefetch};
+use super::score::ScoreInputs;
+use super::statistics::Statistics;
+use super::task::{QueryUnit, RowAddress, ScoreScope, Task, TaskOutput, create_mismatch_error};
+use super::values::read_key_tuples;
+use crate::model::bind::{ExpressionSize, bind_query};
+use crate::model::{Id, Query, QueryRequest, Result, RowQuery, Schema};
+use crate::plan::{Reader, try_join_all};
+use crate::segment::Snapshot;
+
+/// A request that has been checked against a schema.
+pub struct BoundRequest {
+    pub(super) request: QueryRequest,
+    sizes: Vec<ExpressionSize>,
+}
+
+impl BoundRequest {
+    /// Binds `request`. `check_cancellation` follows each subquery, and may stop the rest.
+    pub fn bind(
+        schema: &Schema,
+        request: &QueryRequest,
+        check_cancellation: impl Fn() -> Result<()>,
+    ) -> Result<Self> {
+        let mut sizes = Vec::new();
+        let request = bind_query(schema, request, |size| {
+            sizes.push(size);
+            check_cancellation()
+        })?;
+        Ok(Self { request, sizes })
+    }
+}
+
+/// The memory that the tasks of a [`LocalUnit`] count.
+#[derive(Default)]
+pub(super) struct UnitMemory {
+    pub(super) request: RequestMemory,
+    /// The computed attributes of a fusion outlive its rankings, so they are counted separately.
+    fused_result: RequestMemory,
+}
+
+/// A unit that keeps the inputs of one task for the next. A task reads those that it does not find.
+pub(super) struct LocalUnit<'a> {
+    pub(super) context: Context<'a>,
+    result_context: Context<'a>,
+    request: &'a QueryRequest,
+    /// Whether other units may have rows of the result.
+    is_partial: bool,
+    subqueries: Vec<Subquery<'a>>,
+}
+
+#[derive(Default)]
+struct Subquery<'a> {
+    size: ExpressionSize,
+    has_reserved_memory: AtomicBool,
+    id_source: OnceLock<IdSource>,
+    ranking_inputs: Mutex<Option<RankingInputs<'a>>>,
+    computed_inputs: Mutex<Option<ScoreInputs<'a>>>,
+    /// In a fusion, the hits that may be on the subquery's page.
+    page: OnceLock<Vec<Hit>>,
+}
+
+impl QueryUnit for LocalUnit<'_> {
+    fn run_task(&self, task: Task) -> BoxFuture<'_, Result<TaskOutput>> {
+        match task {
+            Task::ReadStatistics { query_index, scope } => async move {
+                self.read_statistics(query_index, scope).await.map(TaskOutput::Statistics)
+            }
+            .boxed(),
+            Task::Rank { query_index, statistics } => async move {
+                self.rank_rows(query_index, statistics).await.map(TaskOutput::Ranking)
+            }
+            .boxed(),
+            Task::Aggregate { query_index } => async move {
+                let Some(Query::Aggregate(query)) = self.request.queries.get(query_index) else {
+                    return Err(create_mismatch_error("the subqueries"));
+                };
+                self.reserve_subquery_memory(query_index).await?;
+                rank::find_groups(self.context, query).await.map(TaskOutput::Groups)
+            }
+            .boxed(),
+            Task::ReadIds { query_index, rows, prefetched_rows } => async move {
+                self.read_ids(query_index, &rows, &prefetched_rows).await.map(TaskOutput::Ids)
+            }
+            .boxed(),
+            Task::ReadKeys { attributes, form, rows } => async move {
+                let (context, hits) = (self.context, self.locate_rows(&rows)?);
+                let attributes = context.find_attributes(&attributes)?;
+                read_key_tuples(context, &attributes, &hits, form).await.map(TaskOutput::Keys)
+            }
+            .boxed(),
+            Task::Fetch { subqueries, rows } => {
+                async move { self.fetch_rows(subqueries, &rows).await.map(TaskOutput::Rows) }
+                    .boxed()
+            }
+        }
+    }
+}
+
+impl<'a> LocalUnit<'a> {
+    pub(super) fn new(
+        snapshot: &'a Snapshot,
+        reader: &'a Reader,
+        BoundRequest { request, sizes }: &'a BoundRequest,
+        memory: &'a UnitMemory,
+        is_partial: bool,
+    ) -> Self {
+        let context = Context::new(snapshot, reader, &memory.request);
+        let result_context = match request.fusion {
+            Some(_) => Context { memory: &memory.fused_result, ..context },
+            None => context,
+        };
+        let subqueries =
+            sizes.iter().map(|&size| Subquery { size, ..Subquery::default() }).collect();
+        Self { context, result_context, request, is_partial, subqueries }
+    }
+
+    async fn read_statistics(&self, query_index: usize, scope: ScoreScope) -> Result<Statistics> {
+        let (query, subquery) = (self.get_row_query(query_index)?, &self.subqueries[query_index]);
+        if scope == ScoreScope::ComputedAttributes {
+            let inputs = self.take_computed_inputs(query_index).await?;
+            return Ok(subquery.computed_inputs.lock().insert(inputs).get_statistics());
+        }
+        let inputs = self.take_ranking_inputs(query_index, query).await?;
+        Ok(subquery.ranking_inputs.lock().insert(inputs).get_statistics())
+    }
+
+    async fn take_ranking_inputs(
+        &self,
+        query_index: usize,
+        query: &'a RowQuery,
+    ) -> Result<RankingInputs<'a>> {
+        if let Some(inputs) = self.subqueries[query_index].ranking_inputs.lock().take() {
+            return Ok(inputs);
+        }
+        self.reserve_subquery_memory(query_index).await?;
+        RankingInputs::read(self.context, query, self.get_id_source(query_index, query)).await
+    }
+
+    async fn take_computed_inputs(&self, query_index: usize) -> Result<ScoreInputs<'a>> {
+        let query = self.get_row_query(query_index)?;
+        if let Some(inputs) = self.subqueries[query_index].computed_inputs.lock().take() {
+            return Ok(inputs);
+        }
+        if self.request.fusion.is_none() {
+            self.reserve_subquery_memory(query_index).await?;
+        }
+        ScoreInputs::read(self.result_context, query.iter_computed_scores().collect()).await
+    }
+
+    async fn rank_rows(
+        &self,
+        query_index: usize,
+        statistics: Statistics,
+    ) -> Result<PartialRanking> {
+        let (context, query) = (self.context, self.get_row_query(query_index)?);
+        let id_source = self.get_id_source(query_index, query);
+        let prefetch =
+            RowPrefetch::new(context, self.request).filter(|_| id_source == IdSource::Rows);
+        // The rows of other units may fill the offset.
+        let page_start = if self.is_partial { 0 } else { query.offset };
+        let page_length = prefetch.as_ref().map_or(query.limit, |p| p.count_eligible_hits(query));
+        let prefetch_range = page_start..query.offset + query.limit.min(page_length);
+
+        let inputs = self.take_ranking_inputs(query_index, query).await?;
+        let mut ranker = inputs.create_ranker(context, statistics)?;
+        if self.is_partial {
+            ranker.request_merge_keys()?;
+        }
+        let request_finished_pages = || {
+            for (index, subquery) in self.subqueries.iter().enumerate() {
+                if let (Some(prefetch), Some(page)) = (&prefetch, subquery.page.get()) {
+                    prefetch.request_rows(index, page);
+                }
+            }
+        };
+        let hits = {
+            let mut ranking = pin!(ranker.rank_rows(id_source, prefetch_range));
+            poll_fn(|task_context| {
+                let progress = ranking.poll_unpin(task_context);
+                if progress.is_pending() {
+                    request_finished_pages();
+                }
+                progress
+            })
+            .await?
+        };
+        if prefetch.is_some() {
+            let page = hits.get(page_start..).unwrap_or_default();
+            self.subqueries[query_index].page.get_or_init(|| page.to_vec());
+            request_finished_pages();
+        }
+        let mut remainders = ranker.compute_score_remainders(&hits)?.into_iter();
+        let rows = hits.iter().map(|hit| RankedRow {
+            address: RowAddress {
+                segment_id: context.snapshot.segments[hit.segment_index].id,
+                ordinal: hit.ordinal,
+            },
+            score: hit.score,
+            score_remainder: remainders.next().unwrap_or(0.0),
+        });
+        let scanned_code_count = context.reader.take_scanned_code_count();
+        Ok(PartialRanking { rows: rows.collect(), scanned_code_count })
+    }
+
+    async fn read_ids(
+        &self,
+        query_index: usize,
+        rows: &[RowAddress],
+        prefetched_rows: &[RowAddress],
+    ) -> Result<Vec<Id>> {
+        let id_source = self.get_id_source(query_index, self.get_row_query(query_index)?);
+        let hits = self.locate_rows(rows)?;
+        let mut ids = pin!(hits::read_ids(self.context, &hits, id_source));
+        if id_source == IdSource::Index {
+            return ids.await;
+        }
+        // Another unit may need a round although this one does not.
+        if !self.is_partial
+            && let Poll::Ready(ids) = futures::poll!(&mut ids)
+        {
+            return ids;
+        }
+        let prefetched_hits = self.locate_rows(prefetched_rows)?;
+        Ok(futures::try_join!(ids, hits::prefetch_rows(self.context, &prefetched_hits))?.0)
+    }
+
+    async fn fetch_rows(
+        &self,
+        subqueries: Vec<(usize, Statistics)>,
+        rows: &[RowAddress],
+    ) -> Result<FetchedRows> {
+        let (mut id_source, mut projectors) = (IdSource::Index, Vec::new());
+        for (query_index, statistics) in subqueries {
+            let query = self.get_row_query(query_index)?;
+            id_source = self.get_id_source(query_index, query);
+            projectors.push(async move {
+                let inputs = self.take_computed_inputs(query_index).await?;
+                let scorers = inputs.create_scorers(self.result_context, statistics)?;
+                Projector::new(self.result_context, query, scorers).await
+            });
+        }
+        let (hits, projectors) = (self.locate_rows(rows)?, try_join_all(projectors).await?);
+        fetch::read_result_rows(self.result_context, &hits, id_source, &projectors).await
+    }
+
+    fn get_row_query(&self, query_index: usize) -> Result<&'a RowQuery> {
+        let query = self.request.queries.get(query_index).and_then(Query::as_rows);
+        query.ok_or_else(|| create_mismatch_error("the subqueries"))
+    }
+
+    /// The subqueries of a fusion all read rows if one of them does.
+    fn get_id_source(&self, query_index: usize, query: &RowQuery) -> IdSource {
+        let select_source = |query| fetch::select_id_source(self.context, query);
+        if self.request.fusion.is_none() {
+            return *self.subqueries[query_index].id_source.get_or_init(|| select_source(query));
+        }
+        *self.subqueries[0].id_source.get_or_init(|| {
+            let mut queries = self.request.queries.iter().filter_map(Query::as_rows);
+            let needs_rows = queries.any(|query| select_source(query) == IdSource::Rows);
+            if needs_rows { IdSource::Rows } else { IdSource::Index }
+        })
+    }
+
+    async fn reserve_subquery_memory(&self, query_index: usize) -> Result<()> {
+        let Subquery { size, has_reserved_memory, .. } = &self.subqueries[query_index];
+        match has_reserved_memory.swap(true, Ordering::Relaxed) {
+            true => Ok(()),
+            false => self.context.reserve_expression_memory(*size).await,
+        }
+    }
+
+    fn locate_rows(&self, rows: &[RowAddress]) -> Result<Vec<Hit>> {
+        let segments = &self.context.snapshot.segments;
+        let locate_row = |&RowAddress { segment_id, ordinal }: &RowAddress| {
+            let segment_index = (segments.iter().position(|live| live.id == segment_id))
+                .filter(|&index| ordinal < segments[index].segment.get_row_count())
+                .ok_or_else(|| {
+                    create_mismatch_error(&format!("row {ordinal} of {segment_id:?}"))
+                })?;
+            Ok(Hit { segment_index, ordinal, score: 0.0 })
+        };
+        rows.iter().map(locate_row).collect()
+    }
+}

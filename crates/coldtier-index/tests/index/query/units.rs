@@ -1,0 +1,268 @@
+//! Queries whose segments are split into units, compared with a single unit.
+
+use std::collections::BTreeSet;
+
+use coldtier_index::model::*;
+use coldtier_index::plan::Reader;
+use coldtier_index::query::{
+    BoundRequest, QueryResult, QueryUnit, RowAddress, Task, TaskOutput, coordinate_query,
+    execute_task,
+};
+use coldtier_index::segment::{SegmentId, Snapshot};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rand::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::fixture::*;
+use super::generator::Generator;
+
+/// A unit on another node. Each task and output is serialized.
+struct RemoteUnit<'a> {
+    namespace: &'a Namespace,
+    namespace_index: usize,
+    snapshot: Snapshot,
+    request: &'a BoundRequest,
+    /// The cache of all nodes. Without it, each task runs on a node that has read nothing.
+    shared_reader: Option<&'a Reader>,
+}
+
+fn transfer_message<T: Serialize + DeserializeOwned>(message: T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(&message).unwrap()).unwrap()
+}
+
+impl QueryUnit for RemoteUnit<'_> {
+    fn run_task(&self, task: Task) -> BoxFuture<'_, Result<TaskOutput>> {
+        let run_task = |reader: Reader| async move {
+            execute_task(&self.snapshot, &reader, self.request, transfer_message(task))
+                .await
+                .map(transfer_message)
+        };
+        match self.shared_reader {
+            Some(reader) => run_task(reader.clone()).boxed(),
+            None => std::future::ready(self.namespace.run_plan(run_task).0).boxed(),
+        }
+    }
+
+    fn get_namespace_index(&self) -> usize {
+        self.namespace_index
+    }
+}
+
+/// The indexes of the segments of each unit.
+pub(super) type Partition = Vec<Vec<usize>>;
+
+fn create_units<'a>(
+    namespace: &'a Namespace,
+    request: &'a BoundRequest,
+    partition: &Partition,
+    shared_reader: Option<&'a Reader>,
+) -> Vec<RemoteUnit<'a>> {
+    let create_unit = |indexes: &Vec<usize>| {
+        let segments = indexes.iter().map(|&i| namespace.snapshot.segments[i].clone()).collect();
+        let snapshot = Snapshot { schema: namespace.snapshot.schema.clone(), segments };
+        RemoteUnit { namespace, namespace_index: 0, snapshot, request, shared_reader }
+    };
+    partition.iter().map(create_unit).collect()
+}
+
+fn bind_request(namespace: &Namespace, request: &QueryRequest) -> BoundRequest {
+    BoundRequest::bind(&namespace.snapshot.schema, request, || Ok(())).unwrap()
+}
+
+async fn coordinate_units(
+    request: &BoundRequest,
+    units: &[RemoteUnit<'_>],
+) -> Result<Vec<QueryResult>> {
+    let units = Vec::from_iter(units.iter().map(|unit| unit as &dyn QueryUnit));
+    Ok(coordinate_query(request, &units).await?.results)
+}
+
+/// Returns the results, and the storage rounds if all units work in parallel and keep what they read.
+pub(super) fn run_partitioned(
+    namespace: &Namespace,
+    request: &QueryRequest,
+    partition: &Partition,
+) -> (Vec<QueryResult>, usize) {
+    let request = &bind_request(namespace, request);
+    let (results, rounds) = namespace.run_plan(|reader| async move {
+        coordinate_units(request, &create_units(namespace, request, partition, Some(&reader))).await
+    });
+    (results.unwrap(), rounds.len())
+}
+
+/// Some units may be empty.
+fn generate_partition(random: &mut impl Rng, namespace: &Namespace) -> Partition {
+    let mut indexes = Vec::from_iter(0..namespace.snapshot.segments.len());
+    indexes.shuffle(random);
+    let mut partition = vec![Vec::new(); random.random_range(1..=indexes.len() + 2)];
+    indexes.into_iter().for_each(|index| partition.choose_mut(random).unwrap().push(index));
+    partition
+}
+
+/// The comparison has no tolerance: scores and sums have the same bits in every partition.
+fn assert_partitions_agree(random: &mut impl Rng, namespace: &Namespace, request: &QueryRequest) {
+    let expected = namespace.run_request(request).0.unwrap();
+    let partition = generate_partition(random, namespace);
+    assert_eq!(
+        run_partitioned(namespace, request, &partition).0,
+        expected,
+        "{partition:?}: {request:?}"
+    );
+
+    let (bound, partition) =
+        (bind_request(namespace, request), generate_partition(random, namespace));
+    let units = create_units(namespace, &bound, &partition, None);
+    let actual = coordinate_units(&bound, &units).now_or_never().unwrap();
+    assert_eq!(actual, Ok(expected), "{partition:?}: {request:?}");
+}
+
+/// Gives some rows sums that round, integers that `f64` rounds, and keys with a long common start.
+fn add_extreme_values(generator: &mut Generator, document: &mut Document) {
+    let number = generator.random.random_range(0..8);
+    let (name, value) = match generator.random.random_range(0..4) {
+        0 => (
+            "weight",
+            Value::Float(
+                (number as f64 - 3.3) * 1e3_f64.powi(generator.random.random_range(0..15)),
+            ),
+        ),
+        1 => ("size", Value::Int((1 << 60) + number)),
+        2 => ("path", Value::String(format!("{}{number}", "src/".repeat(40)))),
+        _ => return,
+    };
+    document.set_value(generator.schema.attributes[name].id, value);
+}
+
+#[test]
+fn every_partition_gives_the_result_of_a_single_unit() {
+    let highlight = ComputedAttribute::Highlight(Highlight {
+        attribute: "titles".into(),
+        queries: vec![create_text_query("w1 w2")],
+        boundary: FragmentBoundary::Word,
+        fragment_limit: 2,
+        offset_unit: Some(OffsetUnit::Utf16),
+    });
+    for seed in 0..48 {
+        let id_type = [ScalarType::Uint, ScalarType::String, ScalarType::Uuid][seed as usize % 3];
+        let mut generator = Generator::new(seed, create_schema(id_type), 30, 8);
+        let row_count = [0, 20, 150, 600][seed as usize / 2 % 4];
+        let mut documents = Vec::from_iter((0..row_count).map(|n| generator.generate_document(n)));
+        if seed % 2 == 1 {
+            documents.iter_mut().for_each(|document| add_extreme_values(&mut generator, document));
+        }
+        let namespace = generator.generate_layout(&documents);
+        for _ in 0..100 {
+            let mut request = generator.generate_request();
+            if let Query::Rows(query) = &mut request.queries[0]
+                && generator.random.random_bool(0.1)
+            {
+                query.computed_attributes.push(("marks".into(), highlight.clone()));
+            }
+            assert_partitions_agree(&mut generator.random, &namespace, &request);
+        }
+    }
+}
+
+#[test]
+fn approximate_pages_of_several_units_repeat_no_row_and_have_the_nearest_ones() {
+    let mut generator = Generator::new(0, create_schema(ScalarType::Uint), 30, 1);
+    let mut namespace = Namespace::new(generator.schema.clone());
+    for ids in [0..9000, 9000..15_000, 15_000..15_200] {
+        namespace.add_segment(
+            &Vec::from_iter(ids.map(|id| generator.generate_document(id))),
+            &[],
+            false,
+        );
+    }
+    let partition = vec![vec![0], vec![1], vec![2]];
+    let list_ids = |query: RowQuery| {
+        let (results, _) = run_partitioned(&namespace, &create_request(vec![query]), &partition);
+        let [QueryResult::Rows(rows)] = &results[..] else { panic!("expected rows: {results:?}") };
+        assert!(rows.is_sorted_by_key(|row| (row.score, &row.id)));
+        BTreeSet::from_iter(rows.iter().map(|row| row.id.clone()))
+    };
+    let (mut found_count, mut expected_count) = (0, 0);
+    for limit_per_key in [None, Some(LimitPerKey { attributes: vec!["path".into()], limit: 1 })] {
+        for _ in 0..10 {
+            let vector = generator.generate_vector_query();
+            let query = create_query(Ranking::ApproximateNearest(vector.clone()), None);
+            let query = RowQuery { limit_per_key: limit_per_key.clone(), ..query };
+            let pages =
+                (0..5).map(|page| list_ids(RowQuery { offset: 10 * page, ..query.clone() }));
+            let ids = BTreeSet::from_iter(pages.flatten());
+            assert_eq!(ids.len(), 50, "{query:?}");
+            let (ranking, filter) = (Ranking::ExactNearest(vector), Some(Filter::And(Vec::new())));
+            found_count += list_ids(RowQuery { ranking, filter, limit: 50, ..query })
+                .intersection(&ids)
+                .count();
+            expected_count += 50;
+        }
+    }
+    assert!(found_count * 10 >= expected_count * 9, "{found_count} of {expected_count}");
+}
+
+fn create_text_namespace(rows: &[(u64, &str)], tokenizer: TokenizerKind) -> Namespace {
+    let mut schema = create_schema(ScalarType::Uint);
+    schema.attributes.get_mut("text").unwrap().full_text = Some(FullTextOptions::new(tokenizer));
+    let documents = Vec::from_iter(rows.iter().map(|&(id, text)| {
+        create_document(&schema, Id::Uint(id), vec![("text", Value::String(text.into()))])
+    }));
+    let mut namespace = Namespace::new(schema);
+    namespace.add_segment(&documents, &[], false);
+    namespace
+}
+
+/// Returns the id and score of each row for the BM25 query `text` of all `namespaces`.
+fn search_namespaces(namespaces: &[Namespace], text: &str) -> Result<Vec<(Id, Option<f64>)>> {
+    let request = create_request(vec![create_query(Ranking::Score(create_bm25(text)), None)]);
+    let bound = Vec::from_iter(namespaces.iter().map(|n| bind_request(n, &request)));
+    let units =
+        Vec::from_iter(namespaces.iter().enumerate().map(|(namespace_index, namespace)| {
+            let unit =
+                create_units(namespace, &bound[namespace_index], &vec![vec![0]], None).remove(0);
+            RemoteUnit { namespace_index, ..unit }
+        }));
+    let results = coordinate_units(&bound[0], &units).now_or_never().unwrap()?;
+    let [QueryResult::Rows(rows)] = &results[..] else { panic!("expected rows: {results:?}") };
+    Ok(rows.iter().map(|row| (row.id.clone(), row.score)).collect())
+}
+
+#[test]
+fn namespaces_share_their_statistics_and_order_their_ties() {
+    let create_namespace = |rows| create_text_namespace(rows, TokenizerKind::CodeV3);
+    let namespaces = [&[(7, "a b"), (8, "c")][..], &[(1, "a b"), (7, "a a")]].map(create_namespace);
+    let union = create_namespace(&[(1, "a b"), (2, "c"), (3, "a b"), (4, "a a")]);
+    let scores = search_namespaces(&[union], "a").unwrap().into_iter().map(|(_, score)| score);
+    let expected = [7, 7, 1].map(Id::Uint).into_iter().zip(scores).collect();
+    assert_eq!(search_namespaces(&namespaces, "a"), Ok(expected));
+
+    let kinds = [TokenizerKind::CodeV3, TokenizerKind::WordV4];
+    let namespaces = kinds.map(|kind| create_text_namespace(&[(1, "getUser")], kind));
+    let error = search_namespaces(&namespaces, "getUser").unwrap_err();
+    assert!(error.to_string().contains("the operands and tokens of a score"), "{error}");
+}
+
+#[test]
+fn a_task_for_other_rows_or_subqueries_is_refused() {
+    let namespace = create_text_namespace(&[(1, "a")], TokenizerKind::CodeV3);
+    let request = create_request(vec![create_query(Ranking::Score(create_bm25("a")), None)]);
+    let request = bind_request(&namespace, &request);
+    let unit = create_units(&namespace, &request, &vec![vec![0]], None).remove(0);
+    let create_fetch = |segment_id, ordinal| Task::Fetch {
+        subqueries: vec![(0, Default::default())],
+        rows: vec![RowAddress { segment_id: SegmentId(segment_id), ordinal }],
+    };
+    for (task, is_valid) in [
+        (create_fetch(0, 0), true),
+        (create_fetch(0, 1), false),
+        (create_fetch(1, 0), false),
+        (Task::Aggregate { query_index: 0 }, false),
+        (Task::Rank { query_index: 1, statistics: Default::default() }, false),
+        (Task::Rank { query_index: 0, statistics: Default::default() }, false),
+    ] {
+        let output = unit.run_task(task.clone()).now_or_never().unwrap();
+        assert_eq!(output.is_ok(), is_valid, "{task:?}");
+    }
+}
