@@ -44,6 +44,8 @@ pub struct EngineConfig {
     pub swap_id_count_max: usize,
     /// The writes whose repeats a head recognizes. The default takes about 160 KiB of it.
     pub receipt_count_max: usize,
+    /// The checkpoints that a head holds itself. Further ones move to objects that it names.
+    pub inline_checkpoint_count_max: usize,
     /// The time within which deleted data leaves the store and the disk cache.
     pub erasure_deadline: Duration,
 }
@@ -90,6 +92,7 @@ impl Default for EngineConfig {
             garbage_grace_period: Duration::from_secs(120),
             swap_id_count_max: 128,
             receipt_count_max: 4096,
+            inline_checkpoint_count_max: 32,
             // Not 24 h, or a cluster that stops every night would always miss the same slots.
             sweep_interval: Duration::from_hours(23),
             erasure_deadline: Duration::from_hours(30 * 24),

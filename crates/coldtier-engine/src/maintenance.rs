@@ -76,6 +76,7 @@ impl MaintenanceScheduler {
     fn start_maintenance(self: &Arc<Self>, namespace: &Arc<Namespace>) {
         let stored = namespace.get_cached_head().stored;
         self.retention.limit_outdated_pins(&namespace.name, &stored.head);
+        self.retention.start_recovery(&namespace.name, &stored.head.log);
         if !self.collecting_names.lock().contains(&namespace.name)
             && let Some(delay) =
                 self.collector.get_collection_delay(&namespace.name, &stored.head.log)

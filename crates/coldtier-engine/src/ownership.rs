@@ -1,14 +1,31 @@
 //! What the engine needs from the cluster. Durability never depends on these traits: only the
 //! freshness of cached heads does.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
+use serde::{Deserialize, Serialize};
 
+use crate::head::BranchAttempt;
 use crate::{NamespaceName, OwnershipError, Result, SegmentObject};
+
+/// What a branch operation asks of the owner of its source.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckpointRequest(pub(crate) RequestKind);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RequestKind {
+    /// Caches the head. The reply is empty.
+    Prefetch,
+    /// Commits the checkpoint `id`. The reply is a head with its snapshot.
+    Create { id: u128, attempt: BranchAttempt },
+}
+
+/// The reply to a [`CheckpointRequest`], or the cause of its failure.
+pub type CheckpointReply = Result<Bytes, String>;
 
 /// This node's tenures. A `slot` is a result of [`crate::NamespaceName::compute_slot`].
 #[async_trait]
@@ -66,11 +83,14 @@ pub trait Ownership: Send + Sync {
         None
     }
 
-    /// Returns the result of [`crate::Engine::record_index_ids`] on the owner, or false if that does
-    /// not answer.
-    async fn request_index_recording(&self, _: &NamespaceName, _ids: &BTreeSet<u64>) -> bool {
-        false
-    }
+    /// Returns the result of [`crate::Engine::answer_checkpoint_request`] on the owner, or why that has
+    /// not answered by `deadline`.
+    async fn request_checkpoint(
+        &self,
+        name: &NamespaceName,
+        request: CheckpointRequest,
+        deadline: Instant,
+    ) -> CheckpointReply;
 
     /// Tries to run [`crate::Engine::retain_copied_objects`] on the owner.
     async fn request_object_retention(

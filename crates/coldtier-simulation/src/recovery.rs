@@ -18,8 +18,7 @@ use crate::world::World;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The first line of a branch index with shards, and their number, as `docs/format.md` states them.
-const SHARDED_LINE: &[u8] = b"sharded\n";
+/// As `docs/format.md` states it.
 const BRANCH_INDEX_SHARD_COUNT: usize = 64;
 
 /// Covers a takeover request that was cleared, its backoff, and the next takeover.
@@ -127,14 +126,15 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         keys.extend(head.garbage_keys.iter().cloned());
     }
-    checker.remove_used_references(&mut keys, &world.scenario.namespaces);
+    let get_object = |key: &str| world.store.get_object(key);
+    checker.record_unused_checkpoints(&mut keys, &world.scenario.namespaces, get_object);
     keys
 }
 
-/// Removes `root_key` from `keys`, and its shards if that object has the flag for them.
+/// Removes `root_key` from `keys`, and its shards if shard 0 reveals them to readers.
 fn remove_branch_index_keys(world: &World, keys: &mut BTreeSet<String>, root_key: &str) {
     keys.remove(root_key);
-    if world.store.get_object(root_key).is_some_and(|root| root.starts_with(SHARDED_LINE)) {
+    if world.store.get_object(&format!("{root_key}-0")).is_some() {
         for shard in 0..BRANCH_INDEX_SHARD_COUNT {
             keys.remove(&format!("{root_key}-{shard}"));
         }

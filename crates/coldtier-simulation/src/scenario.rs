@@ -62,7 +62,7 @@ impl Scenario {
         // One run in 25 outlasts the SDKs' timeout and the bound on eventual reads.
         let is_long = random.sample_bool(0.04);
         let time_scale = if is_long { 5.0 } else { 1.0 };
-        Self {
+        let mut scenario = Self {
             node_count: random.choose_item(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 5]),
             namespaces: (0..random.choose_item(&[1, 1, 2, 2, 3, 4])).map(create_name).collect(),
             writer_count: random.sample_range(1..=4),
@@ -108,7 +108,9 @@ impl Scenario {
                 core_count: random.sample_range(1..=4),
                 target_load: random.choose_item(&[1e-5, 1e-5, 1e-4, 1.0, 1.0]),
             },
-        }
+        };
+        scenario.engine.inline_checkpoint_count_max = random.choose_item(&[0, 2, 32]);
+        scenario
     }
 
     pub(crate) fn create_node_config(&self, address: &str, disk: Option<&Path>) -> NodeConfig {

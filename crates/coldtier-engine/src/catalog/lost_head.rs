@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldtier_index::format::FormatVersion;
 use coldtier_storage::{GetOutcome, RequestClass, RequestContext, StorageError, keys};
 use futures::future::{FutureExt, pending, try_join};
 
@@ -160,7 +161,7 @@ impl Catalog {
     }
 
     /// Returns a tombstone whose counters exceed those of every earlier head of `name`, one of which
-    /// had `known_sequence`. Its garbage is the markers.
+    /// had `known_sequence`. Its garbage is the markers, and its checkpoints await a recovery.
     pub(crate) async fn create_replacement_head(
         &self,
         name: &NamespaceName,
@@ -176,6 +177,9 @@ impl Catalog {
         let counter = (now_ms.max(0) as u64 * 1000).max(known.saturating_add(COUNTER_STEP_MIN));
         let log = &mut head.log;
         [log.sequence, log.snapshot_version, log.upload_generation, log.incarnation] = [counter; 4];
+        if self.ownership.get_write_version() >= FormatVersion::V4 {
+            log.extension.checkpoints.record_loss(self.runtime.generate_u128());
+        }
         for incarnation in incarnations {
             log.add_garbage(ObjectName::Marker(incarnation), now_ms);
         }

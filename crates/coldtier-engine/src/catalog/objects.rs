@@ -6,6 +6,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::Catalog;
 use crate::context::create_sweep_context;
+use crate::head::CheckpointPage;
 use crate::{EngineError, NamespaceName, Result};
 
 pub(crate) const LIST_PAGE_SIZE: usize = 1000;
@@ -73,6 +74,15 @@ pub(crate) fn parse_segment_names(listed_keys: &[String]) -> Vec<SegmentName> {
         .iter()
         .filter_map(|key| SegmentName::parse(keys::parse_object_key(key)?.1))
         .collect()
+}
+
+pub(crate) fn parse_page_names(listed_keys: &[String]) -> Vec<SegmentName> {
+    let parse_key = |key: &String| {
+        SegmentName::parse(
+            keys::parse_object_key(key)?.1.strip_prefix(CheckpointPage::NAME_PREFIX)?,
+        )
+    };
+    listed_keys.iter().filter_map(parse_key).collect()
 }
 
 pub(crate) fn create_listing_error(key: String, cause: &str) -> EngineError {

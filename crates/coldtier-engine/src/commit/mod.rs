@@ -150,7 +150,7 @@ pub(crate) struct Committer {
     config: Arc<EngineConfig>,
     pub(crate) runtime: Runtime,
     storage: Storage,
-    ownership: Arc<dyn Ownership>,
+    pub(crate) ownership: Arc<dyn Ownership>,
     registry: Arc<Registry>,
     maintenance: MaintenanceNotifier,
     catalog: Arc<Catalog>,

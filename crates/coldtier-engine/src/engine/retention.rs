@@ -1,14 +1,15 @@
 //! Answers other nodes' requests to retain objects.
 
-use std::collections::BTreeSet;
-
-use crate::{Engine, NamespaceName};
+use crate::{CheckpointReply, CheckpointRequest, Engine, NamespaceName};
 
 impl Engine {
-    /// Commits the `stored_ids` of branch index objects to the head of the owned namespace `name`, and
-    /// reports whether the head is known to have them.
-    pub async fn record_index_ids(&self, name: &NamespaceName, stored_ids: BTreeSet<u64>) -> bool {
-        self.retention.record_index_ids(name, stored_ids).await
+    /// Answers the `request` of another node's branch operation about the owned namespace `name`.
+    pub async fn answer_checkpoint_request(
+        &self,
+        name: &NamespaceName,
+        request: CheckpointRequest,
+    ) -> CheckpointReply {
+        self.retention.answer_request(name, request).await
     }
 
     /// Returns the keys of the objects that pins on the given `incarnation` of namespace `name`

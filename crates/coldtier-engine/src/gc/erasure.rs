@@ -19,16 +19,16 @@ use crate::context::{
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Garbage, Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::retention::shared_segments::{BranchUsage, CollectionLimits, PURGED_TIME_MS};
+use crate::retention::shared_segments::{CollectionLimits, PURGED_TIME_MS, RetainedSegments};
 use crate::{EngineError, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The sweep waits for one namespace's rewrite for its interval divided by this.
 const SWEEP_WAIT_DIVISOR: u32 = 256;
-/// A purge waits this long for the recovery of a branch index, which then continues in the background.
+/// A purge waits this long for the recovery of lost checkpoints, which then continues in the background.
 /// It covers the listing of all slots at 80 ms each, and is below the SDKs' timeout.
-const INDEX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
 
 impl Collector {
     /// Implements [`crate::Engine::purge_namespace`].
@@ -41,11 +41,6 @@ impl Collector {
         if stored.etag.is_none() && !self.has_uncommitted_segments(name, &context).await? {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
-        let (record, started_at) = (&stored.head.log.index_record, self.runtime.now());
-        self.retention
-            .wait_for_index_recovery(name, record, started_at + INDEX_RECOVERY_TIMEOUT)
-            .await?;
-        let deadline = deadline + (self.runtime.now() - started_at);
         let deadline = deadline + MAINTENANCE_TIMEOUT + stored.head.compute_rewrite_timeout();
         self.run_purge(&namespace, deadline).await.map_err(|error| match error {
             CommitError::Failed(error) => error,
@@ -76,30 +71,44 @@ impl Collector {
             self.rewrite_segments(namespace, &ids, deadline).await?;
         }
         self.segment_writer.wait_for_cleanups(namespace, deadline).await?;
-        let (name, grace_period) = (&namespace.name, Duration::ZERO);
+        let name = &namespace.name;
         self.retention.snapshot_pins.remove_pins(name);
         let is_shared = |garbage: &Garbage| matches!(garbage.object, ObjectName::Shared(..));
         if namespace.get_cached_head().stored.head.log.garbage.iter().any(is_shared) {
             self.committer.commit(namespace, Arc::new(GarbageExpiry), None).await?;
         }
-        let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
+        let limits = CollectionLimits::create_unbounded(Duration::ZERO);
         let stored = namespace.get_cached_head().stored;
         self.collect_garbage(namespace, &stored.head.log, limits).await?;
 
-        let listed_keys = self.catalog.list_stored_keys(name).await?;
-        let stored = namespace.get_cached_head().stored;
-        let BranchUsage { retained, .. } =
-            self.delete_orphaned_segments(name, &stored.head, &listed_keys, grace_period).await?;
+        let mut retained = self.purge_orphans(namespace).await?;
         if retained.values().any(Vec::is_empty) {
-            let message = "storage has lost a part of the namespace's branch index, and the search \
-                for its branches has not completed; repeat the purge";
+            self.retention.wait_for_recovery(name, self.runtime.now() + RECOVERY_TIMEOUT).await;
+            retained = self.purge_orphans(namespace).await?;
+        }
+        if retained.values().any(Vec::is_empty) {
+            let message = "storage has lost a part of the namespace's record of its branches, and the \
+                search for them, which needs format version 4, has not completed; repeat the purge";
             return Err(EngineError::from(OwnershipError::Unavailable(message.into())).into());
+        }
+        // The removal of checkpoints replaces their pages.
+        let mut log = namespace.get_cached_head().stored.head.log.clone();
+        log.garbage.retain(|garbage| matches!(garbage.object, ObjectName::CheckpointPage(_)));
+        if !log.garbage.is_empty() {
+            self.collect_garbage(namespace, &log, limits).await?;
         }
         Ok(PurgeOutcome {
             retained_object_count: retained.len(),
             retaining_branches: retained.into_values().flatten().collect(),
-            snapshot_version: stored.head.log.snapshot_version,
+            snapshot_version: log.snapshot_version,
         })
+    }
+
+    async fn purge_orphans(&self, namespace: &Namespace) -> CommitResult<RetainedSegments> {
+        let listed_keys = self.catalog.list_stored_keys(&namespace.name).await?;
+        let head = &namespace.get_cached_head().stored.head;
+        self.delete_orphaned_segments(&namespace.name, head, &listed_keys, false, Duration::ZERO)
+            .await
     }
 
     /// Rewrites the segments of `head` whose first deletion is older than the rewrite delay.

@@ -1,6 +1,6 @@
 //! Deletes objects that a committed head has replaced, or that no head can ever reference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,9 +14,6 @@ use crate::head::{Garbage, Head, Log, ObjectName};
 use crate::namespace::Namespace;
 use crate::retention::shared_segments::CollectionLimits;
 use crate::{NamespaceName, WriteOutcome};
-
-/// With more branches, replaced segments are left to the sweep, which reads their heads once a day.
-const PROMPT_BRANCH_COUNT_MAX: usize = 32;
 
 impl Collector {
     /// Returns the time until the next collection, if there is garbage. It waits a quarter longer
@@ -42,8 +39,7 @@ impl Collector {
         if self.get_collection_delay(&namespace.name, log) != Some(Duration::ZERO) {
             return Ok(());
         }
-        let grace_period = self.config.garbage_grace_period;
-        let limits = CollectionLimits { grace_period, branch_count_max: PROMPT_BRANCH_COUNT_MAX };
+        let limits = CollectionLimits::create_prompt(self.config.garbage_grace_period);
         self.collect_garbage(namespace, log, limits).await
     }
 
@@ -63,12 +59,14 @@ impl Collector {
         collected.retain(|g| {
             self.retention.is_expired(g, limits.grace_period) && !pinned.contains(&g.object)
         });
-        let (mut incarnations, mut own_segments) = (Vec::new(), Vec::new());
+        let (mut incarnations, mut own_segments, mut page_keys) =
+            (Vec::new(), Vec::new(), Vec::new());
         let mut shared_segments = BTreeMap::<_, Vec<_>>::new();
         for Garbage { object, .. } in &collected {
             match object {
                 ObjectName::Marker(incarnation) => incarnations.push(*incarnation),
                 ObjectName::Segment(segment) => own_segments.push(*segment),
+                ObjectName::CheckpointPage(_) => page_keys.push(object.get_key(name)),
                 ObjectName::Shared(origin, segment) => {
                     shared_segments.entry(origin.clone()).or_default().push(*segment);
                 }
@@ -77,12 +75,16 @@ impl Collector {
         let mut errors = Vec::new();
         if let Err(error) = self.catalog.delete_markers(name, &incarnations, &context).await {
             collected.retain(|garbage| !matches!(garbage.object, ObjectName::Marker(_)));
-            errors.push(error);
+            errors.push(error.into());
+        }
+        if let Err(error) = self.catalog.delete_objects(page_keys, || context.clone()).await {
+            collected.retain(|garbage| !matches!(garbage.object, ObjectName::CheckpointPage(_)));
+            errors.push(error.into());
         }
         if !own_segments.is_empty()
             && let Err(error) = self
                 .retention
-                .delete_unshared_segments(name, &log.index_record, own_segments, limits)
+                .delete_own_segments(name, log, own_segments, BTreeSet::new(), limits)
                 .await
         {
             collected.retain(|garbage| !matches!(garbage.object, ObjectName::Segment(_)));
@@ -91,11 +93,11 @@ impl Collector {
         for (origin, segments) in shared_segments {
             if let Err(error) =
                 self.retention.delete_shared_segments(&origin, segments, limits).await
-                && !(limits.tolerates_damage() && is_damaged_head(&error))
+                && !(limits.is_unbounded() && is_damaged_head(&error))
             {
                 collected
                     .retain(|g| !matches!(&g.object, ObjectName::Shared(o, _) if *o == origin));
-                errors.push(error);
+                errors.push(error.into());
             }
         }
         if errors.is_empty() || !collected.is_empty() || !pinned.is_empty() {
@@ -103,7 +105,7 @@ impl Collector {
             let removal = GarbageRemoval { collected, pinned, ignores_renewals };
             self.committer.commit(namespace, Arc::new(removal), None).await?;
         }
-        errors.pop().map_or(Ok(()), |error| Err(error.into()))
+        errors.pop().map_or(Ok(()), Err)
     }
 }
 

@@ -17,14 +17,16 @@ use parking_lot::Mutex;
 
 use super::Collector;
 use crate::build::policy;
-use crate::catalog::objects::{LIST_PAGE_SIZE, parse_namespace_name, parse_segment_names};
+use crate::catalog::objects::{
+    LIST_PAGE_SIZE, parse_namespace_name, parse_page_names, parse_segment_names,
+};
 use crate::commit::{CommitScope, Mutation};
 use crate::context::create_sweep_context;
 use crate::error::CommitResult;
-use crate::head::{Head, IndexRecord, ObjectName};
+use crate::head::{Head, ObjectName};
 use crate::namespace::observer::MaintenanceEvent;
-use crate::retention::branch_references::BranchReference;
-use crate::retention::shared_segments::{BranchUsage, CollectionLimits};
+use crate::retention::references::parse_references;
+use crate::retention::shared_segments::{CollectionLimits, RetainedSegments};
 use crate::{NamespaceName, Result, WriteOutcome};
 
 /// The slots that are being swept.
@@ -56,7 +58,7 @@ impl Collector {
         let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(false) };
         let mut is_complete = true;
         let (prefix, mut listed_keys) = (keys::get_slot_prefix(slot), Vec::new());
-        let (mut has_striped_flag, mut permanent_keys) = (false, BTreeSet::new());
+        let (mut has_striped_flag, mut index_keys) = (false, BTreeSet::new());
         loop {
             let context = create_sweep_context(&self.runtime);
             let start_after = listed_keys.last().map(String::as_str);
@@ -64,8 +66,8 @@ impl Collector {
             let is_last_page = page.len() < LIST_PAGE_SIZE;
             listed_keys.extend(page.into_iter().map(|entry| entry.key));
             has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));
-            permanent_keys
-                .extend(listed_keys.iter().filter(|key| keys::is_permanent_key(key)).cloned());
+            index_keys
+                .extend(listed_keys.iter().filter(|key| key.contains("/!branches-")).cloned());
             if is_last_page {
                 break;
             }
@@ -73,10 +75,10 @@ impl Collector {
             let last_name = listed_keys.last().and_then(|key| parse_namespace_name(key));
             let is_earlier = |key: &String| parse_namespace_name(key) != last_name;
             let key_count = listed_keys.iter().rposition(is_earlier).map_or(0, |index| index + 1);
-            is_complete &= self.sweep_namespaces(&listed_keys[..key_count], &permanent_keys).await;
+            is_complete &= self.sweep_namespaces(&listed_keys[..key_count], &index_keys).await;
             listed_keys.drain(..key_count);
         }
-        is_complete &= self.sweep_namespaces(&listed_keys, &permanent_keys).await;
+        is_complete &= self.sweep_namespaces(&listed_keys, &index_keys).await;
         if has_striped_flag {
             let striped_keys = self
                 .storage
@@ -87,34 +89,24 @@ impl Collector {
         Ok(is_complete)
     }
 
-    /// Also restores the references of each source whose branch index is in `permanent_keys`.
+    /// `index_keys` has the listed objects of the slot's indexes of branch references.
     /// Returns whether no namespace has failed.
     async fn sweep_namespaces(
         self: &Arc<Self>,
         listed_keys: &[String],
-        permanent_keys: &BTreeSet<String>,
+        index_keys: &BTreeSet<String>,
     ) -> bool {
         let mut is_complete = true;
         for (name, listed_keys) in group_by_namespace(listed_keys) {
             // The store may have lost the root, whose key is a prefix of those of the shards.
             let root_key = keys::get_branch_index_key(name.as_str());
-            let next_key = permanent_keys.range(root_key.clone()..).next();
+            let next_key = index_keys.range(root_key.clone()..).next();
             let has_index = next_key.is_some_and(|key| key.starts_with(&root_key));
             let sweep = self.sweep_namespace(&name, listed_keys, has_index);
             let result = catch_panic(sweep).await;
             is_complete &= matches!(result, Ok(Ok(())));
             if let Ok(Err(error)) = result {
                 tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
-                if contains_reference(listed_keys)
-                    && let Err(error) = self.retention.index_stored_references(&name).await
-                {
-                    tracing::warn!(namespace = %name, %error, "cannot index the branch references");
-                }
-            }
-            if has_index
-                && let Err(error) = self.retention.restore_references(&name, listed_keys).await
-            {
-                tracing::warn!(namespace = %name, %error, "cannot restore the branch references");
             }
         }
         is_complete
@@ -165,72 +157,75 @@ impl Collector {
         let restore_result = OptionFuture::from(restore_marker).await.unwrap_or(Ok(()));
         let marker_result = marker_result.and(restore_result.map_err(Into::into));
         let segment_result =
-            self.delete_orphaned_segments(name, head, listed_keys, grace_period).await;
+            self.delete_orphaned_segments(name, head, listed_keys, has_index, grace_period).await;
         let erasure_result = self.erase_overdue_rows(name, head).await;
-        let record = &head.log.index_record;
-        let is_source =
-            has_index || contains_reference(listed_keys) || *record != IndexRecord::default();
-        let record_result =
-            if is_source { self.retention.sweep_index_record(name, record).await } else { Ok(()) };
-        let paths = segment_result.iter().flat_map(|usage| &usage.origin_paths).cloned().collect();
-        let reference_result =
-            self.retention.restore_origin_references(name, head, paths).await.map_err(Into::into);
-        marker_result
-            .and(segment_result)
-            .and(erasure_result)
-            .and(record_result)
-            .and(reference_result)
+        marker_result.and(segment_result).and(erasure_result)
     }
 
-    /// Deletes the segments and branch references among `listed_keys` that no namespace uses.
+    /// Deletes the segments and checkpoint pages among `listed_keys` that no namespace uses, and
+    /// removes the unused checkpoints. `has_index` tells that an index of branch references is listed.
     pub(crate) async fn delete_orphaned_segments(
         &self,
         name: &NamespaceName,
         head: &Head,
         listed_keys: &[String],
+        has_index: bool,
         grace_period: Duration,
-    ) -> CommitResult<BranchUsage> {
-        let segments = parse_segment_names(listed_keys);
-        let orphans = self.select_orphans(name, head, segments, ObjectName::Segment).await?;
-        if orphans.is_empty() && !contains_reference(listed_keys) {
-            return Ok(BranchUsage::default());
+    ) -> CommitResult<RetainedSegments> {
+        let segments = parse_segment_names(listed_keys).into_iter().map(ObjectName::Segment);
+        let pages = parse_page_names(listed_keys).into_iter().map(ObjectName::CheckpointPage);
+        let (orphans, fenced_head) =
+            self.select_orphans(name, head, segments.chain(pages).collect()).await?;
+        // Only the head that lacks a segment is certain to have its checkpoints.
+        let log = &fenced_head.as_deref().unwrap_or(head).log;
+        let (mut segments, mut page_keys) = (Vec::new(), Vec::new());
+        for orphan in orphans {
+            match orphan {
+                ObjectName::Segment(segment) => segments.push(segment),
+                page => page_keys.push(page.get_key(name)),
+            }
         }
-        let limits = CollectionLimits { grace_period, branch_count_max: usize::MAX };
-        Ok(self
-            .retention
-            .delete_unshared_segments(name, &head.log.index_record, orphans, limits)
-            .await?)
+        self.catalog.delete_objects(page_keys, || create_sweep_context(&self.runtime)).await?;
+        let references = parse_references(listed_keys);
+        let needs_import = has_index && !log.extension.checkpoints.has_imported_references;
+        if segments.is_empty() && references.is_empty() && !needs_import && !log.may_have_branches()
+        {
+            return Ok(RetainedSegments::new());
+        }
+        let limits = CollectionLimits::create_unbounded(grace_period);
+        self.retention.delete_own_segments(name, log, segments, references, limits).await
     }
 
     pub(crate) async fn delete_orphaned_markers(
         &self,
         name: &NamespaceName,
         head: &Head,
-        incarnations: BTreeSet<u64>,
+        mut incarnations: BTreeSet<u64>,
         context: &RequestContext,
     ) -> CommitResult<()> {
-        let incarnations = Vec::from_iter(incarnations);
-        let orphans = self.select_orphans(name, head, incarnations, ObjectName::Marker).await?;
-        Ok(self.catalog.delete_markers(name, &orphans, context).await?)
+        let markers = incarnations.iter().copied().map(ObjectName::Marker).collect();
+        let (orphans, _) = self.select_orphans(name, head, markers).await?;
+        incarnations.retain(|&incarnation| orphans.contains(&ObjectName::Marker(incarnation)));
+        Ok(self.catalog.delete_markers(name, &Vec::from_iter(incarnations), context).await?)
     }
 
-    /// Returns those `candidates` whose object neither `head` nor any of its successors references.
-    async fn select_orphans<T: Copy>(
+    /// Returns those `candidates` that neither `head` nor any of its successors references, and the
+    /// head that has fenced them, unless `head` had.
+    async fn select_orphans(
         &self,
         name: &NamespaceName,
         head: &Head,
-        mut candidates: Vec<T>,
-        get_object: fn(T) -> ObjectName,
-    ) -> CommitResult<Vec<T>> {
-        candidates.retain(|&candidate| !head.references_object(name, &get_object(candidate)));
-        if !candidates.iter().all(|&candidate| is_fenced(head, &get_object(candidate))) {
-            let namespace = self.registry.open_namespace(name);
-            let head = self.committer.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
-            let is_orphan =
-                |object| is_fenced(&head, &object) && !head.references_object(name, &object);
-            candidates.retain(|&candidate| is_orphan(get_object(candidate)));
+        mut candidates: Vec<ObjectName>,
+    ) -> CommitResult<(Vec<ObjectName>, Option<Arc<Head>>)> {
+        candidates.retain(|object| !head.references_object(name, object));
+        if candidates.iter().all(|object| is_fenced(head, object)) {
+            return Ok((candidates, None));
         }
-        Ok(candidates)
+        let namespace = self.registry.open_namespace(name);
+        let head = self.committer.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
+        candidates
+            .retain(|object| is_fenced(&head, object) && !head.references_object(name, object));
+        Ok((candidates, Some(head)))
     }
 }
 
@@ -241,14 +236,12 @@ fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])>
     groups.filter_map(|group| Some((parse_namespace_name(&group[0])?, group))).collect()
 }
 
-fn contains_reference(listed_keys: &[String]) -> bool {
-    listed_keys.iter().any(|key| BranchReference::parse_key(key).is_some())
-}
-
 /// Reports whether no successor of `head` can add a reference to `object`.
 fn is_fenced(head: &Head, object: &ObjectName) -> bool {
     match object {
-        ObjectName::Segment(segment) => segment.generation < head.log.upload_generation,
+        ObjectName::Segment(name) | ObjectName::CheckpointPage(name) => {
+            name.generation < head.log.upload_generation
+        }
         ObjectName::Marker(incarnation) => *incarnation < head.log.incarnation,
         ObjectName::Shared(..) => false,
     }

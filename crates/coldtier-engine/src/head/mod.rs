@@ -1,5 +1,6 @@
 //! The head: the only mutable object of a namespace, and its whole commit log.
 
+mod checkpoints;
 mod codec;
 mod contents;
 mod index_record;
@@ -19,13 +20,16 @@ use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
 use crate::{EngineError, NamespaceName, Result, RowCounts};
+pub(crate) use checkpoints::{
+    BranchAttempt, Checkpoint, CheckpointPage, CheckpointTable, Holder, Recovery, ScanPosition,
+};
 pub(crate) use codec::MisplacedHead;
 pub(crate) use contents::{BranchPath, Contents, HeadSegment};
 pub(crate) use index_record::IndexRecord;
 pub use objects::SegmentObject;
 pub(crate) use objects::SegmentObjects;
 pub(crate) use request_history::{CallHistory, RequestHistory};
-pub use summary::HeadSummary;
+pub use summary::{CheckpointSummary, HeadSummary};
 
 /// The state of a namespace. The default value stands for an absent head object.
 #[derive(Clone, Default)]
@@ -71,6 +75,7 @@ pub(crate) struct Log {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LogExtension {
     pub(crate) calls: CallHistory,
+    pub(crate) checkpoints: CheckpointTable,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.
@@ -100,6 +105,8 @@ pub(crate) enum ObjectName {
     Marker(u64),
     /// A segment that a branch operation added, and the namespace that stores it. Since version 2.
     Shared(NamespaceName, SegmentName),
+    /// Since version 4.
+    CheckpointPage(SegmentName),
 }
 
 impl ObjectName {
@@ -107,6 +114,10 @@ impl ObjectName {
         match self {
             Self::Segment(name) => keys::get_object_key(namespace.as_str(), &name.to_string()),
             Self::Shared(origin, name) => Self::Segment(*name).get_key(origin),
+            Self::CheckpointPage(name) => keys::get_object_key(
+                namespace.as_str(),
+                &format!("{}{name}", CheckpointPage::NAME_PREFIX),
+            ),
             Self::Marker(incarnation) => {
                 keys::get_marker_key(namespace.as_str(), &incarnation.to_string())
             }
@@ -189,7 +200,8 @@ impl Head {
     pub(crate) fn references_object(&self, name: &NamespaceName, object: &ObjectName) -> bool {
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
         let garbage = garbage.filter(|object| !matches!(object, ObjectName::Marker(_)));
-        self.list_live_objects().chain(garbage).any(|referenced| match referenced {
+        let pages = self.log.extension.checkpoints.list_pages();
+        self.list_live_objects().chain(pages).chain(garbage).any(|referenced| match referenced {
             ObjectName::Shared(origin, segment) => {
                 origin == *name && ObjectName::Segment(segment) == *object
             }

@@ -3,7 +3,7 @@
 use coldtier_storage::keys;
 
 use super::codec::MAGIC;
-use super::{Head, ObjectName};
+use super::{Checkpoint, CheckpointPage, Head, Holder, ObjectName};
 use crate::{EngineError, NamespaceName, Result, RowCounts};
 
 /// The counters, objects and latest writes of one head.
@@ -19,9 +19,13 @@ pub struct HeadSummary {
     pub live_keys: Vec<String>,
     /// Whether a branch operation added one of the segment objects.
     pub shares_segments: bool,
-    /// For each such segment, the low 32 bits of the id of each branch reference that it has passed
+    /// For each such segment, the low 32 bits of the id of each checkpoint that it has passed
     /// through, if the head has them.
     pub branch_paths: Vec<Option<Vec<u32>>>,
+    /// The checkpoints that the head holds itself.
+    pub inline_checkpoints: Vec<CheckpointSummary>,
+    /// The keys of the objects with its other checkpoints.
+    pub checkpoint_page_keys: Vec<String>,
     /// The keys of the objects that await deletion.
     pub garbage_keys: Vec<String>,
     /// The writes that produced `snapshot_version`, while their receipts last. Each has the XXH3
@@ -33,6 +37,28 @@ pub struct HeadSummary {
     pub format_version: u8,
 }
 
+/// The checkpoint of a branch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckpointSummary {
+    /// The name of the branch.
+    pub branch: NamespaceName,
+    /// Its element in [`HeadSummary::branch_paths`]. `None` if it replaces a lost checkpoint.
+    pub path_entry: Option<u32>,
+}
+
+impl CheckpointSummary {
+    fn new(checkpoint: &Checkpoint) -> Self {
+        let is_original = matches!(checkpoint.holder, Holder::Branch(_));
+        let path_entry = is_original.then_some(Checkpoint::get_path_entry(checkpoint.id));
+        Self { branch: checkpoint.get_branch_name().clone(), path_entry }
+    }
+
+    /// Decodes `bytes`, the object of one of [`HeadSummary::checkpoint_page_keys`], unless it is damaged.
+    pub fn decode_page(bytes: &[u8]) -> Option<Vec<Self>> {
+        Some(CheckpointPage::decode(bytes)?.1.iter().map(Self::new).collect())
+    }
+}
+
 impl HeadSummary {
     /// Decodes `bytes`, the head object of namespace `name`.
     pub fn decode(name: &NamespaceName, bytes: &[u8]) -> Result<Self> {
@@ -40,7 +66,7 @@ impl HeadSummary {
             key: keys::get_head_key(name.as_str()),
             reason: error.to_string(),
         })?;
-        let log = &head.log;
+        let (log, table) = (&head.log, &head.log.extension.checkpoints);
         let receipts = log.receipts.iter().filter(|r| r.snapshot_version == log.snapshot_version);
         let list_stored_keys = |object: ObjectName| {
             let mut segments = head.get_segments().iter();
@@ -57,6 +83,8 @@ impl HeadSummary {
             live_keys: head.list_live_objects().flat_map(list_stored_keys).collect(),
             shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
             branch_paths: branch_paths.collect(),
+            inline_checkpoints: table.inline.iter().map(CheckpointSummary::new).collect(),
+            checkpoint_page_keys: table.list_pages().map(|page| page.get_key(name)).collect(),
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),
             receipt_keys: log.receipts.iter().map(|receipt| receipt.key).collect(),

@@ -13,9 +13,8 @@ use super::Lifecycle;
 use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
-use crate::head::{Contents, Head, HeadSegment};
+use crate::head::{BranchAttempt, Contents, Head, HeadSegment};
 use crate::ordering::Footprint;
-use crate::retention::branch_references::BranchReference;
 use crate::{
     CloneMode, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
     WriteOptions, WriteOutcome,
@@ -131,7 +130,7 @@ pub(super) struct PreparedClone {
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
     /// `None` for a copy.
-    reference: Option<BranchReference>,
+    attempt: Option<BranchAttempt>,
 }
 
 impl PreparedClone {
@@ -139,11 +138,11 @@ impl PreparedClone {
     pub(super) fn new(
         contents: CommitResult<Contents>,
         destination_head: &Head,
-        reference: Option<BranchReference>,
+        attempt: Option<BranchAttempt>,
     ) -> Result<Self> {
         match contents {
             Err(CommitError::Failed(error)) if !error.is_refusal() => Err(error),
-            _ => Ok(Self { contents, incarnation: destination_head.log.incarnation, reference }),
+            _ => Ok(Self { contents, incarnation: destination_head.log.incarnation, attempt }),
         }
     }
 }
@@ -166,11 +165,16 @@ impl Mutation for PreparedClone {
         let (contents, now_ms) = (self.contents.clone()?, scope.write_time_ms);
         scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
-        let is_fenced = self.reference.as_ref().is_some_and(|reference| reference.is_fenced(head));
+        let is_fenced = self.attempt.as_ref().is_some_and(|attempt| attempt.is_fenced(head));
         if is_fenced || head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
-        self.reference.iter().for_each(|reference| reference.fence_attempt(head));
+        if let Some(attempt) = &self.attempt {
+            attempt.fence_attempt(head);
+            // A name without an earlier write has no references, which saves its collectors their reads.
+            head.log.extension.checkpoints.has_imported_references |=
+                head.log.snapshot_version == 0 && head.log.format_version >= FormatVersion::V4;
+        }
         head.remove_segments(scope.now_ms, |_| true);
         let row_counts = RowCounts { upserted: contents.count_rows(), ..RowCounts::default() };
         head.contents = Some(Contents { created_at_ms: now_ms, updated_at_ms: now_ms, ..contents });

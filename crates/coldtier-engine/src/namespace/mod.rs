@@ -61,7 +61,8 @@ pub(crate) struct Namespace {
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
-    pub(crate) branch_index_queue: ComponentState,
+    /// Held while the checkpoint pages are replaced.
+    pub(crate) checkpoint_page_lock: Arc<tokio::sync::Mutex<()>>,
     pub(crate) marker_progress: Mutex<MarkerProgress>,
     /// Whether a name without a head may have had one. `None` until that is read.
     pub(crate) is_name_used: Mutex<Option<bool>>,
@@ -140,7 +141,7 @@ impl Namespace {
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
             write_activity: Mutex::default(),
-            branch_index_queue: ComponentState::default(),
+            checkpoint_page_lock: Arc::default(),
             marker_progress: Mutex::default(),
             is_name_used: Mutex::default(),
             maintenance_failure_count: AtomicU32::new(0),

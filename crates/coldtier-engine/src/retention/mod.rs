@@ -1,28 +1,49 @@
-//! Protects the objects that pins, copies and branches still use.
+//! Protects the objects that branches, pins and copies still use. See `journal/checkpoints.md`.
+//!
+//! A branch names its source's segments in its own head. The source's owner first commits a
+//! [`Checkpoint`](crate::head::Checkpoint) for it, so the head that replaces a segment also has
+//! every checkpoint of that segment. Collection keeps a segment that a checkpoint names until the
+//! holder no longer needs it. For a branch, it follows heads:
+//!
+//! 1. It fences the attempt that the checkpoint was created for. Afterwards the branch's head shows
+//!    all that this attempt will ever add.
+//! 2. That head either references the segment, or has a checkpoint for each branch that it has
+//!    passed the segment to. A checkpoint is removed only once no segment has come through it.
+//! 3. A namespace that is restored from its branch treats its own old segments as shared. So the
+//!    checkpoints on that cycle stay, and a paused collector still finds the segments in use.
+//!
+//! A damaged head, and a table that has lost checkpoints, may use any segment. A retained segment is
+//! an ordinary orphan, which each sweep examines again.
+//!
+//! Pins and copies are short, and need no swap before they read. They restart the grace period of
+//! their objects once those are replaced.
 
-pub(crate) mod branch_index;
-pub(crate) mod branch_references;
-pub(crate) mod branch_scan;
-pub(crate) mod index_loss;
+mod creation;
+mod graph;
+mod pages;
+mod recovery;
+mod reference_index;
+pub(crate) mod references;
 pub(crate) mod shared_segments;
 pub(crate) mod snapshot_pins;
 pub(crate) mod source_retention;
+mod table;
+mod traversal;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use coldtier_runtime::Runtime;
 use coldtier_storage::Storage;
-use parking_lot::Mutex;
 
-use self::branch_scan::LatestBranchScan;
+pub(crate) use self::creation::RetainedSnapshot;
+use self::recovery::RecoveryQueue;
 use self::snapshot_pins::SnapshotPins;
 use crate::catalog::Catalog;
 use crate::commit::Committer;
 use crate::environment::Environment;
 use crate::namespace::registry::Registry;
 use crate::snapshot::HeadCache;
-use crate::{EngineConfig, NamespaceName, Ownership};
+use crate::{EngineConfig, Ownership};
 
 /// Tracks the pins, copies and branches that use replaced segments.
 pub(crate) struct Retention {
@@ -35,9 +56,7 @@ pub(crate) struct Retention {
     head_cache: Arc<HeadCache>,
     committer: Arc<Committer>,
     pub(crate) snapshot_pins: SnapshotPins,
-    /// The namespaces whose branch index is being recovered.
-    recovering_names: Mutex<BTreeSet<NamespaceName>>,
-    latest_branch_scan: LatestBranchScan,
+    recoveries: RecoveryQueue,
 }
 
 impl Retention {
@@ -57,8 +76,7 @@ impl Retention {
             head_cache: head_cache.clone(),
             committer: committer.clone(),
             snapshot_pins: SnapshotPins::default(),
-            recovering_names: Mutex::default(),
-            latest_branch_scan: LatestBranchScan::default(),
+            recoveries: RecoveryQueue::default(),
         })
     }
 }

@@ -1,17 +1,21 @@
 //! Decides which replaced segments no branch or pin uses, and deletes them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_index::plan::SegmentName;
 use coldtier_storage::{StorageError, keys};
 
 use super::Retention;
-use super::branch_index::collect_references;
-use super::branch_references::OriginPaths;
+use super::graph::CheckpointSet;
 use crate::context::{compute_remaining_time, create_sweep_context};
-use crate::head::{Garbage, Head, IndexRecord, ObjectName};
+use crate::error::CommitResult;
+use crate::head::{Checkpoint, Garbage, Head, Log, ObjectName};
 use crate::{NamespaceName, Result};
+
+/// With more checkpoints, replaced segments are left to the sweep, which follows them once a day.
+const PROMPT_CHECKPOINT_COUNT_MAX: usize = 32;
 
 /// The `replaced_at_ms` of garbage whose grace period and pins a purge has ended.
 pub(crate) const PURGED_TIME_MS: i64 = i64::MIN;
@@ -20,27 +24,29 @@ pub(crate) const PURGED_TIME_MS: i64 = i64::MIN;
 #[derive(Clone, Copy)]
 pub(crate) struct CollectionLimits {
     pub(crate) grace_period: Duration,
-    pub(crate) branch_count_max: usize,
+    pub(super) checkpoint_count_max: usize,
 }
 
 impl CollectionLimits {
-    /// Reports whether the segments that a damaged head may use become orphans. That holds for a
-    /// purge and a sweep. Any other collection fails instead, and is retried.
-    pub(crate) fn tolerates_damage(self) -> bool {
-        self.branch_count_max == usize::MAX
+    /// Returns the limits of a collection that runs when its garbage is due.
+    pub(crate) fn create_prompt(grace_period: Duration) -> Self {
+        Self { grace_period, checkpoint_count_max: PROMPT_CHECKPOINT_COUNT_MAX }
+    }
+
+    /// Returns the limits of a purge or a sweep.
+    pub(crate) fn create_unbounded(grace_period: Duration) -> Self {
+        Self { grace_period, checkpoint_count_max: usize::MAX }
+    }
+
+    /// An unbounded collection follows every checkpoint, and makes orphans of the segments that a
+    /// damaged head may use. A prompt one fails instead, and is retried.
+    pub(crate) fn is_unbounded(self) -> bool {
+        self.checkpoint_count_max == usize::MAX
     }
 }
 
 /// The segments that a collection has kept, each with the known branches that use it.
 pub(crate) type RetainedSegments = BTreeMap<SegmentName, Vec<NamespaceName>>;
-
-/// What a collection has found in use by the branches of a namespace.
-#[derive(Default)]
-pub(crate) struct BranchUsage {
-    pub(crate) retained: RetainedSegments,
-    /// Those of the segments that the namespace has passed on from other ones.
-    pub(crate) origin_paths: OriginPaths,
-}
 
 impl Retention {
     /// Deletes those `segments` of `origin` that neither it nor any of its branches uses.
@@ -57,11 +63,81 @@ impl Retention {
         }
         let used = self.list_used_objects(origin, &stored.head, limits.grace_period).await;
         segments.retain(|&segment| !used.contains(&ObjectName::Segment(segment)));
-        if !segments.is_empty() {
-            self.delete_unshared_segments(origin, &stored.head.log.index_record, segments, limits)
-                .await?;
+        if !segments.is_empty()
+            && let Some(set) =
+                self.read_checkpoints(origin, &stored.head.log, limits.checkpoint_count_max).await?
+        {
+            let (_, unused) = self.delete_unused_segments(origin, &set, segments, limits).await?;
+            // Only the owner removes checkpoints from a head.
+            self.delete_references(origin, &stored.head.log, &unused).await?;
         }
         Ok(())
+    }
+
+    /// Deletes those `segments` of the owned namespace `name` that no branch uses, and removes its unused
+    /// checkpoints. `log` is that of a head which has replaced or fenced `segments`. The caller has
+    /// found `listed_references` in storage.
+    pub(crate) async fn delete_own_segments(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        log: &Log,
+        segments: Vec<SegmentName>,
+        listed_references: BTreeSet<Checkpoint>,
+        limits: CollectionLimits,
+    ) -> CommitResult<RetainedSegments> {
+        let imported = self.import_references(name, log, listed_references).await?;
+        let log = imported.as_ref().map_or(log, |head| &head.log);
+        // Pages take few requests, and show which segments are newer than every checkpoint.
+        let has_imported = log.extension.checkpoints.has_imported_references;
+        let count_max = if has_imported { usize::MAX } else { limits.checkpoint_count_max };
+        let Some(set) = self.read_checkpoints(name, log, count_max).await? else {
+            return Ok(RetainedSegments::new());
+        };
+        if set.is_incomplete {
+            self.record_lost_pages(name, log).await?;
+            self.start_recovery(name, log);
+            return Ok(segments.into_iter().map(|segment| (segment, Vec::new())).collect());
+        }
+        let (retained, unused) = self.delete_unused_segments(name, &set, segments, limits).await?;
+        self.remove_checkpoints(name, log, unused).await?;
+        Ok(retained)
+    }
+
+    /// Deletes those `segments` of namespace `name` that the holders in `set` do not need. Returns the
+    /// others, and the checkpoints that it has found unused.
+    async fn delete_unused_segments(
+        &self,
+        name: &NamespaceName,
+        set: &CheckpointSet,
+        segments: Vec<SegmentName>,
+        limits: CollectionLimits,
+    ) -> Result<(RetainedSegments, BTreeSet<Checkpoint>)> {
+        if set.is_incomplete {
+            return Ok(Default::default());
+        }
+        let (named, mut unused): (Vec<_>, Vec<_>) = (segments.into_iter())
+            .partition(|&segment| set.checkpoints.iter().any(|c| c.contains_segment(segment)));
+        let is_followed = |checkpoint: &&Checkpoint| {
+            limits.is_unbounded()
+                || named.iter().any(|&segment| checkpoint.contains_segment(segment))
+        };
+        let followed = set.checkpoints.iter().filter(is_followed).cloned().collect();
+        let (mut retained, mut unused_checkpoints) = (RetainedSegments::new(), BTreeSet::new());
+        if let Some(graph) = self.read_branch_graph(&followed, limits).await? {
+            if !limits.is_unbounded() {
+                graph.check_heads()?;
+            }
+            retained.extend(
+                named.into_iter().map(|segment| (segment, graph.list_users(name, segment))),
+            );
+            unused.extend(
+                retained.extract_if(.., |_, users| users.is_empty()).map(|(segment, _)| segment),
+            );
+            unused_checkpoints = graph.select_unused_checkpoints(&followed);
+        }
+        let keys = unused.into_iter().map(|segment| ObjectName::Segment(segment).get_key(name));
+        self.catalog.delete_objects(keys.collect(), || create_sweep_context(&self.runtime)).await?;
+        Ok((retained, unused_checkpoints))
     }
 
     pub(crate) fn is_expired(&self, garbage: &Garbage, grace_period: Duration) -> bool {
@@ -81,7 +157,7 @@ impl Retention {
         // An outage delays the owner's renewal of a pinned object, so its age proves nothing.
         let may_be_pinned = |garbage: &&Garbage| {
             head.contents.is_some()
-                && !matches!(garbage.object, ObjectName::Marker(_))
+                && matches!(garbage.object, ObjectName::Segment(_) | ObjectName::Shared(..))
                 && garbage.replaced_at_ms != PURGED_TIME_MS
         };
         let mut pinned = Vec::from_iter(old.into_iter().filter(may_be_pinned));
@@ -103,38 +179,5 @@ impl Retention {
             None => self.ownership.request_pinned_keys(name, incarnation).await,
             keys => keys,
         }
-    }
-
-    /// Deletes those `segments` of namespace `name` that no branch uses, and its unused branch
-    /// references. The caller has read a head of `name` that has replaced or fenced `segments`,
-    /// and one with `record`.
-    pub(crate) async fn delete_unshared_segments(
-        &self,
-        name: &NamespaceName,
-        record: &IndexRecord,
-        segments: Vec<SegmentName>,
-        limits @ CollectionLimits { grace_period, branch_count_max }: CollectionLimits,
-    ) -> Result<BranchUsage> {
-        let Some(graph) = self.read_branch_graph(name, grace_period, branch_count_max).await?
-        else {
-            return Ok(BranchUsage::default());
-        };
-        if !limits.tolerates_damage() {
-            graph.check_heads()?;
-        }
-        let is_index_complete = record.is_index_complete(&graph.index);
-        let (unused, retained): (RetainedSegments, _) = (segments.into_iter())
-            .map(|segment| (segment, graph.list_users(name, segment)))
-            .partition(|(_, users)| is_index_complete && users.is_empty());
-        let deleted = BTreeSet::from_iter(graph.list_unused_references().cloned());
-        let mut keys = Vec::from_iter(deleted.iter().map(|reference| reference.get_key()));
-        keys.extend(unused.into_keys().map(|segment| ObjectName::Segment(segment).get_key(name)));
-        // Each DELETE has its own deadline, since a repeat would start with the same indexed references.
-        self.catalog.delete_objects(keys, || create_sweep_context(&self.runtime)).await?;
-        let missing = &(&graph.direct_references - &deleted) - &collect_references(&graph.index);
-        let (origin_paths, context) =
-            (graph.list_origin_paths(), create_sweep_context(&self.runtime));
-        self.update_branch_index(name, graph.index, &deleted, &missing, &context).await?;
-        Ok(BranchUsage { retained, origin_paths })
     }
 }

@@ -1,6 +1,8 @@
 //! Tests of the engine on an in-memory store, in virtual time.
 
+mod branch_references;
 mod branches;
+mod checkpoints;
 mod commit;
 mod commit_queue;
 mod compaction;
@@ -11,7 +13,7 @@ mod freshness;
 mod garbage;
 mod harness;
 mod lifecycle;
-mod lost_branch_index;
+mod lost_checkpoints;
 mod markers;
 mod oracle;
 mod receipts;

@@ -386,19 +386,6 @@ async fn late_deletions_do_not_hide_a_later_branch() {
     branch.await.assert_ids(0..300).await;
 }
 
-/// Only a listing shows a branch of release 0.2 before the first sweep or collection.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the branch has lost its segment")]
-async fn unlisted_branch_of_an_earlier_release_keeps_its_rows() {
-    let branch = purge_source_of_unlisted_branch(async |source, branch| {
-        source.set_write_version(FormatVersion::V2);
-        branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
-        delete_object(source, keys::get_branch_index_key(source.name.as_str()));
-    });
-    let result = branch.await.query_ids(Consistency::default()).await;
-    result.expect("the branch has lost its segment");
-}
-
 #[tokio::test(start_paused = true)]
 async fn failed_creation_on_a_tombstone_is_not_listed() {
     let node = TestNode::start_owner().await;

@@ -1,19 +1,23 @@
 //! Gives the engine access to the cluster's leases and replicas.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_cluster::{Cluster, PermitError, WriteRefusal, create_peer_request, extract_reply};
-use coldtier_engine::{CommitPermit, NamespaceName, Ownership, OwnershipError, SegmentObject};
+use coldtier_cluster::{
+    Cluster, Member, PermitError, WriteRefusal, create_peer_request, extract_reply,
+};
+use coldtier_engine::{
+    CheckpointReply, CheckpointRequest, CommitPermit, NamespaceName, Ownership, OwnershipError,
+    SegmentObject,
+};
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 
 use crate::replication::Replicas;
-use crate::rpc::{PEER_PATH, PeerMessage};
+use crate::rpc::{PEER_PATH, PeerClient, PeerMessage};
 
 const OWNER_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -24,14 +28,18 @@ pub(crate) struct ClusterOwnership {
 }
 
 impl ClusterOwnership {
+    fn find_owner(&self, name: &NamespaceName) -> Option<Member> {
+        let map = self.cluster.get_map();
+        map.find_member(map.get_slot(name.compute_slot()).owner?).cloned()
+    }
+
     /// Returns the reply of the owner of `name` to `message`, if it arrives in time.
     async fn send_to_owner<T: DeserializeOwned>(
         &self,
         name: &NamespaceName,
         message: &PeerMessage,
     ) -> Option<T> {
-        let map = self.cluster.get_map();
-        let owner = map.find_member(map.get_slot(name.compute_slot()).owner?)?;
+        let owner = &self.find_owner(name)?;
         let exchange = self.cluster.send_request(owner, create_peer_request(PEER_PATH, message));
         let deadline = self.runtime.now() + OWNER_REQUEST_TIMEOUT;
         let response = self.runtime.run_until(deadline, exchange).await.ok()?.ok()?;
@@ -96,9 +104,17 @@ impl Ownership for ClusterOwnership {
         self.send_to_owner(name, &message).await?
     }
 
-    async fn request_index_recording(&self, name: &NamespaceName, ids: &BTreeSet<u64>) -> bool {
-        let message = PeerMessage::RecordIndexIds { name: name.clone(), ids: ids.clone() };
-        self.send_to_owner(name, &message).await == Some(true)
+    async fn request_checkpoint(
+        &self,
+        name: &NamespaceName,
+        request: CheckpointRequest,
+        deadline: Instant,
+    ) -> CheckpointReply {
+        let owner = self.find_owner(name).ok_or("it has no owner")?;
+        let peers = PeerClient { runtime: self.runtime.clone(), cluster: self.cluster.clone() };
+        let message = PeerMessage::Checkpoint { name: name.clone(), request };
+        let reply = peers.send_message(&owner, &message, deadline).await;
+        reply.unwrap_or_else(|| Err(format!("its owner {} does not answer", owner.address)))
     }
 
     async fn request_object_retention(

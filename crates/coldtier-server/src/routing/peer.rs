@@ -67,8 +67,9 @@ async fn answer_message(
         PeerMessage::ListPinnedKeys { name, incarnation } => {
             encode_message(&routing.engine.list_pinned_keys(&name, incarnation))
         }
-        PeerMessage::RecordIndexIds { name, ids } => {
-            encode_message(&routing.engine.record_index_ids(&name, ids).await)
+        PeerMessage::RecordIndexIds { .. } => encode_message(&false),
+        PeerMessage::Checkpoint { name, request } => {
+            encode_message(&routing.engine.answer_checkpoint_request(&name, request).await)
         }
         PeerMessage::RetainObjects { name, incarnation, keys } => {
             routing.engine.retain_copied_objects(&name, incarnation, keys);

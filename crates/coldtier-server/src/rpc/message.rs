@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coldtier_cluster::Incarnation;
-use coldtier_engine::{ActiveNamespace, HeadVersion, NamespaceName};
+use coldtier_engine::{ActiveNamespace, CheckpointRequest, HeadVersion, NamespaceName};
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Serialize};
 
@@ -35,10 +35,12 @@ pub(crate) enum PeerMessage {
     /// Asks for the next request about a write that the draining sender has forwarded. The reply is
     /// an `Option<(u64, OwnerRequest)>`.
     PollOwner { commit_id: u128, reply: Option<PolledReply> },
-    /// Asks the owner to record branch index objects in its head. The reply is `true` if it has.
+    /// Only release 0.3.0 sends this. After the reply `false`, it swaps the head itself.
     RecordIndexIds { name: NamespaceName, ids: BTreeSet<u64> },
     /// Asks the owner to restart the grace period of objects that a copy reads. The reply is `()`.
     RetainObjects { name: NamespaceName, incarnation: u64, keys: Vec<String> },
+    /// Asks the owner of a branch's source. The reply is a `CheckpointReply`. Since format version 4.
+    Checkpoint { name: NamespaceName, request: CheckpointRequest },
 }
 
 /// A replica's request for the current head.

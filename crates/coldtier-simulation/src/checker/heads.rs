@@ -13,7 +13,11 @@ type Receipt = (usize, RowCounts);
 
 impl Checker {
     pub(crate) fn check_deletion(&self, key: &str) -> Check {
-        if self.namespaces.iter().flat_map(|history| &history.head.live_keys).any(|k| k == key) {
+        let heads = self.namespaces.iter().map(|history| &history.head);
+        if heads
+            .flat_map(|head| head.live_keys.iter().chain(&head.checkpoint_page_keys))
+            .any(|k| k == key)
+        {
             return ViolationKind::MissingObject.fail(format!("{key} was deleted while live"));
         }
         Ok(())

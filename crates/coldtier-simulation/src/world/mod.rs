@@ -237,7 +237,15 @@ impl World {
         {
             self.count_event("head swaps with several stripes");
         }
-        if let Some(key) = head.live_keys.iter().find(|key| self.store.get_object(key).is_none()) {
+        if !head.checkpoint_page_keys.is_empty() {
+            self.count_event("head swaps with checkpoint pages");
+        }
+        if let Some(key) = head
+            .live_keys
+            .iter()
+            .chain(&head.checkpoint_page_keys)
+            .find(|key| self.store.get_object(key).is_none())
+        {
             return ViolationKind::MissingObject.fail(format!("a new head references {key}"));
         }
         if head.format_version > self.read_format_version() {

@@ -29,12 +29,19 @@ fn quick_seeds_keep_every_guarantee() {
         "drains",
         "epoch skips",
         "head swaps with several stripes",
+        "head swaps with checkpoint pages",
     ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
     }
     for name in ["stability checks", "format upgrades", "reads during rebuilds"] {
         assert!(event_counts[name] > 10, "{event_counts:?}");
     }
+}
+
+/// In release 0.3.0, its branches made collection outlast the timeout.
+#[test]
+fn regression_seed_keeps_every_guarantee() {
+    assert_eq!(run_seed(97_562).violation, None);
 }
 
 #[test]

@@ -4,7 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coldtier_engine::{CommitPermit, Ownership, OwnershipError, WriteGuard};
+use coldtier_engine::{
+    CheckpointReply, CheckpointRequest, CommitPermit, NamespaceName, Ownership, OwnershipError,
+    WriteGuard,
+};
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
@@ -41,6 +44,15 @@ impl Ownership for TestOwnership {
 
     fn get_write_version(&self) -> FormatVersion {
         self.write_version.lock().unwrap_or(FormatVersion::LATEST)
+    }
+
+    async fn request_checkpoint(
+        &self,
+        _: &NamespaceName,
+        _: CheckpointRequest,
+        _: Instant,
+    ) -> CheckpointReply {
+        Err("the test has no peers".into())
     }
 
     async fn acquire_commit_permit(

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_storage::backend::{self, Operation};
+use coldtier_storage::DiskCacheConfig;
 use coldtier_storage::keys::get_head_key;
-use coldtier_storage::{DiskCacheConfig, RequestClass};
 use futures::future::{join, join_all};
 use http::{Request, StatusCode};
 use serde_json::json;
@@ -189,7 +188,7 @@ async fn purge_asks_the_owner_of_a_branch_for_its_pins() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn branch_of_a_busy_source_keeps_its_rows_after_the_loss_of_its_reference_and_the_index() {
+async fn branch_of_a_busy_source_needs_no_record_outside_the_heads() {
     let mut cluster = TestCluster::start_configured(2, |config| config.engine.tail_bytes = 1).await;
     let names = [0, 1].map(|index| cluster.find_namespace(index));
     let [source, branch] = [0, 1].map(|index| cluster.create_client(0, &names[index]));
@@ -205,17 +204,61 @@ async fn branch_of_a_busy_source_keeps_its_rows_after_the_loss_of_its_reference_
     let creation = branch.send_write(json!({"branch_from_namespace": names[0]}));
     join(join_all((100..103).map(&send_writes)), creation).await.1.unwrap();
 
-    for key in cluster.list_data_keys() {
-        if key.contains("/branch!") || key.contains("/!branches-") {
-            let (operation, class) = (Operation::Delete, RequestClass::Bulk);
-            let request = backend::Request { key, operation, class, sink: None };
-            cluster.environment.store.apply_request(request).unwrap();
-        }
-    }
+    assert!(cluster.list_data_keys().iter().all(|key| !key.contains("branch")));
     source.delete_namespace().await.unwrap();
     assert_eq!(send_post(&source, &names[0], "purge").await.0, StatusCode::OK);
     cluster.restart_all_nodes().await;
     assert_eq!(cluster.create_client(1, &names[1]).read_value().await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn branches_on_many_nodes_all_retain_the_segment_of_their_source() {
+    let cluster = TestCluster::start_configured(8, |config| config.engine.tail_bytes = 1).await;
+    let source = cluster.create_client(0, "source");
+    source.write_value(1).await.unwrap();
+    let branches = Vec::from_iter(
+        (0..200).map(|index| cluster.create_client(index % 8, &format!("fork-{index}"))),
+    );
+    let creations =
+        branches.iter().map(|branch| branch.send_write(json!({"branch_from_namespace": "source"})));
+    assert_eq!(join_all(creations).await.into_iter().find_map(Result::err), None);
+    source.delete_namespace().await.unwrap();
+    let (_, outcome) = send_post(&source, "source", "purge").await;
+    assert_eq!(outcome["retaining_branches"].as_array().unwrap().len(), branches.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_waits_for_the_failover_of_its_source() {
+    for state in [ProcessState::Paused, ProcessState::Killed] {
+        let cluster = TestCluster::start_configured(3, |config| config.engine.tail_bytes = 1).await;
+        let names = [0, 1].map(|index| cluster.find_namespace(index));
+        let [source, branch] = [0, 1].map(|index| cluster.create_client(1, &names[index]));
+        source.write_value(1).await.unwrap();
+        cluster.set_state(0, state);
+        branch.send_write(json!({"branch_from_namespace": names[0]})).await.unwrap();
+        source.write_value(2).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(200)).await;
+        assert!(
+            cluster
+                .list_data_keys()
+                .iter()
+                .filter(|key| key.contains(&format!("/{}/", names[0])))
+                .count()
+                > 2
+        );
+        assert_eq!(branch.read_value().await, Ok(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_of_an_absent_source_on_another_node_is_refused_at_once() {
+    let cluster = TestCluster::start(2).await;
+    let names = [0, 1].map(|index| cluster.find_namespace(index));
+    let started_at = tokio::time::Instant::now();
+    let branch = cluster.create_client(1, &names[1]);
+    let result = branch.send_write(json!({"branch_from_namespace": names[0]})).await;
+    assert_eq!(result.unwrap_err(), "not_found");
+    assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

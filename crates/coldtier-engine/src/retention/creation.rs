@@ -1,0 +1,171 @@
+//! Gives a branch operation a snapshot of its source, under a checkpoint that the source's owner commits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coldtier_index::format::FormatVersion;
+use coldtier_storage::{RequestClass, RequestContext};
+use parking_lot::Mutex;
+
+use super::Retention;
+use super::table::check_write_version;
+use crate::commit::{CommitScope, Mutation};
+use crate::context::{MAINTENANCE_TIMEOUT, create_context};
+use crate::error::{CommitError, CommitResult};
+use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, Holder};
+use crate::namespace::Namespace;
+use crate::ownership::{CheckpointReply, CheckpointRequest, RequestKind};
+use crate::{NamespaceName, OwnershipError, Result, WriteOutcome};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A committed snapshot whose segment objects are retained.
+pub(crate) struct RetainedSnapshot {
+    pub(crate) checkpoint_id: u128,
+    pub(crate) contents: Contents,
+}
+
+impl Retention {
+    /// Caches the head of `source` where [`Self::create_checkpoint`] needs it. That reports any error.
+    pub(crate) async fn prefetch_source(&self, source: &Arc<Namespace>, context: &RequestContext) {
+        if self.ownership.get_write_version() < FormatVersion::V4 {
+            let _ = self.head_cache.read_head(source, context).await;
+        } else if self.is_owner(&source.name) {
+            let _ = self.head_cache.load_current_head(source, context).await;
+        } else {
+            let request = CheckpointRequest(RequestKind::Prefetch);
+            let _ =
+                self.ownership.request_checkpoint(&source.name, request, context.deadline).await;
+        }
+    }
+
+    /// Returns a snapshot of `source` that has every write acknowledged before this call, and that
+    /// strong queries show. Its segments are retained for `attempt`. It waits for a failover of `source`.
+    pub(crate) async fn create_checkpoint(
+        self: &Arc<Self>,
+        source: &Arc<Namespace>,
+        attempt: &BranchAttempt,
+        context: &RequestContext,
+    ) -> Result<RetainedSnapshot> {
+        if self.ownership.get_write_version() < FormatVersion::V4
+            && let Some(snapshot) = self.create_reference(source, attempt, context).await?
+        {
+            return Ok(snapshot);
+        }
+        loop {
+            // A request whose reply is lost may still commit, with another snapshot.
+            let checkpoint_id = self.runtime.generate_u128();
+            let cause = match self.send_creation(source, checkpoint_id, attempt, context).await {
+                Ok(contents) => return Ok(RetainedSnapshot { checkpoint_id, contents }),
+                Err(cause) => cause,
+            };
+            // A read tells an absent or damaged source from an owner that is unavailable.
+            match self.head_cache.get_current_head(&source.name).await {
+                Ok(stored) => drop(stored.head.get_contents(&source.name)?),
+                Err(error) if !error.is_transient() => return Err(error),
+                Err(_) => {}
+            }
+            let retry_at = self.runtime.now() + self.runtime.add_jitter(RETRY_DELAY);
+            if retry_at >= context.deadline {
+                let message =
+                    format!("cannot record the branch in namespace '{}': {cause}", source.name);
+                return Err(OwnershipError::Unavailable(message).into());
+            }
+            self.runtime.sleep_until(retry_at).await;
+        }
+    }
+
+    pub(super) fn is_owner(&self, name: &NamespaceName) -> bool {
+        self.ownership.get_confirmed_period(name.compute_slot()).is_some()
+    }
+
+    /// Makes one attempt on the owner of `source`. The error is the cause of its failure.
+    async fn send_creation(
+        self: &Arc<Self>,
+        source: &Arc<Namespace>,
+        id: u128,
+        attempt: &BranchAttempt,
+        context: &RequestContext,
+    ) -> Result<Contents, String> {
+        let (name, attempt) = (&source.name, attempt.clone());
+        if self.is_owner(name) {
+            let commit = self.commit_checkpoint(source, id, attempt);
+            let result = self.runtime.run_until(context.deadline, commit).await;
+            return result
+                .map_err(|_| "its commit has not ended")?
+                .map_err(|error| error.to_string());
+        }
+        let request = CheckpointRequest(RequestKind::Create { id, attempt });
+        let bytes = self.ownership.request_checkpoint(name, request, context.deadline).await?;
+        let head = Head::decode(name, &bytes, source.get_cached_head().stored.head.get_segments());
+        let head = head.map_err(|error| error.to_string())?;
+        head.contents.ok_or_else(|| "the reply of its owner has no snapshot".into())
+    }
+
+    /// Answers the `request` of another node about the owned namespace `name`.
+    pub(crate) async fn answer_request(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        CheckpointRequest(request): CheckpointRequest,
+    ) -> CheckpointReply {
+        let namespace = self.registry.open_namespace(name);
+        let result = match request {
+            RequestKind::Prefetch => {
+                let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
+                let context = create_context(name, RequestClass::Foreground, deadline);
+                let result = self.head_cache.load_current_head(&namespace, &context).await;
+                result.map(|_| Bytes::new()).map_err(CommitError::from)
+            }
+            RequestKind::Create { id, attempt } => {
+                let result = self.commit_checkpoint(&namespace, id, attempt).await;
+                let head =
+                    result.map(|contents| Head { contents: Some(contents), ..Head::default() });
+                head.map(|mut head| head.encode(name, FormatVersion::V4))
+            }
+        };
+        result.map_err(|error| error.to_string())
+    }
+
+    async fn commit_checkpoint(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        id: u128,
+        attempt: BranchAttempt,
+    ) -> CommitResult<Contents> {
+        let (holder, contents) = (Holder::Branch(attempt), Mutex::default());
+        let creation = Arc::new(CheckpointCreation { id, holder, contents });
+        let committed = self.committer.commit(namespace, creation.clone(), None).await?;
+        self.start_spill(namespace, &committed.head.log);
+        creation.contents.lock().take().ok_or(CommitError::Stale)
+    }
+}
+
+/// Adds a checkpoint of the head that its group replaces, since no query sees a state within a group.
+struct CheckpointCreation {
+    id: u128,
+    holder: Holder,
+    /// The snapshot of the latest application.
+    contents: Mutex<Option<Contents>>,
+}
+
+#[async_trait]
+impl Mutation for CheckpointCreation {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        check_write_version(scope)?;
+        let base = scope.namespace.get_cached_head().stored;
+        if base.head.log.sequence != head.log.sequence {
+            return Err(CommitError::Stale);
+        }
+        let contents = base.head.get_contents(&scope.namespace.name)?;
+        let segments = Vec::from_iter(contents.segments.iter().filter_map(HeadSegment::get_name));
+        // A snapshot without objects needs no retention. The swap still proves that it is current.
+        if !segments.is_empty() {
+            let (id, holder, segments) = (self.id, self.holder.clone(), Some(segments));
+            head.log.extension.checkpoints.inline.insert(Checkpoint { id, holder, segments });
+        }
+        *self.contents.lock() = Some(contents.clone());
+        Ok(WriteOutcome::default())
+    }
+}

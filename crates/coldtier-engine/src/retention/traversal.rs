@@ -1,0 +1,135 @@
+//! Follows checkpoints from head to head.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use super::Retention;
+use super::graph::{BranchGraph, BranchState, CheckpointSet, SharedSegment};
+use super::shared_segments::CollectionLimits;
+use crate::context::create_sweep_context;
+use crate::error::is_damaged_head;
+use crate::head::{BranchAttempt, Checkpoint, Head, Holder, ObjectName, StoredHead};
+use crate::{EngineError, NamespaceName, Result};
+
+/// Equals a node's limit of bulk requests.
+const HEAD_READ_CONCURRENCY: usize = 32;
+/// A prompt collection discards its reads once it has found too many checkpoints.
+const PROMPT_READ_CONCURRENCY: usize = 8;
+
+/// The branches that are read next, each with the attempts that its head must have fenced.
+pub(super) type UnreadBranches = BTreeMap<NamespaceName, Vec<BranchAttempt>>;
+
+/// Adds the holder of `checkpoint` to `unread`.
+pub(super) fn add_holder(unread: &mut UnreadBranches, checkpoint: &Checkpoint) {
+    let attempts = unread.entry(checkpoint.get_branch_name().clone()).or_default();
+    if let Holder::Branch(attempt) = &checkpoint.holder {
+        attempts.push(attempt.clone());
+    }
+}
+
+impl Retention {
+    /// Reads the direct and indirect branches that `checkpoints` lead to, unless that takes more
+    /// checkpoints than `limits` allow. Each head is read after the checkpoints that name it.
+    pub(super) async fn read_branch_graph(
+        &self,
+        checkpoints: &BTreeSet<Checkpoint>,
+        limits: CollectionLimits,
+    ) -> Result<Option<BranchGraph>> {
+        if checkpoints.len() > limits.checkpoint_count_max {
+            return Ok(None);
+        }
+        let (mut graph, mut unread) = (BranchGraph::default(), UnreadBranches::new());
+        checkpoints.iter().for_each(|checkpoint| add_holder(&mut unread, checkpoint));
+        let concurrency =
+            if limits.is_unbounded() { HEAD_READ_CONCURRENCY } else { PROMPT_READ_CONCURRENCY };
+        let mut found = checkpoints.clone();
+        while !unread.is_empty() {
+            let read_state = |(name, attempts): (NamespaceName, Vec<_>)| async move {
+                let state = self.read_branch_state(&name, &attempts, limits).await?;
+                Ok::<_, EngineError>((name, state))
+            };
+            let level = stream::iter(std::mem::take(&mut unread));
+            let mut reads = level.map(read_state).buffered(concurrency);
+            while let Some((name, state)) = reads.try_next().await? {
+                let Some(state) = state else { return Ok(None) };
+                for checkpoint in &state.table.checkpoints {
+                    if found.insert(checkpoint.clone()) {
+                        add_holder(&mut unread, checkpoint);
+                    }
+                }
+                if found.len() > limits.checkpoint_count_max {
+                    return Ok(None);
+                }
+                graph.states.insert(name, state);
+            }
+        }
+        Ok(Some(graph))
+    }
+
+    /// Reads the branch `name` after the end of `attempts`. Returns `None` if it has more checkpoints
+    /// than `limits` allow.
+    pub(super) async fn read_branch_state(
+        &self,
+        name: &NamespaceName,
+        attempts: &[BranchAttempt],
+        limits: CollectionLimits,
+    ) -> Result<Option<BranchState>> {
+        let stored = match self.read_fenced_head(name, attempts).await {
+            Err(error) if is_damaged_head(&error) => {
+                return Ok(Some(BranchState {
+                    segments: Err(error),
+                    table: CheckpointSet::default(),
+                }));
+            }
+            result => result?,
+        };
+        let segments = Ok(self.list_shared_segments(name, &stored.head, limits).await);
+        let table =
+            self.read_checkpoints(name, &stored.head.log, limits.checkpoint_count_max).await?;
+        Ok(table.map(|table| BranchState { segments, table }))
+    }
+
+    /// Fences the `attempts` that have not committed, which makes them start again if they still run.
+    async fn read_fenced_head(
+        &self,
+        name: &NamespaceName,
+        attempts: &[BranchAttempt],
+    ) -> Result<Arc<StoredHead>> {
+        let context = create_sweep_context(&self.runtime);
+        let mut stored = self.catalog.read_uncached_head(name, &context).await?;
+        while !attempts.iter().all(|attempt| attempt.is_fenced(&stored.head)) {
+            let fence = |head: &mut Head| attempts.iter().for_each(|a| a.fence_attempt(head));
+            if self.catalog.swap_foreign_head(name, &stored, fence, &context).await {
+                break;
+            }
+            let current = self.catalog.read_uncached_head(name, &context).await?;
+            if std::mem::replace(&mut stored, current).etag == stored.etag {
+                return Err(EngineError::UnknownOutcome("cannot fence a branch operation".into()));
+            }
+        }
+        Ok(stored)
+    }
+
+    /// Returns the shared segments that `head` of namespace `name` uses, or did within the grace period.
+    pub(super) async fn list_shared_segments(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        limits: CollectionLimits,
+    ) -> Vec<SharedSegment> {
+        let objects = self.list_used_objects(name, head, limits.grace_period).await.into_iter();
+        let find_path = |name| {
+            let contents = head.contents.as_ref()?;
+            let segment = contents.segments.iter().find(|s| s.get_name() == Some(name))?;
+            contents.branch_paths.get(&segment.id).cloned()
+        };
+        Vec::from_iter(objects.filter_map(|object| match object {
+            ObjectName::Shared(origin, name) => {
+                Some(SharedSegment { origin, name, path: find_path(name) })
+            }
+            _ => None,
+        }))
+    }
+}
