@@ -12,12 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import Cluster, run_check
 
 OFFSETS_MS = range(0, 240, 2)
-CLONE_FIELD = "copy_from_namespace" if "--copy" in sys.argv else "branch_from_namespace"
+IS_COPY = "--copy" in sys.argv
+CLONE_FIELD = "copy_from_namespace" if IS_COPY else "branch_from_namespace"
 
 
 def check_branches(cluster: Cluster, is_control: bool) -> str | None:
     # With the usual latency, a copy itself lasts longer than the owner ignores its swap.
-    cluster.start_store("instant" if "--copy" in sys.argv else "brief")
+    cluster.start_store("instant" if IS_COPY else "brief")
     node = cluster.start_nodes(3)[0]
     if not is_control:
         fault = {"kind": {"type": "delay", "delay_ms": 300}, "operations": ["put"]}
@@ -35,7 +36,8 @@ def check_branches(cluster: Cluster, is_control: bool) -> str | None:
         upsert_row(source, 1, 0)
         count_rows(source)
         with ThreadPoolExecutor(1) as executor:
-            executor.submit(upsert_row, source, 2, offset_ms)
+            executor.submit(upsert_row, source, 2, 0 if IS_COPY else offset_ms)
+            time.sleep(offset_ms / 1000 if IS_COPY else 0)
             assert node.send_write(branch, {CLONE_FIELD: source})[0] == 200
             return count_rows(branch) > count_rows(source)
 
