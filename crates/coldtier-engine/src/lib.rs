@@ -51,6 +51,7 @@ mod snapshot;
 mod types;
 mod write;
 
+pub use build::local::documents::SPLIT_UPSERTS_HINT;
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use error::{EngineError, OwnershipError, Result};
@@ -62,4 +63,3 @@ pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
-pub use write::SPLIT_UPSERTS_HINT;

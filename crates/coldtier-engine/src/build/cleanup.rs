@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
-use coldtier_storage::RequestClass;
+use coldtier_storage::{BlockCache, RequestClass, Storage};
 use parking_lot::Mutex;
 
 use super::SegmentWriter;
@@ -38,7 +38,24 @@ impl Cleanups {
     }
 }
 
-impl SegmentWriter {
+/// Deletes uploaded objects in the background.
+pub(crate) struct ObjectCleaner {
+    runtime: Runtime,
+    storage: Storage,
+    block_cache: BlockCache,
+    cleanups: Cleanups,
+}
+
+impl ObjectCleaner {
+    pub(super) fn new(runtime: &Runtime, storage: &Storage, block_cache: &BlockCache) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            storage: storage.clone(),
+            block_cache: block_cache.clone(),
+            cleanups: Cleanups::default(),
+        })
+    }
+
     /// Deletes the objects `keys` of namespace `name` after `delay`. No head may ever reference
     /// them. What this misses is left to the sweep.
     pub(crate) fn start_cleanup(
@@ -64,7 +81,9 @@ impl SegmentWriter {
             }
         });
     }
+}
 
+impl SegmentWriter {
     /// Waits until the large patches of namespace `name` that are running have committed or failed.
     /// Their segments may have rows that were deleted during the build.
     pub(crate) async fn wait_for_prebuilds(
@@ -93,7 +112,7 @@ impl SegmentWriter {
             }) {
                 self.runtime.sleep(POLL_INTERVAL).await;
             }
-            let Self { prebuilds, cleanups, .. } = self;
+            let (prebuilds, cleanups) = (&self.prebuilds, &self.cleaner.cleanups);
             if self.ownership.get_activation_time(namespace.slot).is_none() {
                 prebuilds.wait_for_tokens(&namespace.name, &self.runtime).await;
             }
@@ -116,7 +135,7 @@ impl SegmentWriter {
         let objects = segments.iter().filter_map(HeadSegment::get_name).map(ObjectName::Segment);
         let keys = Vec::from_iter(objects.map(|object| object.get_key(name)));
         if !keys.is_empty() {
-            self.start_cleanup(name, keys, Duration::ZERO, Arc::new(()));
+            self.cleaner.start_cleanup(name, keys, Duration::ZERO, Arc::new(()));
         }
     }
 }

@@ -1,33 +1,22 @@
 //! Rewrites the live rows of several segments as one, and substitutes it for them in a head.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use coldtier_index::model::{IndexError, Schema};
-use coldtier_index::plan::try_join_all;
-use coldtier_index::segment::{Segment, SegmentBuilder};
-use coldtier_runtime::{BlockingClass, TaskClass, Ticket};
+use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestContext;
-use futures::future;
 use roaring::RoaringBitmap;
 
 use super::SegmentWriter;
+use super::job::BuildInputs;
+use super::local::output::MEMORY_OUTPUT_BYTES_MAX;
 use super::policy::count_live_bytes;
-use super::segment_writer::{MEMORY_OUTPUT_BYTES_MAX, NewSegment};
+use super::segment_writer::NewSegment;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
-use crate::snapshot::executor::Executor;
 use crate::{EngineError, Result};
-
-/// Together these bound the rows that a merge holds outside its builder: a batch for each task.
-const BATCH_BYTES: u64 = 3 << 20;
-const READ_TASK_COUNT_MIN: usize = 6;
-const READ_TASK_COUNT_MAX: usize = 24;
-
-/// The read tasks may hold this fraction of the input, which clustering needs afterwards anyway.
-const READ_AHEAD_DIVISOR: usize = 6;
 
 /// The most outputs of a merge without a scratch disk, unless it has more inputs. Further objects
 /// would leave writes no room for theirs.
@@ -53,26 +42,25 @@ impl SegmentWriter {
         context: &RequestContext,
     ) -> Result<Merge> {
         let live_bytes = count_live_bytes(&inputs);
-        let scratch_directory =
-            self.config.scratch_directory.clone().filter(|_| live_bytes > MEMORY_OUTPUT_BYTES_MAX);
+        let may_spill =
+            self.config.scratch_directory.is_some() && live_bytes > MEMORY_OUTPUT_BYTES_MAX;
         let mut output_count = live_bytes.div_ceil(self.config.memory_merge_bytes_max);
         // Several outputs do not reduce the object count, so they must serve another purpose.
         let needs_rewrite = inputs.iter().any(|input| !input.live.segment.is_built_for(&schema))
             || inputs.iter().all(|input| !input.live.deleted.is_empty());
         let object_count = inputs.iter().filter(|input| !input.is_inline()).count() as u64;
         let output_count_max = if needs_rewrite { OUTPUT_COUNT_MAX.max(object_count) } else { 1 };
-        let has_scratch_directory = scratch_directory.is_some();
-        let merge = self.build_merged_segment(
-            namespace,
-            &schema,
-            &inputs,
-            scratch_directory,
-            pool,
-            context,
-        );
+        let run_merge = |inputs: &[HeadSegment], may_spill| {
+            let descriptors = inputs.iter().map(|input| input.create_descriptor(&namespace.name));
+            let (inputs, options) = (
+                BuildInputs::Segments(descriptors.collect()),
+                self.create_build_options(namespace, may_spill),
+            );
+            self.build_segment(namespace, inputs, schema.clone(), options, pool, context)
+        };
         let mut outputs = Vec::new();
-        match merge.await {
-            Err(error) if has_scratch_directory && is_scratch_failure(&error) => {
+        match run_merge(&inputs, may_spill).await {
+            Err(error) if may_spill && is_scratch_failure(&error) => {
                 if output_count > output_count_max {
                     inputs = select_smallest_inputs(inputs, self.config.memory_merge_bytes_max);
                     output_count = 1;
@@ -82,78 +70,12 @@ impl SegmentWriter {
                 }
                 tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
                 for part in partition_rows(&inputs, output_count) {
-                    let merge =
-                        self.build_merged_segment(namespace, &schema, &part, None, pool, context);
-                    outputs.push(merge.await?);
+                    outputs.push(run_merge(&part, false).await?);
                 }
             }
             result => outputs.push(result?),
         }
         Ok(Merge { inputs, outputs })
-    }
-
-    async fn build_merged_segment(
-        &self,
-        namespace: &Namespace,
-        schema: &Arc<Schema>,
-        inputs: &[HeadSegment],
-        scratch_directory: Option<PathBuf>,
-        pool: BlockingClass,
-        context: &RequestContext,
-    ) -> Result<NewSegment> {
-        let started_at = self.runtime.now();
-        let version = self.ownership.get_write_version();
-        let create_builder =
-            || SegmentBuilder::new(schema.clone(), version, scratch_directory.clone());
-        let mut builder = create_builder();
-        builder.skip_compression_up_to(self.get_uncompressed_bytes_max(namespace));
-
-        let executor =
-            self.segment_reader.create_executor(&namespace.name, inputs, context, Some(pool));
-        let batches = split_batches(inputs);
-        let task_count =
-            (batches.len() / READ_AHEAD_DIVISOR).clamp(READ_TASK_COUNT_MIN, READ_TASK_COUNT_MAX);
-        // The tasks take turns, so that they share any range that is not cached.
-        let list_batch_indexes = |task_index| (task_index..batches.len()).step_by(task_count);
-        let start_task = |task_index| {
-            let batches = list_batch_indexes(task_index).map(|index| batches[index].clone());
-            let stage = stage_batches(
-                executor.clone(),
-                schema.clone(),
-                create_builder(),
-                batches.collect(),
-            );
-            let ticket = Ticket::get_current();
-            self.runtime.spawn_scoped(TaskClass::Normal, async move {
-                let Some(ticket) = ticket else { return stage.await };
-                ticket.run_delegated_work(stage).await
-            })
-        };
-        let tasks = Vec::from_iter((0..task_count.min(batches.len())).map(start_task));
-        let staging_order = Vec::from_iter((0..task_count).flat_map(list_batch_indexes));
-        let row_counts = Vec::from_iter(batches.into_iter().map(|batch| batch.count_rows()));
-        for staged in future::try_join_all(tasks).await? {
-            builder.add_batch(staged)?;
-        }
-
-        let read_at = self.runtime.now();
-        let is_streamed =
-            scratch_directory.is_some() || self.should_stream(builder.estimate_column_length());
-        let output = if is_streamed {
-            self.stream_segment(namespace, builder, pool, false, context).await?
-        } else {
-            self.build_segment_in_memory(namespace, builder, pool, context).await?
-        };
-        tracing::debug!(
-            namespace = %namespace.name,
-            input_count = inputs.len(),
-            row_count = output.segment.count_rows(),
-            read_time = ?(read_at - started_at),
-            build_time = ?(self.runtime.now() - read_at),
-            "merged segments",
-        );
-        let ordinals = restore_input_order(&output.ordinals, &staging_order, &row_counts);
-        Ok(NewSegment { ordinals, ..output })
     }
 }
 
@@ -188,75 +110,6 @@ fn partition_rows(inputs: &[HeadSegment], part_count: u64) -> Vec<Vec<HeadSegmen
 
 fn is_scratch_failure(error: &EngineError) -> bool {
     matches!(error, EngineError::Index(IndexError::Io(_) | IndexError::Corrupt(_)))
-}
-
-/// Consecutive live rows that are read in one plan.
-#[derive(Clone, Default)]
-struct Batch {
-    rows: Vec<(Arc<Segment>, Vec<u32>)>,
-    stored_bytes: u64,
-}
-
-impl Batch {
-    fn count_rows(&self) -> usize {
-        self.rows.iter().map(|(_, ordinals)| ordinals.len()).sum()
-    }
-}
-
-/// Reorders `ordinals` by batch index. They are in `staging_order`, which lists those indexes.
-fn restore_input_order(
-    mut ordinals: &[u32],
-    staging_order: &[usize],
-    row_counts: &[usize],
-) -> Arc<[u32]> {
-    let mut ordinals_by_batch = vec![&ordinals[..0]; row_counts.len()];
-    for &index in staging_order {
-        (ordinals_by_batch[index], ordinals) = ordinals.split_at(row_counts[index]);
-    }
-    ordinals_by_batch.concat().into()
-}
-
-/// Splits the live rows of `inputs` into batches. Small inputs share one.
-fn split_batches(inputs: &[HeadSegment]) -> Vec<Batch> {
-    let (mut batches, mut batch) = (Vec::new(), Batch::default());
-    for input in inputs {
-        let row_bytes = input.get_stored_bytes() / input.count_rows();
-        let ordinals: Vec<u32> = input.list_live_ordinals().iter().collect();
-        for ordinals in ordinals.chunks(BATCH_BYTES.div_ceil(row_bytes) as usize) {
-            let stored_bytes = row_bytes * ordinals.len() as u64;
-            if !batch.rows.is_empty() && batch.stored_bytes + stored_bytes > BATCH_BYTES {
-                batches.push(std::mem::take(&mut batch));
-            }
-            batch.rows.push((input.live.segment.clone(), ordinals.to_vec()));
-            batch.stored_bytes += stored_bytes;
-        }
-    }
-    batches.push(batch);
-    batches
-}
-
-/// Adds the rows of `batches` to `builder`, one batch at a time.
-async fn stage_batches(
-    mut executor: Executor,
-    schema: Arc<Schema>,
-    mut builder: SegmentBuilder,
-    batches: Vec<Batch>,
-) -> Result<SegmentBuilder> {
-    for batch in batches {
-        let schema = schema.clone();
-        let stage_rows = |reader| async move {
-            let reads =
-                batch.rows.iter().map(|(segment, ordinals)| segment.read_rows(&reader, ordinals));
-            for row in try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().flatten() {
-                let mut document = row.decode_document(|_| true)?;
-                document.widen_integers(&schema);
-                builder.add(&document)?;
-            }
-            Ok(builder)
-        };
-        builder = executor.run_plan(stage_rows).await?;
-    }
-    Ok(builder)
 }
 
 impl Merge {

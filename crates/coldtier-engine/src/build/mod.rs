@@ -1,6 +1,8 @@
 //! Builds, uploads and discards segments.
 
 pub(crate) mod cleanup;
+pub(crate) mod job;
+pub(crate) mod local;
 pub(crate) mod merge;
 pub(crate) mod policy;
 pub(crate) mod segment_writer;
@@ -8,36 +10,43 @@ pub(crate) mod segment_writer;
 use std::sync::Arc;
 
 use coldtier_runtime::Runtime;
-use coldtier_storage::{BlockCache, Storage};
 
-use self::cleanup::Cleanups;
+use self::cleanup::{Cleanups, ObjectCleaner};
+use self::job::BuildRunner;
+use self::local::LocalBuildRunner;
 use crate::environment::Environment;
 use crate::snapshot::executor::SegmentReader;
 use crate::{EngineConfig, Ownership};
 
-/// Builds and uploads segments, and deletes those that no commit will add.
+/// The owner's side of builds: it names their outputs, and discards those that no commit will add.
 pub(crate) struct SegmentWriter {
     config: Arc<EngineConfig>,
     runtime: Runtime,
-    storage: Storage,
-    block_cache: BlockCache,
     ownership: Arc<dyn Ownership>,
-    segment_reader: Arc<SegmentReader>,
-    cleanups: Cleanups,
+    /// Runs merges and bulk upserts.
+    runner: Arc<dyn BuildRunner>,
+    /// Builds small upserts and patched rows, which are already encoded on this node.
+    pub(crate) local_runner: Arc<LocalBuildRunner>,
+    pub(crate) cleaner: Arc<ObjectCleaner>,
     /// The writes that build patched rows outside their commit.
     pub(crate) prebuilds: Cleanups,
 }
 
 impl SegmentWriter {
     pub(crate) fn new(environment: &Environment, segment_reader: &Arc<SegmentReader>) -> Arc<Self> {
+        let cleaner = ObjectCleaner::new(
+            &environment.runtime,
+            &environment.storage,
+            &environment.block_cache,
+        );
+        let local_runner = Arc::new(LocalBuildRunner::new(environment, segment_reader, &cleaner));
         Arc::new(Self {
             config: environment.config.clone(),
             runtime: environment.runtime.clone(),
-            storage: environment.storage.clone(),
-            block_cache: environment.block_cache.clone(),
             ownership: environment.ownership.clone(),
-            segment_reader: segment_reader.clone(),
-            cleanups: Cleanups::default(),
+            runner: local_runner.clone(),
+            local_runner,
+            cleaner,
             prebuilds: Cleanups::default(),
         })
     }

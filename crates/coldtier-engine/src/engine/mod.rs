@@ -74,7 +74,7 @@ impl Engine {
         };
         let catalog = Catalog::new(&environment);
         let head_cache = HeadCache::new(&environment, &catalog);
-        let segment_reader = SegmentReader::new(&environment);
+        let segment_reader = SegmentReader::new(&environment.runtime, &environment.block_cache);
         let write_order = WriteOrder::new(&environment);
         let segment_writer = SegmentWriter::new(&environment, &segment_reader);
         let committer =

@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_runtime::Instant;
-use coldtier_storage::{RequestClass, RequestContext, keys};
+use coldtier_storage::{RequestClass, keys};
 use tokio::sync::oneshot;
 
 use super::Collector;
-use crate::catalog::lost_head::HeadEvidence;
 use crate::catalog::objects::parse_segment_names;
 use crate::commit::{CommitScope, HeadRewrite, Mutation};
 use crate::context::{
@@ -38,7 +37,10 @@ impl Collector {
         self.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
         let context = create_context(name, RequestClass::Foreground, deadline);
         let stored = self.head_cache.read_head(&namespace, &context).await?;
-        if stored.etag.is_none() && !self.has_uncommitted_segments(name, &context).await? {
+        // A failed first write leaves segments, but no head.
+        if stored.etag.is_none()
+            && parse_segment_names(&self.catalog.list_stored_keys(name).await?).is_empty()
+        {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
         let deadline = deadline + MAINTENANCE_TIMEOUT + stored.head.compute_rewrite_timeout();
@@ -46,17 +48,6 @@ impl Collector {
             CommitError::Failed(error) => error,
             _ => EngineError::CompactionBehind(name.clone()),
         })
-    }
-
-    /// Reports whether a failed first write has left segments under `name`, which has no head.
-    async fn has_uncommitted_segments(
-        &self,
-        name: &NamespaceName,
-        context: &RequestContext,
-    ) -> Result<bool> {
-        // Otherwise the store may have lost the head, and the segments may hold acknowledged rows.
-        Ok(!parse_segment_names(&self.catalog.list_stored_keys(name).await?).is_empty()
-            && self.catalog.read_head_evidence(name, context).await? == HeadEvidence::Absent)
     }
 
     async fn run_purge(

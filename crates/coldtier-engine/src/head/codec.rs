@@ -3,27 +3,23 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
 use coldtier_index::model::{InferenceState, Schema};
-use coldtier_index::plan::DataLocation;
-use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentId};
+use coldtier_index::segment::FormatVersion;
 use postcard::ser_flavors::Size;
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::descriptor::{DecodeResult, SegmentRecord, decode_segment, encode_segment};
 use super::{
     BranchPath, Contents, Head, HeadSegment, IndexRecord, Log, LogExtension, RequestHistory,
 };
 use crate::NamespaceName;
 
 pub(super) const MAGIC: &[u8] = b"CTHD";
-
-type DecodeResult<T> = Result<T, Box<dyn Error>>;
 
 #[derive(Serialize, Deserialize)]
 struct HeadRecord<'a> {
@@ -38,15 +34,6 @@ struct ContentsRecord {
     created_at_ms: i64,
     updated_at_ms: i64,
     read_only: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-struct SegmentRecord {
-    id: u128,
-    root: Bytes,
-    location: DataLocation,
-    /// A Roaring bitmap in its portable format.
-    deleted: Bytes,
 }
 
 /// Follows the [`HeadRecord`] since version 2. The keys are segment ids.
@@ -214,23 +201,6 @@ impl Head {
     }
 }
 
-impl HeadSegment {
-    pub(crate) fn encode_deletions(&self) -> Bytes {
-        let mut bytes = Vec::with_capacity(self.live.deleted.serialized_size());
-        self.live.deleted.serialize_into(&mut bytes).expect("a Vec accepts any bitmap");
-        bytes.into()
-    }
-}
-
-fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
-    SegmentRecord {
-        id: segment.id,
-        root: segment.live.segment.encode_root(),
-        location: segment.live.segment.get_location().clone(),
-        deleted: segment.encode_deletions(),
-    }
-}
-
 fn decode_contents(
     mut record: ContentsRecord,
     ExtensionRecord { mut origins, deletion_times_ms, inference }: ExtensionRecord,
@@ -263,17 +233,4 @@ fn check_schema(schema: &Schema) -> DecodeResult<()> {
         }
     }
     Ok(())
-}
-
-fn decode_segment(record: SegmentRecord, known: &[HeadSegment]) -> DecodeResult<LiveSegment> {
-    let deleted = RoaringBitmap::deserialize_from(&record.deleted[..])?;
-    let segment = match known.iter().find(|segment| segment.id == record.id) {
-        Some(segment) if *segment.live.deleted == deleted => return Ok(segment.live.clone()),
-        Some(segment) => segment.live.segment.clone(),
-        None => Arc::new(Segment::open(record.root, record.location)?),
-    };
-    if let Some(ordinal) = deleted.max().filter(|&ordinal| ordinal >= segment.get_row_count()) {
-        return Err(format!("deleted ordinal {ordinal} exceeds its segment").into());
-    }
-    Ok(LiveSegment::new(SegmentId(record.id), segment, Arc::new(deleted)))
 }

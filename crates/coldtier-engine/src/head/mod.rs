@@ -3,6 +3,7 @@
 mod checkpoints;
 mod codec;
 mod contents;
+mod descriptor;
 mod index_record;
 mod objects;
 pub(crate) mod receipt_time;
@@ -25,6 +26,7 @@ pub(crate) use checkpoints::{
 };
 pub(crate) use codec::MisplacedHead;
 pub(crate) use contents::{BranchPath, Contents, HeadSegment};
+pub(crate) use descriptor::SegmentDescriptor;
 pub(crate) use index_record::IndexRecord;
 pub use objects::SegmentObject;
 pub(crate) use objects::SegmentObjects;

@@ -166,7 +166,7 @@ impl Lifecycle {
         self.runtime.spawn(async move {
             runtime.sleep(LATE_COPY_DELAY).await;
             if let Some(segment_writer) = segment_writer.upgrade() {
-                segment_writer.start_cleanup(&name, keys, Duration::ZERO, Arc::new(()));
+                segment_writer.cleaner.start_cleanup(&name, keys, Duration::ZERO, Arc::new(()));
             }
         });
     }

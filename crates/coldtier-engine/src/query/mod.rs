@@ -8,8 +8,8 @@ mod recall;
 
 use std::sync::Arc;
 
-use coldtier_index::model::{IndexError, QueryRequest, QueryResponse};
-use coldtier_index::query;
+use coldtier_index::model::{IndexError, QueryRequest};
+use coldtier_index::query::{self, QueryResponse};
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::{RequestContext, Storage};
 
@@ -171,7 +171,8 @@ impl QueryService {
         let pool =
             is_expensive(request, contents.count_rows()).then_some(BlockingClass::Foreground);
         let mut executor = self.segment_reader.create_head_executor(name, &stored, context, pool);
-        self.segment_reader.record_segment_use(namespace, &contents.segments, &executor);
+        let is_owner = self.ownership.get_confirmed_period(namespace.slot).is_some();
+        self.segment_reader.record_segment_use(&contents.segments, &executor, is_owner);
         let create_future = |reader| {
             let (snapshot, request) = (contents.create_snapshot(), request.clone());
             async move { query::execute_query(&snapshot, &reader, &request).await }

@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use coldtier_index::model::bind::bind_query;
 use coldtier_index::model::{
-    Filter, IndexError, Projection, Query, QueryRequest, QueryResult, Ranking, ResultRow, RowQuery,
-    Value, VectorQuery,
+    Filter, IndexError, Projection, Query, QueryRequest, Ranking, RowQuery, Value, VectorQuery,
 };
 use coldtier_index::plan::{Reader, try_join_all};
-use coldtier_index::query;
+use coldtier_index::query::{self, QueryResult, ResultRow, find_rows_with_vectors};
 use coldtier_index::segment::Snapshot;
-use coldtier_index::vector::find_rows_with_vectors;
 use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
 

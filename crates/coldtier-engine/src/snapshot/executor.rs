@@ -12,10 +12,8 @@ use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::{BlockCache, CachedObject, LoadPolicy, RequestContext};
 use futures::future::{poll_immediate, try_join_all};
 
-use crate::environment::Environment;
 use crate::head::{HeadSegment, SegmentObjects, StoredHead};
-use crate::namespace::Namespace;
-use crate::{NamespaceName, Ownership, Result};
+use crate::{NamespaceName, Result};
 
 /// A plan and the result of its latest computation.
 type PlanStep<T> = (Progress<Result<T, IndexError>>, Plan<'static, Result<T, IndexError>>);
@@ -38,16 +36,11 @@ pub(crate) struct Executor {
 pub(crate) struct SegmentReader {
     runtime: Runtime,
     block_cache: BlockCache,
-    ownership: Arc<dyn Ownership>,
 }
 
 impl SegmentReader {
-    pub(crate) fn new(environment: &Environment) -> Arc<Self> {
-        Arc::new(Self {
-            runtime: environment.runtime.clone(),
-            block_cache: environment.block_cache.clone(),
-            ownership: environment.ownership.clone(),
-        })
+    pub(crate) fn new(runtime: &Runtime, block_cache: &BlockCache) -> Arc<Self> {
+        Arc::new(Self { runtime: runtime.clone(), block_cache: block_cache.clone() })
     }
 
     pub(crate) fn create_executor(
@@ -117,11 +110,10 @@ impl SegmentReader {
     /// stands in for the owner expects no further use.
     pub(crate) fn record_segment_use(
         &self,
-        namespace: &Namespace,
         segments: &[HeadSegment],
         executor: &Executor,
+        is_owner: bool,
     ) {
-        let is_owner = self.ownership.get_confirmed_period(namespace.slot).is_some();
         let policy = if is_owner { LoadPolicy::Speculative } else { LoadPolicy::OnReuse };
         for segment in segments {
             if let Some(name) = segment.get_name() {

@@ -13,10 +13,10 @@ use coldtier_storage::{RequestClass, StorageError};
 use roaring::RoaringBitmap;
 
 use super::PreparedWrite;
-use super::build::reserve_memory;
 use super::resolve::{RowEffect, RowOperations, Targets, stage_batches};
 use super::rewrite::run_with_scratch_fallback;
 use super::staging::PatchStaging;
+use crate::build::local::memory::reserve_memory;
 use crate::commit::CommitScope;
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
@@ -221,8 +221,13 @@ impl PreparedWrite {
     ) -> Result<usize> {
         let CommitScope { namespace, context, .. } = *scope;
         let bytes_max = scratch_directory.map_or(MEMORY_SEGMENT_BYTES, |_| STREAMED_SEGMENT_BYTES);
-        reserve_memory(self.writer.estimate_build_memory(targets.document_bytes.min(bytes_max)))
-            .await?;
+        reserve_memory(
+            self.writer
+                .segment_writer
+                .local_runner
+                .estimate_build_memory(targets.document_bytes.min(bytes_max)),
+        )
+        .await?;
         Ticket::get_current().iter().for_each(|ticket| ticket.extend_memory_wait(context.deadline));
         let (version, targets) = (self.writer.ownership.get_write_version(), targets.clone());
         let mut staging =
@@ -240,9 +245,9 @@ impl PreparedWrite {
             scope.check_change()?;
         }
         let built = match builder {
-            Some(builder) => {
-                Some(self.writer.finish_write_segment(namespace, builder, context).await?)
-            }
+            Some(builder) => Some(
+                self.writer.segment_writer.store_patched_rows(namespace, builder, context).await?,
+            ),
             None => None,
         };
 

@@ -8,11 +8,11 @@ use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::{BlockingClass, Instant};
 
-use super::build::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};
 use super::resolve::unchanged_rows::ChangeSearch;
 use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
 use super::staging::PatchStaging;
 use super::{PreparedWrite, create_snapshot};
+use crate::build::local::memory::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};
 use crate::commit::CommitScope;
 use crate::error::CommitResult;
 use crate::head::HeadSegment;
@@ -127,7 +127,8 @@ impl PreparedWrite {
         let mut cost_max = PARTIAL_COST_MAX;
         let patched_bytes = if self.operations.has_patches() { targets.document_bytes } else { 0 };
         loop {
-            let build_bytes = self.writer.estimate_build_memory(patched_bytes);
+            let build_bytes =
+                self.writer.segment_writer.local_runner.estimate_build_memory(patched_bytes);
             reserve_memory(build_bytes + targets.reported_id_bytes).await?;
             let version = self.writer.ownership.get_write_version();
             let (runtime, read_deadline) =
@@ -159,7 +160,7 @@ impl PreparedWrite {
             let is_reducible =
                 optional_cost >= REDUCIBLE_COST_MIN && staging.optional_row_count > 1;
             let share = if is_reducible { BUILD_TIME_SHARE } else { 1.0 };
-            let build = self.writer.finish_write_segment(namespace, builder, context);
+            let build = self.writer.segment_writer.store_patched_rows(namespace, builder, context);
             match self
                 .writer
                 .runtime
@@ -199,7 +200,8 @@ impl PreparedWrite {
         let mut executor =
             self.writer.segment_reader.create_executor(&namespace.name, segments, context, pool);
         if is_first_plan {
-            self.writer.segment_reader.record_segment_use(namespace, segments, &executor);
+            // Only the owner applies writes.
+            self.writer.segment_reader.record_segment_use(segments, &executor, true);
         }
         let result = executor.run_plan(|reader| create_future(snapshot, reader, operations)).await;
         result.map_err(|error| self.convert_index_error(error))

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use super::{PreparedWrite, WriteInput, Writer};
+use super::prepare::WriteInput;
+use super::{PreparedWrite, Writer};
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment};

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use coldtier_index::build::SegmentBuilder;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::bind::check_patched_document;
 use coldtier_index::model::{Attribute, AttributeId, Document, Result, Schema, Value};
-use coldtier_index::segment::{FormatVersion, SegmentBuilder};
 
-use super::build::check_build_size;
+use crate::build::local::memory::check_build_size;
 
 /// The *cost* of a stored byte is 1. A full-text index and a pattern index each add this much.
 const TEXT_INDEX_COST: u64 = 6;

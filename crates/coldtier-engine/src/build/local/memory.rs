@@ -1,14 +1,13 @@
 //! Builds the segments of writes that can be far larger than their request bodies.
 
-use coldtier_index::model::{Document, IndexError};
-use coldtier_index::segment::SegmentBuilder;
+use coldtier_index::build::SegmentBuilder;
+use coldtier_index::model::IndexError;
 use coldtier_runtime::{BlockingClass, Ticket};
 use coldtier_storage::RequestContext;
 
-use super::Writer;
+use super::LocalBuildRunner;
 use crate::Result;
-use crate::build::segment_writer::NewSegment;
-use crate::namespace::Namespace;
+use crate::build::job::{BuildOutput, OutputName};
 
 /// No larger build would end within a write's deadline.
 const STREAMED_BUILD_BYTES_MAX: u64 = 1 << 30;
@@ -23,22 +22,10 @@ const MEMORY_BUILD_FACTOR: u64 = 3;
 const STREAMING_BUFFER_BYTES: u64 = 24 << 20;
 
 /// A build up to this size is that of a small write, and does not queue behind bulk writes.
-pub(super) const FOREGROUND_BUILD_BYTES_MAX: u64 = 2 << 20;
-
-/// Estimates the header of a stored value, and its share of the id.
-const VALUE_OVERHEAD_BYTES: usize = 24;
-
-/// Returns about the size of `document` in a [`SegmentBuilder`].
-pub(super) fn estimate_staged_size(document: &Document) -> usize {
-    document
-        .attributes
-        .iter()
-        .map(|(_, value)| value.get_logical_size() + VALUE_OVERHEAD_BYTES)
-        .sum()
-}
+pub(crate) const FOREGROUND_BUILD_BYTES_MAX: u64 = 2 << 20;
 
 /// Fails if the `byte_count` bytes of `subject` are too many for one write.
-pub(super) fn check_build_size(
+pub(crate) fn check_build_size(
     byte_count: u64,
     has_scratch_disk: bool,
     subject: &str,
@@ -54,28 +41,28 @@ pub(super) fn check_build_size(
 }
 
 /// Raises the working memory of the current write to `byte_count`.
-pub(super) async fn reserve_memory(byte_count: u64) -> Result<()> {
+pub(crate) async fn reserve_memory(byte_count: u64) -> Result<()> {
     match Ticket::get_current() {
         Some(ticket) if byte_count > 0 => Ok(ticket.reserve_result_memory(byte_count).await?),
         _ => Ok(()),
     }
 }
 
-impl Writer {
-    pub(super) fn estimate_build_memory(&self, data_length: u64) -> u64 {
-        match self.segment_writer.should_stream(data_length) {
+impl LocalBuildRunner {
+    pub(crate) fn estimate_build_memory(&self, data_length: u64) -> u64 {
+        match self.should_stream(data_length) {
             true => data_length + STREAMING_BUFFER_BYTES,
             false => data_length * MEMORY_BUILD_FACTOR,
         }
     }
 
     /// Finishes and stores `builder` within the write's working memory, and then releases that.
-    pub(super) async fn finish_write_segment(
+    pub(crate) async fn finish_write_segment(
         &self,
-        namespace: &Namespace,
+        name: OutputName,
         builder: SegmentBuilder,
         context: &RequestContext,
-    ) -> Result<NewSegment> {
+    ) -> Result<BuildOutput> {
         scopeguard::defer!(Ticket::get_current().iter().for_each(|ticket| ticket.release_memory()));
         let length = builder.estimate_data_length() as u64 + builder.estimate_column_length();
         reserve_memory(self.estimate_build_memory(length)).await?;
@@ -83,12 +70,11 @@ impl Writer {
             ..=FOREGROUND_BUILD_BYTES_MAX => BlockingClass::Foreground,
             _ => BlockingClass::Bulk,
         };
-        if self.segment_writer.should_stream(length) {
-            self.segment_writer
-                .stream_segment(namespace, builder, pool, length <= MEMORY_BUILD_BYTES_MAX, context)
+        if self.should_stream(length) {
+            self.stream_segment(name, builder, pool, length <= MEMORY_BUILD_BYTES_MAX, context)
                 .await
         } else {
-            self.segment_writer.build_segment_in_memory(namespace, builder, pool, context).await
+            self.build_segment_in_memory(name, builder, pool, context).await
         }
     }
 }

@@ -1,0 +1,148 @@
+//! Finishes a segment, and stores it inline or uploads it.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_index::build::{BuiltSegment, SegmentBuilder};
+use coldtier_index::model::IndexError;
+use coldtier_index::plan::DataLocation;
+use coldtier_runtime::BlockingClass;
+use coldtier_storage::{RequestContext, StorageError, UploadSource, create_upload_pipe};
+
+use super::LocalBuildRunner;
+use super::cancellation::{CancellableWriter, run_cancellable};
+use crate::Result;
+use crate::build::job::{BuildOutput, OutputName};
+use crate::head::{ObjectName, SegmentDescriptor};
+
+/// A larger merge or patch stages its rows in scratch files, and uploads its output while it builds.
+pub(crate) const MEMORY_OUTPUT_BYTES_MAX: u64 = 8 << 20;
+
+/// The indexes of very short values can exceed the estimated length of a segment several times.
+const LENGTH_MARGIN_FACTOR: u64 = 3;
+
+/// The time in which the store may still apply the last request of a failed or cancelled upload.
+const LATE_UPLOAD_DELAY: Duration = Duration::from_secs(1);
+
+/// A built segment that has no location yet.
+pub(crate) struct FinishedSegment {
+    built: BuiltSegment,
+    data: Bytes,
+}
+
+impl FinishedSegment {
+    /// Finishes `builder` in memory. `caller` is from [`run_cancellable`].
+    pub(crate) fn finish(builder: SegmentBuilder, caller: Weak<()>) -> Result<Self, IndexError> {
+        let inner = Vec::with_capacity(builder.estimate_data_length());
+        let (built, writer) =
+            builder.finish_with_timeout(CancellableWriter { inner, caller }, false)?;
+        Ok(Self { built, data: writer.inner.into() })
+    }
+}
+
+impl BuildOutput {
+    /// The data is the object `name`, unless there is `inline_data`.
+    fn new(name: OutputName, built: BuiltSegment, inline_data: Option<Bytes>) -> Self {
+        let location = inline_data.map_or(DataLocation::Object(name.segment), DataLocation::Inline);
+        let descriptor =
+            SegmentDescriptor::new(name.namespace, name.segment.nonce, built.root, location);
+        Self { descriptor, ordinals: built.ordinals }
+    }
+}
+
+impl LocalBuildRunner {
+    /// Finishes `builder` on `pool`, and then stores it like [`Self::store_segment`].
+    pub(super) async fn build_segment_in_memory(
+        &self,
+        name: OutputName,
+        builder: SegmentBuilder,
+        pool: BlockingClass,
+        context: &RequestContext,
+    ) -> Result<BuildOutput> {
+        let output =
+            run_cancellable(&self.runtime, pool, |caller| FinishedSegment::finish(builder, caller))
+                .await?;
+        self.store_segment(name, output, context).await
+    }
+
+    /// Gives `output` a location.
+    pub(super) async fn store_segment(
+        &self,
+        name: OutputName,
+        FinishedSegment { built, data }: FinishedSegment,
+        context: &RequestContext,
+    ) -> Result<BuildOutput> {
+        if built.root.len() as u64 + built.data_length <= self.config.tail_bytes {
+            // The copy has no spare capacity, which the head cache would not count.
+            return Ok(BuildOutput::new(name, built, Some(Bytes::copy_from_slice(&data))));
+        }
+        let name = self.select_layout(name, built.data_length);
+        self.upload_segment(&name, UploadSource::Bytes(data), Arc::new(()), context).await?;
+        Ok(BuildOutput::new(name, built, None))
+    }
+
+    /// Finishes `builder` on `pool`, and uploads its data meanwhile.
+    /// A write that can repeat its build in memory sets `requires_fast_disk`.
+    pub(super) async fn stream_segment(
+        &self,
+        name: OutputName,
+        builder: SegmentBuilder,
+        pool: BlockingClass,
+        requires_fast_disk: bool,
+        context: &RequestContext,
+    ) -> Result<BuildOutput> {
+        let estimated_length = builder.estimate_data_length() as u64;
+        let name = self.select_layout(name, estimated_length);
+        let cleanup_token = Arc::new(());
+        let build_token = cleanup_token.clone();
+        let (inner, reader) = create_upload_pipe(estimated_length * LENGTH_MARGIN_FACTOR);
+        let build = move |caller| {
+            // A cancelled build keeps its scratch files until it returns.
+            let _token = build_token;
+            let (built, writer) = builder
+                .finish_with_timeout(CancellableWriter { inner, caller }, requires_fast_disk)?;
+            writer.inner.finish()?;
+            Ok::<_, IndexError>(built)
+        };
+        let upload = self.upload_segment(&name, UploadSource::Pipe(reader), cleanup_token, context);
+        // A failure of either side makes the other fail too.
+        match futures::join!(run_cancellable(&self.runtime, pool, build), upload) {
+            (Ok(built), Ok(())) => Ok(BuildOutput::new(name, built, None)),
+            (Err(error), Ok(()) | Err(StorageError::IncompleteSource { .. })) => Err(error.into()),
+            (_, Err(error)) => Err(error.into()),
+        }
+    }
+
+    /// Returns the new `name` with the page seed and stripe length of an object of `data_length` bytes.
+    fn select_layout(&self, name: OutputName, data_length: u64) -> OutputName {
+        let is_striped = data_length >= self.config.striped_segment_bytes_min;
+        let segment = name
+            .segment
+            .with_page_seed(Some((name.segment.nonce >> 96) as u32))
+            .with_stripe_length(self.config.stripe_bytes.filter(|_| is_striped));
+        OutputName { segment, ..name }
+    }
+
+    /// Reports whether an output of `data_length` bytes is uploaded while it is built.
+    pub(super) fn should_stream(&self, data_length: u64) -> bool {
+        self.config.scratch_directory.is_some() && data_length > MEMORY_OUTPUT_BYTES_MAX
+    }
+
+    /// Uploads the object `name`. If that fails or is cancelled, a cleanup with `token` deletes it.
+    async fn upload_segment(
+        &self,
+        name: &OutputName,
+        source: UploadSource,
+        token: Arc<()>,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        let key = ObjectName::Segment(name.segment).get_key(&name.namespace);
+        let cleanup = scopeguard::guard(token, |token| {
+            self.cleaner.start_cleanup(&name.namespace, vec![key.clone()], LATE_UPLOAD_DELAY, token)
+        });
+        self.block_cache.upload(&key, source, context).await?;
+        scopeguard::ScopeGuard::into_inner(cleanup);
+        Ok(())
+    }
+}
