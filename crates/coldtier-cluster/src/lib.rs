@@ -11,12 +11,9 @@
 //! [`Cluster`] is one node's view of both.
 
 mod authentication;
-mod clock_steps;
-mod clocks;
 mod cluster;
 mod connection_check;
 mod context;
-mod former_owners;
 mod forwarded_writes;
 mod lease;
 mod links;
@@ -35,9 +32,7 @@ mod transport;
 mod wire;
 
 pub use authentication::{ControlToken, PeerRejection, PeerRequest, REJECTION_HEADER};
-pub use clocks::ReportedClockOffset;
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
-pub use former_owners::ReportedTenures;
 pub use forwarded_writes::WriteRegistration;
 pub use map::{
     Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, OutdatedCluster, RoutingMap, Slot,

@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::authentication::SigningClient;
-use crate::clocks::{ClockStatus, PeerClocks};
 use crate::lease::Tenure;
 use crate::links::Links;
 use crate::map::{Change, Incarnation, Member, RoutingMap};
@@ -111,9 +110,8 @@ pub(crate) struct Status {
     /// The node could join, but no member answers it.
     pub(crate) is_isolated: bool,
     pub(crate) process_start: Option<ProcessStart>,
-    /// The node's wall clock.
+    /// The node's wall clock. Only release 0.3.0 reads it, and pads its further fields with zeros.
     pub(crate) unix_time_ms: Option<i64>,
-    pub(crate) clock: ClockStatus,
 }
 
 /// Orders the processes that share a name.
@@ -180,7 +178,6 @@ pub(crate) struct Peers {
     runtime: Runtime,
     pub(crate) client: Arc<SigningClient>,
     pub(crate) links: Arc<Links>,
-    pub(crate) clocks: Arc<PeerClocks>,
     probes: Mutex<BTreeMap<Incarnation, Probe>>,
 }
 
@@ -188,7 +185,7 @@ impl Peers {
     pub(crate) fn new(runtime: Runtime, transport: Arc<dyn PeerTransport>) -> Self {
         let client = Arc::new(SigningClient::new(runtime.clone(), transport));
         let links = Arc::new(Links::new(runtime.clone(), client.clone()));
-        Self { runtime, client, links, clocks: Arc::default(), probes: Mutex::default() }
+        Self { runtime, client, links, probes: Mutex::default() }
     }
 
     /// Sends `message`. Yields `None` unless the incarnation of `member` answers within `timeout`,
@@ -202,9 +199,8 @@ impl Peers {
     ) -> impl Future<Output = Option<Status>> + use<> {
         let request = create_peer_request(CONTROL_PATH, message);
         let (runtime, links) = (self.runtime.clone(), self.links.clone());
-        let (map, member, clocks) = (map.clone(), member.clone(), self.clocks.clone());
+        let (map, member) = (map.clone(), member.clone());
         async move {
-            let (sent_at_ms, earlier_step_ms) = clocks.read_local_clock(&runtime);
             let (sent_at, timeout) = (runtime.now(), timeout + links.get_extra_timeout(&member));
             let mut exchange = std::pin::pin!(links.send_request(&map, &member, request));
             let mut result = runtime.run_until(sent_at + VETO_TIMEOUT, &mut exchange).await;
@@ -214,15 +210,8 @@ impl Peers {
             if result.is_err() {
                 result = runtime.run_until(sent_at + timeout, exchange).await;
             }
-            let status = Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?)
-                .filter(|status| status.incarnation == member.incarnation)?;
-            if let Some(time_ms) = status.unix_time_ms {
-                let ((now_ms, step_ms), now) = (clocks.read_local_clock(&runtime), runtime.now());
-                let period = (sent_at_ms + step_ms - earlier_step_ms, now_ms);
-                clocks.record_reading(member.incarnation, time_ms, period, now);
-                clocks.record_status(&status, step_ms, now - sent_at);
-            }
-            Some(status)
+            Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?)
+                .filter(|status| status.incarnation == member.incarnation)
         }
     }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 use coldtier_storage::ETag;
 
-use crate::former_owners::FormerOwners;
 use crate::lease::{LeaseTable, Tenure};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::peer::ProcessStart;
@@ -47,7 +46,6 @@ pub(crate) struct State {
     pub(crate) map: Arc<RoutingMap>,
     /// The version that `map` replaced on this node.
     pub(crate) previous_map: Option<Arc<RoutingMap>>,
-    pub(crate) former_owners: FormerOwners,
     pub(crate) etag: Option<ETag>,
     pub(crate) leases: LeaseTable,
     pub(crate) slot_pin: SlotPin,
@@ -98,7 +96,6 @@ impl State {
             phase: Phase::Starting,
             map: Arc::new(map),
             previous_map: None,
-            former_owners: FormerOwners::default(),
             etag: None,
             leases: LeaseTable::default(),
             slot_pin: SlotPin::default(),
@@ -137,8 +134,6 @@ impl State {
         now: Instant,
     ) {
         self.was_fully_active |= self.is_member() && self.leases.is_fully_active(now);
-        let identity = (self.identity.incarnation, self.identity.address.as_str());
-        self.former_owners.record_map((&self.map, &map), identity, now);
         let is_retired = map.is_retired(&self.identity);
         if is_retired && (self.is_member() || map.has_tombstone(&self.identity)) {
             if self.phase != Phase::Leaving {

@@ -33,6 +33,17 @@ impl SuccessorCache {
 }
 
 impl Cluster {
+    /// Returns another member that is available and does not drain, from the replicas of the slot.
+    pub async fn find_backup_member(&self, key_slot: u16) -> Option<Member> {
+        let map = self.get_map();
+        for member in map.select_replicas(key_slot, ALTERNATE_COUNT) {
+            if member.incarnation != self.get_incarnation() && self.is_available(member).await {
+                return Some(member.clone());
+            }
+        }
+        None
+    }
+
     /// Returns the available member that follows the slot's owner in `failed_map`, which may be this
     /// node. All nodes choose the same, and it becomes the owner unless further members fail.
     pub async fn find_successor(&self, failed_map: &RoutingMap, key_slot: u16) -> Option<Member> {

@@ -41,7 +41,7 @@ pub enum EngineError {
     CommitQueueFull(NamespaceName),
     /// A write that arrived later was committed first, and this one could undo it.
     #[error("the write was delayed behind a newer one to namespace '{0}' that it could overwrite")]
-    WriteOvertaken(NamespaceName),
+    WriteSuperseded(NamespaceName),
     /// The request waited too long for a thread or for memory.
     #[error(transparent)]
     Overloaded(#[from] coldtier_runtime::Overloaded),

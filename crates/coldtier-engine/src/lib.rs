@@ -57,7 +57,10 @@ pub use engine::Engine;
 pub use error::{EngineError, OwnershipError, Result};
 pub use head::{CheckpointSummary, HeadSummary, SegmentObject};
 pub use name::NamespaceName;
-pub use ordering::{OrderRegistration, WriteOptions, WriteOrigin, WritePosition};
+pub use ordering::{
+    ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,
+    WriteOrigin, WritePosition,
+};
 pub use ownership::{CheckpointReply, CheckpointRequest, CommitPermit, Ownership, WriteGuard};
 pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;

@@ -46,29 +46,6 @@ pub trait Ownership: Send + Sync {
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
 
-    /// Returns the latest time at which a former owner of `slot` can have read `unix_time_ms` from its
-    /// wall clock for a commit, or `None` if no recent one is known. The time of that commit's receipt
-    /// is `correction_ms` later. That is `None` for a tombstone.
-    fn convert_commit_time(
-        &self,
-        _slot: u16,
-        _unix_time_ms: i64,
-        _correction_ms: Option<i64>,
-    ) -> Option<Instant> {
-        None
-    }
-
-    /// Returns `now_ms`, which was just read from this node's wall clock, or the time of its peers if
-    /// most clocks disagree with it.
-    fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
-        now_ms
-    }
-
-    /// Returns the recent backward step of this node's wall clock, which a peer may not know of.
-    fn measure_backward_step_ms(&self) -> i64 {
-        0
-    }
-
     /// Returns the newest format version that every member of the cluster reads.
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::LATEST

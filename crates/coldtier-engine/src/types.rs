@@ -27,15 +27,6 @@ pub struct Consistency {
     pub pinned_version: Option<u64>,
 }
 
-/// When the cluster received a write, on this node's clock.
-#[derive(Clone, Copy, Debug)]
-pub struct WriteArrival {
-    /// The arrival of its body at the first node.
-    pub arrived_at: Instant,
-    /// Up to this time, former owners have found no newer write that it could undo.
-    pub routed_at: Instant,
-}
-
 /// When a write is bound to the schema and its segment is built.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Preparation {

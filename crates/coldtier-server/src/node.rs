@@ -150,6 +150,7 @@ impl Node {
             resumed_reads,
             pending_reads: Default::default(),
             routed_writes: Default::default(),
+            operations: Default::default(),
             pipelines: Default::default(),
             cluster,
             engine,
@@ -199,6 +200,11 @@ impl Node {
     /// Waits for up to `drain_delay` while load balancers check this node. Run it with [`Self::drain`].
     pub async fn wait_for_load_balancers(&self, drain_delay: Duration) {
         self.health_checks.wait_for_load_balancers(drain_delay).await;
+    }
+
+    /// Waits for the writes whose clients must still poll this node. Call it before closing the port.
+    pub async fn close_operations(&self) {
+        self.routing.close_operations().await;
     }
 
     /// Leaves the cluster and aborts the uploads of merges. Call it after [`Self::drain`], once all requests have been answered.

@@ -179,6 +179,7 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     listener.disable_keep_alive();
     let drain = futures::future::join(node.drain(), node.wait_for_load_balancers(args.drain_delay));
     listener.serve_until(drain.map(drop)).await.map_err(convert_error)?;
+    listener.serve_until(node.close_operations()).await.map_err(convert_error)?;
     listener.shut_down().await;
     node.leave().await;
     Ok(())

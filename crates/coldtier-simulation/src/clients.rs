@@ -8,6 +8,7 @@ use futures::future::{FutureExt, join_all};
 use http::HeaderValue;
 
 use crate::model::{Query, Read, Reply, RowWrite, Write};
+use crate::polling::{is_polling_active, send_polled_write};
 use crate::world::World;
 use crate::world::network::{ATTEMPT_HEADER, send_request};
 
@@ -24,11 +25,19 @@ pub(crate) struct Target {
     timeout: Duration,
     /// False for a client behind a proxy that keeps the connection after the client's timeout.
     closes_connection: bool,
+    /// The client confirms a write by polls, once the cluster supports that.
+    is_polling: bool,
 }
 
 impl Target {
     pub(crate) fn new(namespace_index: usize, node_index: usize) -> Self {
-        Self { namespace_index, node_index, timeout: SDK_TIMEOUT, closes_connection: true }
+        Self {
+            namespace_index,
+            node_index,
+            timeout: SDK_TIMEOUT,
+            closes_connection: true,
+            is_polling: false,
+        }
     }
 }
 
@@ -64,7 +73,9 @@ async fn run_branch_client(world: Arc<World>) {
     let send = async |namespace_index, write| {
         let target = Target::new(namespace_index, world.sample_node_index());
         let timeout = world.random.sample_duration(200.0..=8000.0);
-        let reply = send_write(&world, Target { timeout, ..target }, &write, None).await;
+        let is_polling = world.random.sample_bool(0.5);
+        let reply =
+            send_write(&world, Target { timeout, is_polling, ..target }, &write, None).await;
         world.executor.sleep_for(world.random.sample_duration(10.0..=500.0)).await;
         matches!(reply, Some(Reply::Success(_)))
     };
@@ -99,6 +110,7 @@ async fn retry_write(world: Arc<World>, namespace_index: usize) {
         let target = Target {
             timeout,
             closes_connection: random.sample_bool(0.7),
+            is_polling: random.sample_bool(0.5),
             ..Target::new(namespace_index, world.sample_node_index())
         };
         match send_write(&world, target, &write, idempotency_key.as_deref()).await {
@@ -131,6 +143,7 @@ pub(crate) async fn send_stuck_write(
     let mut target = Target {
         timeout: random.sample_duration(20.0..=1000.0),
         closes_connection: random.sample_bool(0.3),
+        is_polling: random.sample_bool(0.5),
         ..Target::new(namespace_index, entry_index)
     };
     for _ in 0..NEWER_WRITE_COUNT {
@@ -235,11 +248,16 @@ pub(crate) async fn send_write(
     tracing::debug!(%id, ?target, ?idempotency_key, ?write, "write sent");
 
     let client_world = world.clone();
-    let mut response =
-        async move { send_request(&client_world, None, node_index, request).await }.boxed();
+    let is_polling = target.is_polling && is_polling_active(world);
+    let mut response = if is_polling {
+        checker.lock().record_polling(id);
+        async move { send_polled_write(&client_world, id, node_index, request).await }.boxed()
+    } else {
+        async move { send_request(&client_world, None, node_index, request).await }.boxed()
+    };
     let result = executor.run_with_timeout(target.timeout, &mut response).await;
     tracing::debug!(%id, result = ?result.as_ref().map(|r| r.as_ref().map(|r| r.body())), "write ended");
-    if result.is_none() && !target.closes_connection {
+    if result.is_none() && !target.closes_connection && !is_polling {
         world.spawn_task(response.map(drop));
     }
     match result {
@@ -254,10 +272,10 @@ pub(crate) async fn send_write(
             world.enforce_check(checker.lock().check_write_reply(id, &reply, executor.get_time()));
             return Some(reply);
         }
-        Some(Err(TransportError::NotSent(_) | TransportError::ConnectionLimit)) => {
+        Some(Err(TransportError::NotSent(_) | TransportError::ConnectionLimit)) if !is_polling => {
             world.enforce_check(checker.lock().check_refusal(id))
         }
-        Some(Err(TransportError::OutcomeUnknown(_) | TransportError::ResponseMemory(_))) | None => {
+        Some(Err(_)) | None => {
             world.count_event("abandoned writes");
             checker.lock().record_abandonment(id, executor.get_time());
         }

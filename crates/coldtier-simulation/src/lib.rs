@@ -9,6 +9,7 @@ mod clients;
 mod environment;
 mod faults;
 mod model;
+mod polling;
 mod random;
 mod recovery;
 mod scenario;

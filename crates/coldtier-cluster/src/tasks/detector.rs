@@ -32,8 +32,6 @@ impl Detector {
         let now = self.context.runtime.now();
         self.context.state.write().record_tick(now);
         self.context.peers.remove_expired_probes(now);
-        // An idle node also needs the median from before a member's departure.
-        self.context.correct_unix_time_ms(self.context.runtime.get_unix_time_ms());
         let (map, observer) = (self.context.get_map(), self.context.get_incarnation());
         let mut observed: Vec<_> = map.get_observed_members(observer).collect();
         let successor_count = observed.len();

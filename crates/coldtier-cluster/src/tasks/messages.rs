@@ -67,15 +67,13 @@ impl Context {
     pub(crate) fn get_status(&self) -> Status {
         let state = self.state.read();
         let now = self.runtime.now();
-        let (now_ms, clock) = self.peers.clocks.read_status(&self.runtime, state.is_member());
         Status {
             is_cut_off: state.peers_healthy_since.is_none()
                 && self.peers.links.has_one_way_link(now),
             write_failure_duration: state.write_check.get_failure_duration(now),
             is_isolated: state.is_isolated && state.requires_proof() && !state.is_superseded(),
             process_start: state.process_start,
-            unix_time_ms: Some(now_ms),
-            clock,
+            unix_time_ms: Some(self.runtime.get_unix_time_ms()),
             pinned_slot_index: state.slot_pin.get_slot_index(now),
             incarnation: state.identity.incarnation,
             lease_age: now - state.confirmed_at,

@@ -82,7 +82,6 @@ impl Committer {
                 namespace,
                 context: &context,
                 now_ms,
-                write_time_ms: now_ms,
                 is_ambiguous_retry: false,
                 position: None,
             };
@@ -141,10 +140,8 @@ impl Committer {
         // The replay check follows the read of `base` and the choice of the group. No delay after it
         // can reorder writes: a later one joins a later group, or makes this swap fail.
         self.refuse_inadmissible(group);
-        // The next owner compares this time with the arrival of a write that the waits have refused.
         let now_ms = self.runtime.get_unix_time_ms();
-        let write_time_ms = now_ms + self.ownership.measure_backward_step_ms();
-        let scope = &CommitScope { now_ms, write_time_ms, ..*scope };
+        let scope = &CommitScope { now_ms, ..*scope };
 
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
@@ -288,7 +285,7 @@ async fn apply_pending(
             let order = options
                 .position
                 .iter()
-                .try_for_each(|p| p.check_order(&scope.committer.write_order, &base.head));
+                .try_for_each(|p| scope.committer.write_order.check_order(p, &base.head));
             // Otherwise a series of overlapping writes would find one stale preparation per swap.
             if matches!(order, Err(CommitError::Blocked)) {
                 mutation.check_preparation(head)?;
@@ -320,7 +317,7 @@ async fn apply_pending(
             }
             scope.committer.record_write(&mut head.log, options, &outcome, receipt_time);
             if let Some(contents) = &mut head.contents {
-                contents.updated_at_ms = scope.write_time_ms;
+                contents.updated_at_ms = scope.now_ms;
                 contents.has_only_inherited_rows =
                     was_unchanged && outcome.row_counts == RowCounts::default();
             }

@@ -1,7 +1,7 @@
 //! Group commit. Every change to a namespace is a [`Mutation`] of its head; the mutations that wait
 //! while a swap is in flight share the next one.
 
-mod early_footprint;
+mod early_write_set;
 mod group;
 mod head_memory;
 mod queue;
@@ -29,7 +29,7 @@ use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
 use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
-use crate::ordering::{Footprint, WriteOrder, WritePosition, WriteStage};
+use crate::ordering::{WriteOrder, WritePosition, WriteSet, WriteStage};
 use crate::snapshot::HeadCache;
 use crate::{
     EngineConfig, EngineError, NamespaceName, Ownership, OwnershipError, Result, WriteOptions,
@@ -83,8 +83,6 @@ pub(crate) struct CommitScope<'a> {
     pub(crate) namespace: &'a Arc<Namespace>,
     pub(crate) context: &'a RequestContext,
     pub(crate) now_ms: i64,
-    /// Dates a client's write: `now_ms` without a backward step that the next owner may not know of.
-    pub(crate) write_time_ms: i64,
     /// An earlier attempt of the client's call may have applied, so this one must change nothing.
     pub(crate) is_ambiguous_retry: bool,
     pub(crate) position: Option<&'a WritePosition>,
@@ -195,12 +193,7 @@ impl Committer {
             let may_wait = mutation.may_wait_for_turn();
             if let Some(options) = &options {
                 let name = &namespace.name;
-                self.run_until_moved(
-                    name,
-                    options,
-                    self.write_order.confirm_reordered_write(options),
-                )
-                .await??;
+                self.confirm_client(namespace, options).await?;
                 if may_wait {
                     self.run_until_moved(name, options, self.write_order.wait_for_turn(options))
                         .await??;
@@ -211,6 +204,17 @@ impl Committer {
                 result => return result,
             }
         }
+    }
+
+    /// Waits for a proof that the client of the write with `options` still waits for it.
+    pub(crate) async fn confirm_client(
+        &self,
+        namespace: &Namespace,
+        options: &WriteOptions,
+    ) -> Result<()> {
+        let version = namespace.get_cached_head().stored.head.log.snapshot_version;
+        let confirmation = self.write_order.confirm_client(options, version);
+        self.run_until_moved(&namespace.name, options, confirmation).await?
     }
 
     async fn submit_mutation(
@@ -281,7 +285,7 @@ impl Committer {
         context: &RequestContext,
         prepare: impl Fn(Arc<StoredHead>) -> F,
     ) -> Result<WriteOutcome> {
-        options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
+        options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
         loop {
             if let Some(outcome) =
                 self.attempt_mutation(namespace, options, context, &prepare).await?
@@ -304,13 +308,14 @@ impl Committer {
         // Only the owner prepares. The permit is acquired again for the swap.
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
         let (stored, _head_memory) = self.load_head_for_commit(namespace, context).await?;
+        self.write_order.observe_head(options, &stored.head);
         let time = self.read_receipt_time(namespace.slot);
         let result = if receipt::find_receipt(&stored.head.log, options, time).is_some() {
-            options.position.iter().for_each(|p| p.set_footprint(Footprint::default()));
+            options.position.iter().for_each(|p| p.set_write_set(WriteSet::default()));
             let result =
                 self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await;
             // If the receipt has expired meanwhile, the write may touch any row.
-            options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
+            options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
             result
         } else {
             let mutation = Arc::new(prepare(stored).await?);

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::PendingCommit;
 use super::head_memory::HeadMemory;
 use crate::namespace::Namespace;
+use crate::ordering::OrderKey;
 use crate::ordering::{WritePosition, WriteStage};
 use crate::{EngineError, NamespaceName};
 
@@ -68,7 +69,8 @@ impl CommitQueue {
             }
         }
         self.pending.make_contiguous().sort_by_key(|pending| {
-            pending.get_position().map_or((pending.queued_at, 0), WritePosition::get_key)
+            let key = OrderKey { time: pending.queued_at, number: 0 };
+            pending.get_position().map_or(key, WritePosition::get_key)
         });
         self.taken_at = now;
         self.has_consumer = !self.pending.is_empty();

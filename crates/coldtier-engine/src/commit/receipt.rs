@@ -118,8 +118,7 @@ pub(super) fn is_ambiguous_attempt(log: &Log, options: &WriteOptions, time: Rece
 impl Committer {
     pub(crate) fn read_receipt_time(&self, slot: u16) -> ReceiptTime {
         let period = self.ownership.get_confirmed_period(slot);
-        // The next owner's order of writes reads this correction from the receipts.
-        let wall_ms = self.ownership.correct_unix_time_ms(self.runtime.get_unix_time_ms());
+        let wall_ms = self.runtime.get_unix_time_ms();
         self.receipt_clock.read_time(period.map(|period| period.start), wall_ms)
     }
 

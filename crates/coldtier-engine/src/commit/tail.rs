@@ -20,7 +20,7 @@ impl Committer {
         });
         let Some(contents) = &head.contents else { return Ok(()) };
         let mut inputs = policy::select_tail_inputs(contents, &compacting_ids, &self.config);
-        if contents.created_at_ms == scope.write_time_ms {
+        if contents.created_at_ms == scope.now_ms {
             // No purge of its source would reach the deleted rows in the head of a new branch.
             let has_deleted_rows = |segment: &&HeadSegment| {
                 segment.is_inline()

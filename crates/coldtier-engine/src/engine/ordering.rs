@@ -2,33 +2,32 @@
 
 use coldtier_runtime::Instant;
 
-use crate::{Engine, NamespaceName, OrderRegistration, Result, WriteArrival};
+use crate::{Engine, NamespaceName, OrderRegistration, Result, WriteArrival, WriteFraming};
 
 impl Engine {
     /// Waits for a swap in flight if the next owner could refuse the write with `registration` because of
-    /// it, since [`Self::check_handover`] covers only committed swaps.
+    /// it, since [`OrderRegistration::check_handover`] covers only committed swaps.
     pub async fn wait_for_pending_swap(&self, registration: &OrderRegistration, deadline: Instant) {
         self.write_order.wait_for_pending_swap(registration, deadline).await
     }
 
-    /// Fails if this node has applied a newer write that the one with `registration` could undo on
-    /// another owner. Otherwise returns the [`WriteArrival::routed_at`] for that owner.
-    pub fn check_handover(&self, registration: &OrderRegistration) -> Result<Instant> {
-        self.write_order.check_handover(registration)
-    }
-
     /// Gives a write to namespace `name` its position. Call it before any work that may take long.
-    pub fn register_write(&self, name: &NamespaceName, arrival: WriteArrival) -> OrderRegistration {
-        self.write_order.register_write(name, arrival)
-    }
-
-    /// Makes later writes to namespace `name` wait, as for any unparsed write, for the unread ones
-    /// that follow the registered write with `arrival` on its connection.
-    pub fn register_unread_writes(
+    pub fn register_write(
         &self,
         name: &NamespaceName,
         arrival: WriteArrival,
+        framing: WriteFraming,
     ) -> OrderRegistration {
-        self.write_order.register_unread_writes(name, arrival)
+        self.write_order.register_write(name, arrival, framing)
+    }
+
+    /// Returns the cached snapshot version of namespace `name`, or 0, if this node holds its lease.
+    pub fn get_leased_version(&self, name: &NamespaceName) -> Option<u64> {
+        self.write_order.get_leased_version(name)
+    }
+
+    /// Returns a snapshot version of namespace `name` that includes every acknowledged write.
+    pub async fn read_snapshot_version(&self, name: &NamespaceName) -> Result<u64> {
+        self.head_cache.read_snapshot_version(name).await
     }
 }

@@ -30,16 +30,16 @@ impl Engine {
         self.writer.attempt_write(name, request, options, preparation, reservation).await
     }
 
-    /// Waits until the unknown footprint of the write with `options` blocks a later write, and then
-    /// computes it from the result of `parse`. Poll it concurrently with the write. The footprint
+    /// Waits until the unknown write set of the write with `options` blocks a later write, and then
+    /// computes it from the result of `parse`. Poll it concurrently with the write. The write set
     /// stays unknown after an error, or if `parse` returns `None`.
-    pub async fn compute_footprint_on_demand(
+    pub async fn compute_write_set_on_demand(
         &self,
         name: &NamespaceName,
         options: &WriteOptions,
         parse: impl FnOnce() -> Option<WriteRequest> + Send + 'static,
     ) -> Result<()> {
-        self.committer.compute_footprint_on_demand(name, options, parse).await
+        self.committer.compute_write_set_on_demand(name, options, parse).await
     }
 
     /// Runs a `step` of the write with `options` that commits nothing. It fails soon after namespace

@@ -14,7 +14,7 @@ use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{BranchAttempt, Contents, Head, HeadSegment};
-use crate::ordering::Footprint;
+use crate::ordering::WriteSet;
 use crate::{
     CloneMode, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
     WriteOptions, WriteOutcome,
@@ -59,7 +59,7 @@ impl Lifecycle {
         // A node that reads only version 1 would collect shared segments.
         let can_share = self.ownership.get_write_version() >= FormatVersion::V2;
         let result = if mode == CloneMode::Branch && can_share {
-            options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
+            options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
             self.branch_namespace(&self.registry.open_namespace(source), &destination, options)
                 .await
         } else {
@@ -162,7 +162,7 @@ impl Mutation for PreparedClone {
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         check_empty(&scope.namespace.name, head)?;
-        let (contents, now_ms) = (self.contents.clone()?, scope.write_time_ms);
+        let (contents, now_ms) = (self.contents.clone()?, scope.now_ms);
         scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
         let is_fenced = self.attempt.as_ref().is_some_and(|attempt| attempt.is_fenced(head));

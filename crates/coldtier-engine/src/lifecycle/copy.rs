@@ -16,7 +16,7 @@ use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::ordering::Footprint;
+use crate::ordering::WriteSet;
 use crate::snapshot::visibility::VisibleHead;
 use crate::{NamespaceName, Result, WriteGuard, WriteOptions, WriteOutcome, WritePosition};
 
@@ -52,7 +52,7 @@ impl Lifecycle {
             // A write that overtakes a queued copy fails it, which matters unless it is refused anyway.
             let is_empty = check_empty(name, &destination.get_cached_head().stored.head).is_ok();
             (options.position.iter().filter(|position| is_empty || position.has_earlier_write()))
-                .for_each(|position| position.set_footprint(Footprint::create_global()));
+                .for_each(|position| position.set_write_set(WriteSet::create_global()));
             // A waiting copy pins no source, and the queue bounds the heads of the running ones.
             drop((source, source_head, head_memory));
             let acquired =
@@ -64,7 +64,7 @@ impl Lifecycle {
         }
         let source = &source;
         options.deadline = options.deadline + source_head.head.compute_rewrite_timeout();
-        options.position.iter().for_each(|p| p.set_footprint(Footprint::create_global()));
+        options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
         loop {
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
             let (position, guard) = (options.position.as_ref(), &*options.guard);

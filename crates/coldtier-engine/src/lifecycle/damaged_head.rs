@@ -78,6 +78,7 @@ impl Lifecycle {
         );
 
         self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
+        self.committer.confirm_client(namespace, options).await?;
         options.guard.refresh_state().await;
         options.guard.check_write()?;
         // No read can confirm the cached head again, so a swap with an unknown outcome needs no fence.

@@ -160,7 +160,7 @@ impl Mutation for Deletion {
         scope.check_change()?;
         head.remove_segments(scope.now_ms, |_| true);
         head.contents = None;
-        head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.write_time_ms);
+        head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.now_ms);
         head.log.incarnation += 1;
         Ok(WriteOutcome::default())
     }

@@ -21,3 +21,12 @@ pub struct WriteOptions {
     /// Checked before each swap.
     pub guard: Arc<dyn WriteGuard>,
 }
+
+impl WriteOptions {
+    /// Adopts the deadline to which [`crate::Engine::attempt_write`] has extended this write.
+    pub fn refresh_deadline(&mut self) {
+        let position = self.position.as_ref();
+        let extended = position.and_then(|p| p.access_context(|context| context.extended_deadline));
+        self.deadline = self.deadline.max(extended.unwrap_or_default());
+    }
+}

@@ -292,6 +292,18 @@ impl HeadCache {
         Ok(loaded.wait_until_visible().await)
     }
 
+    /// Implements [`crate::Engine::read_snapshot_version`]. No client sees the result, so it need not
+    /// be visible.
+    pub(crate) async fn read_snapshot_version(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+    ) -> Result<u64> {
+        let (namespace, context) =
+            (self.registry.open_namespace(name), self.create_query_context(name));
+        self.load_head(&namespace, Consistency::default(), &context).await?;
+        Ok(namespace.get_cached_head().stored.head.log.snapshot_version)
+    }
+
     /// Creates the context of storage requests that a reader of `name` waits for.
     pub(crate) fn create_query_context(&self, name: &NamespaceName) -> RequestContext {
         let deadline = self.runtime.now() + self.config.query_timeout;

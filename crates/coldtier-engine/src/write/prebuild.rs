@@ -152,7 +152,6 @@ impl PreparedWrite {
             namespace,
             context: &create_context(&namespace.name, RequestClass::Foreground, options.deadline),
             now_ms,
-            write_time_ms: now_ms,
             is_ambiguous_retry: backlog.is_ambiguous_retry,
             position: None,
         };

@@ -18,7 +18,7 @@ use crate::build::local::documents::StagedDocuments;
 use crate::config::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::namespace::Namespace;
-use crate::ordering::Footprint;
+use crate::ordering::WriteSet;
 use crate::{Result, WriteOptions, WritePosition};
 
 /// The most upserts of a small write whose body size is unknown.
@@ -62,7 +62,7 @@ impl WriteInput {
             None => bind_write(base_schema, &request, version)?,
         };
         if let Some(position) = position {
-            position.set_footprint(Footprint::new(&request, &bound, base_schema, &schema));
+            position.set_write_set(WriteSet::new(&request, &bound, base_schema, &schema));
         }
         let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
         let operations = RowOperations::new(bound, &documents, &request, &schema);

@@ -75,7 +75,7 @@ impl Mutation for SerialWrite {
         *self.prepared.lock() = Some(prepared.clone());
         scope
             .position
-            .map_or(Ok(()), |position| position.check_new_footprint(&self.writer.write_order))?;
+            .map_or(Ok(()), |position| self.writer.write_order.check_write_set(position))?;
         prepared.apply(scope, head).await
     }
 }

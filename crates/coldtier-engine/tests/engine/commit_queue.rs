@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_engine::{
-    EngineError, OwnershipError, Result, WriteArrival, WriteGuard, WriteOptions,
+    EngineError, OwnershipError, Result, WriteArrival, WriteFraming, WriteGuard, WriteOptions,
 };
 use coldtier_index::model::{Value, WriteRequest};
 use futures::future::{join, join_all, try_join_all};
@@ -148,12 +148,12 @@ async fn abandoned_write_does_not_follow_a_newer_one_of_its_group() {
 
 /// A known issue: the owner cannot order a write that a busy entry node has not forwarded yet.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "WriteOvertaken")]
+#[should_panic(expected = "WriteSuperseded")]
 async fn write_that_waited_in_its_entry_node_follows_an_overlapping_one() {
     let node = start_with_rows().await;
     let write = async |arrived_at| {
-        let arrival = WriteArrival { arrived_at, routed_at: node.runtime.now() };
-        let registration = node.engine.register_write(&node.name, arrival);
+        let arrival = WriteArrival::new(arrived_at);
+        let registration = node.engine.register_write(&node.name, arrival, WriteFraming::Single);
         let position = Some(registration.get_position());
         let options = WriteOptions { position, ..node.create_options() };
         node.engine.write_rows(&node.name, create_upsert(0..1), options).await

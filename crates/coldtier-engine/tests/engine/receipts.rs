@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use coldtier_engine::{
-    EngineConfig, EngineError, Idempotency, RequestAttempt, WriteArrival, WriteOptions,
+    EngineConfig, EngineError, Idempotency, RequestAttempt, WriteArrival, WriteFraming,
+    WriteOptions,
 };
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use futures::future::{BoxFuture, join_all};
@@ -137,7 +138,7 @@ async fn delayed_repeat_whose_receipt_expires_does_not_follow_a_newer_write() {
     let node = TestNode::start_owner().await;
     let register_write = |age| {
         let time = node.runtime.now() - Duration::from_secs(age);
-        node.engine.register_write(&node.name, WriteArrival { arrived_at: time, routed_at: time })
+        node.engine.register_write(&node.name, WriteArrival::new(time), WriteFraming::Single)
     };
     upsert_with_key(&node, "key", 1).await;
     sleep_seconds(598).await;

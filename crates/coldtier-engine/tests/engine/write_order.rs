@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_engine::{
-    CloneMode, EngineError, OrderRegistration, OwnershipError, Preparation, Result, WriteArrival,
-    WriteGuard, WriteOptions, WriteOrigin,
+    ClientProof, CloneMode, EngineError, OrderRegistration, OwnershipError, Preparation, Result,
+    WriteArrival, WriteFraming, WriteGuard, WriteOptions, WriteOrigin,
 };
 use coldtier_index::model::{
     AttributeChange, Comparison, DeclaredType, Filter, Predicate, ScalarType, Value, WriteRequest,
@@ -21,7 +21,7 @@ use crate::harness::*;
 
 fn register_write(node: &TestNode, age_seconds: u64) -> OrderRegistration {
     let time = node.runtime.now() - Duration::from_secs(age_seconds);
-    node.engine.register_write(&node.name, WriteArrival { arrived_at: time, routed_at: time })
+    node.engine.register_write(&node.name, WriteArrival::new(time), WriteFraming::Single)
 }
 
 /// Returns the version of a write that arrived `age_seconds` ago.
@@ -81,7 +81,7 @@ async fn unparsed_retry_of_an_overtaken_write_blocks_only_overlapping_writes() {
     upsert(1, 0).await.unwrap();
     sleep_seconds(2).await;
     upsert(1, 0).await.unwrap();
-    assert!(matches!(upsert(1, 1).await, Err(EngineError::WriteOvertaken(_))));
+    assert!(matches!(upsert(1, 1).await, Err(EngineError::WriteSuperseded(_))));
     let _retry = register_write(&node, 0);
     assert!(matches!(upsert(1, 0).await, Err(EngineError::CommitQueueFull(_))));
     upsert(2, 0).await.unwrap();
@@ -97,7 +97,7 @@ async fn queued_write_is_parsed_on_demand_and_blocks_only_overlapping_writes() {
     let queued = register_write(&node, 0);
     let options = WriteOptions { position: Some(queued.get_position()), ..node.create_options() };
     let parse = move || Some(create_write(1));
-    let mut compute = pin!(node.engine.compute_footprint_on_demand(&node.name, &options, parse));
+    let mut compute = pin!(node.engine.compute_write_set_on_demand(&node.name, &options, parse));
     timeout(Duration::from_secs(1), &mut compute).await.unwrap_err();
 
     let upsert = |id, timeout_seconds| {
@@ -147,7 +147,7 @@ async fn unparsed_write_does_not_follow_one_that_has_stopped_waiting_for_it() {
     write_in_order(&node, create_write(), 0).await.unwrap();
     let options = WriteOptions { position: Some(unparsed.get_position()), ..node.create_options() };
     let result = node.engine.write_rows(&node.name, create_write(), options).await;
-    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+    assert!(matches!(result, Err(EngineError::WriteSuperseded(_))), "{result:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -213,7 +213,7 @@ async fn write_that_is_bound_again_does_not_undo_a_newer_deletion() {
     timeout(Duration::from_secs(1), &mut older).await.unwrap_err();
     drop(unparsed);
 
-    // The footprint of `older` has a string, and that of the deletion a datetime.
+    // The write set of `older` has a string, and that of the deletion a datetime.
     let declared_type = Some(DeclaredType::Scalar(ScalarType::Datetime));
     let schema = [("tag".into(), AttributeChange { declared_type, ..Default::default() })].into();
     write_in_order(&node, WriteRequest { schema, ..Default::default() }, 0).await.unwrap();
@@ -222,7 +222,7 @@ async fn write_that_is_bound_again_does_not_undo_a_newer_deletion() {
     write_in_order(&node, deletion, 0).await.unwrap();
 
     let result = older.await;
-    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+    assert!(matches!(result, Err(EngineError::WriteSuperseded(_))), "{result:?}");
     assert_eq!(node.get_metadata().await.row_count, 1);
 }
 
@@ -232,9 +232,9 @@ async fn pipeline_blocks_other_rows_only_as_long_as_an_unparsed_write() {
     let create_write = |id| create_tagged_upsert(id, Value::Null);
     write_in_order(&node, create_write(0), 0).await.unwrap();
     let now = node.runtime.now();
-    let arrival = WriteArrival { arrived_at: now, routed_at: now };
-    let first = node.engine.register_write(&node.name, arrival);
-    let _unread = node.engine.register_unread_writes(&node.name, arrival);
+    let arrival = WriteArrival::new(now);
+    let first = node.engine.register_write(&node.name, arrival, WriteFraming::Pipelined);
+    let _unread = node.engine.register_write(&node.name, arrival, WriteFraming::Placeholder);
     let options = WriteOptions { position: Some(first.get_position()), ..node.create_options() };
     node.engine.write_rows(&node.name, create_write(1), options).await.unwrap();
 
@@ -255,21 +255,19 @@ async fn returned_write_does_not_follow_a_newer_one_that_its_former_owner_commit
     timeout(Duration::from_secs(1), bind).await.unwrap_err();
     drop(unparsed);
     write_in_order(&node, create_write(2), 0).await.unwrap();
-    let routed_at = node.engine.check_handover(&older).unwrap();
-    let arrival = WriteArrival { arrived_at: older.get_arrival_time(), routed_at };
+    let checked_version = older.check_handover().unwrap();
+    let arrival = WriteArrival { arrived_at: older.get_arrival_time(), checked_version };
     drop(older);
     write_in_order(&node, create_write(1), 0).await.unwrap();
 
     let node = node.fail_over().await;
-    let resent = node.engine.register_write(&node.name, arrival);
+    let resent = node.engine.register_write(&node.name, arrival, WriteFraming::Single);
     let options = WriteOptions { position: Some(resent.get_position()), ..node.create_options() };
     let result = node.engine.write_rows(&node.name, create_write(1), options).await;
-    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+    assert!(matches!(result, Err(EngineError::WriteSuperseded(_))), "{result:?}");
 }
 
-/// A known issue: the tolerance of the last owner counts from the first owner's last commit.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older write was applied")]
 async fn write_that_skips_an_owner_does_not_follow_its_immediate_commit() {
     let first = TestNode::start_owner().await;
     let create_write = |id| create_tagged_upsert(id, Value::Null);
@@ -280,13 +278,13 @@ async fn write_that_skips_an_owner_does_not_follow_its_immediate_commit() {
     let options = WriteOptions { position: Some(older.get_position()), ..first.create_options() };
     let bind = first.engine.write_rows(&first.name, create_write(1), options);
     timeout(Duration::from_millis(1), bind).await.unwrap_err();
-    let routed_at = first.engine.check_handover(&older).unwrap();
+    let checked_version = older.check_handover().unwrap();
     let second = first.fail_over().await;
     write_in_order(&second, create_write(1), 0).await.unwrap();
 
     let last = second.fail_over().await;
-    let arrival = WriteArrival { arrived_at: older.get_arrival_time(), routed_at };
-    let resent = last.engine.register_write(&last.name, arrival);
+    let arrival = WriteArrival { arrived_at: older.get_arrival_time(), checked_version };
+    let resent = last.engine.register_write(&last.name, arrival, WriteFraming::Single);
     let options = WriteOptions { position: Some(resent.get_position()), ..last.create_options() };
     let result = last.engine.write_rows(&last.name, create_write(1), options).await;
     result.expect_err("the older write was applied");
@@ -326,7 +324,7 @@ async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool, i
     let create_write = |id| create_tagged_upsert(id, Value::Null);
     write_in_order(&node, create_write(0), 0).await.unwrap();
     let (now, key) = (node.runtime.now(), coldtier_storage::keys::get_head_key(node.name.as_str()));
-    let mut arrival = WriteArrival { arrived_at: now, routed_at: now };
+    let mut arrival = WriteArrival::new(now);
     sleep_seconds(1).await;
     let base_head = node.store.objects.get_object(&key).unwrap();
     let predecessor = node.start_peer(create_config()).activate().await;
@@ -335,7 +333,7 @@ async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool, i
     node.store.objects.put_object(&key, base_head);
 
     let send_older_write = async |node: &TestNode, arrival, is_revoked| {
-        let older = node.engine.register_write(&node.name, arrival);
+        let older = node.engine.register_write(&node.name, arrival, WriteFraming::Single);
         let mut options =
             WriteOptions { position: Some(older.get_position()), ..node.create_options() };
         if is_revoked {
@@ -350,71 +348,26 @@ async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool, i
     });
     let (result, older) = send_older_write(&node, arrival, is_revoked).await;
     result.unwrap_err();
-    arrival.routed_at = node.engine.check_handover(&older).unwrap();
+    arrival.checked_version = older.check_handover().unwrap();
     node.store.set_handler(|objects, request| objects.apply_request(request));
     node.store.objects.put_object(&key, late_head);
 
     let (result, _) = send_older_write(&node.fail_over().await, arrival, false).await;
-    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+    assert!(matches!(result, Err(EngineError::WriteSuperseded(_))), "{result:?}");
 }
 
-struct DisconnectedClient;
-
-#[async_trait::async_trait]
-impl WriteOrigin for DisconnectedClient {
-    async fn confirm_client(&self) -> Result<bool, OwnershipError> {
-        Ok(false)
-    }
-
-    async fn extend_deadline(&self, _: Duration) -> bool {
-        false
-    }
+/// Answers one challenge for each permit, after `delay`.
+struct DepartingClient {
+    answers: Semaphore,
+    delay: Duration,
 }
-
-#[tokio::test(start_paused = true)]
-async fn write_probes_its_client_if_it_or_an_earlier_one_has_an_uncertain_arrival() {
-    // The other write is registered before the abandoned one, or while that is queued.
-    for (uncertainties_ms, is_queued, is_applied) in [
-        ([1, 1], false, true),
-        ([300, 0], false, false),
-        ([0, 300], false, true),
-        ([0, 1300], false, false),
-        ([0, 300], true, true),
-        ([0, 1300], true, false),
-    ] {
-        let node = TestNode::start_owner().await;
-        write_in_order(&node, create_upsert(0..1), 0).await.unwrap();
-        node.store.swap_faults.lock().push_back(SwapFault::Delay(Duration::from_secs(1)));
-        let writer = node.clone();
-        tokio::spawn(async move { writer.write_rows(create_upsert(0..1)).await });
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        let register_other = || {
-            register_write(&node, 1).record_uncertainty(Duration::from_millis(uncertainties_ms[1]))
-        };
-        if !is_queued {
-            register_other();
-        }
-        let abandoned = register_write(&node, 0);
-        abandoned.record_uncertainty(Duration::from_millis(uncertainties_ms[0]));
-        abandoned.set_origin(Arc::new(DisconnectedClient));
-        let options =
-            WriteOptions { position: Some(abandoned.get_position()), ..node.create_options() };
-        let mut write = pin!(node.engine.write_rows(&node.name, create_upsert(1..2), options));
-        if is_queued {
-            timeout(Duration::from_millis(1), &mut write).await.unwrap_err();
-            register_other();
-        }
-        assert_eq!(write.await.is_ok(), is_applied, "{uncertainties_ms:?} {is_queued}");
-    }
-}
-
-/// Acknowledges one probe for each permit.
-struct DepartingClient(Semaphore);
 
 #[async_trait::async_trait]
 impl WriteOrigin for DepartingClient {
-    async fn confirm_client(&self) -> Result<bool, OwnershipError> {
-        Ok(self.0.forget_permits(1) == 1)
+    async fn confirm_client(&self) -> Result<Option<ClientProof>, OwnershipError> {
+        let proof = (self.answers.forget_permits(1) == 1).then_some(ClientProof::Nonce);
+        tokio::time::sleep(self.delay).await;
+        Ok(proof)
     }
 
     async fn extend_deadline(&self, _: Duration) -> bool {
@@ -422,40 +375,71 @@ impl WriteOrigin for DepartingClient {
     }
 }
 
+/// Upserts id 1 for a client that answers `answer_count` challenges, each after `delay_seconds`.
+async fn write_with_client(
+    node: &TestNode,
+    answer_count: usize,
+    delay_seconds: u64,
+) -> Result<u64> {
+    let registration = register_write(node, 0);
+    let (answers, delay) = (Semaphore::new(answer_count), Duration::from_secs(delay_seconds));
+    registration.set_origin(Arc::new(DepartingClient { answers, delay }));
+    let options =
+        WriteOptions { position: Some(registration.get_position()), ..node.create_options() };
+    let request = create_tagged_upsert(1, Value::Null);
+    Ok(node.engine.write_rows(&node.name, request, options).await?.snapshot_version)
+}
+
 #[tokio::test(start_paused = true)]
-async fn queued_write_probes_its_client_after_an_overlapping_one_that_may_be_newer() {
-    // `probe_count` is the number of probes that the client acknowledges.
-    for (other_id, is_confirmed, probe_count, is_applied) in [
-        (2, false, 0, true),
-        (1, false, 0, false),
-        (1, false, 1, true),
-        (1, true, 1, false),
-        (1, true, 2, true),
+async fn every_write_needs_an_answer_from_its_client() {
+    let node = TestNode::start_owner().await;
+    write_in_order(&node, create_tagged_upsert(0, Value::Null), 0).await.unwrap();
+    write_with_client(&node, 0, 0).await.unwrap_err();
+    assert_eq!(node.get_metadata().await.row_count, 1);
+    assert_eq!(write_with_client(&node, 1, 0).await.unwrap(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn answer_counts_only_until_an_overlapping_write_from_after_its_challenge_commits() {
+    // The other write waits for an answer that takes 1 s, but not for one that takes 3 s. It arrives
+    // later, or is dated earlier by 1 s.
+    for (other_id, age_seconds, delay_seconds, answer_count, expected) in [
+        (1, 0, 1, 1, Some(2)),
+        (2, 0, 3, 1, Some(3)),
+        (1, 0, 3, 1, None),
+        (1, 0, 3, 2, Some(3)),
+        (2, 1, 1, 1, Some(3)),
+        (1, 1, 1, 1, None),
+        (1, 1, 1, 2, Some(3)),
     ] {
-        let node = TestNode::start_owner().await;
-        let send_write = async |registration: &OrderRegistration, id| {
-            let position = Some(registration.get_position());
-            let options = WriteOptions { position, ..node.create_options() };
-            node.engine.write_rows(&node.name, create_tagged_upsert(id, Value::Null), options).await
+        let node = &TestNode::start_owner().await;
+        write_in_order(node, create_tagged_upsert(0, Value::Null), 0).await.unwrap();
+        sleep_seconds(5).await;
+        let other = async {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            write_in_order(node, create_tagged_upsert(other_id, Value::Null), age_seconds).await
         };
-        send_write(&register_write(&node, 0), 0).await.unwrap();
-        sleep_seconds(1).await;
-        let [unparsed, older] = [(); 2].map(|()| register_write(&node, 0));
-        older.set_origin(Arc::new(DepartingClient(Semaphore::new(probe_count))));
-        if is_confirmed {
-            older.require_confirmation();
-        }
-        let mut write = pin!(send_write(&older, 1));
-        timeout(Duration::from_millis(50), &mut write).await.unwrap_err();
-        drop(unparsed);
-        let error = Duration::from_millis(60);
-        let time = node.runtime.now() - error;
-        let other = node
-            .engine
-            .register_write(&node.name, WriteArrival { arrived_at: time, routed_at: time });
-        other.record_arrival_error(error, error);
-        send_write(&other, other_id).await.unwrap();
-        assert_eq!(write.await.is_ok(), is_applied, "{other_id} {is_confirmed} {probe_count}");
+        let (result, other) =
+            join(write_with_client(node, answer_count, delay_seconds), other).await;
+        other.unwrap();
+        assert_eq!(
+            result.ok(),
+            expected,
+            "{other_id} {age_seconds} {delay_seconds} {answer_count}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_of_another_owner_invalidates_an_answer_despite_a_lease() {
+    for (answer_count, expected) in [(1, None), (2, Some(3))] {
+        let node = &TestNode::start_owner().await;
+        write_in_order(node, create_tagged_upsert(0, Value::Null), 0).await.unwrap();
+        let other_owner = node.start_peer(create_config()).activate().await;
+        let other = other_owner.write_rows(create_tagged_upsert(1, Value::Null));
+        let (result, other) = join(write_with_client(node, answer_count, 1), other).await;
+        other.unwrap();
+        assert_eq!(result.ok(), expected);
     }
 }
 
@@ -465,8 +449,8 @@ async fn queued_write_probes_its_client_after_an_overlapping_one_that_may_be_new
 async fn disjoint_write_does_not_wait_for_a_pipeline() {
     let node = TestNode::start_owner().await;
     let now = node.runtime.now();
-    let arrival = WriteArrival { arrived_at: now, routed_at: now };
-    let _unread = node.engine.register_unread_writes(&node.name, arrival);
+    let arrival = WriteArrival::new(now);
+    let _unread = node.engine.register_write(&node.name, arrival, WriteFraming::Placeholder);
     let write = write_in_order(&node, create_tagged_upsert(1, Value::Null), 0);
     timeout(Duration::from_secs(1), write).await.expect("the disjoint write waited").unwrap();
 }
@@ -492,7 +476,7 @@ async fn lost_swap_does_not_hide_the_write_of_another_owner_with_its_version() {
     let node = node.activate().await;
     let options = WriteOptions { position: Some(older.get_position()), ..node.create_options() };
     let result = node.engine.write_rows(&node.name, create_write(1), options).await;
-    assert!(matches!(result, Err(EngineError::WriteOvertaken(_))), "{result:?}");
+    assert!(matches!(result, Err(EngineError::WriteSuperseded(_))), "{result:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -526,7 +510,7 @@ async fn unparsed_write_follows_a_forgotten_write_only_if_they_are_disjoint() {
     write_in_order(&node, create_write(0), 0).await.unwrap();
     let [overlapping, disjoint] = [(); 2].map(|()| register_write(&node, 0));
     write_in_order(&node, create_write(1), 0).await.unwrap();
-    // The next write evicts the previous one by its age, as a large footprint does by its size.
+    // The next write evicts the previous one by its age, as a large write set does by its size.
     sleep_seconds(46).await;
     write_in_order(&node, create_write(2), 0).await.unwrap();
 
@@ -535,7 +519,7 @@ async fn unparsed_write_follows_a_forgotten_write_only_if_they_are_disjoint() {
         let options = WriteOptions { position, ..node.create_options() };
         node.engine.write_rows(&node.name, create_write(id), options)
     };
-    assert!(matches!(resume_write(&overlapping, 1).await, Err(EngineError::WriteOvertaken(_))));
+    assert!(matches!(resume_write(&overlapping, 1).await, Err(EngineError::WriteSuperseded(_))));
     resume_write(&disjoint, 3).await.unwrap();
 }
 

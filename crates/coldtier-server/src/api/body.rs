@@ -33,7 +33,7 @@ pub const BODY_BYTES_MAX: usize = 256 << 20;
 pub(super) const QUERY_BODY_BYTES_MAX: usize = 16 << 20;
 /// Bodies up to this size have budgets of their own, so that queries and file saves never queue
 /// behind bulk writes. It holds 16 subqueries with vectors of 768 dimensions.
-pub(super) const SMALL_BODY_BYTES: usize = 512 << 10;
+pub(crate) const SMALL_BODY_BYTES: usize = 512 << 10;
 /// The budgets of each stage for requests other than writes, and for small writes. One
 /// namespace may hold half, which is 3,000 queries with a vector.
 const READ_BUDGET_BYTES: u64 = 48 << 20;
@@ -122,6 +122,12 @@ impl StageBudgets {
 pub(super) struct BufferedBody {
     pub(super) bytes: Bytes,
     pub(super) _reservation: Option<Permit>,
+}
+
+impl AsRef<[u8]> for BufferedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// Buffers and decompresses request bodies within the node's memory budgets.

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 pub(super) type Result<T, E = ApiError> = std::result::Result<T, E>;
 
+const SHOULD_RETRY_HEADER: HeaderName = HeaderName::from_static("x-should-retry");
 const RETRY_AFTER_SECONDS: u16 = 1;
 /// With the usual delay, the SDKs would use up their four retries long before the backlog ends.
 const BULK_RETRY_AFTER_SECONDS: u16 = 30;
@@ -147,7 +148,7 @@ impl From<EngineError> for ApiError {
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,
             EngineError::CompactionBehind(_)
             | EngineError::CommitQueueFull(_)
-            | EngineError::WriteOvertaken(_)
+            | EngineError::WriteSuperseded(_)
             | EngineError::Overloaded(_)
             | EngineError::Storage(StorageError::Overloaded { .. }) => ErrorKind::Overloaded,
             EngineError::Ownership(OwnershipError::NotOwner) => ErrorKind::NotOwner,
@@ -187,11 +188,13 @@ struct ErrorBody<'a> {
 }
 
 /// Tells the SDKs not to retry the request whose response has `headers`.
-pub(super) fn forbid_retry(headers: &mut HeaderMap) {
-    headers.insert(
-        const { HeaderName::from_static("x-should-retry") },
-        HeaderValue::from_static("false"),
-    );
+pub(crate) fn forbid_retry(headers: &mut HeaderMap) {
+    headers.insert(SHOULD_RETRY_HEADER, HeaderValue::from_static("false"));
+}
+
+/// Reports whether [`forbid_retry`] has changed `headers`.
+pub(crate) fn is_retry_forbidden(headers: &HeaderMap) -> bool {
+    headers.contains_key(SHOULD_RETRY_HEADER)
 }
 
 impl IntoResponse for ApiError {

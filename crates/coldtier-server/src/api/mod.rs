@@ -28,8 +28,8 @@ use http::{HeaderMap, HeaderName, header};
 pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
-pub(crate) use body::{is_clone_request, reserve_peer_response};
-pub(crate) use error::{ApiError, ErrorKind};
+pub(crate) use body::{SMALL_BODY_BYTES, is_clone_request, reserve_peer_response};
+pub(crate) use error::{ApiError, ErrorKind, forbid_retry, is_retry_forbidden};
 pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
@@ -41,7 +41,8 @@ pub use wire::replace_lone_surrogates;
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
 const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-key");
 /// The SDKs' count of a request's earlier attempts.
-const RETRY_COUNT_HEADER: HeaderName = HeaderName::from_static("x-stainless-retry-count");
+pub(crate) const RETRY_COUNT_HEADER: HeaderName =
+    HeaderName::from_static("x-stainless-retry-count");
 
 /// The client's headers that a forwarded request must keep.
 pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 6] = [

@@ -18,7 +18,7 @@ use super::auth::Grant;
 use super::body::{BodyStage, BufferedBody, is_large_body};
 use super::error::{ApiError, ErrorKind, Result, forbid_retry};
 use super::usage::RequestSample;
-use super::{Api, ApiState, REQUEST_ID_HEADER, Route};
+use super::{Api, ApiState, NamespaceOperation, REQUEST_ID_HEADER, Route};
 
 const REQUEST_ID_BYTES_MAX: usize = 64;
 
@@ -67,7 +67,10 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
         ))
     });
     let mut response = match result {
-        Ok((BufferedBody { bytes, _reservation }, client_read)) => {
+        Ok((body, client_read)) => {
+            // An operation holds its body, and with it the reservation, beyond this request.
+            let bytes = Bytes::from_owner(body);
+            let _reservation = bytes.clone();
             let ticket = parts.extensions.get::<Arc<Ticket>>();
             let _decompression_permit = (ticket.filter(|_| !is_read && !is_forwarded))
                 .and_then(|ticket| api.bodies.charge_decompressed_size(&bytes, ticket));
@@ -161,6 +164,8 @@ async fn admit_request(
     parts: &mut Parts,
     body: &mut Body,
 ) -> Result<BufferedBody> {
+    // The write of a poll has passed the limits already.
+    let is_poll = matches!(route, Route::Namespace(_, NamespaceOperation::PollWrite));
     let body = match route.get_required_permission() {
         // A request without a key must not take memory from the budgets.
         None => &mut Body::empty(),
@@ -168,7 +173,7 @@ async fn admit_request(
             let grant: Arc<Grant> = api.api_keys.authenticate_request(&parts.headers)?;
             grant.check_permission(permission, route.get_namespace())?;
             parts.extensions.insert(grant.clone());
-            if parts.extensions.get::<Forwarded>().is_none() {
+            if parts.extensions.get::<Forwarded>().is_none() && !is_poll {
                 let now = api.runtime.now();
                 if let Some(name) = route.get_namespace() {
                     api.usage.record_namespace_request(name, now);
@@ -185,7 +190,10 @@ async fn admit_request(
         if route.is_write() { RequestKind::Write } else { RequestKind::Read },
         forwarded.and_then(|forwarded| forwarded.read_timeout).unwrap_or(READ_TIMEOUT),
     );
-    let buffered = api.bodies.receive_body(body, stage, &route, &ticket).await?;
+    let buffered = match is_poll {
+        true => BufferedBody { bytes: Bytes::new(), _reservation: None },
+        false => api.bodies.receive_body(body, stage, &route, &ticket).await?,
+    };
     parts.extensions.insert(ticket);
     parts.extensions.insert(route);
     Ok(buffered)

@@ -36,6 +36,7 @@ pub(crate) enum NamespaceOperation {
     Write,
     Delete,
     Purge,
+    PollWrite,
     Query,
     ExplainQuery,
     PinSnapshot,
@@ -90,8 +91,11 @@ impl Route {
         };
         let not_found = || ApiError::new(ErrorKind::NotFound, format!("no route {method} {path}"));
         match (if method == Method::HEAD { "GET" } else { method.as_str() }, segments) {
-            (_, ["v1" | "v2", "namespaces", _, feature @ ("async" | "operations"), ..]) => {
-                Err(ApiError::reject_unsupported(format_args!("the {feature} route")))
+            (_, ["v1" | "v2", "namespaces", _, "async", ..]) => {
+                Err(ApiError::reject_unsupported("the async route"))
+            }
+            ("GET", ["v1" | "v2", "namespaces", name, "operations", _]) => {
+                Ok(Self::Namespace(NamespaceName::parse(name)?, NamespaceOperation::PollWrite))
             }
             (method, [version, "namespaces", name, suffix @ ..]) => {
                 let operation = find_operation(method, version, suffix).ok_or_else(not_found)?;
@@ -132,9 +136,10 @@ impl Route {
             Self::GetMetrics | Self::GetStatus | Self::DropCaches | Self::Namespace(_, Inspect) => {
                 Some(Permission::Admin)
             }
-            Self::Namespace(_, Write | Delete | Purge | UpdateMetadata | UpdateSchema) => {
-                Some(Permission::Write)
-            }
+            Self::Namespace(
+                _,
+                Write | Delete | Purge | PollWrite | UpdateMetadata | UpdateSchema,
+            ) => Some(Permission::Write),
             Self::ListNamespaces
             | Self::Namespace(
                 _,
@@ -159,6 +164,7 @@ impl Route {
             Self::Namespace(_, Write) => "write",
             Self::Namespace(_, Delete) => "delete_namespace",
             Self::Namespace(_, Purge) => "purge_namespace",
+            Self::Namespace(_, PollWrite) => "poll_write",
             Self::Namespace(_, Query) => "query",
             Self::Namespace(_, ExplainQuery) => "explain_query",
             Self::Namespace(_, PinSnapshot) => "pin_snapshot",

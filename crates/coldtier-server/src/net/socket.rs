@@ -15,7 +15,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-pub(crate) use client_probe::{ClientConfirmation, ClientProbe, ProbedStream};
+pub(crate) use client_probe::{ClientProbe, ProbedStream};
 use tcp_state::read_tcp_state;
 
 /// The descriptors for storage connections and cache files, besides an eighth of all for the

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
-use coldtier_cluster::{Incarnation, Member, ReportedClockOffset, ReportedTenures, TransportError};
+use coldtier_cluster::{Incarnation, Member, TransportError};
 use http::{HeaderMap, HeaderName, HeaderValue, Request};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{NamespaceRequest, Routing};
@@ -18,9 +19,8 @@ pub(super) const FORWARD_HEADER: HeaderName = HeaderName::from_static("x-coldtie
 /// Marks a response as a definite refusal. The value is the epoch of the refusing node's map.
 const REFUSAL_HEADER: HeaderName = HeaderName::from_static("x-coldtier-refusal");
 
-/// In the refusal of a write, the microseconds from its arrival to the time up to which the refusing
-/// node has found no newer write that it could undo. Releases before 0.3 omit it.
-pub(super) const CHECKED_TIME_HEADER: HeaderName = HeaderName::from_static("x-coldtier-checked-us");
+/// Holds a [`CheckedOrder`] as JSON, in the refusal of a write.
+const CHECKED_ORDER_HEADER: HeaderName = HeaderName::from_static("x-coldtier-checked-order");
 
 /// What a forwarder tells the owner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,6 +38,26 @@ pub(super) struct ForwardHeader {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) confirmed_sequence: Option<u64>,
     pub(super) write: Option<ForwardedWrite>,
+    /// The request is a write that the receiver does not get as its owner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) operation: Option<OperationRole>,
+}
+
+/// What the receiver of a write becomes for its operation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum OperationRole {
+    EntryNode(ResponseFormat),
+    /// It holds the body of the operation with this id.
+    BackupNode(u128),
+}
+
+/// How the last poll of an operation returns a success.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ResponseFormat {
+    /// As the SDKs expect it.
+    Envelope,
+    /// As a synchronous write does.
+    Plain,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -48,18 +68,21 @@ pub(super) struct ForwardedWrite {
     pub(super) map_epoch: u64,
     /// The time that was left until the write's deadline. Clocks of different nodes do not compare.
     pub(super) timeout: Duration,
-    /// `None` from releases before 0.3.
-    pub(super) age: Option<WriteAge>,
+    pub(super) age: WriteAge,
+    /// See [`coldtier_engine::WriteArrival`]. Release 0.3.0 states none, and relies on the probe.
+    #[serde(default = "get_highest_version")]
+    pub(super) checked_version: u64,
     pub(super) pipeline: Option<PipelineState>,
-    /// The client has not acknowledged its probe yet, so the owner must ask for one.
+    /// The write is an attempt of an operation.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_polled: bool,
+    /// Makes an owner of release 0.3.0 probe the client.
+    #[serde(default)]
     pub(super) requires_confirmation: bool,
-    /// Lets the owner date the last commit of its predecessor.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) former_owner_clock: Option<ReportedClockOffset>,
-    /// Lets the owner date a commit from before its start.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) former_tenures: Option<ReportedTenures>,
+}
+
+fn get_highest_version() -> u64 {
+    u64::MAX
 }
 
 /// A client's connection, and whether a write arrived on it before the previous response.
@@ -69,29 +92,45 @@ pub(super) struct PipelineState {
     pub(super) is_pipelined: bool,
 }
 
-/// A [`coldtier_engine::WriteArrival`], relative to the time at which the write was forwarded.
+/// The age of a write when it was forwarded. Only release 0.3.0 reads the private fields.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct WriteAge {
     pub(super) since_arrival: Duration,
-    pub(super) since_routing: Duration,
-    /// That time on the owner's wall clock without its steps, as far as the forwarder knows it.
-    pub(super) sent_at_ms: i64,
-    /// The largest error of `sent_at_ms` if the offset of the clocks is constant.
-    #[serde(default)]
-    pub(super) uncertainty: Duration,
-    /// Its largest error otherwise.
-    #[serde(default)]
-    pub(super) error_max: Duration,
+    since_routing: Duration,
+    sent_at_ms: i64,
+}
+
+impl WriteAge {
+    pub(super) fn new(since_arrival: Duration) -> Self {
+        Self { since_arrival, since_routing: since_arrival, sent_at_ms: i64::MAX }
+    }
+}
+
+/// The refusing node has found no newer write up to `snapshot_version` that a write of `age` could undo.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct CheckedOrder {
+    pub(super) snapshot_version: u64,
+    pub(super) age: Duration,
+}
+
+impl CheckedOrder {
+    pub(super) fn encode(self) -> (HeaderName, HeaderValue) {
+        (CHECKED_ORDER_HEADER, encode_header(&self))
+    }
+}
+
+fn encode_header(value: &impl Serialize) -> HeaderValue {
+    let json = serde_json::to_vec(value).expect("a struct of integers serializes");
+    HeaderValue::try_from(json).expect("compact JSON is a valid header value")
+}
+
+fn decode_header<T: DeserializeOwned>(headers: &HeaderMap, name: HeaderName) -> Option<T> {
+    serde_json::from_slice(headers.get(name)?.as_bytes()).ok()
 }
 
 impl ForwardHeader {
     pub(super) fn decode(headers: &HeaderMap) -> Option<Self> {
-        serde_json::from_slice(headers.get(FORWARD_HEADER)?.as_bytes()).ok()
-    }
-
-    fn encode(&self) -> HeaderValue {
-        let json = serde_json::to_vec(self).expect("a struct of integers serializes");
-        HeaderValue::try_from(json).expect("compact JSON is a valid header value")
+        decode_header(headers, FORWARD_HEADER)
     }
 }
 
@@ -101,8 +140,7 @@ pub(super) enum ForwardOutcome {
     /// The owner did not execute the request and never will. Its map had `map_epoch`, if known.
     Refused {
         map_epoch: u64,
-        /// See [`CHECKED_TIME_HEADER`].
-        checked_time: Option<Duration>,
+        checked_order: Option<CheckedOrder>,
     },
     /// The owner may have executed the request, or may execute it later.
     Unknown(String),
@@ -131,7 +169,7 @@ impl Routing {
                 headers.append(&name, value.clone());
             }
         }
-        headers.insert(FORWARD_HEADER, header.encode());
+        headers.insert(FORWARD_HEADER, encode_header(&header));
         self.metrics.forward_count.fetch_add(1, Ordering::Relaxed);
 
         let response = match self.cluster.send_request(owner, forwarded).await {
@@ -141,15 +179,14 @@ impl Routing {
                 return ForwardOutcome::Answered(error.into_response());
             }
             Err(TransportError::NotSent(_)) => {
-                return ForwardOutcome::Refused { map_epoch: 0, checked_time: None };
+                return ForwardOutcome::Refused { map_epoch: 0, checked_order: None };
             }
             Err(error) => return ForwardOutcome::Unknown(error.to_string()),
         };
         if response.headers().contains_key(REFUSAL_HEADER) {
-            let parse = |name| response.headers().get(name)?.to_str().ok()?.parse().ok();
             return ForwardOutcome::Refused {
-                map_epoch: parse(REFUSAL_HEADER).unwrap_or(0),
-                checked_time: parse(CHECKED_TIME_HEADER).map(Duration::from_micros),
+                map_epoch: decode_header(response.headers(), REFUSAL_HEADER).unwrap_or(0),
+                checked_order: decode_header(response.headers(), CHECKED_ORDER_HEADER),
             };
         }
         ForwardOutcome::Answered(response.map(Body::from))

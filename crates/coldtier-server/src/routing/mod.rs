@@ -33,7 +33,7 @@ use http::request::Parts;
 use http::{Method, header};
 use tower::Service;
 
-use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route, WriteAttempt};
+use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route};
 use crate::handover::Handover;
 use crate::net::listener::RequestService;
 use crate::replication::{PendingReads, Replicator};
@@ -46,7 +46,7 @@ use guard::ArrivalState;
 pub(crate) use ownership::ClusterOwnership;
 use peer::handle_peer_message;
 pub(crate) use read::create_resumed_read_queue;
-use write::{Pipelines, RoutedWrites};
+use write::{OperationTable, Pipelines, RoutedWrites};
 
 /// The counters of the routing layer.
 #[derive(Default)]
@@ -70,6 +70,7 @@ pub(crate) struct Routing {
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,
     pub(crate) routed_writes: RoutedWrites,
+    pub(crate) operations: OperationTable,
     pub(crate) pipelines: Arc<Pipelines>,
     pub(crate) metrics: Arc<RoutingMetrics>,
     pub(crate) api_state: ApiState,
@@ -191,6 +192,7 @@ async fn receive_request(
 }
 
 /// A request on one namespace. It is buffered, so it can be attempted more than once.
+#[derive(Clone)]
 struct NamespaceRequest {
     parts: Parts,
     body: Bytes,
@@ -218,13 +220,9 @@ async fn route_request(routing: &Arc<Routing>, parts: Parts, body: Bytes) -> Res
     };
     let header = parts.extensions.get::<ForwardHeader>().copied();
     let request = NamespaceRequest { parts, body, key_slot: name.compute_slot(), name };
-    match (is_write, header) {
-        (false, _) => routing.route_read(request, header).await,
-        (true, None) => {
-            let attempt = WriteAttempt::from_headers(&request.parts.headers);
-            attempt.qualify_refusal(routing.route_write(request).boxed().await.into_response())
-        }
-        (true, Some(header)) => routing.serve_forwarded_write(request, header).boxed().await,
+    match is_write {
+        true => routing.serve_write(request, header).boxed().await,
+        false => routing.route_read(request, header).await,
     }
 }
 

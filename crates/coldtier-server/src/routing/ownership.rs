@@ -72,23 +72,6 @@ impl Ownership for ClusterOwnership {
         }
     }
 
-    fn convert_commit_time(
-        &self,
-        slot: u16,
-        unix_time_ms: i64,
-        correction_ms: Option<i64>,
-    ) -> Option<Instant> {
-        self.cluster.convert_commit_time(slot, unix_time_ms, correction_ms)
-    }
-
-    fn correct_unix_time_ms(&self, now_ms: i64) -> i64 {
-        self.cluster.correct_unix_time_ms(now_ms)
-    }
-
-    fn measure_backward_step_ms(&self) -> i64 {
-        self.cluster.measure_backward_step_ms()
-    }
-
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::from_number(self.cluster.get_map().get_format_version())
             .expect("a node accepts no map beyond its `format_version_max`")

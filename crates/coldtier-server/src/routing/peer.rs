@@ -60,6 +60,13 @@ async fn answer_message(
         PeerMessage::PollOwner { commit_id, reply } => {
             encode_message(&routing.answer_poll(commit_id, reply).await)
         }
+        PeerMessage::FinishOperation { id, name, result } => {
+            routing.finish_operation(id, name, result);
+            encode_message(&())
+        }
+        PeerMessage::GetLeasedVersion { name } => {
+            encode_message(&routing.engine.get_leased_version(&name))
+        }
         PeerMessage::PrefetchHead { name } => {
             routing.engine.confirm_head(&name).await?;
             encode_message(&())

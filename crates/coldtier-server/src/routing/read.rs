@@ -293,6 +293,7 @@ impl<'a> Read<'a> {
         let Self { routing, request, .. } = *self;
         self.excluded_nodes.push(peer.incarnation);
         let header = ForwardHeader {
+            operation: None,
             tenure_epoch: self.map.get_slot(request.key_slot).epoch,
             is_relayed: self.received.is_some(),
             is_fallback,

@@ -3,6 +3,7 @@
 
 mod arrival;
 mod forwarded_arrival;
+mod operations;
 mod owner_requests;
 mod pipeline;
 mod request_polling;
@@ -13,22 +14,22 @@ use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{LEASE_DURATION, Member, RoutingMap};
-use coldtier_engine::{EngineError, OrderRegistration, OwnershipError, WriteArrival, WriteOptions};
+use coldtier_engine::{EngineError, OrderRegistration, OwnershipError, WriteOptions};
 use coldtier_runtime::Instant;
-use parking_lot::Mutex;
 
-use self::arrival::create_connection_error;
+use self::arrival::RoutedWrite;
 use self::forwarded_arrival::ForwardedArrival;
-use self::owner_requests::EntryNode;
+pub(crate) use self::operations::OperationTable;
 pub(crate) use self::owner_requests::RoutedWrites;
+use self::owner_requests::{ChallengeSender, EntryNode};
 pub(crate) use self::pipeline::Pipelines;
 use super::forward::{
-    CHECKED_TIME_HEADER, ForwardHeader, ForwardOutcome, ForwardedWrite, create_refusal,
+    CheckedOrder, ForwardHeader, ForwardOutcome, ForwardedWrite, WriteAge, create_refusal,
 };
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
 use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, is_clone_request};
-use crate::net::socket::ClientConfirmation;
+use crate::net::socket::ClientProbe;
 
 /// The time in which a write gets its response, plus one second per `BODY_BYTES_PER_SECOND` up
 /// to `STAGING_TIME_MAX`. A bulk write may queue behind other builds and wait for a merge.
@@ -38,9 +39,6 @@ const STAGING_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// The end of that time is for the result of a swap in flight, to which the owner gives 400 ms.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(500);
-
-/// The [`WriteOptions::deadline`] of a client's write, which its owner may extend.
-type SharedDeadline = Arc<Mutex<Instant>>;
 
 /// A former owner that returns a write of this age delays the next tenure by [`REROUTING_TIME`], so
 /// that the write arrives there before newer ones commit. A younger one may follow them.
@@ -52,27 +50,40 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Routing {
     /// Attempts a client's write until an owner accepts it or its deadline passes.
-    pub(super) async fn route_write(
+    async fn route_write(
         self: &Arc<Self>,
-        mut request: NamespaceRequest,
+        request: NamespaceRequest,
+        commit_id: u128,
     ) -> Result<Response, ApiError> {
         let guard = ReplayGuard::new(&self.cluster, &request.parts, None).map_err(convert_error)?;
         let timeout = WRITE_TIMEOUT + compute_staging_time(&request.body) - RESPONSE_GRACE_PERIOD;
         let options = WriteOptions {
-            commit_id: self.runtime.generate_u128(),
+            commit_id,
             idempotency: None,
             attempt: None,
             position: None,
             deadline: self.runtime.now() + timeout,
             guard: Arc::new(guard),
         };
-        let (arrival, confirmation) = self.confirm_arrival(&mut request, options.deadline).await?;
-        let deadline = Arc::new(Mutex::new(options.deadline));
-        let serve_owner = self.serve_owner_requests(&request, options.commit_id, &deadline);
+        let has_probe = !request.is_polled();
+        let probe = request.parts.extensions.get::<ClientProbe>().filter(|_| has_probe);
+        let write =
+            &Arc::new(RoutedWrite::new(commit_id, probe, self.runtime.now(), options.deadline));
+        // A purge has no position, so its owner issues no challenge.
+        if let Some(probe) = probe.filter(|_| request.is_operation(NamespaceOperation::Purge))
+            && !matches!(
+                self.runtime.run_until(options.deadline, probe.send_probe()).await,
+                Ok(Ok(()))
+            )
+        {
+            let message = "the purge was refused: the client's connection is closed or cut";
+            return Err(ApiError::new(ErrorKind::Unavailable, message));
+        }
         tokio::select! {
             biased;
-            never = serve_owner => match never {},
-            result = self.repeat_attempts(&request, options, arrival, confirmation, &deadline) => result,
+            never = self.serve_owner_requests(&request, write) => match never {},
+            result = self.repeat_attempts(&request, options, write) => result,
+            never = self.read_arrival_version(&request, write), if has_probe => match never {},
         }
     }
 
@@ -80,17 +91,12 @@ impl Routing {
         self: &Arc<Self>,
         request: &NamespaceRequest,
         mut options: WriteOptions,
-        mut arrival: WriteArrival,
-        mut confirmation: Option<ClientConfirmation>,
-        deadline: &SharedDeadline,
+        write: &Arc<RoutedWrite>,
     ) -> Result<Response, ApiError> {
         while self.runtime.now() < options.deadline {
             self.check_write(&options).map_err(convert_error)?;
             let map = self.cluster.get_map();
-            let is_deferred = confirmation.is_some();
-            let attempt =
-                self.attempt_write(request, &options, &mut arrival, is_deferred, deadline, &map);
-            if let Some(response) = attempt.await? {
+            if let Some(response) = self.attempt_write(request, &options, write, &map).await? {
                 let is_forwarded =
                     map.get_slot(request.key_slot).owner != Some(self.cluster.get_incarnation());
                 if request.is_operation(NamespaceOperation::Purge)
@@ -101,15 +107,7 @@ impl Routing {
                 }
                 return Ok(response);
             }
-            options.deadline = *deadline.lock();
-            if let Some(confirmation) = confirmation.take()
-                && !matches!(
-                    self.runtime.run_until(options.deadline, confirmation).await,
-                    Ok(Ok(()))
-                )
-            {
-                return Err(create_connection_error());
-            }
+            options.deadline = write.get_deadline();
             let map_changed = self.cluster.wait_for_newer_map(map.get_epoch());
             let _ = self.runtime.run_until(self.runtime.now() + RETRY_INTERVAL, map_changed).await;
         }
@@ -124,14 +122,13 @@ impl Routing {
         request: &NamespaceRequest,
         earlier_map: &RoutingMap,
         started_at: Instant,
-        deadline: &SharedDeadline,
+        write: &RoutedWrite,
     ) {
         let map = self.cluster.get_map();
         let [earlier, current] = [earlier_map, &map].map(|map| map.get_slot(request.key_slot));
         let is_owner_alive = earlier.owner.is_some_and(|owner| map.has_member(owner));
         if (current.epoch != earlier.epoch && is_owner_alive) || request.has_extended_deadline() {
-            let mut deadline = deadline.lock();
-            *deadline = *deadline + (self.runtime.now() - started_at);
+            write.extend_deadline(self.runtime.now() - started_at);
         }
     }
 
@@ -145,29 +142,25 @@ impl Routing {
         self: &Arc<Self>,
         request: &NamespaceRequest,
         options: &WriteOptions,
-        arrival: &mut WriteArrival,
-        requires_confirmation: bool,
-        deadline: &SharedDeadline,
+        write: &Arc<RoutedWrite>,
         map: &RoutingMap,
     ) -> Result<Option<Response>, ApiError> {
         let (incarnation, slot) = (self.cluster.get_incarnation(), map.get_slot(request.key_slot));
         let started_at = self.runtime.now();
         let owner = slot.owner.and_then(|owner| map.find_member(owner));
         let Some(owner) = owner.filter(|_| map.has_member(incarnation)) else { return Ok(None) };
-        let pipeline = request.parts.extensions.get().copied();
+        *write.remote_owner.lock() = Some(owner.incarnation).filter(|&owner| owner != incarnation);
         if owner.incarnation == incarnation {
-            let registration = self.register_write(request, *arrival);
-            if requires_confirmation {
-                registration.iter().for_each(OrderRegistration::require_confirmation);
-            }
-            let _pipeline = self.register_pipeline(&request.name, incarnation, pipeline, *arrival);
-            let response =
-                self.write_locally(request, options.clone(), registration.as_ref(), None).await;
+            let registration = (!request.is_operation(NamespaceOperation::Purge)).then(|| {
+                self.register_write(&request.name, incarnation, write.pipeline, write.get_arrival())
+            });
+            let order = registration.as_ref().map(|registration| &registration.order);
+            let response = self.write_locally(request, options.clone(), order, None).await;
             if response.is_none() {
-                if let Some(registration) = registration {
-                    arrival.routed_at = self.engine.check_handover(&registration)?;
+                if let Some(order) = order.filter(|_| !request.is_polled()) {
+                    write.record_checked_order(self.check_handover(order)?, self.runtime.now());
                 }
-                self.discount_attempt(request, map, started_at, deadline);
+                self.discount_attempt(request, map, started_at, write);
             }
             return Ok(response);
         }
@@ -176,26 +169,29 @@ impl Routing {
             return Ok(None);
         }
         self.check_write(options).map_err(convert_error)?;
-        let write = ForwardedWrite {
+        let forwarded = ForwardedWrite {
             commit_id: options.commit_id,
             forwarder: incarnation,
             map_epoch: map.get_epoch(),
             timeout: options.deadline - self.runtime.now(),
-            age: Some(self.measure_write_age(*arrival, owner)),
-            pipeline,
-            requires_confirmation,
-            former_owner_clock: self.cluster.report_former_owner_clock(request.key_slot, owner),
-            former_tenures: self.cluster.report_tenures(request.key_slot, arrival.routed_at, owner),
+            age: WriteAge::new(self.runtime.now() - write.arrived_at),
+            checked_version: write.get_arrival().checked_version,
+            pipeline: write.pipeline,
+            is_polled: request.is_polled(),
+            requires_confirmation: true,
         };
-        let header =
-            ForwardHeader { tenure_epoch: slot.epoch, write: Some(write), ..Default::default() };
+        let header = ForwardHeader {
+            tenure_epoch: slot.epoch,
+            write: Some(forwarded),
+            ..Default::default()
+        };
         let (guard, runtime) = (options.guard.clone(), self.runtime.clone());
         let has_extended_deadline = request.has_extended_deadline();
         // The owner's deadline is later by the time that the request has spent in transit.
         let registration = self.cluster.register_write(options.commit_id, {
-            let deadline = deadline.clone();
+            let write = write.clone();
             move || {
-                (has_extended_deadline || runtime.now() < *deadline.lock())
+                (has_extended_deadline || runtime.now() < write.get_deadline())
                     && guard.check_write().is_ok()
             }
         });
@@ -207,23 +203,18 @@ impl Routing {
             () = self.wait_until_fenced(owner) => {
                 ForwardOutcome::Unknown("the owner left the cluster before it answered".into())
             }
-            () = self.wait_until_overdue(deadline), if !has_extended_deadline => {
+            () = self.wait_until_overdue(write), if !has_extended_deadline => {
                 ForwardOutcome::Unknown("the owner did not answer before the deadline".into())
             }
         };
         match outcome {
             ForwardOutcome::Answered(response) => Ok(Some(response)),
-            ForwardOutcome::Refused { map_epoch, checked_time } => {
-                match checked_time {
-                    Some(time) => arrival.routed_at = arrival.arrived_at + time,
-                    // A release before 0.3 checks no order.
-                    None if map_epoch > 0 => arrival.routed_at = self.runtime.now(),
-                    None => {}
-                }
-                let refresh_deadline = *deadline.lock();
-                self.cluster.refresh_map(map_epoch, refresh_deadline).await;
+            ForwardOutcome::Refused { map_epoch, checked_order } => {
+                checked_order
+                    .inspect(|&order| write.record_checked_order(order, self.runtime.now()));
+                self.cluster.refresh_map(map_epoch, write.get_deadline()).await;
                 if map_epoch > 0 {
-                    self.discount_attempt(request, map, started_at, deadline);
+                    self.discount_attempt(request, map, started_at, write);
                 }
                 Ok(None)
             }
@@ -234,8 +225,8 @@ impl Routing {
         }
     }
 
-    async fn wait_until_overdue(&self, deadline: &SharedDeadline) {
-        let get_response_deadline = || *deadline.lock() + RESPONSE_GRACE_PERIOD;
+    async fn wait_until_overdue(&self, write: &RoutedWrite) {
+        let get_response_deadline = || write.get_deadline() + RESPONSE_GRACE_PERIOD;
         while self.runtime.now() < get_response_deadline() {
             self.runtime.sleep_until(get_response_deadline()).await;
         }
@@ -252,13 +243,13 @@ impl Routing {
         self.runtime.sleep(LEASE_DURATION).await;
     }
 
-    fn register_write(
+    /// Fails if the next owner must not commit the write that this one returns.
+    fn check_handover(
         &self,
-        request: &NamespaceRequest,
-        arrival: WriteArrival,
-    ) -> Option<OrderRegistration> {
-        (!request.is_operation(NamespaceOperation::Purge))
-            .then(|| self.engine.register_write(&request.name, arrival))
+        registration: &OrderRegistration,
+    ) -> Result<CheckedOrder, EngineError> {
+        let age = self.runtime.now() - registration.get_arrival_time();
+        Ok(CheckedOrder { snapshot_version: registration.check_handover()?, age })
     }
 
     /// Returns `None` if this node turns out not to own the namespace.
@@ -271,7 +262,13 @@ impl Routing {
     ) -> Option<Response> {
         if let Some(registration) = registration {
             let (routing, commit_id) = (self.clone(), options.commit_id);
-            registration.set_origin(Arc::new(EntryNode { routing, commit_id, forwarded }));
+            let operation = forwarded.is_some_and(|write| write.is_polled).then(|| request.clone());
+            registration.set_origin(Arc::new(EntryNode {
+                routing,
+                commit_id,
+                forwarded,
+                operation,
+            }));
             options.position = Some(registration.get_position());
         }
         let (mut parts, deadline, mut permit) = (request.parts.clone(), options.deadline, None);
@@ -310,7 +307,7 @@ impl Routing {
         None
     }
 
-    pub(super) async fn serve_forwarded_write(
+    async fn serve_forwarded_write(
         self: &Arc<Self>,
         request: NamespaceRequest,
         header: ForwardHeader,
@@ -321,9 +318,17 @@ impl Routing {
         let registration = registration.as_ref().map(|registration| &registration.order);
         let error = match self.accept_forwarded_write(&request, header).await {
             Ok(options) => {
-                match self.write_locally(&request, options, registration, header.write).await {
-                    Some(response) => return attempt.qualify_refusal(response),
-                    None => OwnershipError::NotOwner,
+                let response = self.write_locally(&request, options, registration, header.write);
+                match (
+                    response.await.map(|response| attempt.qualify_refusal(response)),
+                    header.write,
+                ) {
+                    (Some(response), Some(write)) if write.is_polled => {
+                        let id = write.commit_id;
+                        return self.record_operation_response(id, &request.name, response).await;
+                    }
+                    (Some(response), _) => return response,
+                    (None, _) => OwnershipError::NotOwner,
                 }
             }
             Err(error) => {
@@ -335,13 +340,13 @@ impl Routing {
             }
         };
         let mut refusal = create_refusal(self.cluster.get_map().get_epoch(), convert_error(error));
-        if let Some(registration) = registration {
-            let checked_time = match self.engine.check_handover(registration) {
-                Ok(routed_at) => routed_at - registration.get_arrival_time(),
+        if let Some((registration, write)) = registration.zip(header.write)
+            && !write.is_polled
+        {
+            match self.check_handover(registration) {
+                Ok(checked) => refusal.headers_mut().extend([checked.encode()]),
                 Err(error) => return ApiError::from(error).into_response(),
-            };
-            (refusal.headers_mut())
-                .insert(CHECKED_TIME_HEADER, (checked_time.as_micros() as u64).into());
+            }
         }
         refusal
     }
@@ -354,15 +359,11 @@ impl Routing {
         let write = header.write.ok_or(OwnershipError::NotOwner)?;
         let guard = ReplayGuard::new(&self.cluster, &request.parts, Some(write))?;
         let deadline = self.runtime.now() + write.timeout;
-        write.former_owner_clock.inspect(|&report| self.cluster.record_clock_offset(report));
         self.cluster.refresh_map(write.map_epoch, deadline).await;
         let slot = self.cluster.get_map().get_slot(request.key_slot);
         if slot.epoch != header.tenure_epoch || slot.owner != Some(self.cluster.get_incarnation()) {
             return Err(OwnershipError::NotOwner);
         }
-        write
-            .former_tenures
-            .inspect(|&report| self.cluster.record_tenures(request.key_slot, report));
         let (commit_id, guard) = (write.commit_id, Arc::new(guard));
         let options = WriteOptions {
             commit_id,
@@ -382,6 +383,11 @@ impl NamespaceRequest {
     fn has_extended_deadline(&self) -> bool {
         self.is_operation(NamespaceOperation::Purge)
             || (self.is_operation(NamespaceOperation::Write) && is_clone_request(&self.body))
+    }
+
+    /// Reports whether the client confirms this write by a poll, and not by a TCP probe.
+    fn is_polled(&self) -> bool {
+        self.parts.extensions.get::<ChallengeSender>().is_some()
     }
 
     fn is_operation(&self, expected: NamespaceOperation) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use coldtier_cluster::Incarnation;
 use coldtier_engine::{ActiveNamespace, CheckpointRequest, HeadVersion, NamespaceName};
 use coldtier_index::plan::SegmentName;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
@@ -26,7 +26,7 @@ pub(crate) enum PeerMessage {
     /// Asks the receiver to erase the namespace's cached objects, except for `stored_keys`. The
     /// reply is `true` if it has.
     EraseCache { name: NamespaceName, stored_keys: Vec<String> },
-    /// Concerns a write that the receiver has forwarded. The reply is a `bool`.
+    /// Concerns a write that the receiver has forwarded. The reply is an [`EntryReply`].
     AskEntryNode { commit_id: u128, request: OwnerRequest },
     /// Announces a read that may fall back to the receiver. The reply is `()`.
     PrefetchHead { name: NamespaceName },
@@ -41,6 +41,11 @@ pub(crate) enum PeerMessage {
     RetainObjects { name: NamespaceName, incarnation: u64, keys: Vec<String> },
     /// Asks the owner of a branch's source. The reply is a `CheckpointReply`. Since format version 4.
     Checkpoint { name: NamespaceName, request: CheckpointRequest },
+    /// Ends an operation whose body the receiver holds, with the status and body of its result if it
+    /// has one. The reply is `()`.
+    FinishOperation { id: u128, name: NamespaceName, result: Option<(u16, Vec<u8>)> },
+    /// Asks for the snapshot version that the owner has cached. The reply is an `Option<u64>`.
+    GetLeasedVersion { name: NamespaceName },
 }
 
 /// A replica's request for the current head.
@@ -65,10 +70,10 @@ pub(crate) struct ReplicaReport {
     pub(crate) loaded_names: Vec<SegmentName>,
 }
 
-/// The reply tells whether the request has succeeded.
+/// What the owner of a write asks of its entry node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum OwnerRequest {
-    ProbeClient,
+    ConfirmClient,
     ExtendDeadline(Duration),
 }
 
@@ -76,5 +81,43 @@ pub(crate) enum OwnerRequest {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PolledReply {
     pub(crate) number: u64,
+    pub(crate) reply: EntryReply,
+}
+
+/// The reply to an [`OwnerRequest`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EntryReply {
     pub(crate) has_succeeded: bool,
+    /// The reply of release 0.3.0 ends before this field.
+    #[serde(deserialize_with = "deserialize_trailing_option")]
+    pub(crate) proof: Option<ReportedProof>,
+}
+
+/// A [`coldtier_engine::ClientProof`], whose `age` was measured when the request arrived.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum ReportedProof {
+    Nonce,
+    Acknowledgement { age: Duration, checked_version: u64 },
+}
+
+fn deserialize_trailing_option<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use coldtier_cluster::encode_message;
+
+    use super::*;
+
+    #[test]
+    fn entry_reply_extends_the_boolean_of_release_0_3() {
+        let reply: EntryReply = postcard::from_bytes(&encode_message(&true)).unwrap();
+        assert!(reply.has_succeeded && reply.proof.is_none());
+        let reply = EntryReply { has_succeeded: true, proof: Some(ReportedProof::Nonce) };
+        let polled = encode_message(&PolledReply { number: 7, reply });
+        assert_eq!(postcard::from_bytes(&polled), Ok((7_u64, true)));
+    }
 }

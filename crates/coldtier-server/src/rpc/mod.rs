@@ -8,7 +8,9 @@ use coldtier_cluster::{Cluster, Member, create_peer_request, extract_reply};
 use coldtier_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 
-pub(crate) use message::{HeadCheck, OwnerRequest, PeerMessage, PolledReply, ReplicaReport};
+pub(crate) use message::{
+    EntryReply, HeadCheck, OwnerRequest, PeerMessage, PolledReply, ReplicaReport, ReportedProof,
+};
 
 /// The route of [`PeerMessage`].
 pub(crate) const PEER_PATH: &str = "/internal/namespaces";

@@ -60,7 +60,14 @@ impl Checker {
         };
 
         self.record_displaced_receipts(&old_head, &head);
+        let mut previous = old_contents;
         for &(index, counts) in &order {
+            let next = self.list_results((index, counts), &previous).pop().unwrap_or_default();
+            let mut old_keys = old_head.receipt_keys.iter();
+            if !old_keys.any(|&key| self.write_indexes.get(&(key as u64)) == Some(&index)) {
+                self.allow_neutral_repeat(index, next == previous);
+            }
+            previous = next;
             let rows_affected = counts.upserted + counts.patched + counts.deleted;
             self.check_commit(
                 index,

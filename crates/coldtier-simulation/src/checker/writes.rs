@@ -76,6 +76,18 @@ struct Attempt {
     open_connection_count: usize,
     last_closed_at: Time,
     state: AttemptState,
+    confirmation: Confirmation,
+}
+
+/// How the nodes learn that the client of a request still waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Confirmation {
+    /// By its connection, which a proxy may keep open.
+    #[default]
+    Connection,
+    Poll,
+    /// An error describes only the last of the repeats.
+    RepeatedPoll,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -94,7 +106,11 @@ impl Attempt {
     /// Returns the time from which an abandoned attempt must not commit after an overlapping write
     /// that is sent later, even if its connection stays open. Clocks that run 10% apart misjudge its age.
     fn get_overlap_fence_time(&self, now: Time) -> Option<Time> {
-        let AttemptState::Abandoned(abandoned_at) = self.state else { return None };
+        let abandoned_at = match (self.state, self.confirmation) {
+            (AttemptState::Abandoned(time), Confirmation::Connection) => time,
+            (AttemptState::Abandoned(time) | AttemptState::Answered(time), _) => return Some(time),
+            _ => return None,
+        };
         let read_at = self.entry?.read_at;
         Some(abandoned_at.max(read_at + REORDERING_TOLERANCE + (now - read_at) / 10))
     }
@@ -137,6 +153,14 @@ impl Checker {
 
     fn get_attempt(&mut self, id: AttemptId) -> &mut Attempt {
         &mut self.writes[id.write_index].attempts[id.attempt_index]
+    }
+
+    pub(crate) fn record_polling(&mut self, id: AttemptId) {
+        self.get_attempt(id).confirmation = Confirmation::Poll;
+    }
+
+    pub(crate) fn record_repeated_poll(&mut self, id: AttemptId) {
+        self.get_attempt(id).confirmation = Confirmation::RepeatedPoll;
     }
 
     pub(crate) fn record_connection_open(&mut self, id: AttemptId) {
@@ -182,7 +206,10 @@ impl Checker {
             Reply::Error(error) if error.code == "unknown_outcome" => Ok(()),
             Reply::Error(error) => {
                 self.check_write_error(id, error)?;
-                self.check_refusal(id)
+                match self.get_attempt(id).confirmation {
+                    Confirmation::RepeatedPoll => Ok(()),
+                    _ => self.check_refusal(id),
+                }
             }
         }
     }
@@ -218,6 +245,13 @@ impl Checker {
             return ViolationKind::StaleRead.fail(format!("{id} got {error:?}: {record:?}"));
         }
         Ok(())
+    }
+
+    /// Permits another commit of a polled write whose receipt is gone, if that `changes_nothing`.
+    pub(super) fn allow_neutral_repeat(&mut self, write_index: usize, changes_nothing: bool) {
+        let record = &mut self.writes[write_index];
+        let is_polled = record.attempts.iter().any(|a| a.confirmation != Confirmation::Connection);
+        record.is_repeatable |= is_polled && changes_nothing && !record.commits.is_empty();
     }
 
     /// Checks that the write at `write_index` may commit now.
@@ -292,6 +326,8 @@ impl Checker {
         match attempt.state {
             AttemptState::Pending => None,
             AttemptState::Refused => Some(Time::ZERO),
+            // Its polls may reach the node that holds it at any later time.
+            _ if attempt.confirmation != Confirmation::Connection => None,
             AttemptState::Answered(answered_at) => Some(answered_at),
             AttemptState::Abandoned(abandoned_at) => {
                 let closed_at =

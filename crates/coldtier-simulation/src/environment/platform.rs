@@ -29,13 +29,22 @@ pub(crate) struct SimulatedPlatform {
     pub(crate) process: Arc<Process>,
     random: Random,
     timing: Timing,
+    /// Starts as [`Timing::wall_clock_skew`].
+    wall_clock_skew: Arc<Mutex<Duration>>,
     /// While `Some`, collects the results of [`Platform::generate_random`].
     random_log: Arc<Mutex<Option<Vec<u64>>>>,
 }
 
 impl SimulatedPlatform {
     pub(crate) fn new(name: String, executor: Executor, random: Random, timing: Timing) -> Self {
-        Self { executor, process: Process::new(name), random, timing, random_log: Arc::default() }
+        let wall_clock_skew = Arc::new(Mutex::new(timing.wall_clock_skew));
+        let (process, random_log) = (Process::new(name), Arc::default());
+        Self { executor, process, random, timing, wall_clock_skew, random_log }
+    }
+
+    /// Steps the wall clock forward or backward, so that it leads global time by `skew`.
+    pub(crate) fn step_wall_clock(&self, skew: Duration) {
+        *self.wall_clock_skew.lock() = skew;
     }
 
     /// Runs `future` and passes each random number that it generates to `record`. This identifies
@@ -62,7 +71,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn get_unix_time(&self) -> Duration {
-        UNIX_TIME_ORIGIN + self.timing.wall_clock_skew + self.executor.get_time()
+        UNIX_TIME_ORIGIN + *self.wall_clock_skew.lock() + self.executor.get_time()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -71,6 +71,12 @@ impl Incident<'_> {
         self.world.hosts[self.node_index].start_node(self.world, disk_state);
     }
 
+    pub(crate) fn step_wall_clock(self) {
+        let skew = self.world.random.sample_duration(1.0..=30_000.0);
+        let node = self.world.hosts[self.node_index].get_node();
+        node.inspect(|node| node.platform.step_wall_clock(skew));
+    }
+
     pub(crate) fn drop_caches(self) {
         if let Some(node) = self.world.hosts[self.node_index].get_node() {
             let engine = node.node.get_engine().clone();

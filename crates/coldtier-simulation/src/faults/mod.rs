@@ -32,7 +32,7 @@ const STORAGE_FAULTS: [StorageFault; 11] = {
     ]
 };
 
-const FAULTS: [Fault; 14] = {
+const FAULTS: [Fault; 15] = {
     use Fault::*;
     [
         Crash,
@@ -49,6 +49,7 @@ const FAULTS: [Fault; 14] = {
         SharedStorage,
         Outage,
         DropCaches,
+        ClockStep,
     ]
 };
 
@@ -73,6 +74,7 @@ enum Fault {
     /// No request reaches the store.
     Outage,
     DropCaches,
+    ClockStep,
 }
 
 impl Fault {
@@ -87,6 +89,7 @@ impl Fault {
             }
             Self::NodeStorage | Self::SharedStorage | Self::Outage => "storage incidents",
             Self::DropCaches => "cache losses",
+            Self::ClockStep => "clock steps",
         }
     }
 }
@@ -146,6 +149,7 @@ async fn inject_fault(world: Arc<World>, fault: Fault) {
         Fault::Pause => incident.pause_node(PauseScope::AllTasks).await,
         Fault::Starve => incident.pause_node(PauseScope::NormalTasks).await,
         Fault::StuckWrite => incident.pause_during_write().await,
+        Fault::ClockStep => incident.step_wall_clock(),
         Fault::Drain => incident.drain_under_load().await,
         Fault::Partition => incident.block_links(incident.sample_partition()).await,
         Fault::Isolate => incident.isolate_node().await,

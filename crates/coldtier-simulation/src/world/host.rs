@@ -129,6 +129,7 @@ impl Host {
         let shutdown = async move {
             running.node.preload_successors().await;
             running.node.drain().await;
+            running.node.close_operations().await;
             running.is_listening.store(false, Ordering::Relaxed);
             let deadline = executor.get_time() + SHUTDOWN_TIMEOUT;
             while Arc::strong_count(&running.requests) > 1 && executor.get_time() < deadline {

@@ -173,13 +173,11 @@ impl Connection {
         request.extensions_mut().insert(ClientConnection::new(is_open));
         let call = call_router(node.node.get_router(), request);
         let response = async {
-            let Some(id) = self.attempt_id.filter(|_| self.source.is_none()) else {
-                return call.await;
-            };
-            let checker = &self.world.checker;
-            let cluster = node.node.get_cluster();
-            let now = self.world.executor.get_time();
-            checker.lock().record_arrival(id, cluster.get_incarnation(), now);
+            let Some(id) = self.attempt_id else { return call.await };
+            let (checker, now) = (&self.world.checker, self.world.executor.get_time());
+            if self.source.is_none() {
+                checker.lock().record_arrival(id, node.node.get_cluster().get_incarnation(), now);
+            }
             let record = |number| checker.lock().record_commit_id_candidate(id, number);
             node.platform.trace_random_numbers(call, record).await
         };

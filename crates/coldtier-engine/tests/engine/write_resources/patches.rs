@@ -2,7 +2,8 @@
 
 use async_trait::async_trait;
 use coldtier_engine::{
-    EngineConfig, EngineError, OwnershipError, WriteArrival, WriteOptions, WriteOrigin,
+    ClientProof, EngineConfig, EngineError, OwnershipError, WriteArrival, WriteFraming,
+    WriteOptions, WriteOrigin,
 };
 use coldtier_runtime::SystemPlatform;
 
@@ -63,8 +64,8 @@ struct WaitingClient;
 
 #[async_trait]
 impl WriteOrigin for WaitingClient {
-    async fn confirm_client(&self) -> Result<bool, OwnershipError> {
-        Ok(true)
+    async fn confirm_client(&self) -> Result<Option<ClientProof>, OwnershipError> {
+        Ok(Some(ClientProof::Nonce))
     }
 
     async fn extend_deadline(&self, _: Duration) -> bool {
@@ -88,8 +89,8 @@ async fn slow_complete_patch_commits_on_top_of_the_writes_during_its_build() {
     let is_row = Predicate::Compare(Comparison::Eq, Value::Uint(11));
     request.conditions.patch = Some(Filter::Attribute("id".into(), is_row));
     let now = node.runtime.now();
-    let arrival = WriteArrival { arrived_at: now, routed_at: now };
-    let registration = node.engine.register_write(&node.name, arrival);
+    let arrival = WriteArrival::new(now);
+    let registration = node.engine.register_write(&node.name, arrival, WriteFraming::Single);
     registration.set_origin(Arc::new(WaitingClient));
     let position = Some(registration.get_position());
     let options = WriteOptions { position, ..node.create_options() };
@@ -101,8 +102,8 @@ async fn slow_complete_patch_commits_on_top_of_the_writes_during_its_build() {
         }
         // A write with a position waits for the patch, whose rows it could change.
         let now = node.runtime.now();
-        let arrival = WriteArrival { arrived_at: now, routed_at: now };
-        let registration = node.engine.register_write(&node.name, arrival);
+        let arrival = WriteArrival::new(now);
+        let registration = node.engine.register_write(&node.name, arrival, WriteFraming::Single);
         let position = Some(registration.get_position());
         let options = WriteOptions { position, ..node.create_options() };
         let result = node.engine.write_rows(&node.name, create_large_rows(5..6, 10), options).await;
@@ -199,8 +200,8 @@ async fn large_patch_does_not_block_its_namespace_until_it_gets_memory() {
 
 async fn write_in_order(node: &TestNode, request: WriteRequest) -> Result<WriteOutcome> {
     let now = node.runtime.now();
-    let arrival = WriteArrival { arrived_at: now, routed_at: now };
-    let registration = node.engine.register_write(&node.name, arrival);
+    let arrival = WriteArrival::new(now);
+    let registration = node.engine.register_write(&node.name, arrival, WriteFraming::Single);
     registration.set_origin(Arc::new(WaitingClient));
     let position = Some(registration.get_position());
     let options = WriteOptions { position, ..node.create_options() };

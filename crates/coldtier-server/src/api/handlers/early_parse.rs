@@ -32,8 +32,8 @@ pub(super) async fn parse_on_demand(
     if (SMALL_BODY_BYTES + 1..=EARLY_PARSE_BYTES_MAX).contains(&size)
         && let Some(options) = parts.extensions.get()
     {
-        // An error only leaves the footprint unknown.
-        let _ = api.engine.compute_footprint_on_demand(name, options, parse).await;
+        // An error only leaves the write set unknown.
+        let _ = api.engine.compute_write_set_on_demand(name, options, parse).await;
     }
     std::future::pending().await
 }

@@ -129,6 +129,7 @@ fn dispatch_operation<'a>(
         Write => write::write_namespace(scope, name).boxed(),
         Delete => write::delete_namespace(scope, name).boxed(),
         Purge => write::purge_namespace(scope, name).boxed(),
+        PollWrite => unreachable!("the routing layer answers polls"),
         UpdateSchema => write::update_schema(scope, name).boxed(),
         UpdateMetadata => write::update_metadata(scope, name).boxed(),
         GetSchema => namespace::get_schema(scope, name).boxed(),

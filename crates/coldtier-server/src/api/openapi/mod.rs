@@ -26,6 +26,8 @@ pub fn build_openapi_document() -> Value {
         }
         paths[path][method.to_lowercase()] = description;
     }
+    paths["/v2/namespaces/{namespace}/operations/{token}"]["get"] =
+        describe_route(&Route::Namespace(name, NamespaceOperation::PollWrite));
     let schemas: Map<_, _> = (requests::list_schemas().into_iter())
         .chain(responses::list_schemas())
         .map(|(name, schema)| (name.to_owned(), schema))
@@ -59,6 +61,12 @@ fn describe_route(route: &Route) -> Value {
         let header = json!({"schema": {"type": "integer"}});
         operation["responses"]["200"]["headers"] = json!({"X-Snapshot-Version": header});
     }
+    if route.is_write() && !matches!(route, Route::Namespace(_, NamespaceOperation::Purge)) {
+        operation["responses"]["202"] = json!({
+            "description": "After `Prefer: respond-async`: the write applies only if `Location` is fetched",
+            "headers": {"Location": {"schema": describe_type("string")}},
+        });
+    }
     if let Some(name) = request_name {
         operation["requestBody"] = json!({
             "description": format!("At most {} bytes", route.get_body_limit()),
@@ -78,8 +86,11 @@ fn list_parameters(route: &Route) -> Vec<Value> {
     if route.get_namespace().is_some() {
         parameters.push(describe("path", "namespace", describe_type("string")));
     }
-    if route.is_write() {
-        parameters.push(describe("header", "Idempotency-Key", describe_type("string")));
+    if let Route::Namespace(_, NamespaceOperation::PollWrite) = route {
+        parameters.push(describe("path", "token", describe_type("string")));
+    } else if route.is_write() {
+        let headers = ["Idempotency-Key", "Prefer"];
+        parameters.extend(headers.map(|name| describe("header", name, describe_type("string"))));
     }
     if let Route::Namespace(_, NamespaceOperation::QuerySnapshot) = route {
         let mut version = describe("query", "snapshot_version", describe_integer());
@@ -112,6 +123,7 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             Query => ("Run one or several queries", Some("QueryRequest"), "QueryResponse"),
             ExplainQuery => ("Describe a query's reads", Some("QueryRequest"), "QueryPlan"),
             Purge => ("Erase deleted data now", None, "PurgeResponse"),
+            PollWrite => ("Confirm a write and wait for its result", None, "Report"),
             PinSnapshot => ("Keep the current snapshot readable", None, "Metadata"),
             QuerySnapshot => ("Query a pinned snapshot", Some("QueryRequest"), "QueryResponse"),
             MeasureRecall => ("Measure ANN recall", Some("RecallRequest"), "RecallResponse"),

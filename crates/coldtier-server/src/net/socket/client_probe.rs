@@ -11,7 +11,6 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -24,9 +23,6 @@ const RESPONSE_PREFIX: &[u8] = b"HTTP/1";
 /// The one-byte segments of a probe. Linux acknowledges a second small segment without delay.
 const PROBE_LENGTH: usize = 2;
 
-/// The least retransmission timeout. A request that follows the previous response sooner was not lost.
-const UNPROBED_DELAY_MAX: Duration = Duration::from_millis(200);
-
 /// A request is pipelined if it arrived this long before the previous response. The kernel's clock
 /// ticks at least that often.
 const PIPELINING_LEAD_MIN: Duration = Duration::from_millis(10);
@@ -36,10 +32,6 @@ static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
 /// No event reports an acknowledgement, so its wait polls at intervals that grow between these.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(1);
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(20);
-
-/// Completes once the client has shown that it waited for its request at some time after
-/// [`ClientProbe::start_confirmation`]. It may have left since.
-pub(crate) type ClientConfirmation = BoxFuture<'static, io::Result<()>>;
 
 /// A stream that omits from the next response what a [`ClientProbe`] has sent of it.
 pub(crate) struct ProbedStream<S> {
@@ -103,14 +95,9 @@ impl ClientProbe {
         self.state.upgrade().is_some_and(|state| state.lock().has_responded)
     }
 
-    /// Returns the time for which the request that was just read had been in the kernel, and the
-    /// confirmation of its client.
-    pub(crate) fn start_confirmation(self) -> io::Result<(Duration, ClientConfirmation)> {
-        let tcp = self.read_state()?;
-        let may_be_late = requires_probe(&tcp, !self.has_responded());
-        let confirmation =
-            async move { if may_be_late { self.send_probe().await } else { Ok(()) } };
-        Ok((tcp.time_since_receive, confirmation.boxed()))
+    /// Returns the time for which the request that was just read had been in the kernel.
+    pub(crate) fn measure_buffered_time(&self) -> Duration {
+        self.read_state().unwrap_or_default().time_since_receive
     }
 
     /// Completes once the client has acknowledged further bytes of the response, which must not start
@@ -145,16 +132,6 @@ impl ClientProbe {
         }
         Ok(())
     }
-}
-
-/// Reports whether the request that was just read may be a retransmission.
-fn requires_probe(tcp: &TcpState, is_first_request: bool) -> bool {
-    // A client sends its first request before the handshake has ended on this side.
-    let handshake_time = if is_first_request { tcp.round_trip_time } else { Duration::ZERO };
-    handshake_time + tcp.time_since_send >= UNPROBED_DELAY_MAX
-        || is_first_request && tcp.round_trip_time.is_zero()
-        || tcp.has_retransmitted
-        || tcp.has_unacknowledged_bytes
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for ProbedStream<S> {
@@ -204,17 +181,5 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ProbedStream<S> {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.state.lock().stream).poll_shutdown(context)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn first_request_after_an_unmeasured_handshake_requires_a_probe() {
-        let measured = TcpState { round_trip_time: Duration::from_micros(1), ..Default::default() };
-        assert!(!requires_probe(&measured, true));
-        assert!(requires_probe(&TcpState::default(), true));
     }
 }

@@ -11,10 +11,6 @@ pub(super) struct TcpState {
     /// The time since the last data was sent, or else since the end of the handshake.
     pub(super) time_since_send: Duration,
     pub(super) time_since_receive: Duration,
-    /// On a new connection, the time for which the handshake waited for its last acknowledgement.
-    /// It is zero if unknown, as after a SYN cookie without TCP timestamps.
-    pub(super) round_trip_time: Duration,
-    pub(super) has_retransmitted: bool,
     /// The timeouts since the last acknowledgement of new data.
     pub(super) retransmission_count: u8,
     pub(super) has_unacknowledged_bytes: bool,
@@ -42,8 +38,6 @@ pub(super) fn read_tcp_state(stream: &TcpStream) -> io::Result<TcpState> {
     Ok(TcpState {
         time_since_send: Duration::from_millis(info.tcpi_last_data_sent.into()),
         time_since_receive: Duration::from_millis(info.tcpi_last_data_recv.into()),
-        round_trip_time: Duration::from_micros(info.tcpi_rtt.into()),
-        has_retransmitted: info.tcpi_total_retrans > 0,
         retransmission_count: info.tcpi_retransmits,
         has_unacknowledged_bytes: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
     })

@@ -1,97 +1,123 @@
-//! Determines when a write arrived, and converts that time to the owner's clock.
+//! What an entry node knows of a write's arrival. Nodes exchange only durations and snapshot versions,
+//! so no wall clock matters.
 
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use axum::body::HttpBody;
-use axum::extract::Request;
-use coldtier_cluster::Member;
-use coldtier_engine::WriteArrival;
-use coldtier_index::segment::FormatVersion;
+use coldtier_cluster::Incarnation;
+use coldtier_engine::{REORDERING_TOLERANCE, WriteArrival};
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Instant;
+use futures::FutureExt;
+use parking_lot::Mutex;
 
-use super::forwarded_arrival::ForwardedArrival;
-use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route};
-use crate::net::socket::{ClientConfirmation, ClientProbe};
-use crate::routing::forward::{ForwardHeader, PipelineState, WriteAge};
+use crate::net::socket::ClientProbe;
+use crate::routing::forward::{CheckedOrder, PipelineState};
 use crate::routing::{NamespaceRequest, Routing};
+use crate::rpc::PeerMessage;
 
-/// After this time without the client's acknowledgement, a write is routed and its owner probes the
-/// client. Otherwise newer writes, which wait only for a routed one, would always overtake it.
-const ENTRY_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A write without a challenge at this age learns the snapshot version from its owner, or after
+/// [`OWNER_TIMEOUT`] from storage. Both must end within [`REORDERING_TOLERANCE`].
+const VERSION_READ_AGE: Duration = Duration::from_millis(100);
+const OWNER_TIMEOUT: Duration = Duration::from_millis(80);
 
-pub(super) fn create_connection_error() -> ApiError {
-    let message = "the write was refused: the client's connection is closed or cut";
-    ApiError::new(ErrorKind::Unavailable, message)
+/// A former owner that has underestimated the age of a write by more has not checked it.
+const AGE_ERROR_MAX: Duration = Duration::from_millis(100);
+
+/// The state of a client's write on its entry node, which all of its owners share.
+pub(super) struct RoutedWrite {
+    pub(super) commit_id: u128,
+    pub(super) arrived_at: Instant,
+    pub(super) pipeline: Option<PipelineState>,
+    /// The owner of the current attempt, unless it is this node.
+    pub(super) remote_owner: Mutex<Option<Incarnation>>,
+    pub(super) is_challenged: AtomicBool,
+    checked_version: AtomicU64,
+    /// The [`coldtier_engine::WriteOptions::deadline`], which the owner may extend.
+    deadline: Mutex<Instant>,
+}
+
+impl RoutedWrite {
+    /// Describes a write whose body was read from the connection of `probe` at `now`.
+    pub(super) fn new(
+        commit_id: u128,
+        probe: Option<&ClientProbe>,
+        now: Instant,
+        deadline: Instant,
+    ) -> Self {
+        Self {
+            commit_id,
+            arrived_at: now - probe.map_or(Duration::ZERO, ClientProbe::measure_buffered_time),
+            pipeline: probe.map(|probe| PipelineState {
+                connection_number: probe.get_connection_number(),
+                is_pipelined: probe.is_pipelined(),
+            }),
+            remote_owner: Mutex::default(),
+            is_challenged: AtomicBool::default(),
+            checked_version: AtomicU64::default(),
+            deadline: Mutex::new(deadline),
+        }
+    }
+
+    pub(super) fn get_arrival(&self) -> WriteArrival {
+        let checked_version = self.checked_version.load(Ordering::Relaxed);
+        WriteArrival { arrived_at: self.arrived_at, checked_version }
+    }
+
+    pub(super) fn get_deadline(&self) -> Instant {
+        *self.deadline.lock()
+    }
+
+    pub(super) fn extend_deadline(&self, extension: Duration) {
+        let mut deadline = self.deadline.lock();
+        *deadline = *deadline + extension;
+    }
+
+    /// Records what the owner that has returned the write at `now` has checked.
+    pub(super) fn record_checked_order(&self, checked: CheckedOrder, now: Instant) {
+        if now - self.arrived_at <= checked.age + AGE_ERROR_MAX {
+            self.checked_version.fetch_max(checked.snapshot_version, Ordering::Relaxed);
+        }
+    }
 }
 
 impl Routing {
-    /// Returns the arrival of a client's write, and the confirmation of that client if it is still
-    /// pending. Fails if the client may have left before the arrival.
-    pub(super) async fn confirm_arrival(
+    /// Learns the version at the arrival of a delayed `write`. A new owner does not know the rows or
+    /// the times of earlier commits, so it would otherwise refuse the write after any of them.
+    pub(super) async fn read_arrival_version(
         &self,
-        request: &mut NamespaceRequest,
-        deadline: Instant,
-    ) -> Result<(WriteArrival, Option<ClientConfirmation>), ApiError> {
-        // The wait for the probe counts: the client may leave while its acknowledgement is lost.
-        let (read_at, mut buffered_time) = (self.runtime.now(), Duration::ZERO);
-        let mut pending_confirmation = None;
-        if let Some(probe) = request.parts.extensions.get::<ClientProbe>().cloned() {
-            request.parts.extensions.insert(PipelineState {
-                connection_number: probe.get_connection_number(),
-                is_pipelined: probe.is_pipelined(),
-            });
-            let (time, mut confirmation) =
-                probe.start_confirmation().map_err(|_| create_connection_error())?;
-            // Neither an owner of release 0.2 nor a purge probes the client.
-            let version = FormatVersion::from_number(self.cluster.get_map().get_format_version());
-            let may_defer = version.is_some_and(|version| version >= FormatVersion::V3)
-                && !request.is_operation(NamespaceOperation::Purge);
-            let timeout_at = if may_defer { read_at + ENTRY_PROBE_TIMEOUT } else { deadline };
-            match self.runtime.run_until(timeout_at, &mut confirmation).await {
-                Ok(Ok(())) => {}
-                Err(_) if may_defer => pending_confirmation = Some(confirmation),
-                _ => return Err(create_connection_error()),
+        request: &NamespaceRequest,
+        write: &RoutedWrite,
+    ) -> Infallible {
+        let deadline = write.arrived_at + REORDERING_TOLERANCE;
+        self.runtime.sleep_until(write.arrived_at + VERSION_READ_AGE).await;
+        if !write.is_challenged.load(Ordering::Relaxed) && self.runtime.now() < deadline {
+            let read = self.read_snapshot_version(request).boxed();
+            if let Ok(Some(version)) = self.runtime.run_until(deadline, read).await
+                && self.runtime.now() <= deadline
+            {
+                write.checked_version.fetch_max(version, Ordering::Relaxed);
             }
-            buffered_time = time;
         }
-        let arrived_at = read_at - buffered_time;
-        Ok((WriteArrival { arrived_at, routed_at: arrived_at }, pending_confirmation))
+        std::future::pending().await
     }
 
-    pub(super) fn measure_write_age(&self, arrival: WriteArrival, owner: &Member) -> WriteAge {
-        let now = self.runtime.now();
-        let (sent_at_ms, uncertainty) = self.cluster.estimate_steady_time_ms(owner);
-        WriteAge {
-            since_arrival: now - arrival.arrived_at,
-            since_routing: now - arrival.routed_at,
-            sent_at_ms,
-            uncertainty,
-            error_max: self.cluster.compute_clock_error_max(owner),
+    async fn read_snapshot_version(&self, request: &NamespaceRequest) -> Option<u64> {
+        let (map, name) = (self.cluster.get_map(), &request.name);
+        let owner = map.get_slot(request.key_slot).owner.and_then(|owner| map.find_member(owner));
+        let version =
+            match owner.filter(|owner| owner.incarnation != self.cluster.get_incarnation()) {
+                Some(owner) if map.get_format_version() >= FormatVersion::V4.get_number() => {
+                    let message = PeerMessage::GetLeasedVersion { name: name.clone() };
+                    let deadline = self.runtime.now() + OWNER_TIMEOUT;
+                    self.peers.send_message(owner, &message, deadline).await.flatten()
+                }
+                _ => self.engine.get_leased_version(name),
+            };
+        match version {
+            None => self.engine.read_snapshot_version(name).await.ok(),
+            version => version,
         }
-    }
-
-    /// Gives a forwarded write its position before its body is read, so that later ones wait for it.
-    pub(in crate::routing) fn register_forwarded_write(
-        &self,
-        request: &mut Request,
-        header: ForwardHeader,
-    ) {
-        let Some(write) = header.write else { return };
-        let name = match Route::parse(request.method(), request.uri().path()) {
-            Ok(Route::Namespace(name, operation)) if operation != NamespaceOperation::Purge => name,
-            _ => return,
-        };
-        let now = self.runtime.now();
-        let arrival = write.age.map_or(WriteArrival { arrived_at: now, routed_at: now }, |age| {
-            let transit_ms = self.cluster.get_steady_time_ms().saturating_sub(age.sent_at_ms);
-            let sent_at = now - Duration::from_millis(transit_ms.max(0) as u64);
-            WriteArrival {
-                arrived_at: sent_at - age.since_arrival,
-                routed_at: sent_at - age.since_routing,
-            }
-        });
-        let body_size = request.body().size_hint().lower();
-        let arrival = ForwardedArrival::register_write(self, &name, write, arrival, body_size);
-        request.extensions_mut().insert(arrival);
     }
 }

@@ -3,12 +3,15 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use coldtier_engine::{NamespaceName, OrderRegistration, WriteArrival};
+use axum::body::HttpBody;
+use axum::extract::Request;
+use coldtier_engine::{NamespaceName, WriteArrival};
 use parking_lot::Mutex;
 
-use super::pipeline::PipelineGuard;
+use super::pipeline::WriteRegistration;
+use crate::api::{NamespaceOperation, Route, SMALL_BODY_BYTES};
 use crate::routing::Routing;
-use crate::routing::forward::ForwardedWrite;
+use crate::routing::forward::{ForwardHeader, ForwardedWrite};
 
 /// A forwarded body counts as stalled after this time, plus one second per `TRANSFER_BYTES_PER_SECOND`.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -17,14 +20,8 @@ const TRANSFER_BYTES_PER_SECOND: f64 = 50e6;
 /// The interval at which the forwarder of a stalled body must confirm its write.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Makes later writes wait for a write, and for those that follow it in its pipeline.
-pub(super) struct ForwardedRegistration {
-    pub(super) order: OrderRegistration,
-    _pipeline: Option<PipelineGuard>,
-}
-
 /// Is `None` once the body has arrived, or the forwarder has failed to confirm the write.
-type RegistrationCell = Mutex<Option<ForwardedRegistration>>;
+type RegistrationCell = Mutex<Option<WriteRegistration>>;
 
 /// A request extension with the position that a forwarded write has had since its headers arrived.
 #[derive(Clone)]
@@ -34,48 +31,47 @@ pub(super) struct ForwardedArrival {
     registration: Arc<RegistrationCell>,
 }
 
-impl ForwardedArrival {
-    pub(super) fn register_write(
-        routing: &Routing,
-        name: &NamespaceName,
-        write: ForwardedWrite,
-        arrival: WriteArrival,
-        body_size: u64,
-    ) -> Self {
-        let forwarded = Self { write, arrival, registration: Arc::default() };
-        *forwarded.registration.lock() = Some(forwarded.create_registration(routing, name));
-        start_body_monitor(routing, write, body_size, Arc::downgrade(&forwarded.registration));
-        forwarded
+impl Routing {
+    /// Gives a forwarded write its position before its body is read, so that later ones wait for it.
+    pub(in crate::routing) fn register_forwarded_write(
+        &self,
+        request: &mut Request,
+        header: ForwardHeader,
+    ) {
+        let Some(write) = header.write else { return };
+        let name = match Route::parse(request.method(), request.uri().path()) {
+            Ok(Route::Namespace(name, operation)) if operation != NamespaceOperation::Purge => name,
+            _ => return,
+        };
+        // The confirmation adds the time in transit.
+        let arrived_at = self.runtime.now() - write.age.since_arrival;
+        let arrival = WriteArrival { arrived_at, checked_version: write.checked_version };
+        let forwarded = ForwardedArrival { write, arrival, registration: Arc::default() };
+        *forwarded.registration.lock() = Some(forwarded.create_registration(self, &name));
+        let body_size = request.body().size_hint().lower();
+        start_body_monitor(self, write, body_size, Arc::downgrade(&forwarded.registration));
+        request.extensions_mut().insert(forwarded);
+        // The held body of an earlier attempt may occupy the memory that this one needs.
+        if write.is_polled && body_size > SMALL_BODY_BYTES as u64 {
+            self.finish_operation(write.commit_id, name, None);
+        }
     }
+}
 
+impl ForwardedArrival {
     /// Call it when the body has arrived. A write that has lost its registration gets another, and is
     /// then checked like one whose headers were delayed.
     pub(super) fn take_registration(
         &self,
         routing: &Routing,
         name: &NamespaceName,
-    ) -> ForwardedRegistration {
+    ) -> WriteRegistration {
         let registration = self.registration.lock().take();
         registration.unwrap_or_else(|| self.create_registration(routing, name))
     }
 
-    fn create_registration(
-        &self,
-        routing: &Routing,
-        name: &NamespaceName,
-    ) -> ForwardedRegistration {
-        let Self { write, arrival, .. } = *self;
-        let order = routing.engine.register_write(name, arrival);
-        if write.requires_confirmation {
-            order.require_confirmation();
-        }
-        if let Some(age) = write.age {
-            let transit_time = routing.runtime.now() - (arrival.arrived_at + age.since_arrival);
-            order.record_arrival_error(age.error_max, transit_time);
-            order.record_uncertainty(age.uncertainty);
-        }
-        let _pipeline = routing.register_pipeline(name, write.forwarder, write.pipeline, arrival);
-        ForwardedRegistration { order, _pipeline }
+    fn create_registration(&self, routing: &Routing, name: &NamespaceName) -> WriteRegistration {
+        routing.register_write(name, self.write.forwarder, self.write.pipeline, self.arrival)
     }
 }
 

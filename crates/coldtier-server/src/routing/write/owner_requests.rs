@@ -3,25 +3,43 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_engine::{OwnershipError, WriteOrigin};
+use coldtier_cluster::Incarnation;
+use coldtier_engine::{ClientProof, OwnershipError, WriteArrival, WriteOrigin};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::SharedDeadline;
+use super::arrival::RoutedWrite;
 use super::request_polling::QueuedRequests;
 use crate::net::socket::ClientProbe;
 use crate::routing::forward::ForwardedWrite;
 use crate::routing::{NamespaceRequest, Routing};
-use crate::rpc::{OwnerRequest, PeerMessage};
+use crate::rpc::{EntryReply, OwnerRequest, PeerMessage, ReportedProof};
 
-/// The longest wait for a client's acknowledgement, and for a forwarder's reply.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest wait for a forwarder's reply that does not depend on its client.
 pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 
-type RequestSender = mpsc::UnboundedSender<(OwnerRequest, oneshot::Sender<bool>)>;
+/// The deadline of the write usually ends the wait for its client earlier.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+type RequestSender = mpsc::UnboundedSender<(OwnerRequest, oneshot::Sender<EntryReply>)>;
+
+/// Asks an operation for a poll that proves that its client still waits.
+pub(super) struct Challenge {
+    /// The owner, unless it is this node.
+    pub(super) remote_owner: Option<Incarnation>,
+    /// Another node that holds the body.
+    pub(super) backup_node: Option<Incarnation>,
+    pub(super) answered: oneshot::Sender<()>,
+}
+
+/// The request extension of an operation's attempt.
+#[derive(Clone)]
+pub(super) struct ChallengeSender(pub(super) mpsc::UnboundedSender<Challenge>);
 
 /// The unanswered writes of this node's clients, by commit id, and its requests about those of
 /// draining nodes.
@@ -29,43 +47,71 @@ type RequestSender = mpsc::UnboundedSender<(OwnerRequest, oneshot::Sender<bool>)
 pub(crate) struct RoutedWrites(Mutex<BTreeMap<u128, RequestSender>>, pub(super) QueuedRequests);
 
 impl RoutedWrites {
-    pub(crate) async fn answer_request(&self, commit_id: u128, request: OwnerRequest) -> bool {
+    pub(crate) async fn answer_request(
+        &self,
+        commit_id: u128,
+        request: OwnerRequest,
+    ) -> EntryReply {
         let (reply, receiver) = oneshot::channel();
         let sender = self.0.lock().get(&commit_id).cloned();
-        sender.is_some_and(|sender| sender.send((request, reply)).is_ok())
-            && receiver.await == Ok(true)
+        drop(sender.map(move |sender| sender.send((request, reply))));
+        receiver.await.unwrap_or_default()
     }
 }
 
 impl Routing {
-    /// Answers the requests about the write `commit_id` from its first poll on. A probe writes to the
-    /// connection, so the handler of `request` drops this future before it responds.
+    /// Answers the requests about `write` from its first poll on. A probe writes to the connection, so
+    /// the handler of `request` drops this future before it responds.
     pub(super) async fn serve_owner_requests(
         &self,
         request: &NamespaceRequest,
-        commit_id: u128,
-        deadline: &SharedDeadline,
+        write: &RoutedWrite,
     ) -> Infallible {
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        self.routed_writes.0.lock().insert(commit_id, sender);
-        scopeguard::defer!(drop(self.routed_writes.0.lock().remove(&commit_id)));
-        while let Some((owner_request, reply)) = receiver.recv().await {
-            let has_succeeded = match (owner_request, request.parts.extensions.get::<ClientProbe>())
-            {
-                (OwnerRequest::ProbeClient, Some(probe)) => {
-                    let deadline = self.runtime.now() + PROBE_TIMEOUT;
-                    matches!(self.runtime.run_until(deadline, probe.send_probe()).await, Ok(Ok(())))
-                }
-                (OwnerRequest::ProbeClient, None) => true,
-                (OwnerRequest::ExtendDeadline(extension), _) => {
-                    let mut deadline = deadline.lock();
-                    *deadline = *deadline + extension;
-                    true
+        self.routed_writes.0.lock().insert(write.commit_id, sender);
+        scopeguard::defer!(drop(self.routed_writes.0.lock().remove(&write.commit_id)));
+        while let Some((owner_request, mut reply)) = receiver.recv().await {
+            let result = match owner_request {
+                OwnerRequest::ConfirmClient => tokio::select! {
+                    biased;
+                    () = reply.closed() => continue,
+                    proof = self.confirm_client(request, write).boxed() => {
+                        EntryReply { has_succeeded: proof.is_some(), proof }
+                    }
+                },
+                OwnerRequest::ExtendDeadline(extension) => {
+                    write.extend_deadline(extension);
+                    EntryReply { has_succeeded: true, proof: None }
                 }
             };
-            let _ = reply.send(has_succeeded);
+            let _ = reply.send(result);
         }
         std::future::pending().await
+    }
+
+    /// Returns `None` unless the client has waited for `write` at some time after this call.
+    async fn confirm_client(
+        &self,
+        request: &NamespaceRequest,
+        write: &RoutedWrite,
+    ) -> Option<ReportedProof> {
+        write.is_challenged.store(true, Ordering::Relaxed);
+        let age = self.runtime.now() - write.arrived_at;
+        if let Some(ChallengeSender(challenges)) = request.parts.extensions.get() {
+            let remote_owner = *write.remote_owner.lock();
+            let backup_node = match remote_owner {
+                Some(owner) => Some(owner),
+                None => self.store_backup(write.commit_id, request).await,
+            };
+            let (answered, receiver) = oneshot::channel();
+            challenges.send(Challenge { remote_owner, backup_node, answered }).ok()?;
+            return receiver.await.ok().map(|()| ReportedProof::Nonce);
+        }
+        if let Some(probe) = request.parts.extensions.get::<ClientProbe>() {
+            probe.send_probe().await.ok()?;
+        }
+        let checked_version = write.get_arrival().checked_version;
+        Some(ReportedProof::Acknowledgement { age, checked_version })
     }
 }
 
@@ -74,38 +120,56 @@ pub(super) struct EntryNode {
     pub(super) routing: Arc<Routing>,
     pub(super) commit_id: u128,
     pub(super) forwarded: Option<ForwardedWrite>,
+    /// The request of a forwarded operation, which this node holds from its first challenge on.
+    pub(super) operation: Option<NamespaceRequest>,
 }
 
 impl EntryNode {
-    /// Returns `None` if the forwarder runs a release before 0.3, and so cannot be asked. Another one
-    /// that does not answer may send the write again.
-    async fn send_request(&self, request: OwnerRequest) -> Result<Option<bool>, OwnershipError> {
-        let &Self { ref routing, commit_id, forwarded } = self;
+    /// Fails if the forwarder does not answer within `timeout`. It may then send the write again.
+    async fn send_request(
+        &self,
+        request: OwnerRequest,
+        timeout: Duration,
+    ) -> Result<EntryReply, OwnershipError> {
+        let &Self { ref routing, commit_id, forwarded, .. } = self;
         let Some(write) = forwarded else {
-            return Ok(Some(routing.routed_writes.answer_request(commit_id, request).await));
+            return Ok(routing.routed_writes.answer_request(commit_id, request).await);
         };
-        if write.age.is_none() {
-            return Ok(None);
-        }
         let map = routing.cluster.get_map();
         let forwarder = map.find_member(write.forwarder).ok_or(OwnershipError::NotOwner)?;
         let message = PeerMessage::AskEntryNode { commit_id, request };
-        let deadline = routing.runtime.now() + REPLY_TIMEOUT;
+        let deadline = routing.runtime.now() + timeout;
         let reply = match routing.peers.send_message(forwarder, &message, deadline).await {
             None if forwarder.is_draining => routing.queue_owner_request(commit_id, request).await,
             reply => reply,
         };
-        reply.map(Some).ok_or(OwnershipError::NotOwner)
+        reply.ok_or(OwnershipError::NotOwner)
     }
 }
 
 #[async_trait]
 impl WriteOrigin for EntryNode {
-    async fn confirm_client(&self) -> Result<bool, OwnershipError> {
-        Ok(self.send_request(OwnerRequest::ProbeClient).await? != Some(false))
+    async fn confirm_client(&self) -> Result<Option<ClientProof>, OwnershipError> {
+        self.operation
+            .iter()
+            .for_each(|request| self.routing.hold_operation(self.commit_id, request));
+        let sent_at = self.routing.runtime.now();
+        let reply = self.send_request(OwnerRequest::ConfirmClient, CONFIRMATION_TIMEOUT).await?;
+        // The entry node measures `age` after `sent_at`, so no delay makes the write look younger.
+        Ok(reply.has_succeeded.then_some(match reply.proof {
+            Some(ReportedProof::Nonce) => ClientProof::Nonce,
+            Some(ReportedProof::Acknowledgement { age, checked_version }) => {
+                ClientProof::Acknowledgement(WriteArrival {
+                    arrived_at: sent_at - age,
+                    checked_version,
+                })
+            }
+            None => ClientProof::Acknowledgement(WriteArrival::new(sent_at)),
+        }))
     }
 
     async fn extend_deadline(&self, extension: Duration) -> bool {
-        self.send_request(OwnerRequest::ExtendDeadline(extension)).await == Ok(Some(true))
+        let reply = self.send_request(OwnerRequest::ExtendDeadline(extension), REPLY_TIMEOUT).await;
+        reply.is_ok_and(|reply| reply.has_succeeded)
     }
 }

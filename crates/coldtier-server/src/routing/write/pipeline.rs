@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coldtier_cluster::Incarnation;
-use coldtier_engine::{NamespaceName, OrderRegistration, WriteArrival};
+use coldtier_engine::{NamespaceName, OrderRegistration, WriteArrival, WriteFraming};
 use coldtier_runtime::Runtime;
 use parking_lot::Mutex;
 
@@ -24,16 +24,38 @@ type ConnectionId = (Incarnation, u64);
 pub(crate) struct Pipelines(Mutex<BTreeMap<(NamespaceName, ConnectionId), Arc<OrderRegistration>>>);
 
 /// Gives up a position [`SUCCESSOR_TIMEOUT`] after it is dropped, unless the next write has taken it.
-pub(super) struct PipelineGuard {
+struct PipelineGuard {
     runtime: Runtime,
     pipelines: Arc<Pipelines>,
     key: (NamespaceName, ConnectionId),
     registration: Weak<OrderRegistration>,
 }
 
+/// Makes later writes wait for a write, and for those that follow it in its pipeline.
+pub(super) struct WriteRegistration {
+    pub(super) order: OrderRegistration,
+    _pipeline: Option<PipelineGuard>,
+}
+
 impl Routing {
-    /// Call it after the registration of a write from `entry_node`, and keep the result until its response.
-    pub(super) fn register_pipeline(
+    /// Gives a write from `entry_node` its position. Keep the result until its response.
+    pub(super) fn register_write(
+        &self,
+        name: &NamespaceName,
+        entry_node: Incarnation,
+        state: Option<PipelineState>,
+        arrival: WriteArrival,
+    ) -> WriteRegistration {
+        let is_pipelined = state.is_some_and(|state| state.is_pipelined);
+        let framing = if is_pipelined { WriteFraming::Pipelined } else { WriteFraming::Single };
+        let order = self.engine.register_write(name, arrival, framing);
+        WriteRegistration {
+            order,
+            _pipeline: self.register_pipeline(name, entry_node, state, arrival),
+        }
+    }
+
+    fn register_pipeline(
         &self,
         name: &NamespaceName,
         entry_node: Incarnation,
@@ -46,7 +68,8 @@ impl Routing {
             self.pipelines.0.lock().remove(&key);
             return None;
         }
-        let successors = Arc::new(self.engine.register_unread_writes(name, arrival));
+        let successors =
+            Arc::new(self.engine.register_write(name, arrival, WriteFraming::Placeholder));
         let registration = Arc::downgrade(&successors);
         self.pipelines.0.lock().insert(key.clone(), successors);
         let (runtime, pipelines) = (self.runtime.clone(), self.pipelines.clone());

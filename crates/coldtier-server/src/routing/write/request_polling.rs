@@ -12,9 +12,9 @@ use tokio::sync::{Notify, oneshot};
 
 use super::owner_requests::REPLY_TIMEOUT;
 use crate::routing::Routing;
-use crate::rpc::{OwnerRequest, PeerMessage, PolledReply};
+use crate::rpc::{EntryReply, OwnerRequest, PeerMessage, PolledReply};
 
-/// The delay before a poll that carries no reply. Most writes end before their first poll.
+/// The interval at which a forwarder checks whether it drains, and repeats a failed poll.
 const POLL_DELAY: Duration = Duration::from_millis(200);
 
 /// The longest time for which the owner holds a poll.
@@ -23,7 +23,7 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 struct QueuedRequest {
     number: u64,
     request: OwnerRequest,
-    reply: oneshot::Sender<bool>,
+    reply: oneshot::Sender<EntryReply>,
 }
 
 /// The owner's requests that wait for a poll or for their reply, by commit id.
@@ -58,7 +58,7 @@ impl Routing {
         &self,
         commit_id: u128,
         request: OwnerRequest,
-    ) -> Option<bool> {
+    ) -> Option<EntryReply> {
         let (queue, (reply, receiver)) = (&self.routed_writes.1, oneshot::channel());
         let number = queue.next_number.fetch_add(1, Ordering::Relaxed);
         queue.requests.lock().insert(commit_id, QueuedRequest { number, request, reply });
@@ -74,10 +74,10 @@ impl Routing {
         reply: Option<PolledReply>,
     ) -> Option<(u64, OwnerRequest)> {
         let queue = &self.routed_writes.1;
-        if let Some(PolledReply { number, has_succeeded }) = reply
+        if let Some(PolledReply { number, reply }) = reply
             && let Some(queued) = queue.remove_request(commit_id, number)
         {
-            let _ = queued.reply.send(has_succeeded);
+            let _ = queued.reply.send(reply);
         }
         let deadline = self.runtime.now() + POLL_TIMEOUT;
         self.runtime.run_until(deadline, queue.wait_for_request(commit_id)).await.ok()
@@ -87,20 +87,22 @@ impl Routing {
     pub(super) async fn poll_owner_requests(&self, owner: &Member, commit_id: u128) -> Infallible {
         let (incarnation, mut reply) = (self.cluster.get_incarnation(), None);
         loop {
-            if reply.is_none() {
-                self.runtime.sleep(POLL_DELAY).await;
-            }
             let map = self.cluster.get_map();
             if !map.find_member(incarnation).is_some_and(|member| member.is_draining) {
                 reply = None;
+                self.runtime.sleep(POLL_DELAY).await;
                 continue;
             }
             let message = PeerMessage::PollOwner { commit_id, reply: reply.take() };
             let deadline = self.runtime.now() + REPLY_TIMEOUT;
             let request = self.peers.send_message(owner, &message, deadline).await;
-            if let Some(Some((number, request))) = request {
-                let has_succeeded = self.routed_writes.answer_request(commit_id, request).await;
-                reply = Some(PolledReply { number, has_succeeded });
+            match request {
+                Some(Some((number, request))) => {
+                    let answer = self.routed_writes.answer_request(commit_id, request).await;
+                    reply = Some(PolledReply { number, reply: answer });
+                }
+                Some(None) => {}
+                None => self.runtime.sleep(POLL_DELAY).await,
             }
         }
     }

@@ -18,6 +18,9 @@ pub(super) fn assert_exchange_fits(method: &str, path: &str, request: &[u8], rep
             assert!(fits_schema(&body, schema), "{method} {path}: {body} does not fit {schema}");
         }
     };
+    if reply.status == 202 {
+        return assert!(find_operation(method, path).unwrap()["responses"]["202"].is_object());
+    }
     if reply.status != 200 {
         return assert_body_fits(Some(&DOCUMENT["components"]["schemas"]["Error"]), &reply.body);
     }
@@ -31,7 +34,7 @@ fn find_operation(method: &str, path: &str) -> Option<&'static Value> {
     let path = path.split('?').next()?;
     let matches_path = |template: &str| {
         let mut segments = template[1..].rsplit('/').zip(path.rsplit('/'));
-        segments.all(|(expected, actual)| [actual, "{namespace}"].contains(&expected))
+        segments.all(|(expected, actual)| [actual, "{namespace}", "{token}"].contains(&expected))
     };
     let mut paths = DOCUMENT["paths"].as_object()?.iter();
     paths.find(|(template, _)| matches_path(template))?.1.get(method.to_lowercase())
@@ -95,6 +98,13 @@ async fn every_documented_route_succeeds() {
                 path += "?snapshot_version=1";
             }
             let node = TestNode::start_with_documents().await;
+            if operation_id == "poll_write" {
+                let (headers, body) = ([("prefer", "respond-async")], r#"{"deletes": [1]}"#);
+                let reply =
+                    node.send_request("POST", "/v2/namespaces/documents", &headers, body).await;
+                let location = reply.headers["location"].to_str().unwrap();
+                path = path.replace("{token}", location.rsplit('/').next().unwrap());
+            }
             let reply = node.send_request(&method, &path, &[], body.to_string()).await;
             assert_eq!(reply.status, 200, "{method} {path}: {reply:?}");
         }

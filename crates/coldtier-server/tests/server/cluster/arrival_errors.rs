@@ -1,4 +1,4 @@
-//! The order of writes if the owner's estimate of a forwarded write's arrival is wrong.
+//! The order of writes with slow or asymmetric links between nodes.
 
 use std::time::Duration;
 
@@ -6,7 +6,6 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
-use serde_json::json;
 use tokio::time::sleep;
 
 use crate::cluster::harness::{TestCluster, format_address};
@@ -46,12 +45,17 @@ fn fail_client_probes(cluster: &TestCluster) {
 }
 
 /// Sends a write to node 1, and `interval_ms` later a newer one to its owner, node 0.
-async fn assert_newer_write_survives(cluster: &TestCluster, interval_ms: u64) {
+async fn assert_newer_write_survives(
+    cluster: &TestCluster,
+    interval_ms: u64,
+    add_fault: impl FnOnce(),
+) {
     let namespace = cluster.find_namespace(0);
     let [owner, entry] = [0, 1].map(|index| cluster.create_client(index, &namespace));
     sleep(Duration::from_secs(5)).await;
     entry.write_value(0).await.unwrap();
     sleep(Duration::from_secs(5)).await;
+    add_fault();
     let newer = async {
         sleep(Duration::from_millis(interval_ms)).await;
         *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
@@ -65,48 +69,19 @@ async fn assert_newer_write_survives(cluster: &TestCluster, interval_ms: u64) {
 async fn clock_step_within_the_delay_of_a_link_does_not_reorder_an_abandoned_write() {
     for (delay_ms, step_ms, interval_ms) in [(300, 280, 150), (100, 80, 40), (20, 15, 5)] {
         let cluster = TestCluster::start(3).await;
-        fail_client_probes(&cluster);
         delay_owner_link(&cluster, delay_ms, delay_ms);
         sleep(Duration::from_secs(5)).await;
         cluster.set_wall_clock_offset(1, Duration::from_millis(step_ms));
-        assert_newer_write_survives(&cluster, interval_ms).await;
+        assert_newer_write_survives(&cluster, interval_ms, || fail_client_probes(&cluster)).await;
     }
 }
 
-/// A known issue: a proxy acknowledges the probe, and the asymmetry looks like a clock offset.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older write was applied last")]
 async fn asymmetric_link_does_not_add_to_the_tolerance_on_an_open_connection() {
     let mut cluster = TestCluster::start(1).await;
     delay_owner_link(&cluster, 400, 0);
     cluster.start_nodes(1..3);
     cluster.wait_until_converged().await;
     *cluster.environment.forwarding_delay.lock() = Duration::from_secs(1);
-    assert_newer_write_survives(&cluster, 500).await;
-}
-
-/// A known issue: that release states no age, so its write counts from its arrival at the owner.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older write was applied last")]
-async fn delayed_write_from_a_forwarder_of_release_0_2_does_not_follow_a_newer_one() {
-    let cluster = TestCluster::start(3).await;
-    let (namespace, forwarder) = (cluster.find_namespace(0), cluster.get_cluster(1));
-    let (client, map) = (cluster.create_client(0, &namespace), forwarder.get_map());
-    let slot = map.get_slot(coldtier_storage::keys::compute_slot(&namespace));
-    let write = json!({
-        "commit_id": 1,
-        "forwarder": forwarder.get_incarnation(),
-        "map_epoch": map.get_epoch(),
-        "timeout": Duration::from_secs(9),
-    });
-    let header = json!({"tenure_epoch": slot.epoch, "is_relayed": false, "write": write});
-    let older = Request::post(format!("/v2/namespaces/{namespace}"))
-        .header("x-coldtier-forward", header.to_string())
-        .body(json!({"upsert_rows": [{"id": 1, "value": 1}]}).to_string().into());
-    let _registration = forwarder.register_write(1, || true);
-    sleep(Duration::from_secs(1)).await;
-    client.write_value(2).await.unwrap();
-    let owner = map.find_member(slot.owner.unwrap()).unwrap();
-    forwarder.send_request(owner, older.unwrap()).await.unwrap();
-    assert_eq!(client.read_value().await.unwrap(), 2, "the older write was applied last");
+    assert_newer_write_survives(&cluster, 500, || {}).await;
 }

@@ -70,10 +70,12 @@ async fn successors_answer_without_storage_and_see_writes_that_followed_the_prel
     assert_eq!(read_namespaces(&cluster, 100).await, 0);
 }
 
-/// Returns the storage requests of queries that start `delay` after a join.
-async fn count_requests_after_join(delay: Duration) -> usize {
+/// Returns the storage requests of queries that start `delay` after a join. `phase` shifts that join
+/// relative to the nodes' reads of the map.
+async fn count_requests_after_join(phase: Duration, delay: Duration) -> usize {
     let mut cluster = TestCluster::start(2).await;
     create_active_namespaces(&cluster).await;
+    cluster.run_for(phase).await;
     cluster.start_nodes(2..3);
     cluster.wait_until_converged().await;
     cluster.run_for(delay).await;
@@ -82,15 +84,17 @@ async fn count_requests_after_join(delay: Duration) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn joining_node_answers_without_storage() {
-    assert_eq!(count_requests_after_join(Duration::from_millis(320)).await, 0);
+    assert_eq!(count_requests_after_join(Duration::ZERO, Duration::from_millis(320)).await, 0);
 }
 
 /// A known issue: the new owner first fences each head.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a warm query sent storage requests")]
 async fn joining_node_answers_without_storage_after_200_ms() {
-    let request_count = count_requests_after_join(Duration::from_millis(200)).await;
-    assert_eq!(request_count, 0, "a warm query sent storage requests");
+    for phase in (0..500).step_by(50).map(Duration::from_millis) {
+        let request_count = count_requests_after_join(phase, Duration::from_millis(200)).await;
+        assert_eq!(request_count, 0, "a warm query sent storage requests");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ mod lifecycle;
 mod lost_bodies;
 mod main_job_cost;
 mod membership;
+mod operations;
 mod outage;
 mod overload;
 mod peer_bugs;

@@ -95,7 +95,7 @@ async fn save_of_another_file_does_not_wait_for_an_upload() {
 
 #[tokio::test(start_paused = true)]
 async fn steady_writer_does_not_starve_a_bulk_write() {
-    // The longer upload outlasts the small write's wait. It is overtaken once, but not again.
+    // The longer upload outlasts the small write's wait. It is superseded once, but not again.
     for (upload_seconds, expected) in [(2, [true, true]), (9, [false, true])] {
         let (cluster, clients) = start_cluster().await;
         for is_acknowledged in expected {
@@ -139,30 +139,8 @@ async fn write_that_waits_in_a_forwarder_does_not_follow_a_newer_one_of_the_prev
 }
 
 #[tokio::test(start_paused = true)]
-async fn former_owner_does_not_pass_on_an_overtaken_write() {
+async fn former_owner_does_not_pass_on_a_superseded_write() {
     let (cluster, clients) = start_cluster().await;
-    assert_overtaken_write_is_not_passed_on(&cluster, &clients).await;
-}
-
-/// That release returns every write with a refusal that states no checked time.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the overtaken write was passed on")]
-async fn former_owner_of_release_0_2_does_not_pass_on_an_overtaken_write() {
-    let (cluster, clients) = start_cluster().await;
-    let owner = cluster.get_cluster(0).clone();
-    let convert_refusal = move |mut response: axum::response::Response| {
-        if response.status() == 429 {
-            response.headers_mut().insert("x-coldtier-refusal", owner.get_map().get_epoch().into());
-        }
-        response
-    };
-    if let Some((router, _)) = cluster.environment.listeners.lock().get_mut(&format_address(0)) {
-        *router = router.clone().layer(tower::util::MapResponseLayer::new(convert_refusal));
-    }
-    assert_overtaken_write_is_not_passed_on(&cluster, &clients).await;
-}
-
-async fn assert_overtaken_write_is_not_passed_on(cluster: &TestCluster, clients: &[Client; 3]) {
     *cluster.environment.forwarding_delay.lock() = Duration::from_secs(6);
     let older = start_write(&clients[1], build_file_save(1, "a"));
     sleep(Duration::from_secs(1)).await;
@@ -170,7 +148,7 @@ async fn assert_overtaken_write_is_not_passed_on(cluster: &TestCluster, clients:
     clients[0].write_value(2).await.unwrap();
     sleep(Duration::from_millis(3500)).await;
     cluster.get_node(0).drain().await;
-    assert_eq!(older.await.unwrap().expect_err("the overtaken write was passed on"), "overloaded");
+    assert_eq!(older.await.unwrap().expect_err("the superseded write was passed on"), "overloaded");
     assert_eq!(clients[2].read_value().await, Ok(2));
 }
 
@@ -215,7 +193,7 @@ async fn write_whose_large_body_is_being_forwarded_does_not_follow_a_newer_one()
         assert_eq!(older.await.unwrap().map(drop), expected);
         assert_eq!(clients[0].read_value().await, Ok(2));
 
-        // An overlapping write waits for the retry of an overtaken one.
+        // An overlapping write waits for the retry of a superseded one.
         let retry = start_write(&clients[1], body.clone());
         sleep(Duration::from_millis(50)).await;
         clients[2].write_value(3).await.unwrap();
@@ -297,9 +275,7 @@ async fn new_node_allows_for_the_trailing_clock_of_an_owner_from_before_its_star
     }
 }
 
-/// A known issue: the head does not show which former owner has committed last.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write without a newer one was refused")]
 async fn trailing_clock_does_not_fail_a_write_that_waits_through_two_moves() {
     let mut cluster = TestCluster::new(0);
     cluster.start_clocks(0..5);
@@ -308,7 +284,7 @@ async fn trailing_clock_does_not_fail_a_write_that_waits_through_two_moves() {
     cluster.start_nodes(0..4);
     cluster.wait_until_converged().await;
     let result = delay_write_until_new_node(&mut cluster, false).await;
-    assert_ne!(result, Err("overloaded".into()), "a write without a newer one was refused");
+    assert_eq!(result, Ok(()));
 }
 
 /// The write also arrives before the origin of the new node's monotonic clock.
@@ -383,7 +359,7 @@ async fn clock_offset_does_not_hide_a_newer_write_of_a_failed_owner() {
 
 const LARGE_NODE_COUNT: usize = 20;
 
-/// Returns namespaces of node 0. Only a few nodes exchange heartbeats with it, and so measure its clock.
+/// Returns namespaces of node 0. Only a few nodes exchange heartbeats with it.
 async fn start_cluster_with_unmeasured_lag(lag: Duration) -> (TestCluster, Vec<String>) {
     let mut cluster = TestCluster::new(0);
     cluster.start_nodes(1..LARGE_NODE_COUNT);
@@ -424,9 +400,7 @@ async fn forwarder_that_has_measured_a_failed_owner_gets_a_refusal_only_after_a_
     }
 }
 
-/// A known issue: neither the forwarder nor the next owner has measured the failed owner's clock.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write without a newer one was refused")]
 async fn unmeasured_clock_does_not_fail_a_write_that_waits_for_a_failover() {
     let (mut cluster, names) = start_cluster_with_unmeasured_lag(Duration::ZERO).await;
     for name in &names {
@@ -487,9 +461,7 @@ async fn leading_clock_of_the_successor_does_not_add_to_an_unmeasured_lag() {
     }
 }
 
-/// A known issue: the clocks of the members that the owner observes trail like its own.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the older write was applied last")]
 async fn unmeasured_lag_of_three_neighboring_clocks_does_not_hide_a_newer_write() {
     let (cluster, names) = start_cluster_with_unmeasured_lag(Duration::ZERO).await;
     let mut ring = Vec::from_iter(0..LARGE_NODE_COUNT);

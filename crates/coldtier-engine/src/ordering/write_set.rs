@@ -14,7 +14,7 @@ const HASHED_BYTES_MAX: usize = 256;
 
 /// A superset of the effects of a write. The lists hold hashes in ascending order.
 #[derive(Default)]
-pub(crate) struct Footprint {
+pub(crate) struct WriteSet {
     /// The write changes the namespace itself, or one of its attributes.
     is_global: bool,
     /// It invalidates the preparation of other writes, as a new attribute does.
@@ -46,9 +46,14 @@ enum FilterMatches {
     Keys(Vec<u64>),
 }
 
-impl Footprint {
+impl WriteSet {
     pub(crate) fn create_global() -> Self {
         Self { is_global: true, ..Self::default() }
+    }
+
+    #[cfg(test)]
+    pub(super) fn from_key(key: u64) -> Self {
+        Self { keys: vec![key], ..Self::default() }
     }
 
     /// Describes `request`, which is bound as `write` and turns `base_schema` into `schema`.
@@ -114,7 +119,7 @@ impl Footprint {
     }
 
     /// Reports whether `earlier` may undo this write, or leave other rows, if it follows it.
-    pub(crate) fn overlaps_footprint(&self, earlier: &Self) -> bool {
+    pub(crate) fn overlaps_write_set(&self, earlier: &Self) -> bool {
         self.is_global
             || earlier.is_global
             || have_common_hash(&self.keys, &earlier.keys)

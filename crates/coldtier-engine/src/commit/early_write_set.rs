@@ -1,4 +1,4 @@
-//! Computes the footprint of a write that is queued behind builds, so that disjoint writes need not
+//! Computes the write set of a write that is queued behind builds, so that disjoint writes need not
 //! wait for its preparation.
 
 use coldtier_index::model::WriteRequest;
@@ -8,19 +8,19 @@ use coldtier_storage::RequestClass;
 
 use super::Committer;
 use crate::context::create_context;
-use crate::ordering::Footprint;
+use crate::ordering::WriteSet;
 use crate::{NamespaceName, Result, WriteOptions};
 
 impl Committer {
-    /// Implements [`crate::Engine::compute_footprint_on_demand`].
-    pub(crate) async fn compute_footprint_on_demand(
+    /// Implements [`crate::Engine::compute_write_set_on_demand`].
+    pub(crate) async fn compute_write_set_on_demand(
         &self,
         name: &NamespaceName,
         options: &WriteOptions,
         parse: impl FnOnce() -> Option<WriteRequest> + Send + 'static,
     ) -> Result<()> {
         let Some(position) = options.position.clone() else { return Ok(()) };
-        position.wait_for_footprint_request().await;
+        position.wait_for_write_set_request().await;
         let base_schema = {
             let namespace = self.registry.open_namespace(name);
             let context = create_context(name, RequestClass::Foreground, options.deadline);
@@ -29,7 +29,7 @@ impl Committer {
             stored.head.contents.as_ref().map(|contents| contents.schema.clone())
         };
         let parse_guard = self.write_order.early_parse_lock.clone().lock_owned().await;
-        if !position.is_footprint_unknown() {
+        if !position.is_write_set_unknown() {
             return Ok(());
         }
         let version = self.ownership.get_write_version();
@@ -38,7 +38,7 @@ impl Committer {
             if let Some(request) = parse()
                 && let Ok((schema, bound)) = bind_write(base_schema, &request, version)
             {
-                position.initialize_footprint(Footprint::new(
+                position.initialize_write_set(WriteSet::new(
                     &request,
                     &bound,
                     base_schema,

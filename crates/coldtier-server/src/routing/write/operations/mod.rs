@@ -1,0 +1,257 @@
+//! Confirms a write's client through any proxy, if the client sends `Prefer: respond-async`.
+//!
+//! The owner's challenge becomes a 202 with a nonce in its `Location`, and the client's poll of that
+//! URL is the answer. So a request that a proxy delivers late, or twice, never applies.
+//!
+//! The SDKs repeat a failed poll, but not the write. So before a 202, two nodes hold the body: the
+//! entry node, and the owner or else its successor. Any node relays a poll to the first of them that
+//! answers. A poll that finds no attempt running starts one under the same commit id, whose receipt
+//! prevents a second application. Each further challenge is another 202.
+
+mod table;
+mod task;
+mod token;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use axum::response::{IntoResponse, Response};
+use coldtier_cluster::{Incarnation, Member};
+use coldtier_engine::NamespaceName;
+use coldtier_index::format::FormatVersion;
+use futures::FutureExt;
+use http::StatusCode;
+use tokio::sync::oneshot;
+
+pub(crate) use self::table::OperationTable;
+use self::table::{OperationEvent, OperationKey, Waiter, create_result};
+use self::task::{OperationHistory, OperationTask, buffer_response, is_final};
+use self::token::{OperationToken, encode_result, format_location_prefix, parse_preferences};
+use super::compute_staging_time;
+use crate::api::{ApiError, ErrorKind, NamespaceOperation, WriteAttempt};
+use crate::routing::forward::{
+    ForwardHeader, ForwardOutcome, OperationRole, ResponseFormat, create_refusal,
+};
+use crate::routing::{NamespaceRequest, Routing};
+
+/// The longest wait for a second holder of a body, plus a tenth of its staging time.
+const BACKUP_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The waits of a starting node for its first map, and of a poll for the map of its token.
+const FIRST_MAP_TIMEOUT: Duration = Duration::from_secs(5);
+const MAP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Routing {
+    /// Serves a request that has the permission to write.
+    pub(in crate::routing) async fn serve_write(
+        self: &Arc<Self>,
+        request: NamespaceRequest,
+        header: Option<ForwardHeader>,
+    ) -> Response {
+        if request.is_operation(NamespaceOperation::PollWrite) {
+            return self.route_poll(&request, header.is_some()).boxed().await.into_response();
+        }
+        let Some(header) = header else {
+            let attempt = WriteAttempt::from_headers(&request.parts.headers);
+            return attempt.qualify_refusal(self.serve_client_write(request).await);
+        };
+        match header.operation {
+            Some(OperationRole::EntryNode(format)) => self.start_operation(request, format).await,
+            Some(OperationRole::BackupNode(id)) => {
+                self.hold_operation(id, &request);
+                StatusCode::OK.into_response()
+            }
+            None => self.serve_forwarded_write(request, header).boxed().await,
+        }
+    }
+
+    async fn serve_client_write(self: &Arc<Self>, request: NamespaceRequest) -> Response {
+        let mut format = parse_preferences(&request.parts.headers)
+            .filter(|_| !request.is_operation(NamespaceOperation::Purge));
+        if format.is_some() {
+            if !self.cluster.refresh_map(1, self.runtime.now() + FIRST_MAP_TIMEOUT).boxed().await {
+                return create_refusal_error("this node has not read the routing map yet");
+            }
+            // A member that reads only version 3 lacks the route of the polls.
+            let version = self.cluster.get_map().get_format_version();
+            format = format.filter(|_| version >= FormatVersion::V4.get_number());
+        }
+        match format {
+            None => self
+                .route_write(request, self.runtime.generate_u128())
+                .boxed()
+                .await
+                .into_response(),
+            Some(format) if self.operations.is_closing.load(Ordering::Relaxed) => {
+                self.delegate_operation(&request, format).boxed().await
+            }
+            Some(format) => self.start_operation(request, format).await,
+        }
+    }
+
+    async fn start_operation(
+        self: &Arc<Self>,
+        request: NamespaceRequest,
+        format: ResponseFormat,
+    ) -> Response {
+        let key = (self.runtime.generate_u128(), request.name.clone());
+        OperationTask::start(self, key.0, &request, OperationHistory::New);
+        let response = self.wait_for_operation(&key, &request, format, 0, 0).await;
+        response.unwrap_or_else(|| create_refusal_error("its task has stopped"))
+    }
+
+    /// Makes the owner the entry node of a write, since this one closes its port before the poll.
+    async fn delegate_operation(
+        &self,
+        request: &NamespaceRequest,
+        format: ResponseFormat,
+    ) -> Response {
+        let map = self.cluster.get_map();
+        let owner = map.get_slot(request.key_slot).owner.and_then(|owner| map.find_member(owner));
+        if let Some(owner) = owner.filter(|owner| !owner.is_draining)
+            && let Some(response) =
+                self.ask_peer(request, owner, Some(OperationRole::EntryNode(format))).await
+        {
+            return response;
+        }
+        create_refusal_error("this node is shutting down")
+    }
+
+    /// Returns `None` if `peer` refuses `request`, or fails before it answers.
+    async fn ask_peer(
+        &self,
+        request: &NamespaceRequest,
+        peer: &Member,
+        operation: Option<OperationRole>,
+    ) -> Option<Response> {
+        let header = ForwardHeader { operation, ..ForwardHeader::default() };
+        tokio::select! {
+            biased;
+            outcome = self.forward_request(request, peer, header) => match outcome {
+                ForwardOutcome::Answered(response) => Some(response),
+                _ => None,
+            },
+            () = self.peers.wait_until_unavailable(peer) => None,
+        }
+    }
+
+    /// Returns `None` if this node does not know the operation, or another poll has replaced this one.
+    async fn wait_for_operation(
+        &self,
+        key: &OperationKey,
+        request: &NamespaceRequest,
+        format: ResponseFormat,
+        nonce: u64,
+        depth: u8,
+    ) -> Option<Response> {
+        let (reply, receiver) = oneshot::channel();
+        let (extensions, location_prefix) =
+            (request.parts.extensions.clone(), format_location_prefix(request));
+        let waiter = Waiter { extensions, location_prefix, format, nonce, depth, reply };
+        self.operations.send_event(key, OperationEvent::Poll(waiter));
+        let get_result = || Some(encode_result(&self.operations.get_result(key)?, format, depth));
+        receiver.await.ok().or_else(get_result)
+    }
+
+    async fn route_poll(
+        &self,
+        request: &NamespaceRequest,
+        is_relayed: bool,
+    ) -> Result<Response, ApiError> {
+        let token = OperationToken::decode(&request.parts.uri)?;
+        let key = &(token.id, request.name.clone());
+        let poll_locally = async || {
+            let OperationToken { format, nonce, depth, .. } = token;
+            let response = self.wait_for_operation(key, request, format, nonce, depth).await;
+            let message = "another poll of this write has replaced this one";
+            let is_replaced = response.is_none() && self.operations.has_task(key);
+            response.or(is_replaced
+                .then(|| ApiError::new(ErrorKind::UnknownOutcome, message).into_response()))
+        };
+        if !is_relayed {
+            self.cluster
+                .refresh_map(token.map_epoch, self.runtime.now() + MAP_REFRESH_TIMEOUT)
+                .await;
+            let map = self.cluster.get_map();
+            for holder in [token.entry_node].into_iter().chain(token.backup_node) {
+                let response = match map.find_member(holder) {
+                    _ if holder == self.cluster.get_incarnation() => poll_locally().await,
+                    Some(member) => self.ask_peer(request, member, None).await,
+                    None => None,
+                };
+                if let Some(response) = response {
+                    return Ok(response);
+                }
+            }
+        }
+        // A node keeps its operations when it rejoins with another incarnation.
+        let message = "the outcome of the write is unknown: no reachable node holds its operation";
+        let error = ApiError::new(ErrorKind::UnknownOutcome, message);
+        match poll_locally().await {
+            Some(response) => Ok(response),
+            None if is_relayed => Ok(create_refusal(0, error)),
+            None => Err(error),
+        }
+    }
+
+    /// Keeps `request` for the polls that its entry node does not answer.
+    pub(super) fn hold_operation(self: &Arc<Self>, id: u128, request: &NamespaceRequest) {
+        OperationTask::start(self, id, request, OperationHistory::Backup);
+    }
+
+    /// Sends the body of an operation that this node owns to another one, and returns that. Without
+    /// one, the write goes on: only a failure of this node before the poll would fail its call.
+    pub(super) async fn store_backup(
+        &self,
+        id: u128,
+        request: &NamespaceRequest,
+    ) -> Option<Incarnation> {
+        let store = async {
+            let peer = self.cluster.find_backup_member(request.key_slot).await?;
+            let response = self.ask_peer(request, &peer, Some(OperationRole::BackupNode(id))).await;
+            response?.status().is_success().then_some(peer.incarnation)
+        };
+        let timeout = BACKUP_TIMEOUT + compute_staging_time(&request.body) / 10;
+        self.runtime.run_until(self.runtime.now() + timeout, store).await.ok()?
+    }
+
+    /// Replaces the held body of a forwarded operation by `response`, if that is final.
+    pub(super) async fn record_operation_response(
+        &self,
+        id: u128,
+        name: &NamespaceName,
+        response: Response,
+    ) -> Response {
+        let result = buffer_response(response).await;
+        if is_final(&result) {
+            self.operations.send_event(&(id, name.clone()), OperationEvent::Finish(result.clone()));
+        }
+        result.map(Into::into)
+    }
+
+    /// Replaces the held body of an operation by the status and body of its `result`, or drops it.
+    pub(in crate::routing) fn finish_operation(
+        &self,
+        id: u128,
+        name: NamespaceName,
+        result: Option<(u16, Vec<u8>)>,
+    ) {
+        let result = result.and_then(|(status, body)| {
+            Some(create_result(StatusCode::from_u16(status).ok()?, body.into()))
+        });
+        let event = result.map_or(OperationEvent::Release, OperationEvent::Finish);
+        self.operations.send_event(&(id, name), event);
+    }
+
+    /// Delegates new operations from now on, and waits for the running attempts.
+    pub(crate) async fn close_operations(&self) {
+        self.operations.is_closing.store(true, Ordering::Relaxed);
+        let mut attempt_count = self.operations.running_attempt_count.subscribe();
+        drop(attempt_count.wait_for(|&count| count == 0).await);
+    }
+}
+
+fn create_refusal_error(cause: &str) -> Response {
+    ApiError::new(ErrorKind::Unavailable, format!("the write was refused: {cause}")).into_response()
+}

@@ -1,0 +1,328 @@
+//! The task of one operation on one node. It holds the request, and runs an attempt for each poll
+//! that finds none running.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::to_bytes;
+use axum::response::{IntoResponse, Response};
+use coldtier_cluster::Incarnation;
+use coldtier_engine::EngineError;
+use coldtier_runtime::catch_panic;
+use futures::FutureExt;
+use http::{StatusCode, header};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use super::table::{OperationEvent, OperationKey, OperationResult, Waiter};
+use super::token::{OperationToken, encode_result};
+use crate::ClientConnection;
+use crate::api::{
+    ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS, RETRY_COUNT_HEADER, Route, WriteAttempt,
+    forbid_retry, is_retry_forbidden,
+};
+use crate::routing::forward::ResponseFormat;
+use crate::routing::write::owner_requests::{Challenge, ChallengeSender};
+use crate::routing::{NamespaceRequest, Routing};
+use crate::rpc::PeerMessage;
+
+/// The time for which a node holds a body whose poll it has not seen. A paused node can delay the
+/// retry of that poll by the SDKs' timeout of 60 s.
+const POLL_TIMEOUT: Duration = Duration::from_secs(75);
+
+/// The same after a failed or closed poll, plus its `Retry-After`. The SDKs wait for up to 8 s.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// Each 202 renews an SDK's retries, so an error after this many is final. They make five attempts.
+const RETRIED_DEPTH_MAX: u8 = 5;
+
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A larger result is not sent to the other holders.
+const SHARED_RESULT_BYTES_MAX: usize = 1 << 20;
+
+/// What a node knows of an operation's earlier attempts.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OperationHistory {
+    /// No client has a token.
+    New,
+    /// None has applied, or will.
+    Refused,
+    MayHaveApplied,
+    /// Another node runs them.
+    Backup,
+}
+
+enum AttemptEnd {
+    Finished(OperationResult),
+    /// The client may poll again within this time.
+    Interrupted(Duration),
+}
+
+pub(super) struct OperationTask {
+    routing: Arc<Routing>,
+    key: OperationKey,
+    request: NamespaceRequest,
+    events: mpsc::UnboundedReceiver<OperationEvent>,
+    history: OperationHistory,
+    /// The other nodes that hold the body.
+    backup_nodes: BTreeSet<Incarnation>,
+}
+
+/// The clients of a running attempt. At least one of the options is set.
+struct AttemptClients {
+    waiter: Option<Waiter>,
+    /// The challenge that waits for a poll with the nonce of this token.
+    challenge: Option<(OperationToken, oneshot::Sender<()>)>,
+    /// That of `waiter`, which the commit checks.
+    connection: Arc<Mutex<Option<ClientConnection>>>,
+}
+
+/// Reports whether a client would not repeat the request that gets `result`.
+pub(super) fn is_final(result: &OperationResult) -> bool {
+    let status = result.status();
+    let is_transient = status.is_server_error()
+        || [StatusCode::REQUEST_TIMEOUT, StatusCode::CONFLICT, StatusCode::TOO_MANY_REQUESTS]
+            .contains(&status);
+    !is_transient || is_retry_forbidden(result.headers())
+}
+
+pub(super) async fn buffer_response(response: Response) -> OperationResult {
+    let (parts, body) = response.into_parts();
+    let body = to_bytes(body, usize::MAX).await.expect("a response is in memory");
+    http::Response::from_parts(parts, body)
+}
+
+impl AttemptClients {
+    fn replace_waiter(&mut self, waiter: Option<Waiter>) -> Option<Waiter> {
+        *self.connection.lock() = waiter.as_ref().and_then(|w| w.extensions.get().cloned());
+        std::mem::replace(&mut self.waiter, waiter)
+    }
+
+    /// Sends the pending challenge to the waiter, unless that answers it.
+    fn relay_challenge(&mut self) {
+        let Some(((token, _), waiter)) = self.challenge.as_ref().zip(self.waiter.as_ref()) else {
+            return;
+        };
+        let token = OperationToken {
+            format: waiter.format,
+            depth: waiter.depth.saturating_add(1),
+            ..*token
+        };
+        if waiter.depth > 0 && waiter.nonce == token.nonce {
+            let _ = self.challenge.take().map(|(_, answered)| answered.send(()));
+        } else if let Some(waiter) = self.replace_waiter(None) {
+            drop(waiter.reply.send(token.create_challenge(&waiter.location_prefix)));
+        }
+    }
+
+    async fn wait_for_close(&mut self) {
+        match &mut self.waiter {
+            Some(waiter) => waiter.reply.closed().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn send_result(&mut self, result: &OperationResult) {
+        if let Some(Waiter { format, depth, reply, .. }) = self.replace_waiter(None) {
+            drop(reply.send(encode_result(result, format, depth)));
+        }
+    }
+}
+
+impl OperationTask {
+    /// Starts the task, unless this node knows the operation already.
+    pub(super) fn start(
+        routing: &Arc<Routing>,
+        id: u128,
+        request: &NamespaceRequest,
+        history: OperationHistory,
+    ) {
+        let key = (id, request.name.clone());
+        let Some(events) = routing.operations.add_operation(&key) else { return };
+        let (routing, request) = (routing.clone(), copy_request(request));
+        let (runtime, backup_nodes) = (routing.runtime.clone(), BTreeSet::new());
+        runtime.spawn(Self { routing, key, request, events, history, backup_nodes }.run());
+    }
+
+    async fn run(mut self) {
+        let result = self.serve_polls().await;
+        let Self { routing, key, request, events, history, backup_nodes } = self;
+        let result = result.filter(|_| history != OperationHistory::New);
+        routing.operations.remove_operation(&key, result.as_ref());
+        drop((request, events));
+        let result = result.filter(|result| result.body().len() <= SHARED_RESULT_BYTES_MAX);
+        let result = result.map(|result| (result.status().as_u16(), result.body().to_vec()));
+        let message = PeerMessage::FinishOperation { id: key.0, name: key.1, result };
+        let (map, deadline) = (routing.cluster.get_map(), routing.runtime.now() + FINISH_TIMEOUT);
+        for member in backup_nodes.into_iter().filter_map(|node| map.find_member(node)) {
+            routing.peers.send_message::<()>(member, &message, deadline).boxed().await;
+        }
+    }
+
+    /// Returns `None` if the operation ends without a result.
+    async fn serve_polls(&mut self) -> Option<OperationResult> {
+        let mut deadline = self.routing.runtime.now() + POLL_TIMEOUT;
+        loop {
+            match self.routing.runtime.run_until(deadline, self.events.recv()).await.ok()?? {
+                OperationEvent::Poll(waiter) => match self.run_attempt(waiter).boxed().await {
+                    AttemptEnd::Finished(result) => return Some(result),
+                    AttemptEnd::Interrupted(_) if self.history == OperationHistory::New => {
+                        return None;
+                    }
+                    AttemptEnd::Interrupted(timeout) => {
+                        deadline = self.routing.runtime.now() + timeout;
+                    }
+                },
+                OperationEvent::Finish(result) => return Some(result),
+                OperationEvent::Release if self.history == OperationHistory::Backup => return None,
+                OperationEvent::Release => {}
+            }
+        }
+    }
+
+    async fn run_attempt(&mut self, waiter: Waiter) -> AttemptEnd {
+        let routing = self.routing.clone();
+        let attempt_count = &routing.operations.running_attempt_count;
+        attempt_count.send_modify(|count| *count += 1);
+        scopeguard::defer!(attempt_count.send_modify(|count| *count -= 1));
+        if self.history == OperationHistory::Backup {
+            self.history = OperationHistory::MayHaveApplied;
+        }
+        let mut clients =
+            AttemptClients { waiter: None, challenge: None, connection: Arc::default() };
+        let (sender, mut challenges) = mpsc::unbounded_channel();
+        let request = self.create_attempt_request(&waiter, &clients, ChallengeSender(sender));
+        clients.replace_waiter(Some(waiter));
+        let mut attempt = pin!(catch_panic(routing.route_write(request, self.key.0)));
+        // The owner that has issued the latest challenge sees a final result itself.
+        let mut remote_owner = None;
+        let response = loop {
+            tokio::select! {
+                biased;
+                result = &mut attempt => {
+                    let result = result.unwrap_or_else(|panic| Err(EngineError::from(panic).into()));
+                    break self.qualify_refusal(result.into_response());
+                }
+                Some(event) = self.events.recv() => match event {
+                    OperationEvent::Poll(waiter) => drop(clients.replace_waiter(Some(waiter))),
+                    OperationEvent::Finish(result) => {
+                        clients.send_result(&result);
+                        return AttemptEnd::Finished(result);
+                    }
+                    OperationEvent::Release => {}
+                },
+                Some(challenge) = challenges.recv() => {
+                    remote_owner = challenge.remote_owner;
+                    clients.challenge = Some(self.create_token(challenge));
+                }
+                () = clients.wait_for_close() => {
+                    if self.history != OperationHistory::New {
+                        self.history = OperationHistory::MayHaveApplied;
+                    }
+                    return AttemptEnd::Interrupted(RETRY_TIMEOUT);
+                }
+            }
+            clients.relay_challenge();
+        };
+        self.end_attempt(buffer_response(response).await, clients, remote_owner)
+    }
+
+    /// The client may not know of an earlier attempt, so no error may claim that none has applied.
+    fn qualify_refusal(&self, response: Response) -> Response {
+        let status = response.status();
+        let is_refusal = status == StatusCode::TOO_MANY_REQUESTS
+            || response.extensions().get().map(ApiError::get_kind) == Some(ErrorKind::Unavailable);
+        if self.history == OperationHistory::MayHaveApplied && is_refusal {
+            let message = format!(
+                "the outcome of the write is unknown, since an earlier attempt may have applied; \
+                 this attempt got status {status}"
+            );
+            return ApiError::new(ErrorKind::UnknownOutcome, message).into_response();
+        }
+        WriteAttempt::from_headers(&self.request.parts.headers).qualify_refusal(response)
+    }
+
+    fn create_attempt_request(
+        &self,
+        waiter: &Waiter,
+        clients: &AttemptClients,
+        challenges: ChallengeSender,
+    ) -> NamespaceRequest {
+        let mut request = self.request.clone();
+        let parts = &mut request.parts;
+        let (route, connection) = (parts.extensions.remove::<Route>(), clients.connection.clone());
+        parts.extensions = waiter.extensions.clone();
+        route.map(|route| parts.extensions.insert(route));
+        parts.extensions.insert(challenges);
+        parts.extensions.insert(ClientConnection::new(move || {
+            connection.lock().as_ref().is_none_or(ClientConnection::is_open)
+        }));
+        // If the receipt of an earlier attempt has expired, its fingerprint still protects this one.
+        if self.history == OperationHistory::MayHaveApplied {
+            parts.headers.insert(RETRY_COUNT_HEADER, u16::from(RETRIED_DEPTH_MAX).into());
+        }
+        request
+    }
+
+    fn create_token(&mut self, challenge: Challenge) -> (OperationToken, oneshot::Sender<()>) {
+        let Routing { runtime, cluster, .. } = &*self.routing;
+        self.backup_nodes.extend(challenge.backup_node);
+        if self.history == OperationHistory::New {
+            self.history = OperationHistory::Refused;
+        }
+        let token = OperationToken {
+            id: self.key.0,
+            nonce: runtime.generate_u64(),
+            entry_node: cluster.get_incarnation(),
+            backup_node: challenge.backup_node,
+            map_epoch: cluster.get_map().get_epoch(),
+            format: ResponseFormat::Plain,
+            depth: 0,
+        };
+        (token, challenge.answered)
+    }
+
+    fn end_attempt(
+        &mut self,
+        mut result: OperationResult,
+        mut clients: AttemptClients,
+        remote_owner: Option<Incarnation>,
+    ) -> AttemptEnd {
+        let waiter = clients.waiter.as_ref();
+        if is_final(&result) {
+            self.backup_nodes.retain(|&node| Some(node) != remote_owner);
+        } else if waiter
+            .is_some_and(|w| w.format == ResponseFormat::Envelope && w.depth >= RETRIED_DEPTH_MAX)
+        {
+            forbid_retry(result.headers_mut());
+        }
+        let timeout = if waiter.is_some() { RETRY_TIMEOUT } else { POLL_TIMEOUT };
+        clients.send_result(&result);
+        if is_final(&result) {
+            return AttemptEnd::Finished(result);
+        }
+        if self.history == OperationHistory::Refused && result.status().is_server_error() {
+            self.history = OperationHistory::MayHaveApplied;
+        }
+        let retry_after = result.headers().get(header::RETRY_AFTER);
+        let seconds = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
+        AttemptEnd::Interrupted(timeout + Duration::from_secs(seconds.unwrap_or(0)))
+    }
+}
+
+/// Keeps only what an attempt needs, and so not the ticket. The
+/// result is wrapped in an envelope, so it must not be compressed.
+fn copy_request(request: &NamespaceRequest) -> NamespaceRequest {
+    let (mut parts, ()) = http::Request::new(()).into_parts();
+    (parts.method, parts.uri) = (request.parts.method.clone(), request.parts.uri.clone());
+    for name in FORWARDED_REQUEST_HEADERS.iter().filter(|&name| name != header::ACCEPT_ENCODING) {
+        for value in request.parts.headers.get_all(name) {
+            parts.headers.append(name, value.clone());
+        }
+    }
+    request.parts.extensions.get::<Route>().map(|route| parts.extensions.insert(route.clone()));
+    NamespaceRequest { parts, body: request.body.clone(), name: request.name.clone(), ..*request }
+}
