@@ -10,6 +10,7 @@ use coldtier_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::head::BranchAttempt;
+use crate::head::delta::KnownSegments;
 use crate::{NamespaceName, OwnershipError, Result, SegmentObject};
 
 /// What a branch operation asks of the owner of its source.
@@ -20,8 +21,8 @@ pub struct CheckpointRequest(pub(crate) RequestKind);
 pub(crate) enum RequestKind {
     /// Caches the head. The reply is empty.
     Prefetch,
-    /// Commits the checkpoint `id`. The reply is a head with its snapshot.
-    Create { id: u128, attempt: BranchAttempt },
+    /// Commits the checkpoint `id`. The reply is a `HeadDelta` from `known` to its snapshot.
+    Create { id: u128, attempt: BranchAttempt, known: KnownSegments },
 }
 
 /// The reply to a [`CheckpointRequest`], or the cause of its failure.

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod codec;
 mod contents;
+pub(crate) mod delta;
 mod descriptor;
 mod index_record;
 mod objects;

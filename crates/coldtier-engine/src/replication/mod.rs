@@ -7,18 +7,17 @@
 pub(crate) mod preload;
 pub(crate) mod working_set;
 
-use std::error::Error;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::{BlockCache, ETag};
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::environment::Environment;
-use crate::head::{Head, HeadSegment, StoredHead};
+use crate::head::delta::{HeadDelta, KnownSegments};
+use crate::head::{HeadSegment, StoredHead};
 use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::HeadCache;
@@ -33,9 +32,7 @@ const UPDATE_OBJECT_BYTES_MAX: u64 = 3 << 20;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct HeadVersion {
     sequence: u64,
-    /// The id of each segment and the number of its deleted rows. Deletions only accumulate, so
-    /// that number identifies them.
-    segments: Vec<(u128, u64)>,
+    segments: KnownSegments,
     object_names: Vec<SegmentName>,
 }
 
@@ -45,10 +42,6 @@ impl HeadVersion {
         self.object_names.extend(names);
         self
     }
-
-    fn find_deleted_count(&self, segment: &HeadSegment) -> Option<u64> {
-        self.segments.iter().find(|(id, _)| *id == segment.id).map(|&(_, count)| count)
-    }
 }
 
 /// What a receiver lacks of the current head.
@@ -57,10 +50,7 @@ pub struct HeadUpdate(Option<NewerHead>);
 
 #[derive(Serialize, Deserialize)]
 struct NewerHead {
-    /// The head without the segments that the receiver knows.
-    encoded: Bytes,
-    /// The id of every segment, in order, and the deletions of a known one if they have changed.
-    segments: Vec<(u128, Option<Bytes>)>,
+    delta: HeadDelta,
     stored_length: u64,
     etag: String,
     objects: Vec<(SegmentName, Bytes)>,
@@ -70,27 +60,6 @@ impl HeadUpdate {
     /// Returns the objects whose contents the update carries.
     pub fn list_object_names(&self) -> Vec<SegmentName> {
         self.0.iter().flat_map(|newer| &newer.objects).map(|&(name, _)| name).collect()
-    }
-}
-
-impl NewerHead {
-    fn assemble_head(
-        &self,
-        name: &NamespaceName,
-        known_segments: &[HeadSegment],
-    ) -> Result<Head, Box<dyn Error>> {
-        let mut head = Head::decode(name, &self.encoded, &[])?;
-        let Some(contents) = &mut head.contents else { return Ok(head) };
-        let new_segments = std::mem::take(&mut contents.segments);
-        for (id, deleted) in &self.segments {
-            let segment = known_segments.iter().chain(&new_segments).find(|s| s.id == *id);
-            let mut segment = segment.ok_or("the update names an unknown segment")?.clone();
-            if let Some(deleted) = deleted {
-                segment.delete_rows(&RoaringBitmap::deserialize_from(&deleted[..])?);
-            }
-            contents.segments.push(segment);
-        }
-        Ok(head)
     }
 }
 
@@ -180,18 +149,9 @@ impl Replicator {
     ) -> HeadUpdate {
         let etag = stored.etag.as_ref().filter(|_| stored.head.log.sequence > known.sequence);
         let Some(etag) = etag else { return HeadUpdate(None) };
-        let mut partial_head = stored.head.clone();
-        if let Some(contents) = &mut partial_head.contents {
-            contents.segments.retain(|segment| known.find_deleted_count(segment).is_none());
-        }
-        let describe_segment = |segment: &HeadSegment| {
-            let known_count = known.find_deleted_count(segment);
-            let has_changed = known_count.is_some_and(|count| count != segment.live.deleted.len());
-            (segment.id, has_changed.then(|| segment.encode_deletions()))
-        };
+        let version = self.ownership.get_write_version();
         HeadUpdate(Some(NewerHead {
-            encoded: partial_head.encode(name, self.ownership.get_write_version()),
-            segments: stored.head.get_segments().iter().map(describe_segment).collect(),
+            delta: HeadDelta::new(name, stored.head.clone(), &known.segments, version),
             stored_length: stored.encoded_length,
             etag: etag.to_string(),
             objects: self.collect_new_objects(name, stored.head.get_segments(), known),
@@ -225,7 +185,7 @@ impl HeadRequest<'_> {
         let segments = self.known.head.get_segments();
         HeadVersion {
             sequence: self.known.head.log.sequence,
-            segments: segments.iter().map(|s| (s.id, s.live.deleted.len())).collect(),
+            segments: KnownSegments::new(segments),
             object_names: segments.iter().filter_map(HeadSegment::get_name).collect(),
         }
     }
@@ -256,6 +216,7 @@ impl HeadRequest<'_> {
 
     fn decode_head(&self, newer: NewerHead) -> Result<Arc<StoredHead>> {
         let head = newer
+            .delta
             .assemble_head(&self.namespace.name, self.known.head.get_segments())
             .map_err(|error| EngineError::CorruptHead {
                 key: self.namespace.get_head_key(),

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_index::format::FormatVersion;
 use coldtier_storage::{RequestClass, RequestContext};
+use futures::future::join;
 use parking_lot::Mutex;
 
 use super::Retention;
@@ -14,6 +15,7 @@ use super::table::check_write_version;
 use crate::commit::{CommitScope, Mutation};
 use crate::context::{MAINTENANCE_TIMEOUT, create_context};
 use crate::error::{CommitError, CommitResult};
+use crate::head::delta::{HeadDelta, KnownSegments};
 use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, Holder};
 use crate::namespace::Namespace;
 use crate::ownership::{CheckpointReply, CheckpointRequest, RequestKind};
@@ -36,8 +38,10 @@ impl Retention {
             let _ = self.head_cache.load_current_head(source, context).await;
         } else {
             let request = CheckpointRequest(RequestKind::Prefetch);
-            let _ =
-                self.ownership.request_checkpoint(&source.name, request, context.deadline).await;
+            let prefetch =
+                self.ownership.request_checkpoint(&source.name, request, context.deadline);
+            // The owner then sends only what has changed, and concurrent branches share the rest.
+            let _ = join(prefetch, self.head_cache.read_head(source, context)).await;
         }
     }
 
@@ -62,10 +66,11 @@ impl Retention {
                 Err(cause) => cause,
             };
             // A read tells an absent or damaged source from an owner that is unavailable.
-            match self.head_cache.get_current_head(&source.name).await {
-                Ok(stored) => drop(stored.head.get_contents(&source.name)?),
-                Err(error) if !error.is_transient() => return Err(error),
-                Err(_) => {}
+            let read = self.head_cache.get_current_head(&source.name);
+            match self.runtime.run_until(context.deadline, read).await {
+                Ok(Ok(stored)) => drop(stored.head.get_contents(&source.name)?),
+                Ok(Err(error)) if !error.is_transient() => return Err(error),
+                _ => {}
             }
             let retry_at = self.runtime.now() + self.runtime.add_jitter(RETRY_DELAY);
             if retry_at >= context.deadline {
@@ -97,10 +102,14 @@ impl Retention {
                 .map_err(|_| "its commit has not ended")?
                 .map_err(|error| error.to_string());
         }
-        let request = CheckpointRequest(RequestKind::Create { id, attempt });
+        let cached = source.get_cached_head().stored;
+        let known = KnownSegments::new(cached.head.get_segments());
+        let request = CheckpointRequest(RequestKind::Create { id, attempt, known });
         let bytes = self.ownership.request_checkpoint(name, request, context.deadline).await?;
-        let head = Head::decode(name, &bytes, source.get_cached_head().stored.head.get_segments());
-        let head = head.map_err(|error| error.to_string())?;
+        let delta: HeadDelta = postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
+        let head = delta
+            .assemble_head(name, cached.head.get_segments())
+            .map_err(|error| error.to_string())?;
         head.contents.ok_or_else(|| "the reply of its owner has no snapshot".into())
     }
 
@@ -118,11 +127,12 @@ impl Retention {
                 let result = self.head_cache.load_current_head(&namespace, &context).await;
                 result.map(|_| Bytes::new()).map_err(CommitError::from)
             }
-            RequestKind::Create { id, attempt } => {
-                let result = self.commit_checkpoint(&namespace, id, attempt).await;
-                let head =
-                    result.map(|contents| Head { contents: Some(contents), ..Head::default() });
-                head.map(|mut head| head.encode(name, FormatVersion::V4))
+            RequestKind::Create { id, attempt, known } => {
+                self.commit_checkpoint(&namespace, id, attempt).await.map(|contents| {
+                    let head = Head { contents: Some(contents), ..Head::default() };
+                    let delta = HeadDelta::new(name, head, &known, FormatVersion::V4);
+                    postcard::to_stdvec(&delta).expect("a Vec accepts any record").into()
+                })
             }
         };
         result.map_err(|error| error.to_string())

@@ -27,6 +27,27 @@ async fn branch_of_an_uncached_source_takes_three_round_trips_and_stores_only_he
 }
 
 #[tokio::test(start_paused = true)]
+async fn owner_of_the_source_sends_only_what_the_branch_operation_has_not_read() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    source.write_rows(create_upsert(300..360)).await.unwrap();
+    let node = source.start_peer(create_config()).activate().await;
+    let reply_lengths = node.route_to_owner(&source);
+    let delete_row = async {
+        // The deletion commits between the read of the source and its checkpoint.
+        sleep(Duration::from_millis(10)).await;
+        source.write_rows(create_delete(0..1)).await.unwrap();
+    };
+    let started_at = Instant::now();
+    let (branch, ()) = join(create_branch(&node, "fork"), delete_row).await;
+    assert!(started_at.elapsed() < Duration::from_millis(260), "{:?}", started_at.elapsed());
+    let head = source.store.objects.get_object(&keys::get_head_key("fork")).unwrap();
+    let reply_bytes: usize = reply_lengths.lock().iter().sum();
+    assert!((1..head.len() / 8).contains(&reply_bytes), "{reply_bytes} of {} bytes", head.len());
+    assert_stored_ids(&branch, 1..360).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn branch_of_a_source_without_objects_has_no_checkpoint() {
     let source = TestNode::start_owner().await;
     source.write_rows(create_upsert(0..10)).await.unwrap();

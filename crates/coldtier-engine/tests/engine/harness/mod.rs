@@ -13,7 +13,7 @@ use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Instant, Runtime, VirtualPlatform};
 use coldtier_storage::{BlockCache, CacheConfig, DiskCacheConfig, Storage, StorageConfig};
 
-use self::ownership::TestOwnership;
+use self::ownership::{ForeignSlot, TestOwnership};
 pub(crate) use self::requests::*;
 pub(crate) use self::store::{SwapFault, TestStore};
 
@@ -107,6 +107,13 @@ impl TestNode {
 
     pub(crate) fn set_write_version(&self, version: FormatVersion) {
         *self.ownership.write_version.lock() = Some(version);
+    }
+
+    /// Sends the checkpoint requests for the namespace of `owner` there. Returns the lengths of its replies.
+    pub(crate) fn route_to_owner(&self, owner: &Self) -> Arc<parking_lot::Mutex<Vec<usize>>> {
+        let (slot, owner) = (owner.name.compute_slot(), owner.engine.clone());
+        let create_slot = || ForeignSlot { slot, owner, reply_lengths: Arc::default() };
+        self.ownership.foreign_slot.get_or_init(create_slot).reply_lengths.clone()
     }
 
     pub(crate) fn select_namespace(&self, name: &str) -> Self {

@@ -1,12 +1,12 @@
 //! A lease on every slot that a test grants and revokes.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use coldtier_engine::{
-    CheckpointReply, CheckpointRequest, CommitPermit, NamespaceName, Ownership, OwnershipError,
-    WriteGuard,
+    CheckpointReply, CheckpointRequest, CommitPermit, Engine, NamespaceName, Ownership,
+    OwnershipError, WriteGuard,
 };
 use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::Instant;
@@ -17,6 +17,14 @@ pub(crate) struct TestOwnership {
     pub(crate) activated_at: Arc<Mutex<Option<Instant>>>,
     /// `None` is the latest.
     pub(crate) write_version: Arc<Mutex<Option<FormatVersion>>>,
+    pub(crate) foreign_slot: Arc<OnceLock<ForeignSlot>>,
+}
+
+/// A slot whose checkpoints another engine commits.
+pub(crate) struct ForeignSlot {
+    pub(crate) slot: u16,
+    pub(crate) owner: Arc<Engine>,
+    pub(crate) reply_lengths: Arc<Mutex<Vec<usize>>>,
 }
 
 impl WriteGuard for TestOwnership {
@@ -38,8 +46,9 @@ impl Ownership for TestOwnership {
         *self.activated_at.lock()
     }
 
-    fn get_confirmed_period(&self, _: u16) -> Option<Range<Instant>> {
-        self.activated_at.lock().map(|time| time..time)
+    fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>> {
+        let is_foreign = self.foreign_slot.get().is_some_and(|foreign| foreign.slot == slot);
+        self.activated_at.lock().filter(|_| !is_foreign).map(|time| time..time)
     }
 
     fn get_write_version(&self) -> FormatVersion {
@@ -48,11 +57,14 @@ impl Ownership for TestOwnership {
 
     async fn request_checkpoint(
         &self,
-        _: &NamespaceName,
-        _: CheckpointRequest,
+        name: &NamespaceName,
+        request: CheckpointRequest,
         _: Instant,
     ) -> CheckpointReply {
-        Err("the test has no peers".into())
+        let foreign = self.foreign_slot.get().ok_or("the test has no peer")?;
+        let reply = foreign.owner.answer_checkpoint_request(name, request).await?;
+        foreign.reply_lengths.lock().push(reply.len());
+        Ok(reply)
     }
 
     async fn acquire_commit_permit(

@@ -1,0 +1,74 @@
+//! Encodes a head for a node that has an earlier one.
+
+use std::error::Error;
+
+use bytes::Bytes;
+use coldtier_index::format::FormatVersion;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::{Head, HeadSegment};
+use crate::NamespaceName;
+
+/// The id of each segment of a head and the number of its deleted rows. Deletions only accumulate, so
+/// that number identifies them.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KnownSegments(Vec<(u128, u64)>);
+
+impl KnownSegments {
+    pub(crate) fn new(segments: &[HeadSegment]) -> Self {
+        Self(segments.iter().map(|segment| (segment.id, segment.live.deleted.len())).collect())
+    }
+
+    fn find_deleted_count(&self, segment: &HeadSegment) -> Option<u64> {
+        self.0.iter().find(|(id, _)| *id == segment.id).map(|&(_, count)| count)
+    }
+}
+
+/// A head without the segments and deletions that its receiver has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeadDelta {
+    /// The head without the known segments.
+    encoded: Bytes,
+    /// The id of every segment, in order, and the deletions of a known one if they have changed.
+    segments: Vec<(u128, Option<Bytes>)>,
+}
+
+impl HeadDelta {
+    pub(crate) fn new(
+        name: &NamespaceName,
+        mut head: Head,
+        known: &KnownSegments,
+        version: FormatVersion,
+    ) -> Self {
+        let describe_segment = |segment: &HeadSegment| {
+            let known_count = known.find_deleted_count(segment);
+            let has_changed = known_count.is_some_and(|count| count != segment.live.deleted.len());
+            (segment.id, has_changed.then(|| segment.encode_deletions()))
+        };
+        let segments = head.get_segments().iter().map(describe_segment).collect();
+        if let Some(contents) = &mut head.contents {
+            contents.segments.retain(|segment| known.find_deleted_count(segment).is_none());
+        }
+        Self { encoded: head.encode(name, version), segments }
+    }
+
+    pub(crate) fn assemble_head(
+        &self,
+        name: &NamespaceName,
+        known_segments: &[HeadSegment],
+    ) -> Result<Head, Box<dyn Error>> {
+        let mut head = Head::decode(name, &self.encoded, &[])?;
+        let Some(contents) = &mut head.contents else { return Ok(head) };
+        let new_segments = std::mem::take(&mut contents.segments);
+        for (id, deleted) in &self.segments {
+            let segment = known_segments.iter().chain(&new_segments).find(|s| s.id == *id);
+            let mut segment = segment.ok_or("the update names an unknown segment")?.clone();
+            if let Some(deleted) = deleted {
+                segment.delete_rows(&RoaringBitmap::deserialize_from(&deleted[..])?);
+            }
+            contents.segments.push(segment);
+        }
+        Ok(head)
+    }
+}
