@@ -121,6 +121,7 @@ impl Scan<'_> {
         column.evidence.iter_mut().for_each(|evidence| evidence.add_value(number, cell));
         match column.vector_type {
             Some(vector_type) => vector_type.read_vector(cell).map(drop),
+            None if column.evidence.as_ref().is_some_and(VectorEvidence::is_certain) => Ok(()),
             None => column.kinds.add_value(number, cell),
         }
     }

@@ -119,6 +119,11 @@ impl VectorEvidence {
         self.shapes.entry(shape).or_insert_with(create_count).value_count += 1;
     }
 
+    /// Reports whether the column is either a vector or refused.
+    pub(super) fn is_certain(&self) -> bool {
+        self.name == NameEvidence::Certain
+    }
+
     /// Reports whether the values are JSON lists in a column named `vector`, which need no notice.
     pub(super) fn is_conventional(&self) -> bool {
         self.is_api_column && self.is_plain
