@@ -30,7 +30,7 @@ pub struct EngineConfig {
     /// The most segment objects in a namespace of up to 50,000 rows; further writes wait for
     /// compaction. The limit grows slowly with the row count.
     pub segment_count_max: usize,
-    /// Scales the compactions that run at once. Each unit needs about 120 MiB.
+    /// Scales the compactions that may run at once, within their memory budgets.
     pub compaction_concurrency: usize,
     /// The time without writes after which a namespace is compacted to its settled form.
     pub settle_delay: Duration,

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{MemoryBudgets, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 
 use crate::namespace::observer::MaintenanceNotifier;
@@ -11,6 +11,7 @@ use crate::{EngineConfig, Ownership};
 pub(crate) struct Environment {
     pub(crate) config: Arc<EngineConfig>,
     pub(crate) runtime: Runtime,
+    pub(crate) memory: MemoryBudgets,
     pub(crate) storage: Storage,
     pub(crate) block_cache: BlockCache,
     pub(crate) ownership: Arc<dyn Ownership>,

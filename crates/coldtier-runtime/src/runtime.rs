@@ -5,10 +5,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, FutureExt, RemoteHandle};
+use futures::future::{BoxFuture, FutureExt, RemoteHandle, TryFutureExt};
 use tokio::sync::oneshot;
 
 use crate::instant::Instant;
+use crate::panics::{Panicked, catch_panic};
 use crate::platform::{BlockingClass, Platform, TaskClass};
 
 pub(crate) type BoxedOutput = Box<dyn Any + Send>;
@@ -114,6 +115,16 @@ impl Runtime {
         let (task, handle) = task.remote_handle();
         self.0.spawn(class, task.boxed());
         handle
+    }
+
+    /// Wraps a `task` without which the node cannot work, so that its panic ends the process. Such
+    /// a task reads a namespace only inside [`catch_panic`], or stored data could end every restart.
+    pub fn exit_on_panic<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let platform = self.0.clone();
+        catch_panic(task).unwrap_or_else(move |Panicked| platform.exit_after_panic()).boxed()
     }
 
     /// Runs `function` on the pool of `class`. A panic resumes in the caller. Inside the handler of

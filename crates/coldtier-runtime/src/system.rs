@@ -227,3 +227,25 @@ impl Platform for SystemPlatform {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use crate::{Runtime, SystemPlatform, TaskClass};
+
+    const CHILD_VARIABLE: &str = "COLDTIER_TEST_PANICKING_CHILD";
+
+    /// Runs itself as a child process. Without the exit, that fails with the status 101.
+    #[tokio::test]
+    async fn panic_of_an_essential_task_ends_the_process() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            let runtime = Runtime::new(SystemPlatform::start(1).unwrap());
+            let task = runtime.exit_on_panic(async { panic!("injected panic") });
+            return runtime.spawn_scoped(TaskClass::Control, task).await;
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("panic_of_an_essential_task_ends_the_process").env(CHILD_VARIABLE, "1");
+        assert_eq!(child.output().unwrap().status.code(), Some(1));
+    }
+}

@@ -1,23 +1,20 @@
 //! Keeps resident memory within the memory cache plus 512 MiB, by resizing the caches.
 //!
-//! No budget sees allocator fragmentation or the buffers of HTTP libraries, and the worst cases of
-//! the budgets add up to more than 512 MiB. So the governor measures the resident size, and the
-//! caches get what everything else leaves. See `journal/memory.md`.
+//! The budgets may grant all memory but the minimum of the caches, and none of them sees allocator
+//! fragmentation or the buffers of HTTP libraries. So the governor measures the resident size, and
+//! the caches get what everything else leaves. See `journal/memory.md`.
 
 use std::io;
 use std::sync::Weak;
 use std::time::Duration;
 
 use coldtier_engine::Engine;
+use coldtier_runtime::MemoryLimits;
 
-/// The bound on resident memory beyond the configured cache size.
-const OVERHEAD_BYTES_MAX: u64 = 512 << 20;
-/// Memory is reclaimed above this overhead. The rest absorbs the allocations between two polls.
+/// Memory is reclaimed this far above the configured cache size. The rest absorbs the allocations between two polls.
 const HIGH_WATERMARK_BYTES: u64 = 320 << 20;
 /// Reclaiming stops, and the caches grow, at this overhead.
 const LOW_WATERMARK_BYTES: u64 = 256 << 20;
-/// A smaller cache would free little memory, and double the bytes that queries read from disk.
-const CACHE_BYTES_MIN: u64 = 64 << 20;
 /// The next poll precedes the time at which this rate of allocation would reach the bound.
 const BYTES_PER_MILLISECOND_MAX: u64 = 8 << 20;
 /// The resident memory of one more thread in each concurrent build.
@@ -86,20 +83,21 @@ impl CacheLimit {
     }
 
     fn compute_poll_interval(&self, resident_bytes: u64) -> Duration {
-        let bound = self.configured_bytes.saturating_add(OVERHEAD_BYTES_MAX);
+        let bound = MemoryLimits::new(self.configured_bytes).resident_bytes_max;
         let milliseconds = bound.saturating_sub(resident_bytes) / BYTES_PER_MILLISECOND_MAX;
         Duration::from_millis(milliseconds.clamp(10, 100))
     }
 
     /// Returns whether the caches have shrunk by a quarter, or cannot shrink.
     fn is_constrained(&self) -> bool {
-        self.current_bytes < self.configured_bytes / 4 * 3 || self.current_bytes <= CACHE_BYTES_MIN
+        self.current_bytes < self.configured_bytes / 4 * 3
+            || self.current_bytes <= MemoryLimits::new(self.configured_bytes).cache_bytes_min
     }
 
     /// Sets the limit at which full caches bring resident memory to the low watermark.
     fn fit_to_usage(&mut self, resident_bytes: u64, cached_bytes: u64) {
         let excess_bytes = resident_bytes.saturating_sub(cached_bytes + LOW_WATERMARK_BYTES);
-        let min_bytes = (self.configured_bytes / 8).max(CACHE_BYTES_MIN).min(self.configured_bytes);
+        let min_bytes = MemoryLimits::new(self.configured_bytes).cache_bytes_min;
         self.current_bytes = self.configured_bytes.saturating_sub(excess_bytes).max(min_bytes);
     }
 

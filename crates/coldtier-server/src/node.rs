@@ -22,6 +22,9 @@ use crate::replication::{Replicas, Replicator};
 use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
 use crate::rpc::PeerClient;
 
+/// After a longer sync, the disk cache survives a restart of the process, but no reboot.
+const DISK_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// The settings of a [`Node`].
 #[derive(Clone)]
 pub struct NodeConfig {
@@ -67,6 +70,7 @@ pub struct Node {
     routing: Arc<Routing>,
     router: NodeService,
     storage: Storage,
+    block_cache: BlockCache,
     health_checks: Arc<HealthChecks>,
     _join_task: RemoteHandle<()>,
     _announcement_task: RemoteHandle<()>,
@@ -84,11 +88,8 @@ impl Node {
         transport: Arc<dyn PeerTransport>,
     ) -> Self {
         let storage = Storage::new(backend, runtime.clone(), config.storage);
-        let admission = Admission::new(
-            runtime.clone(),
-            config.load,
-            MemoryBudgets::new(config.cache.memory_capacity),
-        );
+        let memory = MemoryBudgets::new(config.cache.memory_capacity);
+        let admission = Admission::new(runtime.clone(), config.load, memory.clone());
         let block_cache = BlockCache::new(storage.clone(), config.cache);
         let name = config.cluster.name.clone();
         let cluster = Cluster::start(config.cluster, runtime.clone(), storage.clone(), transport);
@@ -96,6 +97,7 @@ impl Node {
         let engine = Engine::start(
             config.engine,
             runtime.clone(),
+            memory,
             storage.clone(),
             block_cache.clone(),
             Arc::new(ClusterOwnership {
@@ -110,7 +112,7 @@ impl Node {
             runtime: runtime.clone(),
             engine: engine.clone(),
             storage: storage.clone(),
-            block_cache,
+            block_cache: block_cache.clone(),
             admission: admission.clone(),
             api_keys: config.api_keys,
             node: Arc::new(Monitor {
@@ -167,6 +169,7 @@ impl Node {
             router: NodeService(routing.clone()),
             routing,
             storage,
+            block_cache,
             health_checks,
         }
     }
@@ -207,9 +210,13 @@ impl Node {
         self.routing.close_operations().await;
     }
 
-    /// Leaves the cluster and aborts the uploads of merges. Call it after [`Self::drain`], once all requests have been answered.
+    /// Leaves the cluster, aborts the uploads of merges and syncs the disk cache. Call it after
+    /// [`Self::drain`], once all requests have been answered.
     pub async fn leave(&self) {
-        futures::join!(self.get_cluster().leave(), self.storage.stop_uploads());
+        let runtime = &self.routing.runtime;
+        let sync =
+            runtime.run_until(runtime.now() + DISK_SYNC_TIMEOUT, self.block_cache.close_disk());
+        let _ = futures::join!(self.get_cluster().leave(), self.storage.stop_uploads(), sync);
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use coldtier_runtime::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
+use coldtier_runtime::{ConnectionBudget, ConnectionPermit, RequestKind, get_descriptor_limit};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -398,7 +398,8 @@ impl Client {
     }
 
     fn reserve_connection(&self, node_index: usize) -> Result<ConnectionPermit<'_>, RequestError> {
-        let permit = self.connections.reserve_connection(&self.node_urls[node_index]);
+        let permit =
+            self.connections.reserve_connection(&self.node_urls[node_index], RequestKind::Read);
         permit.ok_or(RequestError::ConnectionLimit)
     }
 

@@ -22,7 +22,8 @@ const COMMIT_OVERHEAD_BYTES: u64 = 32 << 10;
 /// The reservation that the concurrent writes of a namespace share, or its refusal.
 pub(super) type HeadMemory = OnceCell<Result<Option<Mutex<Permit>>>>;
 
-fn estimate_commit_memory(head_bytes: u64) -> u64 {
+/// Returns the memory of a commit whose head is encoded in `head_bytes`.
+pub(crate) fn estimate_commit_memory(head_bytes: u64) -> u64 {
     HEAD_COPY_COUNT * head_bytes + COMMIT_OVERHEAD_BYTES
 }
 

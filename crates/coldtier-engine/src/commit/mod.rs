@@ -18,6 +18,7 @@ use coldtier_runtime::{Instant, Runtime, Ticket};
 use coldtier_storage::{RequestContext, Storage};
 use tokio::sync::oneshot;
 
+pub(crate) use self::head_memory::estimate_commit_memory;
 use self::queue::{CommitQueue, lock_commit_queue};
 use self::receipt_clock::ReceiptClock;
 use crate::build::SegmentWriter;

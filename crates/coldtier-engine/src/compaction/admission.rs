@@ -2,9 +2,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use coldtier_runtime::BlockingClass;
+use coldtier_runtime::{BlockingClass, Budget, MemoryBudgets, Permit, Runtime};
 use futures::FutureExt;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::environment::Environment;
 
 const MIB: u64 = 1 << 20;
 
@@ -14,18 +16,18 @@ const SMALL_MERGE_BYTES_MAX: u64 = 4 * MIB;
 const MEDIUM_MERGE_BYTES_MAX: u64 = 256 * MIB;
 
 /// A merge that spills holds its buffers, and a third of its input for clustering up to a limit.
-const BUFFER_MIB: u64 = 24;
-const CLUSTERING_MIB_MAX: u64 = 64;
+const BUFFER_BYTES: u64 = 24 * MIB;
+const CLUSTERING_BYTES_MAX: u64 = 64 * MIB;
 
-/// The memory of medium merges for each unit of concurrency.
-const MEDIUM_BUDGET_MIB: usize = 64;
+/// One of the concurrent merges of a class, and its memory.
+pub(crate) type MergePermit<'a> = (SemaphorePermit<'a>, Permit);
 
 /// The permits and counters of a node's background compactions.
 pub(crate) struct MergeAdmission {
+    runtime: Runtime,
+    memory: MemoryBudgets,
     small_permits: Semaphore,
-    /// A permit is one MiB.
     medium_permits: Semaphore,
-    medium_budget_mib: u64,
     large_permits: Semaphore,
     /// Lets a small or medium merge that a write waits for pass the queue of its class.
     reserved_permits: Semaphore,
@@ -35,12 +37,14 @@ pub(crate) struct MergeAdmission {
 }
 
 impl MergeAdmission {
-    pub(crate) fn new(concurrency: usize) -> Self {
+    pub(crate) fn new(environment: &Environment) -> Self {
+        let concurrency = environment.config.compaction_concurrency;
         Self {
+            runtime: environment.runtime.clone(),
+            memory: environment.memory.clone(),
             // A small merge spends most of its time waiting for its upload.
             small_permits: Semaphore::new(concurrency * 2),
-            medium_permits: Semaphore::new(concurrency * MEDIUM_BUDGET_MIB),
-            medium_budget_mib: (concurrency.max(1) * MEDIUM_BUDGET_MIB) as u64,
+            medium_permits: Semaphore::new(concurrency * 5 / 2),
             large_permits: Semaphore::new(concurrency.div_ceil(2)),
             reserved_permits: Semaphore::new(concurrency.min(1)),
             waiter_count: AtomicU64::new(0),
@@ -55,32 +59,44 @@ impl MergeAdmission {
         &self,
         live_bytes: u64,
         write_blocked: impl Future<Output = ()>,
-    ) -> (SemaphorePermit<'_>, BlockingClass) {
-        let (permits, permit_count, pool) = if live_bytes <= SMALL_MERGE_BYTES_MAX {
-            (&self.small_permits, 1, BlockingClass::Flush)
+    ) -> (MergePermit<'_>, BlockingClass) {
+        let (permits, budget, pool) = if live_bytes <= SMALL_MERGE_BYTES_MAX {
+            (&self.small_permits, Budget::SmallMerges, BlockingClass::Flush)
         } else if live_bytes <= MEDIUM_MERGE_BYTES_MAX {
-            let memory_mib = BUFFER_MIB + (live_bytes / MIB / 3).min(CLUSTERING_MIB_MAX);
-            (
-                &self.medium_permits,
-                memory_mib.min(self.medium_budget_mib),
-                BlockingClass::Background,
-            )
+            (&self.medium_permits, Budget::MediumMerges, BlockingClass::Background)
         } else {
-            (&self.large_permits, 1, BlockingClass::LongRunning)
+            (&self.large_permits, Budget::LargeMerges, BlockingClass::LongRunning)
         };
         self.waiter_count.fetch_add(1, Ordering::Relaxed);
         scopeguard::defer! { self.waiter_count.fetch_sub(1, Ordering::Relaxed); }
-        let acquire_reserved = write_blocked.then(|()| self.reserved_permits.acquire());
-        let (permit, pool) = tokio::select! {
+        let acquire_reserved = write_blocked.then(|()| {
+            self.acquire_permit(&self.reserved_permits, Budget::UrgentMerges, live_bytes)
+        });
+        tokio::select! {
             biased;
-            permit = permits.acquire_many(permit_count as u32) => (permit, pool),
+            permit = self.acquire_permit(permits, budget, live_bytes) => (permit, pool),
             // The running merges of the class may occupy every thread of `pool`.
             permit = acquire_reserved, if live_bytes <= MEDIUM_MERGE_BYTES_MAX => {
                 let has_large_merge = self.large_permits.available_permits() == 0;
                 (permit, if has_large_merge { pool } else { BlockingClass::LongRunning })
             }
+        }
+    }
+
+    async fn acquire_permit<'a>(
+        &self,
+        permits: &'a Semaphore,
+        budget: Budget,
+        live_bytes: u64,
+    ) -> MergePermit<'a> {
+        let byte_count = match live_bytes {
+            // The input and the output.
+            ..=SMALL_MERGE_BYTES_MAX => 2 * live_bytes,
+            _ => BUFFER_BYTES + (live_bytes / 3).min(CLUSTERING_BYTES_MAX),
         };
-        (permit.expect("the semaphore is never closed"), pool)
+        let permit = permits.acquire().await.expect("the semaphore is never closed");
+        // As a single tenant, merges start in the order of their arrival.
+        (permit, self.memory[budget].acquire_permit(&self.runtime, 0, byte_count).await)
     }
 
     /// Reports whether a merge waits for a permit.

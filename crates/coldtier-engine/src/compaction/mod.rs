@@ -94,7 +94,7 @@ impl Compactor {
             committer: committer.clone(),
             registry: environment.registry.clone(),
             upgrade_backlog: Mutex::default(),
-            admission: MergeAdmission::new(environment.config.compaction_concurrency),
+            admission: MergeAdmission::new(environment),
         })
     }
 

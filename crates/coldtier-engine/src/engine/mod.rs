@@ -11,7 +11,7 @@ mod write;
 use std::sync::Arc;
 
 use coldtier_index::segment::FormatVersion;
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{MemoryBudgets, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 
 use crate::build::SegmentWriter;
@@ -57,6 +57,7 @@ impl Engine {
     pub fn start(
         config: EngineConfig,
         runtime: Runtime,
+        memory: MemoryBudgets,
         storage: Storage,
         block_cache: BlockCache,
         ownership: Arc<dyn Ownership>,
@@ -67,6 +68,7 @@ impl Engine {
             registry: Arc::new(Registry::new(config.head_cache_bytes)),
             config: Arc::new(config),
             runtime,
+            memory,
             storage,
             block_cache,
             ownership,

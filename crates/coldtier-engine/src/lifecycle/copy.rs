@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::Lifecycle;
 use super::clone::{PreparedClone, check_empty, replace_segments};
+use super::copy_queue::QueuedCopy;
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment, StoredHead};
@@ -44,19 +45,16 @@ impl Lifecycle {
             self.head_cache.load_current_head(destination, context),
         )
         .await?;
-        let objects = source_head.head.get_segments().iter().filter(|segment| !segment.is_inline());
-        let byte_count: u64 = objects.map(HeadSegment::get_stored_bytes).sum();
-        let has_stripes = source_head.head.get_segments().iter().any(is_striped);
+        let mut queued = QueuedCopy::new(self, source_name, &source_head, destination);
         let permit = &Mutex::new(None);
-        if byte_count > 0 {
+        if queued.has_objects() {
             // A write that overtakes a queued copy fails it, which matters unless it is refused anyway.
             let is_empty = check_empty(name, &destination.get_cached_head().stored.head).is_ok();
             (options.position.iter().filter(|position| is_empty || position.has_earlier_write()))
                 .for_each(|position| position.set_write_set(WriteSet::create_global()));
             // A waiting copy pins no source, and the queue bounds the heads of the running ones.
             drop((source, source_head, head_memory));
-            let acquired =
-                self.admit_copy(byte_count, has_stripes, destination, &mut options).await?;
+            let acquired = queued.acquire_permits(&mut options).await?;
             *permit.lock() = Some(acquired);
             source = self.registry.open_namespace(source_name);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
@@ -81,11 +79,11 @@ impl Lifecycle {
             };
             let attempt = self.committer.attempt_mutation(destination, &options, context, prepare);
             if let Some(outcome) = attempt.await? {
+                queued.record_success();
                 return Ok(outcome);
             }
-            if byte_count > 0 && permit.lock().is_none() {
-                let acquired =
-                    self.admit_copy(byte_count, has_stripes, destination, &mut options).await?;
+            if queued.has_objects() && permit.lock().is_none() {
+                let acquired = queued.acquire_permits(&mut options).await?;
                 *permit.lock() = Some(acquired);
             }
         }
@@ -111,7 +109,8 @@ impl Lifecycle {
             let Some((from, to)) = original.get_object().zip(copy.get_object()) else { continue };
             let (from, to) = (from.get_key(&source.name), to.get_key(&destination.name));
             let length = original.live.segment.get_data_length();
-            let copy = async move { self.block_cache.copy(&from, &to, length, bulk_context).await };
+            let copy =
+                async move { self.copier.copy_object(&from, &to, length, bulk_context).await };
             match is_striped(original) {
                 true => striped_copies.push((length, copy)),
                 false => copies.push(copy),

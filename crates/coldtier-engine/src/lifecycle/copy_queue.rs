@@ -1,61 +1,185 @@
-//! Limits the copies that share this node's bandwidth, so that each meets its deadline.
+//! Admits a node's copies, so that each meets its deadline. See `journal/copy-verification.md`.
+//!
+//! A copy waits for a transfer slot if it needs one, a slot, and the memory of its heads. API keys
+//! take turns, and the copies of one key go by their first arrival: one that starts over, or that
+//! its client repeats after a timeout, keeps its position.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use coldtier_runtime::{Budget, FairQueue, Holder, Instant, MemoryBudgets, Permit, Ticket};
+use coldtier_storage::keys;
+use parking_lot::Mutex;
 
 use super::Lifecycle;
+use crate::commit::estimate_commit_memory;
+use crate::head::StoredHead;
 use crate::namespace::Namespace;
-use crate::{OwnershipError, Result, WriteGuard, WriteOptions};
+use crate::{NamespaceName, OwnershipError, Result, WriteGuard, WriteOptions};
 
-/// The largest source and the running copies of each size class. Each has its own queue, so that no
-/// copy waits for a much longer one.
-const SIZE_CLASSES: [(u64, usize); 3] = [(16 << 20, 32), (1 << 30, 8), (u64::MAX, 4)];
+/// The largest source of each size class, so that no copy waits for a much longer one.
+const SIZE_CLASS_BYTES_MAX: [u64; 3] = [16 << 20, 1 << 30, u64::MAX];
+/// The running copies of each class.
+const SLOT_COUNTS: [u64; 3] = [32, 32, 4];
+/// Those of them whose pages this node receives. They share its bandwidth.
+const TRANSFER_SLOT_COUNTS: [u64; 3] = [32, 8, 4];
+
+/// The time after a failed copy in which the next one to its destination gets its position.
+const POSITION_LIFETIME: Duration = Duration::from_secs(120);
+/// Bounds the memory of those positions at about 1 MB.
+const KEPT_POSITION_COUNT_MAX: usize = 16_384;
 
 const GUARD_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The permits of a node's copies.
+/// The queues of a node's copies.
 pub(crate) struct CopyQueue {
-    size_classes: [Semaphore; SIZE_CLASSES.len()],
-    /// The block cache passes one striped object at a time, and fails a waiting one at its deadline.
-    striped_copies: Semaphore,
+    transfer_slots: [Arc<FairQueue>; 3],
+    slots: [Arc<FairQueue>; 3],
+    head_memory: Arc<FairQueue>,
+    positions: Mutex<Positions>,
 }
 
-impl Default for CopyQueue {
-    fn default() -> Self {
+#[derive(Default)]
+struct Positions {
+    next_position: u64,
+    /// The position of each failed copy and its expiry, by the tenant of its destination.
+    kept: BTreeMap<u64, (u64, Instant)>,
+    next_pruning_at: Instant,
+}
+
+/// What the queue knows of one copy. Unless it has succeeded, its drop keeps its position.
+pub(super) struct QueuedCopy<'a> {
+    lifecycle: &'a Lifecycle,
+    destination: &'a Namespace,
+    holder: Holder,
+    position: Option<u64>,
+    /// The key and the logical length of each object of the source.
+    objects: Vec<(String, u64)>,
+    head_bytes: u64,
+}
+
+impl CopyQueue {
+    pub(super) fn new(memory: &MemoryBudgets) -> Self {
+        let create_queue = |slot_count| FairQueue::new("a copy", slot_count, slot_count);
         Self {
-            size_classes: SIZE_CLASSES.map(|(_, copy_count)| Semaphore::new(copy_count)),
-            striped_copies: Semaphore::new(1),
+            transfer_slots: TRANSFER_SLOT_COUNTS.map(create_queue),
+            slots: SLOT_COUNTS.map(create_queue),
+            head_memory: memory[Budget::CopiedHeads].clone(),
+            positions: Mutex::default(),
+        }
+    }
+}
+
+impl Positions {
+    fn take_position(&mut self, tenant: u64, now: Instant) -> u64 {
+        self.next_position += 1;
+        let kept = self.kept.remove(&tenant).filter(|&(_, expiry)| now < expiry);
+        kept.map_or(self.next_position, |(position, _)| position)
+    }
+
+    fn keep_position(&mut self, tenant: u64, position: u64, now: Instant) {
+        if now >= self.next_pruning_at {
+            self.next_pruning_at = now + POSITION_LIFETIME / 8;
+            self.kept.retain(|_, (_, expiry)| now < *expiry);
+        }
+        if self.kept.len() < KEPT_POSITION_COUNT_MAX {
+            self.kept.entry(tenant).or_insert((position, now + POSITION_LIFETIME));
+        }
+    }
+}
+
+impl<'a> QueuedCopy<'a> {
+    pub(super) fn new(
+        lifecycle: &'a Lifecycle,
+        source_name: &NamespaceName,
+        source_head: &StoredHead,
+        destination: &'a Namespace,
+    ) -> Self {
+        let objects = source_head.head.get_segments().iter().filter_map(|segment| {
+            Some((
+                segment.get_object()?.get_key(source_name),
+                segment.live.segment.get_data_length(),
+            ))
+        });
+        let tenant = destination.name.compute_tenant();
+        Self {
+            lifecycle,
+            destination,
+            holder: Ticket::get_current().map_or(tenant.into(), |ticket| ticket.get_holder()),
+            position: None,
+            objects: objects.collect(),
+            head_bytes: source_head.encoded_length,
+        }
+    }
+
+    /// Reports whether the source has an object. Otherwise the copy is a single commit.
+    pub(super) fn has_objects(&self) -> bool {
+        !self.objects.is_empty()
+    }
+
+    /// Waits until the copy may start, and adds that time to its deadline.
+    pub(super) async fn acquire_permits(
+        &mut self,
+        options: &mut WriteOptions,
+    ) -> Result<Vec<Permit>> {
+        let Self { lifecycle, destination, holder, .. } = *self;
+        let Lifecycle { runtime, copy_queue: queue, .. } = lifecycle;
+        let queued_at = runtime.now();
+        let take_position = || queue.positions.lock().take_position(holder.tenant, queued_at);
+        let position = *self.position.get_or_insert_with(take_position);
+        let byte_count: u64 = self.objects.iter().map(|(_, length)| length).sum();
+        let class = SIZE_CLASS_BYTES_MAX.partition_point(|&bytes_max| bytes_max < byte_count);
+        let acquire = |queue, amount| {
+            FairQueue::acquire_at_position(queue, runtime, holder, amount, position)
+        };
+        let acquire_all = async {
+            let mut permits = Vec::new();
+            if self.requires_transfer() {
+                let permit = acquire(&queue.transfer_slots[class], 1).await;
+                // An earlier copy may have verified the source meanwhile.
+                permits.extend(self.requires_transfer().then_some(permit));
+            }
+            permits.push(acquire(&queue.slots[class], 1).await);
+            permits
+                .push(acquire(&queue.head_memory, estimate_commit_memory(self.head_bytes)).await);
+            permits
+        };
+        let permits = tokio::select! {
+            biased;
+            permits = acquire_all => permits,
+            error = lifecycle.wait_for_copy_cancellation(destination, &*options.guard) => {
+                return Err(error.into());
+            }
+        };
+        options.deadline = options.deadline + (runtime.now() - queued_at);
+        Ok(permits)
+    }
+
+    /// Lets the next copy to the destination start at the end of the queue.
+    pub(super) fn record_success(mut self) {
+        self.position = None;
+    }
+
+    fn requires_transfer(&self) -> bool {
+        let Lifecycle { storage, copier, .. } = self.lifecycle;
+        let bucket_index = storage.select_bucket(&keys::get_slot_prefix(self.destination.slot));
+        self.objects
+            .iter()
+            .any(|(key, length)| copier.requires_transfer(key, *length, bucket_index))
+    }
+}
+
+impl Drop for QueuedCopy<'_> {
+    fn drop(&mut self) {
+        if let Some(position) = self.position {
+            let Lifecycle { runtime, copy_queue, .. } = self.lifecycle;
+            copy_queue.positions.lock().keep_position(self.holder.tenant, position, runtime.now());
         }
     }
 }
 
 impl Lifecycle {
-    /// Waits until a copy of `byte_count` bytes may start, and adds that time to its deadline.
-    pub(super) async fn admit_copy(
-        &self,
-        byte_count: u64,
-        has_stripes: bool,
-        destination: &Namespace,
-        options: &mut WriteOptions,
-    ) -> Result<Vec<SemaphorePermit<'_>>> {
-        let CopyQueue { size_classes, striped_copies } = &self.copy_queue;
-        let class_index = SIZE_CLASSES.partition_point(|&(bytes_max, _)| bytes_max < byte_count);
-        let semaphores = [has_stripes.then_some(striped_copies), Some(&size_classes[class_index])];
-        let (queued_at, mut permits) = (self.runtime.now(), Vec::new());
-        for semaphore in semaphores.into_iter().flatten() {
-            permits.push(tokio::select! {
-                biased;
-                permit = semaphore.acquire() => permit.expect("the semaphore is never closed"),
-                error = self.wait_for_copy_cancellation(destination, &*options.guard) => {
-                    return Err(error.into());
-                }
-            });
-        }
-        options.deadline = options.deadline + (self.runtime.now() - queued_at);
-        Ok(permits)
-    }
-
     /// Completes when a copy can no longer commit: `guard` refuses it, or `destination` has moved.
     pub(super) async fn wait_for_copy_cancellation(
         &self,

@@ -3,7 +3,7 @@
 mod branch;
 mod clone;
 mod copy;
-pub(crate) mod copy_queue;
+mod copy_queue;
 mod damaged_head;
 mod deletion;
 
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldtier_runtime::Runtime;
-use coldtier_storage::{BlockCache, RequestClass, RequestContext, Storage};
+use coldtier_storage::{ObjectCopier, RequestClass, RequestContext, Storage};
 use futures::future::ready;
 
 use self::copy_queue::CopyQueue;
@@ -33,7 +33,7 @@ use crate::{NamespaceName, Ownership, Result, WriteOptions, WriteOutcome};
 pub(crate) struct Lifecycle {
     runtime: Runtime,
     storage: Storage,
-    block_cache: BlockCache,
+    copier: ObjectCopier,
     ownership: Arc<dyn Ownership>,
     registry: Arc<Registry>,
     catalog: Arc<Catalog>,
@@ -58,7 +58,7 @@ impl Lifecycle {
         Arc::new(Self {
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
-            block_cache: environment.block_cache.clone(),
+            copier: ObjectCopier::new(environment.storage.clone(), &environment.memory),
             ownership: environment.ownership.clone(),
             registry: environment.registry.clone(),
             catalog: catalog.clone(),
@@ -67,7 +67,7 @@ impl Lifecycle {
             committer: committer.clone(),
             retention: retention.clone(),
             collector: collector.clone(),
-            copy_queue: CopyQueue::default(),
+            copy_queue: CopyQueue::new(&environment.memory),
         })
     }
 

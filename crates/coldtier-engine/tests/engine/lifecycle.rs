@@ -73,6 +73,44 @@ async fn concurrent_copies_beyond_the_bandwidth_wait_and_succeed() {
     source.select_namespace("copy-199").assert_ids(0..300).await;
 }
 
+/// The queue is longer than the clients' timeout, and each client repeats its copy like an SDK.
+#[tokio::test(start_paused = true)]
+async fn repeated_copy_keeps_its_position_in_the_queue() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    *source.store.copy_duration.lock() = Duration::from_millis(100);
+    let run_client = async |client_index| {
+        for copy_index in 0..3 {
+            let copy = source.select_namespace(&format!("copy-{client_index}-{copy_index}"));
+            for attempt_count in 1.. {
+                assert!(attempt_count <= 5, "a copy starves");
+                let run_copy = copy.clone_namespace(&source, CloneMode::Copy);
+                // An abandoned attempt may have committed.
+                if let Ok(Ok(_) | Err(EngineError::InvalidRequest(_))) =
+                    tokio::time::timeout(Duration::from_secs(20), run_copy).await
+                {
+                    break;
+                }
+            }
+        }
+    };
+    futures::future::join_all((0..400).map(run_client)).await;
+    source.select_namespace("copy-399-2").assert_ids(0..300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_one_source_read_its_pages_once() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    source.store.take_requests();
+    let copies = Vec::from_iter((0..100).map(|i| source.select_namespace(&format!("copy-{i}"))));
+    let run_copies = copies.iter().map(|copy| copy.clone_namespace(&source, CloneMode::Copy));
+    futures::future::try_join_all(run_copies).await.unwrap();
+    let reads_pages = |request: &&Request| matches!(&request.operation, Operation::Get { range: Some(range), .. } if range.end > 4096);
+    assert_eq!(source.store.take_requests().iter().filter(reads_pages).count(), 1);
+    copies[99].assert_ids(0..300).await;
+}
+
 /// A known issue: the wait for a turn does not count toward the deadline.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a copy outlasted its deadline")]

@@ -28,7 +28,9 @@ use http::{HeaderMap, HeaderName, header};
 pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
-pub(crate) use body::{SMALL_BODY_BYTES, is_clone_request, reserve_peer_response};
+pub(crate) use body::{
+    SMALL_BODY_BYTES, get_current_request_kind, is_clone_request, reserve_peer_response,
+};
 pub(crate) use error::{ApiError, ErrorKind, forbid_retry, is_retry_forbidden};
 pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;
@@ -93,7 +95,7 @@ impl ApiState {
     pub(crate) fn new(config: ApiConfig) -> Self {
         let ApiConfig { runtime, engine, storage, block_cache, admission, api_keys, node } = config;
         Self(Arc::new(Api {
-            bodies: body::BodyReader::new(runtime.clone()),
+            bodies: body::BodyReader::new(runtime.clone(), admission.get_memory_budgets()),
             metrics: metrics::RequestMetrics::new(),
             usage: usage::UsageTracker::new(runtime.now()),
             slow_query_log: handlers::SlowQueryLog::default(),

@@ -9,13 +9,13 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::{EngineError, NamespaceName};
-use coldtier_runtime::{Holder, RequestKind, Ticket, catch_panic};
+use coldtier_runtime::{BodyStage, Holder, RequestKind, Ticket, catch_panic};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::auth::Grant;
-use super::body::{BodyStage, BufferedBody, is_large_body};
+use super::body::{BufferedBody, is_large_body};
 use super::error::{ApiError, ErrorKind, Result, forbid_retry};
 use super::usage::RequestSample;
 use super::{Api, ApiState, NamespaceOperation, REQUEST_ID_HEADER, Route};
@@ -73,7 +73,7 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
             let _reservation = bytes.clone();
             let ticket = parts.extensions.get::<Arc<Ticket>>();
             let _decompression_permit = (ticket.filter(|_| !is_read && !is_forwarded))
-                .and_then(|ticket| api.bodies.charge_decompressed_size(&bytes, ticket));
+                .and_then(|ticket| api.bodies.budgets.charge_decompressed_size(&bytes, ticket));
             let ticket = ticket.filter(|_| is_read).cloned();
             let route = pin!(catch_panic(next(parts, bytes)));
             let result = match ticket.clone() {

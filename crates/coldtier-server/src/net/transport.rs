@@ -26,7 +26,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
 
-use crate::api::{BODY_BYTES_MAX, reserve_peer_response};
+use crate::api::{BODY_BYTES_MAX, get_current_request_kind, reserve_peer_response};
 use crate::net::socket::{ConnectionCounter, Socket};
 use crate::net::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
 use control_pool::ControlPool;
@@ -133,8 +133,10 @@ impl PeerTransport for HttpTransport {
             let tls = self.select_control_tls(request.extensions().get().copied());
             return self.control_pool.send_request(address, tls, request).await;
         }
-        let _permit =
-            self.budget.reserve_connection(address).ok_or(TransportError::ConnectionLimit)?;
+        let _permit = self
+            .budget
+            .reserve_connection(address, get_current_request_kind())
+            .ok_or(TransportError::ConnectionLimit)?;
         if self.counter.count_connections() >= self.pool_size {
             request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_runtime::{BlockingClass, MemoryBudgets};
+use coldtier_runtime::BlockingClass;
 
 use self::disk::{DiskCache, delete_blocks};
 pub use self::loader::LoadPolicy;
@@ -28,7 +28,7 @@ use self::loader::Loader;
 use self::memory::MemoryCache;
 use self::object::{Object, ObjectRegistry, compute_object_id, get_directory_hash};
 pub use self::write_through::UploadSource;
-use crate::{ObjectCopier, RequestContext, Storage, StorageError};
+use crate::{Storage, StorageError};
 
 /// The capacities of a [`BlockCache`].
 #[derive(Clone, Debug)]
@@ -86,7 +86,6 @@ struct Tiers {
     stale_directory: Option<PathBuf>,
     objects: ObjectRegistry,
     loader: Loader,
-    copier: ObjectCopier,
 }
 
 /// How many bytes of one object a prefetch or an upload may add. Half of each tier, so that an
@@ -129,7 +128,6 @@ impl BlockCache {
         let disk = config.disk.map(|disk| DiskCache::open(disk, storage.get_runtime().clone()));
         let residents = disk.as_ref().map(|disk| disk.residents.clone()).unwrap_or_default();
         let tiers = Tiers {
-            copier: ObjectCopier::new(storage.clone(), &MemoryBudgets::new(config.memory_capacity)),
             storage,
             memory: MemoryCache::new(config.memory_capacity),
             disk: disk.map(Arc::new),
@@ -147,17 +145,6 @@ impl BlockCache {
             tiers: self.tiers.clone(),
             object: self.tiers.objects.open(key, logical_length),
         }
-    }
-
-    /// See [`ObjectCopier::copy_object`].
-    pub async fn copy(
-        &self,
-        source_key: &str,
-        destination_key: &str,
-        logical_length: u64,
-        context: &RequestContext,
-    ) -> Result<(), StorageError> {
-        self.tiers.copier.copy_object(source_key, destination_key, logical_length, context).await
     }
 
     /// Drops the cached bytes of `key` and stops its prefetch. The stored object stays.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use coldtier_engine::*;
 use coldtier_index::model::{Query, QueryRequest, QueryResult, ResultRow, RowQuery, WriteRequest};
 use coldtier_index::segment::FormatVersion;
-use coldtier_runtime::{Instant, Runtime, VirtualPlatform};
+use coldtier_runtime::{Instant, MemoryBudgets, Runtime, VirtualPlatform};
 use coldtier_storage::{BlockCache, CacheConfig, DiskCacheConfig, Storage, StorageConfig};
 
 use self::ownership::{ForeignSlot, TestOwnership};
@@ -78,8 +78,14 @@ impl TestNode {
         let cache =
             BlockCache::new(storage.clone(), CacheConfig { memory_capacity: 64 << 20, disk });
         let ownership = TestOwnership::default();
-        let engine =
-            Engine::start(config, runtime.clone(), storage, cache, Arc::new(ownership.clone()));
+        let engine = Engine::start(
+            config,
+            runtime.clone(),
+            MemoryBudgets::new(512 << 20),
+            storage,
+            cache,
+            Arc::new(ownership.clone()),
+        );
         Self {
             engine,
             store,

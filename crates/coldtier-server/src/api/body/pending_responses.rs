@@ -10,21 +10,16 @@ use axum::body::{Body, HttpBody, to_bytes};
 use axum::response::Response;
 use bytes::{Buf, Bytes};
 use coldtier_cluster::TransportError;
-use coldtier_runtime::{FairQueue, Permit, Runtime, Ticket};
+use coldtier_runtime::{Budget, FairQueue, MemoryBudgets, Permit, RequestKind, Runtime, Ticket};
 use futures::FutureExt;
 use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
 
-use super::BUDGET_TIMEOUT;
+use super::budgets::BUDGET_TIMEOUT;
 use crate::api::error::{ApiError, ErrorKind, Result};
-
-/// The budget, and what one namespace may hold of it. The rest of a larger response is query memory.
-const BUDGET_BYTES: u64 = 208 << 20;
-const SHARE_BYTES: u64 = 96 << 20;
 
 /// Responses up to this size have a budget of their own, so that they never wait for a download.
 const SMALL_RESPONSE_BYTES: u64 = 4 << 20;
-const SMALL_BUDGET_BYTES: u64 = 48 << 20;
 
 /// The query memory that all responses may keep, which is at most half of it, and the wait for that.
 const BORROWED_BYTES_MAX: u64 = 128 << 20;
@@ -51,6 +46,7 @@ struct ReceivedPermit(Arc<Permit>);
 
 pub(in crate::api) struct PendingResponses {
     runtime: Runtime,
+    /// The rest of a response beyond its share is query memory.
     budget: Arc<FairQueue>,
     small_budget: Arc<FairQueue>,
     borrowed_budget: Arc<FairQueue>,
@@ -60,7 +56,7 @@ pub(in crate::api) struct PendingResponses {
 struct UnsentBytes {
     bytes: Bytes,
     _permit: Arc<Permit>,
-    /// The memory beyond [`SHARE_BYTES`].
+    /// The memory beyond the share of a namespace.
     borrowed: Option<BorrowedMemory>,
 }
 
@@ -74,15 +70,11 @@ struct BorrowedMemory {
 type SharedBytes = Mutex<Option<UnsentBytes>>;
 
 impl PendingResponses {
-    pub(super) fn new(runtime: Runtime) -> Self {
+    pub(super) fn new(runtime: Runtime, memory: &MemoryBudgets) -> Self {
         Self {
             runtime,
-            budget: FairQueue::new("response memory", SHARE_BYTES, BUDGET_BYTES),
-            small_budget: FairQueue::new(
-                "response memory",
-                SMALL_BUDGET_BYTES / 2,
-                SMALL_BUDGET_BYTES,
-            ),
+            budget: memory[Budget::LargeResponses].clone(),
+            small_budget: memory[Budget::SmallResponses].clone(),
             borrowed_budget: FairQueue::new(
                 "response memory",
                 BORROWED_BYTES_MAX,
@@ -139,7 +131,7 @@ impl PendingResponses {
 
     /// Returns a permit of the budget, or else `Some(None)` if `ticket` has got query memory.
     fn reserve_at_once(&self, size: u64, ticket: &Ticket) -> Option<Option<Arc<Permit>>> {
-        if size <= SHARE_BYTES
+        if size <= self.budget.get_share()
             && let Some(permit) =
                 ticket.acquire_in_order(self.select_budget(size), size).now_or_never()
         {
@@ -164,7 +156,7 @@ impl PendingResponses {
         };
         let mut borrowed_permit = acquire(&self.borrowed_budget, BORROW_TIMEOUT).await.ok()?;
         let permit = acquire(self.select_budget(size), BUDGET_TIMEOUT).await.ok()?;
-        let excess_size = size.saturating_sub(SHARE_BYTES);
+        let excess_size = size.saturating_sub(self.budget.get_share());
         ticket.shrink_memory(excess_size);
         borrowed_permit.shrink_to(excess_size);
         Some((
@@ -172,6 +164,11 @@ impl PendingResponses {
             (excess_size > 0).then_some(BorrowedMemory { ticket, _permit: borrowed_permit }),
         ))
     }
+}
+
+/// Returns the kind of the request that is being routed. Other work counts as a write.
+pub(crate) fn get_current_request_kind() -> RequestKind {
+    CURRENT_READ.try_with(|_| RequestKind::Read).unwrap_or(RequestKind::Write)
 }
 
 /// Reserves the memory of a peer's `response` to the current read, before its body is received. It
@@ -251,7 +248,7 @@ impl HttpBody for ReservedBody {
 
 #[cfg(test)]
 mod tests {
-    use coldtier_runtime::{Admission, LoadConfig, MemoryBudgets, RequestKind, VirtualPlatform};
+    use coldtier_runtime::{Admission, LoadConfig, VirtualPlatform};
 
     use super::*;
 
@@ -259,8 +256,9 @@ mod tests {
     async fn responses_of_peers_are_reserved_once_and_before_their_bodies() {
         const RESPONSE_BYTES: u64 = 16 << 20;
         let runtime = Runtime::new(VirtualPlatform::new(0));
-        let admission = Admission::new(runtime.clone(), LoadConfig::new(1), MemoryBudgets::new(0));
-        let responses = Arc::new(PendingResponses::new(runtime));
+        let admission =
+            Admission::new(runtime.clone(), LoadConfig::new(1), MemoryBudgets::new(512 << 20));
+        let responses = Arc::new(PendingResponses::new(runtime, admission.get_memory_budgets()));
         let body = Bytes::from(vec![0; RESPONSE_BYTES as usize]);
         let mut received = Vec::new();
         let error = loop {
@@ -274,7 +272,7 @@ mod tests {
             }
         };
         assert_eq!(error, TransportError::ResponseMemory(RESPONSE_BYTES));
-        assert!(received.len() as u64 * RESPONSE_BYTES > SHARE_BYTES);
+        assert!(received.len() as u64 * RESPONSE_BYTES > responses.budget.get_share());
         // Each of the later ones gets the memory of one that was sent.
         for (response, ticket) in received {
             let result = responses.reserve_response(response, ticket).now_or_never();

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
 
-use super::RECEIVE_TIMEOUT;
-
+/// The longest time to receive a body; the SDKs give up after the same time.
+pub(super) const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct UploadProgress {

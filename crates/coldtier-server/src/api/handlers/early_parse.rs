@@ -7,7 +7,8 @@ use coldtier_engine::NamespaceName;
 use http::request::Parts;
 
 use crate::api::Api;
-use crate::api::body::{GZIP_MAGIC, SMALL_BODY_BYTES, decompress_gzip, get_declared_size};
+use crate::api::body::SMALL_BODY_BYTES;
+use crate::api::body::gzip::{GZIP_MAGIC, decompress_gzip, get_declared_size};
 use crate::api::wire::{ParsedWrite, parse_write};
 
 /// The largest decompressed body that is parsed outside the budgets of request bodies.

@@ -21,9 +21,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::auth::Grant;
-use super::body::{
-    COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip, run_body_work, run_sized_work,
-};
+use super::body::gzip::{COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip};
+use super::body::{run_body_work, run_sized_work};
 use super::error::{ApiError, ErrorKind, Result};
 use super::wire::describe_schema;
 use super::{Api, ApiState, NamespaceOperation, Route, replace_lone_surrogates};

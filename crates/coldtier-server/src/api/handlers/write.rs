@@ -4,12 +4,13 @@ use coldtier_engine::{
     EngineError, Idempotency, NamespaceMetadata, NamespaceName, Preparation, RequestAttempt,
     WriteOptions, WriteOutcome,
 };
+use coldtier_runtime::BodyStage;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
-use crate::api::body::{BodyStage, run_body_work};
+use crate::api::body::run_body_work;
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::parse_retry_count;
 use crate::api::wire::{
@@ -41,7 +42,7 @@ async fn commit_body(
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
         options.refresh_deadline();
-        let (bodies, body_size) = (&scope.api.bodies, scope.body.len());
+        let (bodies, body_size) = (&scope.api.bodies.budgets, scope.body.len());
         let reserve = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket);
         let parse =
             async { Ok::<_, ApiError>((reserve.await?, scope.parse_body(parse_write).await?)) };
