@@ -154,6 +154,8 @@ class Node:
             "AWS_ACCESS_KEY_ID": self.name,
             "AWS_SECRET_ACCESS_KEY": "unused",
             "AWS_EC2_METADATA_DISABLED": "true",
+            # Four intervals of probe_readiness. Release 0.3.0 has no such option.
+            "COLDTIER_DRAIN_DELAY": "1s",
         }
         if args.minio:
             environment.update(minio_support.CREDENTIALS)

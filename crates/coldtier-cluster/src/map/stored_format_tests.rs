@@ -67,5 +67,5 @@ fn every_fixture_decodes_to_the_expected_map() {
 #[ignore = "replaces the fixture of the current version"]
 fn write_fixture() {
     let path = get_fixtures_directory().join(concat!(env!("CARGO_PKG_VERSION"), ".map"));
-    fs::write(path, create_expected_map(3).encode()).unwrap();
+    fs::write(path, create_expected_map(4).encode()).unwrap();
 }

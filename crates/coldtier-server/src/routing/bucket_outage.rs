@@ -14,7 +14,7 @@ use http::HeaderName;
 use super::Routing;
 use crate::api::ApiError;
 
-/// In a peer's 503, the index of the bucket that did not answer. Releases before 0.3 omit it.
+/// In a peer's 503, the index of the bucket that did not answer.
 pub(super) const FAILED_BUCKET_HEADER: HeaderName =
     HeaderName::from_static("x-coldtier-failed-bucket");
 

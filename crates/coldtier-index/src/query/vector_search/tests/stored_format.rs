@@ -1,10 +1,10 @@
-//! The structures of large segments stay readable.
+//! The structures of large segments stay readable. The fixtures have projected codes, which no
+//! current code writes.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
-use crate::fixture_file::{read_fixtures, store_fixture};
-use crate::format::size_threshold::run_with_divided_thresholds;
+use crate::fixture_file::read_fixtures;
 
 /// Enough for a neighbor model, and a multiple of 64, as the sample of a projection must be.
 const ROW_COUNT: usize = 3072;
@@ -76,15 +76,4 @@ fn every_fixture_can_be_read_and_searched() {
         let recall = found_count as f64 / (query_count * top_k) as f64;
         assert!(recall >= 0.95, "recall {recall}");
     }
-}
-
-#[test]
-#[ignore = "replaces the fixture of the current version"]
-fn write_fixture() {
-    let VectorType { metric, element_type, .. } = VECTOR_TYPE;
-    let vectors = (0..ROW_COUNT).map(generate_vector).collect();
-    let fixture = run_with_divided_thresholds(usize::MAX, || {
-        Fixture::build_with(metric, element_type, FIRST_COLUMN, vectors, &[ROW_COUNT])
-    });
-    store_fixture("segment", &fixture.snapshot.segments[0].segment, &fixture.data[0]);
 }

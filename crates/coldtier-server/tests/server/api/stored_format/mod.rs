@@ -10,6 +10,7 @@ use std::fs;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::{Backend, MemoryBackend, verify_store};
@@ -22,12 +23,13 @@ fn get_fixtures_directory() -> PathBuf {
 }
 
 /// Also writes or checks the store's identity.
-async fn start_node(objects: Arc<MemoryBackend>) -> TestNode {
+async fn start_node(objects: Arc<MemoryBackend>, sweep_interval: Option<Duration>) -> TestNode {
     let bucket: Arc<dyn Backend> = objects.clone();
     verify_store(&[bucket], &Runtime::new(VirtualPlatform::new(0))).await.unwrap();
     TestNode::start_on_store(objects, |config, _| {
         config.cluster.slot_count = NonZeroU16::new(16).unwrap();
         config.engine.tail_bytes = 16 << 10;
+        config.engine.sweep_interval = sweep_interval.unwrap_or(config.engine.sweep_interval);
     })
     .await
 }
@@ -51,7 +53,7 @@ async fn every_fixture_can_be_queried_and_written() {
         let (directory, objects) = (entry.unwrap().path(), Arc::<MemoryBackend>::default());
         println!("checking {}", directory.display());
         load_objects(&directory, "", &objects);
-        let node = start_node(objects).await;
+        let node = start_node(objects, None).await;
         let listing = node.get("/v1/namespaces").await.expect_json();
         let mut expected = vec!["documents", "read-only", "tokens", "vectors"];
         let is_version_1 = directory.ends_with("0.1.0");
@@ -73,10 +75,45 @@ async fn every_fixture_can_be_queried_and_written() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
+    const SWEEP_INTERVAL: Duration = Duration::from_secs(128);
+    for (release, code_tokenizer) in [("0.1.0", "code_v1"), ("0.2.0", "code_v2")] {
+        let objects = Arc::<MemoryBackend>::default();
+        load_objects(&get_fixtures_directory().join(release), "", &objects);
+        let node = start_node(objects.clone(), Some(SWEEP_INTERVAL)).await;
+        let read_progress = async || {
+            let status = node.get("/admin/status").await.expect_json();
+            ["unchecked_slot_count", "outdated_namespace_count", "outdated_bytes"]
+                .map(|name| status["engine"][name].as_u64().unwrap())
+        };
+        assert!(read_progress().await[0] > 0);
+        tokio::time::sleep(SWEEP_INTERVAL / 2).await;
+        assert_eq!(read_progress().await, [0; 3], "{release}");
+        let metrics = node.get("/metrics").await;
+        for name in ["unchecked_slots", "outdated_namespaces", "outdated_bytes"] {
+            assert!(
+                String::from_utf8_lossy(&metrics.body).contains(&format!("\ncoldtier_{name} 0\n"))
+            );
+        }
+        for name in ["documents", "read-only", "tokens", "vectors"] {
+            let inspection =
+                node.get(&format!("/admin/namespaces/{name}/inspect")).await.expect_json();
+            assert_eq!(inspection["segments"][0]["format_version"], 3, "{release} {name}");
+        }
+        for key in objects.list_keys().iter().filter(|key| key.ends_with("/head")) {
+            assert_eq!(objects.get_object(key).unwrap()[4], 4, "{release} {key}");
+        }
+        tokens::check_contents(&node, code_tokenizer).await;
+        values::check_contents(&node).await;
+        vectors::check_contents(&node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[ignore = "replaces the fixture of the current version"]
 async fn write_fixture() {
     let objects = Arc::<MemoryBackend>::default();
-    let node = start_node(objects.clone()).await;
+    let node = start_node(objects.clone(), None).await;
     log::write_contents(&node).await;
     tokens::write_contents(&node).await;
     values::write_contents(&node).await;
