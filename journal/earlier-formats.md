@@ -42,8 +42,9 @@ tombstone would then be listed.
 
 ## Moving markers
 
-A listing reads its shards concurrently. If the sweep stored the new marker and deleted the old one at once, a listing could miss both. The sweep
-therefore waits for twice the listing's timeout, once for each page of markers.
+A listing reads its shards concurrently. If the sweep stored the new marker and deleted the old one at once, a listing could miss both. A task
+therefore deletes the old ones after twice the listing's timeout. At first the sweep itself waited, once for each page of markers. On three real nodes,
+that left 12 to 2,676 slots unswept for those 60 s.
 
 ## Turkish stop words in identifiers
 

@@ -59,6 +59,8 @@ def check_upgrade(cluster: Cluster, _: bool) -> str | None:
             return f"{name} has the segments {segments}"
         if nodes[1].send_query(name, QUERY)[1]["rows"] != rows:
             return f"{name} has other rows"
+    # The replaced markers are deleted a minute later.
+    time.sleep(62)
     listings = [
         cluster.store.send_request("GET", f"/{b}?list-type=2&prefix=x")[1]
         for b in ("first", "second")

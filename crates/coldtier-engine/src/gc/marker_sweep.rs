@@ -84,13 +84,23 @@ impl Collector {
             }
         }
         if !replaced_keys.is_empty() {
-            // A running listing may have passed the new key before it was stored.
-            self.runtime.sleep(2 * self.config.query_timeout).await;
-            self.catalog
-                .delete_objects(replaced_keys, || create_sweep_context(&self.runtime))
-                .await?;
+            self.start_marker_deletion(replaced_keys);
         }
         Ok(error_count == 0)
+    }
+
+    /// Deletes `replaced_keys` after the running listings, which may have passed the keys that replace
+    /// them. The next sweep repeats a deletion that has failed.
+    fn start_marker_deletion(&self, replaced_keys: Vec<String>) {
+        let (catalog, runtime) = (self.catalog.clone(), self.runtime.clone());
+        let delay = 2 * self.config.query_timeout;
+        self.runtime.spawn(async move {
+            runtime.sleep(delay).await;
+            let deletion = catalog.delete_objects(replaced_keys, || create_sweep_context(&runtime));
+            if let Err(error) = deletion.await {
+                tracing::warn!(%error, "cannot delete the replaced listing markers");
+            }
+        });
     }
 
     /// Returns the foreign key of `marker`, if a marker in the bucket of its head has replaced it.

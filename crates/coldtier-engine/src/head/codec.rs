@@ -183,11 +183,7 @@ impl Head {
             contents.record_deletion_times(contents.updated_at_ms);
         }
         if let Some(contents) = &mut contents {
-            // Version 2 has no flag, so a read-only branch without an object of its own counts.
-            let is_backup = number == 2
-                && contents.read_only
-                && contents.segments.iter().all(|s| s.is_inline() || s.origin.is_some());
-            contents.has_only_inherited_rows = has_only_inherited_rows || is_backup;
+            contents.has_only_inherited_rows = has_only_inherited_rows;
             contents.branch_paths = branch_paths;
         }
         let log = Log {

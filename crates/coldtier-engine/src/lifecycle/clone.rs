@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Permit;
 use coldtier_storage::{RequestClass, RequestContext};
 use tokio::sync::oneshot;
@@ -56,9 +56,7 @@ impl Lifecycle {
     ) -> Result<WriteOutcome> {
         let destination = self.registry.open_namespace(destination);
         self.ownership.acquire_commit_permit(destination.slot, options.deadline).await?;
-        // A node that reads only version 1 would collect shared segments.
-        let can_share = self.ownership.get_write_version() >= FormatVersion::V2;
-        let result = if mode == CloneMode::Branch && can_share {
+        let result = if mode == CloneMode::Branch {
             options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
             self.branch_namespace(&self.registry.open_namespace(source), &destination, options)
                 .await

@@ -148,7 +148,11 @@ async fn sweep_moves_a_foreign_marker_and_every_listing_shows_its_name() {
             }
         };
         let started_at = tokio::time::Instant::now();
-        tokio::join!(node.engine.sweep_marker_shard(shard), list_repeatedly).0.unwrap();
+        let sweep = async {
+            node.engine.sweep_marker_shard(shard).await.unwrap();
+            assert!(started_at.elapsed().as_secs() < 2, "the deletion delays the sweep");
+        };
+        tokio::join!(sweep, list_repeatedly);
         // No listing that has missed the new marker outlasts the foreign one.
         assert!(started_at.elapsed() > create_config().query_timeout);
         assert_eq!(node.store.objects.get_object(&home_keys[0]).unwrap(), "1");

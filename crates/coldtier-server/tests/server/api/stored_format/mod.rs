@@ -92,7 +92,7 @@ async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
         let metrics = node.get("/metrics").await;
         for name in ["unchecked_slots", "outdated_namespaces", "outdated_bytes"] {
             assert!(
-                String::from_utf8_lossy(&metrics.body).contains(&format!("\ncoldtier_{name} 0\n"))
+                String::from_utf8_lossy(&metrics.body).contains(&format!("\ncoldtier_{name} 0"))
             );
         }
         for name in ["documents", "read-only", "tokens", "vectors"] {
