@@ -12,7 +12,8 @@ from peer_proxy import wait_until_balanced
 from proxies import Proxy
 from storage_faults import ProxiedRequest, Response, start_store_proxy
 
-BINARY = os.environ.get("COLDTIER_BINARY", Path(__file__).parents[2] / "target/debug/coldtier")
+REPOSITORY_ROOT = Path(__file__).parents[2]
+BINARY = Path(os.environ.get("COLDTIER_BINARY", REPOSITORY_ROOT / "target/debug/coldtier"))
 
 os.environ.update(AWS_EC2_METADATA_DISABLED="true", NO_PROXY="127.0.0.1", no_proxy="127.0.0.1")
 
@@ -53,8 +54,9 @@ def start_deployment(
     directory: Path,
     profile: str = "brief",
     handle_store_request: Callable[[ProxiedRequest], Response] | None = None,
+    binary: Path = BINARY,
 ) -> Iterator[Deployment]:
-    cluster = Cluster(str(BINARY), directory)
+    cluster = Cluster(str(binary), directory)
     with ExitStack() as exit_stack:
         store = cluster.start_store(profile)
         exit_stack.callback(store.stop_process)

@@ -56,8 +56,8 @@ def wrap_nginx_configuration(configuration: str, directory: Path) -> str:
 
 
 class Proxy:
-    """`name` is an element of DEFAULT_PROXIES or SHIPPED_PROXIES. The first request goes to
-    `nodes[0]`."""
+    """`name` is an element of DEFAULT_PROXIES or SHIPPED_PROXIES, or "haproxy-queue", which sends
+    a node one request at a time. The first request goes to `nodes[0]`."""
 
     def __init__(self, name: str, nodes: Sequence[Server], parent_directory: Path) -> None:
         self.port = allocate_port()
@@ -67,6 +67,7 @@ class Proxy:
         template = {
             "nginx-default": NGINX_DEFAULTS,
             "haproxy-default": HAPROXY_DEFAULTS,
+            "haproxy-queue": HAPROXY_DEFAULTS.replace(" check", " maxconn 1"),
             "nginx-shipped": (DEPLOY_DIRECTORY / "nginx.conf").read_text(),
             "haproxy-shipped": (DEPLOY_DIRECTORY / "haproxy.cfg").read_text(),
         }[name]

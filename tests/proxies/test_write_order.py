@@ -5,15 +5,19 @@ The SDKs have that guarantee behind any proxy. A plain client has it behind the 
 """
 
 import signal
+import socket
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from clients import SDK_CLIENTS
-from deployment import Deployment, build_upsert, start_deployment
+from deployment import BINARY, Deployment, build_upsert, start_deployment
 from harness import wait_until
 from peer_proxy import find_owned_namespace, wait_until_balanced
 from proxies import DEFAULT_PROXIES, SHIPPED_PROXIES
@@ -70,6 +74,39 @@ def test_write_that_timed_out_does_not_overwrite_a_newer_one(
 
 
 @pytest.mark.parametrize(
+    "client_name", [pytest.param("plain", marks=mark_undecidable()), *SDK_CLIENTS]
+)
+def test_write_from_the_queue_of_a_proxy_does_not_overwrite_a_newer_one(
+    deployment: Deployment, client_name: str
+) -> None:
+    namespace = f"queue-{client_name}"
+    url = deployment.start_proxy("haproxy-queue", deployment.nodes[:1])
+    client = deployment.create_client(client_name, url, has_retries=False)
+    with socket.create_connection(("127.0.0.1", urlsplit(url).port or 80)) as slow_upload:
+        slow_upload.sendall(
+            b"POST /v2/namespaces/a HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n{"
+        )
+        time.sleep(0.2)
+        assert client.send_call(namespace, build_upsert("abandoned"), timeout_seconds=0.5)
+        deployment.write_value(namespace, "newer")
+    # This write follows the abandoned one in the queue.
+    assert client.send_call(f"{namespace}-other", build_upsert("other")) is None
+    assert deployment.read_value(namespace) == "newer"
+
+
+def start_delaying_proxy(deployment: Deployment, held_requests: list[ProxiedRequest]) -> str:
+    """The proxy answers the first write with a 504, and adds it to `held_requests`."""
+
+    def hold_first_write(request: ProxiedRequest) -> Response:
+        if held_requests or b"upsert_rows" not in request.body:
+            return request.forward_request()
+        held_requests.append(request)
+        return 504, {}, b"{}"
+
+    return start_store_proxy(deployment.nodes[0], hold_first_write)
+
+
+@pytest.mark.parametrize(
     ("client_name", "has_retries"),
     [pytest.param("plain", False, marks=mark_undecidable()), *product(SDK_CLIENTS, [False, True])],
 )
@@ -77,14 +114,7 @@ def test_late_delivery_does_not_overwrite_a_newer_write(
     deployment: Deployment, client_name: str, has_retries: bool
 ) -> None:
     namespace, held_requests = f"late-{client_name}-{has_retries}", list[ProxiedRequest]()
-
-    def hold_first_request(request: ProxiedRequest) -> Response:
-        if held_requests:
-            return request.forward_request()
-        held_requests.append(request)
-        return 504, {}, b"{}"
-
-    url = start_store_proxy(deployment.nodes[0], hold_first_request)
+    url = start_delaying_proxy(deployment, held_requests)
     client = deployment.create_client(client_name, url, has_retries)
     error = client.send_call(namespace, build_upsert("older"))
     assert (error is None) == has_retries, error
@@ -94,19 +124,40 @@ def test_late_delivery_does_not_overwrite_a_newer_write(
     assert deployment.read_value(namespace) == "newer"
 
 
+def test_late_attempt_of_an_import_is_not_applied(deployment: Deployment, tmp_path: Path) -> None:
+    held_requests, path = list[ProxiedRequest](), tmp_path / "rows.jsonl"
+    path.write_text('{"id": 1, "value": "older"}\n')
+    url = start_delaying_proxy(deployment, held_requests)
+    subprocess.run([BINARY, "import", "imported", path, "--url", url], check=True)
+    assert deployment.read_value("imported") == "older"
+    deployment.write_value("imported", "newer")
+    # Another key stands for one that has expired.
+    held_requests[0].headers["idempotency-key"] = "expired"
+    assert held_requests[0].forward_request()[0] == 202
+    assert deployment.read_value("imported") == "newer"
+
+
+@pytest.mark.parametrize("client_name", SDK_CLIENTS)
+def test_confirmation_costs_one_request(deployment: Deployment, client_name: str) -> None:
+    exchanges = []
+
+    def record_exchange(request: ProxiedRequest) -> Response:
+        response = request.forward_request()
+        exchanges.append((request.method, response[0]))
+        return response
+
+    url = start_store_proxy(deployment.nodes[0], record_exchange)
+    client = deployment.create_client(client_name, url, has_retries=False)
+    for value in range(10):
+        assert client.send_call(f"cost-{client_name}-{value % 5}", build_upsert(value)) is None
+    assert exchanges == [("POST", 202), ("GET", 200)] * 10
+
+
 @pytest.mark.parametrize("client_name", SDK_CLIENTS)
 def test_call_may_repeat_the_body_of_a_retried_call(
     deployment: Deployment, client_name: str
 ) -> None:
-    namespace, has_refused = f"repeat-{client_name}", threading.Event()
-
-    def refuse_first_request(request: ProxiedRequest) -> Response:
-        if has_refused.is_set():
-            return request.forward_request()
-        has_refused.set()
-        return 503, {}, b"{}"
-
-    url = start_store_proxy(deployment.nodes[0], refuse_first_request)
+    namespace, url = f"repeat-{client_name}", start_delaying_proxy(deployment, [])
     client = deployment.create_client(client_name, url, has_retries=True)
     for value in ("first", "second", "first"):
         assert client.send_call(namespace, build_upsert(value)) is None
