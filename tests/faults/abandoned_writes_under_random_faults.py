@@ -78,9 +78,14 @@ __attribute__((constructor)) static void read_settings(void) {
     clock_rate = atof(getenv("CLOCK_RATE"));
 }
 
+/* A thread runs for 200 ms between two pauses, so that they do not depend on how often it polls. */
 static void pause_thread(int mean_call_count) {
-    uint64_t random = compute_hash(read_clock(CLOCK_MONOTONIC));
-    if (random % mean_call_count == 0) usleep((random >> 32) % 100000);
+    static __thread int64_t resumed_time;
+    int64_t now = read_clock(CLOCK_MONOTONIC);
+    uint64_t random = compute_hash(now);
+    if (random % mean_call_count || now < resumed_time + SECOND / 5) return;
+    usleep((random >> 32) % 100000);
+    resumed_time = read_clock(CLOCK_MONOTONIC);
 }
 
 /* Every 2 s the offset changes: by up to 600 ms, or in one of 16 periods by up to 12 minutes. */
