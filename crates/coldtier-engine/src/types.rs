@@ -83,9 +83,9 @@ impl RequestAttempt {
         }
     }
 
-    /// States that the client confirms the attempt, and confirmed none before `operation_started_at`.
-    pub fn with_confirmation(self, operation_started_at: Instant) -> Self {
-        Self { operation_started_at: Some(operation_started_at), ..self }
+    /// With a time, states that the client confirms the attempt, and confirmed none before then.
+    pub fn with_confirmation(self, operation_started_at: Option<Instant>) -> Self {
+        Self { operation_started_at, ..self }
     }
 }
 

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
-use super::receipt_clock::ReceiptTime;
+use super::receipt_clock::{IDEMPOTENCY_WINDOW_MS, ReceiptTime};
 use super::{CommitScope, Committer, Mutation};
 use crate::error::{CommitError, CommitResult};
-use crate::head::receipt_time::{COMMIT_ID_WINDOW_MS, IDEMPOTENCY_WINDOW_MS, get_window_ms};
 use crate::head::{Head, Log, Receipt, RequestHistory};
 use crate::{EngineError, Idempotency, RequestAttempt, Result, WriteOptions, WriteOutcome};
+
+/// A commit id recurs within its write's deadline. A later attempt has only its fingerprint.
+const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
 
 /// Stands in for a write that already has a receipt, and so needs no preparation.
 pub(super) struct Repeat;
@@ -118,8 +120,7 @@ pub(super) fn is_ambiguous_attempt(log: &Log, options: &WriteOptions, time: Rece
 impl Committer {
     pub(crate) fn read_receipt_time(&self, slot: u16) -> ReceiptTime {
         let period = self.ownership.get_confirmed_period(slot);
-        let wall_ms = self.runtime.get_unix_time_ms();
-        self.receipt_clock.read_time(period.map(|period| period.start), wall_ms)
+        self.receipt_clock.read_time(period.map(|period| period.start))
     }
 
     /// Reports whether a commit to `head` would find the write ambiguous.
@@ -148,10 +149,11 @@ impl Committer {
             }
         }
         let Idempotency { key_hash, request_hash } = identify_write(options);
+        let window_ms = if request_hash == 0 { COMMIT_ID_WINDOW_MS } else { IDEMPOTENCY_WINDOW_MS };
         let receipt = Receipt {
             key: key_hash,
             request_hash,
-            expires_at_ms: time.wall_ms + get_window_ms(request_hash),
+            expires_at_ms: time.wall_ms + window_ms,
             snapshot_version: outcome.snapshot_version,
             row_counts: outcome.row_counts,
         };

@@ -13,7 +13,8 @@ use std::collections::VecDeque;
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
-use crate::head::receipt_time::IDEMPOTENCY_WINDOW_MS;
+/// Covers the SDKs' seven attempts of 60 s each, and their backoff.
+pub(super) const IDEMPOTENCY_WINDOW_MS: i64 = 10 * 60 * 1000;
 
 pub(super) struct ReceiptClock {
     runtime: Runtime,
@@ -45,8 +46,8 @@ impl ReceiptClock {
     }
 
     /// `activated_at` is `None` if this node has no tenure.
-    pub(super) fn read_time(&self, activated_at: Option<Instant>, wall_ms: i64) -> ReceiptTime {
-        let instant = self.runtime.now();
+    pub(super) fn read_time(&self, activated_at: Option<Instant>) -> ReceiptTime {
+        let (instant, wall_ms) = (self.runtime.now(), self.runtime.get_unix_time_ms());
         let logical_ms = self.origin.1 + (instant - self.origin.0).as_millis() as i64;
         let lead_ms = wall_ms - logical_ms;
         let mut leads_ms = self.leads_ms.lock();

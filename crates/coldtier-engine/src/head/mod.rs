@@ -7,7 +7,6 @@ pub(crate) mod delta;
 mod descriptor;
 mod index_record;
 mod objects;
-pub(crate) mod receipt_time;
 mod request_history;
 mod summary;
 

@@ -210,7 +210,7 @@ async fn first_attempt_does_not_apply_after_its_retry() {
     assert!(!upsert_without_key(&node, 1, 0).await);
     node.assert_ids([]).await;
     // Neither of these can be a late attempt of that call.
-    let confirmed = create_attempt(1, 0).with_confirmation(node.runtime.now());
+    let confirmed = create_attempt(1, 0).with_confirmation(Some(node.runtime.now()));
     for attempt in [confirmed, RequestAttempt::new(&1u64.to_le_bytes(), None)] {
         assert!(send_attempt(&node, 1, attempt).await);
         node.write_rows(create_delete(1..2)).await.unwrap();
@@ -226,7 +226,7 @@ async fn truncate_history(first_attempt: RequestAttempt) -> TestNode {
     for batch_index in 0..264 {
         let writes = (0..500).map(async |index| {
             let attempt = create_attempt(2 + batch_index * 500 + index, 0);
-            let attempt = Some(attempt.with_confirmation(node.runtime.now()));
+            let attempt = Some(attempt.with_confirmation(Some(node.runtime.now())));
             let options = WriteOptions { attempt, ..node.create_options() };
             node.engine.write_rows(&node.name, Default::default(), options).await.unwrap();
         });
@@ -242,7 +242,7 @@ async fn retry_is_ambiguous_while_the_history_is_truncated() {
     let node = truncate_history(create_attempt(1, 0)).await;
     assert!(!upsert_without_key(&node, 1, 1).await);
     // The first attempt needed no confirmation, as before an upgrade.
-    let confirmed = create_attempt(1, 1).with_confirmation(node.runtime.now());
+    let confirmed = create_attempt(1, 1).with_confirmation(Some(node.runtime.now()));
     assert!(!send_attempt(&node, 1, confirmed).await);
     node.assert_ids([]).await;
     sleep_seconds(401).await;
@@ -252,10 +252,12 @@ async fn retry_is_ambiguous_while_the_history_is_truncated() {
 #[tokio::test(start_paused = true)]
 async fn confirmed_retry_needs_only_the_history_of_its_operation() {
     let started_at = Instant::default();
-    let node = truncate_history(create_attempt(1, 0).with_confirmation(started_at)).await;
-    assert!(!send_attempt(&node, 1, create_attempt(1, 1).with_confirmation(started_at)).await);
+    let node = truncate_history(create_attempt(1, 0).with_confirmation(Some(started_at))).await;
+    assert!(
+        !send_attempt(&node, 1, create_attempt(1, 1).with_confirmation(Some(started_at))).await
+    );
     let started_at = node.runtime.now() - Duration::from_secs(100);
-    assert!(send_attempt(&node, 0, create_attempt(0, 1).with_confirmation(started_at)).await);
+    assert!(send_attempt(&node, 0, create_attempt(0, 1).with_confirmation(Some(started_at))).await);
     node.assert_ids([0]).await;
 }
 

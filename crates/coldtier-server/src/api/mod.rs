@@ -36,7 +36,7 @@ pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
 pub(crate) use request_layer::{Forwarded, process_request};
-pub(crate) use retry::WriteAttempt;
+pub(crate) use retry::{WriteAttempt, estimate_operation_start};
 pub(crate) use route::{NamespaceOperation, Route};
 pub use wire::replace_lone_surrogates;
 
@@ -45,14 +45,18 @@ const IDEMPOTENCY_KEY_HEADER: HeaderName = HeaderName::from_static("idempotency-
 /// The SDKs' count of a request's earlier attempts.
 pub(crate) const RETRY_COUNT_HEADER: HeaderName =
     HeaderName::from_static("x-stainless-retry-count");
+/// The milliseconds for which the nodes have held a write that its client confirms by a poll.
+pub(crate) const OPERATION_AGE_HEADER: HeaderName =
+    HeaderName::from_static("coldtier-operation-age-ms");
 
 /// The client's headers that a forwarded request must keep.
-pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 6] = [
+pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 7] = [
     header::AUTHORIZATION,
     header::ACCEPT_ENCODING,
     header::CONTENT_ENCODING,
     IDEMPOTENCY_KEY_HEADER,
     RETRY_COUNT_HEADER,
+    OPERATION_AGE_HEADER,
     REQUEST_ID_HEADER,
 ];
 

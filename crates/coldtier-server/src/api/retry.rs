@@ -4,11 +4,17 @@
 //! `Idempotency-Key`. They only count their retries, so a node knows that there was an earlier
 //! attempt, but not its outcome. See `journal/write-retries.md`.
 
+use std::time::Duration;
+
 use axum::response::{IntoResponse, Response};
+use coldtier_runtime::Instant;
 use http::{HeaderMap, HeaderValue};
 
 use super::error::{ApiError, ErrorKind};
-use super::{IDEMPOTENCY_KEY_HEADER, RETRY_COUNT_HEADER};
+use super::{IDEMPOTENCY_KEY_HEADER, OPERATION_AGE_HEADER, RETRY_COUNT_HEADER};
+
+/// Exceeds the deadline of a write, and so the time that an operation's age spends in transit.
+const TRANSIT_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// What a write's headers say about its earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,4 +60,14 @@ fn describe_unknown_outcome(cause: &ApiError) -> ApiError {
 pub(super) fn parse_retry_count(headers: &HeaderMap) -> Option<u32> {
     let parse_count = |count: &HeaderValue| count.to_str().ok()?.parse().ok();
     headers.get(RETRY_COUNT_HEADER).map(|count| parse_count(count).unwrap_or(u32::MAX))
+}
+
+/// Returns a time before every attempt of the operation of a request that arrived at `received_at`,
+/// or `None` if its client does not confirm it by a poll.
+pub(crate) fn estimate_operation_start(
+    headers: &HeaderMap,
+    received_at: Instant,
+) -> Option<Instant> {
+    let age_ms = headers.get(OPERATION_AGE_HEADER)?.to_str().ok()?.parse().ok()?;
+    Some(received_at - Duration::from_millis(age_ms) - TRANSIT_TIME_MAX)
 }

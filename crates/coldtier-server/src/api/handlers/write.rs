@@ -12,7 +12,7 @@ use super::{RequestScope, encode_json, get_extension, namespace, report_internal
 use crate::api::auth::Permission;
 use crate::api::body::run_body_work;
 use crate::api::error::{ApiError, ErrorKind, Result};
-use crate::api::retry::parse_retry_count;
+use crate::api::retry::{estimate_operation_start, parse_retry_count};
 use crate::api::wire::{
     ParsedWrite, WriteSummary, describe_metadata, encode_write_response, parse_json,
     parse_schema_update, parse_write,
@@ -154,9 +154,10 @@ async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
         )));
     }
     let (body, retry_count) = (scope.body.clone(), parse_retry_count(&scope.parts.headers));
+    let started_at = estimate_operation_start(&scope.parts.headers, scope.started_at);
     let identify = move || WriteOptions {
         idempotency: key.map(|key| Idempotency::new(key.as_bytes(), &body)),
-        attempt: Some(RequestAttempt::new(&body, retry_count)),
+        attempt: Some(RequestAttempt::new(&body, retry_count).with_confirmation(started_at)),
         ..options
     };
     Ok(run_body_work(&scope.api.runtime, scope.route, scope.body.len(), identify).await)

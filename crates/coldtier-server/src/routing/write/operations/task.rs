@@ -10,7 +10,7 @@ use axum::body::to_bytes;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::Incarnation;
 use coldtier_engine::EngineError;
-use coldtier_runtime::catch_panic;
+use coldtier_runtime::{Instant, catch_panic};
 use futures::FutureExt;
 use http::{StatusCode, header};
 use parking_lot::Mutex;
@@ -20,8 +20,8 @@ use super::table::{OperationEvent, OperationKey, OperationResult, Waiter};
 use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
 use crate::api::{
-    ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS, RETRY_COUNT_HEADER, Route, WriteAttempt,
-    forbid_retry, is_retry_forbidden,
+    ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS, OPERATION_AGE_HEADER, RETRY_COUNT_HEADER,
+    Route, WriteAttempt, estimate_operation_start, forbid_retry, is_retry_forbidden,
 };
 use crate::routing::forward::ResponseFormat;
 use crate::routing::write::owner_requests::{Challenge, ChallengeSender};
@@ -67,6 +67,8 @@ pub(super) struct OperationTask {
     request: NamespaceRequest,
     events: mpsc::UnboundedReceiver<OperationEvent>,
     history: OperationHistory,
+    /// No attempt on any node precedes this time.
+    started_at: Instant,
     /// The other nodes that hold the body.
     backup_nodes: BTreeSet<Incarnation>,
 }
@@ -144,12 +146,15 @@ impl OperationTask {
         let Some(events) = routing.operations.add_operation(&key) else { return };
         let (routing, request) = (routing.clone(), copy_request(request));
         let (runtime, backup_nodes) = (routing.runtime.clone(), BTreeSet::new());
-        runtime.spawn(Self { routing, key, request, events, history, backup_nodes }.run());
+        let now = runtime.now();
+        let started_at = estimate_operation_start(&request.parts.headers, now).unwrap_or(now);
+        runtime
+            .spawn(Self { routing, key, request, events, history, started_at, backup_nodes }.run());
     }
 
     async fn run(mut self) {
         let result = self.serve_polls().await;
-        let Self { routing, key, request, events, history, backup_nodes } = self;
+        let Self { routing, key, request, events, history, backup_nodes, .. } = self;
         let result = result.filter(|_| history != OperationHistory::New);
         routing.operations.remove_operation(&key, result.as_ref());
         drop((request, events));
@@ -260,6 +265,8 @@ impl OperationTask {
         parts.extensions.insert(ClientConnection::new(move || {
             connection.lock().as_ref().is_none_or(ClientConnection::is_open)
         }));
+        let age = self.routing.runtime.now() - self.started_at;
+        parts.headers.insert(OPERATION_AGE_HEADER, (age.as_millis() as u64).into());
         // If the receipt of an earlier attempt has expired, its fingerprint still protects this one.
         if self.history == OperationHistory::MayHaveApplied {
             parts.headers.insert(RETRY_COUNT_HEADER, u16::from(RETRIED_DEPTH_MAX).into());
