@@ -1,4 +1,4 @@
-"""The SDK's default retries of a write whose first attempt committed without an acknowledgement."""
+"""The SDK's default retries of a write that committed without an acknowledgement."""
 
 import threading
 import urllib.error
@@ -15,6 +15,8 @@ from turbopuffer.lib.namespace import Namespace
 OLD_ROWS: Any = [{"id": 1, "version": 1}]
 NEW_ROWS: Any = [{"id": 1, "version": 2}]
 COMPARE_AND_SET: Any = {"upsert_rows": NEW_ROWS, "upsert_condition": ("version", "Eq", 1)}
+# Replaces the SDK's `respond-async`, so that the write itself commits, and not its poll.
+SYNCHRONOUS = {"Prefer": "return=representation"}
 
 
 @pytest.fixture
@@ -25,8 +27,13 @@ def proxied_namespace(
     namespace.write(upsert_rows=OLD_ROWS)
 
     class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.relay_request(None)
+
         def do_POST(self) -> None:
-            body = self.rfile.read(int(self.headers["content-length"]))
+            self.relay_request(self.rfile.read(int(self.headers["content-length"])))
+
+        def relay_request(self, body: bytes | None) -> None:
             url = cluster.node_urls[0] + self.path
             request = urllib.request.Request(url, body, dict(self.headers))
             try:
@@ -51,14 +58,24 @@ def proxied_namespace(
 
 def test_compare_and_set_that_won_is_not_reported_as_lost(proxied_namespace: Namespace) -> None:
     with pytest.raises(turbopuffer.APIStatusError, match="unknown_outcome") as error:
-        proxied_namespace.write(**COMPARE_AND_SET)
+        proxied_namespace.write(**COMPARE_AND_SET, extra_headers=SYNCHRONOUS)
     assert error.value.request.headers["x-stainless-retry-count"] == "1"
 
 
-def test_keyed_compare_and_set_returns_its_first_result(proxied_namespace: Namespace) -> None:
-    headers = {"Idempotency-Key": "key"}
+def test_polled_compare_and_set_returns_its_result(proxied_namespace: Namespace) -> None:
+    assert proxied_namespace.write(**COMPARE_AND_SET).rows_affected == 1
+
+
+@pytest.mark.parametrize("headers", [{}, SYNCHRONOUS])
+def test_keyed_compare_and_set_returns_its_first_result(
+    proxied_namespace: Namespace, headers: dict[str, str]
+) -> None:
+    headers = headers | {"Idempotency-Key": "key"}
     assert proxied_namespace.write(**COMPARE_AND_SET, extra_headers=headers).rows_affected == 1
 
 
-def test_plain_upsert_survives_a_lost_response(proxied_namespace: Namespace) -> None:
-    assert proxied_namespace.write(upsert_rows=NEW_ROWS).rows_affected == 1
+@pytest.mark.parametrize("headers", [{}, SYNCHRONOUS])
+def test_plain_upsert_survives_a_lost_response(
+    proxied_namespace: Namespace, headers: dict[str, str]
+) -> None:
+    assert proxied_namespace.write(upsert_rows=NEW_ROWS, extra_headers=headers).rows_affected == 1
