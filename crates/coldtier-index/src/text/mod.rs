@@ -100,7 +100,10 @@ impl Tokenizer {
     }
 
     fn normalize_text<'a>(&self, text: &'a str) -> Cow<'a, str> {
-        self.normalizer.map_or(Cow::Borrowed(text), |normalizer| normalizer.normalize_text(text))
+        match self.normalizer {
+            Some(normalizer) if !text.is_ascii() => normalizer.normalize_text(text),
+            _ => Cow::Borrowed(text),
+        }
     }
 
     fn for_each_normalized_token(&self, text: &str, mut emit: impl FnMut(&str, &str, TokenRole)) {

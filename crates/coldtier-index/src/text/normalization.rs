@@ -7,7 +7,9 @@
 use std::borrow::Cow;
 use std::iter::once;
 use std::ops::Range;
+use std::sync::LazyLock;
 
+use fixedbitset::FixedBitSet;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup};
 use icu_properties::{CodePointMapData, CodePointSetData};
@@ -24,6 +26,19 @@ const ZERO_WIDTH_SPACE: char = '\u{200B}';
 /// Only lengthens the joint between two Arabic letters.
 const TATWEEL: char = '\u{0640}';
 
+/// The characters below U+10000 that are normalized, and never combine with the previous one. There,
+/// only marks and Hangul jamo do that. A lookup is much faster than those of the normalizer.
+static STABLE_CHARACTERS: LazyLock<FixedBitSet> = LazyLock::new(|| {
+    let is_stable = |&character: &char| {
+        !is_mark(character)
+            && !('\u{1100}'..='\u{11FF}').contains(&character)
+            && is_normalized(character.encode_utf8(&mut [0; 4]))
+    };
+    let mut characters = FixedBitSet::with_capacity(1 << 16);
+    characters.extend(('\0'..='\u{FFFF}').filter(is_stable).map(|character| character as usize));
+    characters
+});
+
 /// The normalization for one tokenizer.
 #[derive(Clone, Copy)]
 pub(super) struct Normalizer(pub(super) TokenizerKind);
@@ -32,18 +47,14 @@ impl Normalizer {
     /// Borrows `text` if it is normalized.
     pub(super) fn normalize_text(self, text: &str) -> Cow<'_, str> {
         let (mut normalized, mut parts, mut copied_end) = (String::new(), Vec::new(), 0);
-        for range in iterate_non_ascii_runs(text) {
+        for range in iterate_unstable_runs(text) {
             let run = &text[range.clone()];
             if is_normalized(run) {
                 continue;
             }
             parts.clear();
             for (offset, character) in run.char_indices() {
-                let mut add_part = |part| parts.push(part);
-                match is_normalized(&run[offset..offset + character.len_utf8()]) {
-                    true => add_part(character),
-                    false => self.decompose_character(&run[..offset], character, add_part),
-                }
+                self.decompose_character(&run[..offset], character, |part| parts.push(part));
             }
             normalized.push_str(&text[copied_end..range.start]);
             normalized.extend(NFC.normalize_iter(parts.iter().copied()));
@@ -94,16 +105,25 @@ pub(super) fn compose_word(word: String) -> String {
     if NFC.is_normalized(&word) { word } else { NFC.normalize(&word).into_owned() }
 }
 
-/// Yields the ranges of the non-ASCII characters, each with the preceding one, which a mark modifies.
-fn iterate_non_ascii_runs(text: &str) -> impl Iterator<Item = Range<usize>> {
+/// Yields the runs of characters that are not [stable](STABLE_CHARACTERS), each with the preceding
+/// character, which a mark may modify.
+fn iterate_unstable_runs(text: &str) -> impl Iterator<Item = Range<usize>> {
     const BLOCK_LENGTH: usize = 32;
-    let (bytes, mut end) = (text.as_bytes(), 0);
+    let is_stable = |c: char| c.is_ascii() || STABLE_CHARACTERS.contains(c as usize);
+    let mut end = 0;
     std::iter::from_fn(move || {
-        let blocks = bytes[end..].as_chunks::<BLOCK_LENGTH>().0.iter();
-        let mut start = end + BLOCK_LENGTH * blocks.take_while(|block| block.is_ascii()).count();
-        start += bytes[start..].iter().position(|byte| !byte.is_ascii())?;
-        end = start + bytes[start..].iter().take_while(|byte| !byte.is_ascii()).count();
-        Some(start.saturating_sub(1)..end)
+        let start = loop {
+            let blocks = text.as_bytes()[end..].as_chunks::<BLOCK_LENGTH>().0.iter();
+            end += BLOCK_LENGTH * blocks.take_while(|block| block.is_ascii()).count();
+            let block = &text[end..text.ceil_char_boundary(text.len().min(end + BLOCK_LENGTH))];
+            match block.find(|c| !is_stable(c)) {
+                Some(offset) => break end + offset,
+                None if block.is_empty() => return None,
+                None => end += block.len(),
+            }
+        };
+        end = text[start..].find(is_stable).map_or(text.len(), |length| start + length);
+        Some(text.floor_char_boundary(start.saturating_sub(1))..end)
     })
 }
 
@@ -225,6 +245,17 @@ mod tests {
     fn every_character_has_one_stable_replacement() {
         for character in '\0'..=char::MAX {
             check_text(Normalizer(TokenizerKind::WordV4), &format!("e{character}"));
+        }
+    }
+
+    #[test]
+    fn no_stable_character_combines_with_the_previous_one() {
+        for character in '\0'..=char::MAX {
+            let mut later_parts = NFD.normalize_iter(once(character)).skip(1);
+            let is_composed = NFC.is_normalized(character.encode_utf8(&mut [0; 4]));
+            assert!(
+                !is_composed || !later_parts.any(|part| STABLE_CHARACTERS.contains(part as usize))
+            );
         }
     }
 

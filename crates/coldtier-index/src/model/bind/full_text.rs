@@ -115,4 +115,27 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn only_a_new_index_of_format_version_4_is_normalized_by_default() {
+        use FormatVersion::{V3, V4};
+        let apply_change = |current, json: &str, version| {
+            apply_full_text_change(current, &serde_json::from_str(json).unwrap(), version)
+        };
+        let existing = apply_change(None, "{}", V3).ok();
+        let (enabled, pre_tokenized) =
+            (r#"{"unicode_normalization": true}"#, r#"{"tokenizer": "pre_tokenized_array"}"#);
+        for (current, json, version, expected) in [
+            (None, "{}", V3, Some(false)),
+            (None, "{}", V4, Some(true)),
+            (None, enabled, V3, None),
+            (None, pre_tokenized, V4, Some(false)),
+            (apply_change(None, pre_tokenized, V4).ok(), enabled, V4, None),
+            (existing.clone(), "{}", V4, Some(false)),
+            (existing.clone(), enabled, V4, Some(true)),
+        ] {
+            let options = apply_change(current, json, version).ok();
+            assert_eq!(options.map(|o| o.unicode_normalization), expected, "{json}, {version}");
+        }
+    }
 }

@@ -28,13 +28,15 @@ impl Coordinator<'_> {
         if self.units.len() > 1 {
             parts.sort_by_cached_key(|group| Vec::from_iter(group.keys.iter().map(encode_key)));
         }
-        let mut groups = Vec::new();
+        let (mut groups, mut summands) = (Vec::new(), Vec::new());
         for parts in parts.chunk_by_mut(|a, b| a.keys == b.keys).take(query.limit.max(1)) {
             let keys = std::mem::take(&mut parts[0].keys);
             let sums = types.iter().flatten().enumerate().map(|(index, &scalar_type)| {
-                let totals = parts.iter().flat_map(|part| &part.totals);
-                Total::sum_totals(totals.filter_map(|t| t.get(index).copied()).collect())
-                    .to_value(scalar_type)
+                summands.clear();
+                for part in &*parts {
+                    summands.extend(part.totals.iter().skip(index).step_by(query.aggregates.len()));
+                }
+                Total::sum_totals(&mut summands).to_value(scalar_type)
             });
             let key_labels = query.group_by.iter().map(|key| &key.label);
             let labels = key_labels.chain(query.aggregates.iter().map(|(label, _)| label));

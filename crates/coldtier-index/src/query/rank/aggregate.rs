@@ -2,6 +2,7 @@
 //! than one round.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +42,8 @@ pub struct PartialGroups {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::query) struct PartialGroup {
     pub(in crate::query) keys: Vec<Value>,
-    /// The total of each aggregate in each segment that has rows of the group.
-    pub(in crate::query) totals: Vec<Vec<Total>>,
+    /// For each segment that has rows of the group, the total of each aggregate.
+    pub(in crate::query) totals: Vec<Total>,
 }
 
 pub(in crate::query) async fn find_groups(
@@ -70,9 +71,9 @@ pub(in crate::query) async fn find_groups(
         cursors.push(groups.into_iter());
     }
     // Many groups may share a large key, so the merge holds only the next key of each segment.
-    let mut heads: BTreeMap<GroupKeys, Vec<(usize, Vec<Total>)>> = BTreeMap::new();
+    let mut heads: BTreeMap<GroupKeys, (Vec<Total>, Vec<usize>)> = BTreeMap::new();
     if query.group_by.is_empty() {
-        heads.insert(GroupKeys::new(), Vec::new());
+        heads.insert(GroupKeys::new(), Default::default());
     }
     let (mut groups, mut segment_indexes) = (Vec::new(), Vec::from_iter(0..segments.len()));
     while groups.len() < query.limit.max(1) {
@@ -90,11 +91,17 @@ pub(in crate::query) async fn find_groups(
         try_join_all(reads).await?;
         for index in segment_indexes {
             let Some((elements, totals)) = cursors[index].next() else { continue };
-            heads.entry(segments[index].get_keys(&elements)?).or_default().push((index, totals));
+            match heads.entry(segments[index].get_keys(&elements)?) {
+                Entry::Vacant(entry) => _ = entry.insert((totals, vec![index])),
+                Entry::Occupied(entry) => {
+                    let (all_totals, sources) = entry.into_mut();
+                    all_totals.extend(totals);
+                    sources.push(index);
+                }
+            }
         }
-        let Some((keys, sources)) = heads.pop_first() else { break };
-        let totals;
-        (segment_indexes, totals) = sources.into_iter().unzip();
+        let Some((keys, (totals, sources))) = heads.pop_first() else { break };
+        segment_indexes = sources;
         groups.push(PartialGroup { keys: decode_group_keys(context, query, keys)?, totals });
         context.reserve_memory(0).await?;
     }
@@ -170,12 +177,12 @@ impl Total {
     }
 
     /// The rounding of a float sum depends on its order, which therefore depends only on the summands.
-    pub(in crate::query) fn sum_totals(mut summands: Vec<Self>) -> Self {
+    pub(in crate::query) fn sum_totals(summands: &mut [Self]) -> Self {
         summands.sort_unstable_by_key(|total| {
             [total.float, total.large_float].map(|s| [s.sum.to_bits(), s.compensation.to_bits()])
         });
         let mut sum = Self::default();
-        summands.into_iter().for_each(|total| sum.merge_total(total));
+        summands.iter().for_each(|&total| sum.merge_total(total));
         sum
     }
 
