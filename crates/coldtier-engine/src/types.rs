@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_index::model::{Filter, Id, QueryResponse, Schema, VectorQuery};
+use coldtier_index::model::{Filter, Id, Schema, VectorQuery};
+use coldtier_index::query::QueryResponse;
 use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};

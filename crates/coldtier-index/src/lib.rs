@@ -1,7 +1,7 @@
 //! Data model, segment format and query plans, without I/O.
 //!
-//! A module imports only those before it in this order: `format`, `simd`, `compat`, `text`, `model`, `plan`,
-//! `vector`, `segment`, `build`, `query`.
+//! A module imports only those before it in this order: `format`, `simd`, `compat`, `text`, `model`,
+//! `plan`, `vector`, `segment`, `build`, `query`.
 
 pub mod build;
 mod compat;
@@ -14,4 +14,4 @@ pub mod query;
 pub mod segment;
 mod simd;
 pub mod text;
-pub mod vector;
+mod vector;

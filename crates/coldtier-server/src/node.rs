@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use coldtier_cluster::{Cluster, ClusterConfig, PROTOCOL_VERSION, PeerTransport, ReadinessError};
 use coldtier_engine::{Engine, EngineConfig};
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Admission, LoadConfig, MemoryBudgets, Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
 use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use coldtier_cluster::PROTOCOL_VERSION;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
-use coldtier_index::segment::FormatVersion;
 use coldtier_runtime::{Runtime, SystemPlatform, get_descriptor_limit};
 use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
 use futures::FutureExt;

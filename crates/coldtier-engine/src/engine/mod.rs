@@ -10,7 +10,7 @@ mod write;
 
 use std::sync::Arc;
 
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{MemoryBudgets, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 

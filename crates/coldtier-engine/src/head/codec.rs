@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
 use coldtier_index::model::{InferenceState, Schema};
-use coldtier_index::segment::FormatVersion;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;

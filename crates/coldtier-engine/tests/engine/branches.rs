@@ -6,7 +6,7 @@ use std::time::Duration;
 use coldtier_engine::{
     CheckpointSummary, CloneMode, Consistency, EngineConfig, EngineError, HeadSummary,
 };
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::{BackendError, RequestClass, keys};
 use futures::future::{join, join_all};

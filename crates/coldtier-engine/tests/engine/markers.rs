@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_engine::{CloneMode, Consistency, EngineError};
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::{Backend, BackendError, BucketRouter, RequestClass, keys};

@@ -1,8 +1,8 @@
 //! The lifecycle of striped segments.
 
 use coldtier_engine::{CloneMode, EngineConfig};
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
-use coldtier_index::segment::FormatVersion;
 use coldtier_storage::BackendError;
 use coldtier_storage::backend::Operation;
 use coldtier_storage::keys::{self, MEMBER_COUNT};

@@ -9,7 +9,9 @@ use coldtier_index::build::SegmentBuilder;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, Plan, Reader, Round, SegmentCache, SegmentName};
-use coldtier_index::query::{VectorSearch, execute_query, find_matches, search_vectors};
+use coldtier_index::query::{
+    QueryResult, ResultRow, VectorSearch, execute_query, find_matches, search_vectors,
+};
 use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use half::f16;
 

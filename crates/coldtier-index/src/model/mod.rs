@@ -23,5 +23,4 @@ pub use text_form::*;
 pub use value::*;
 pub use write::*;
 
-pub use crate::query::{QueryResponse, QueryResult, ResultRow};
 pub use crate::text::{FullTextOptions, Language, TextInput, TextQuery, TokenizerKind};

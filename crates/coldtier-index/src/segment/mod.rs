@@ -33,7 +33,6 @@ pub(crate) mod token_pairs;
 mod unpack;
 mod word_keys;
 
-pub use crate::format::FormatVersion;
 pub use column::Column;
 pub(crate) use column::ColumnValues;
 pub(crate) use compression::SymbolTable;
@@ -56,6 +55,3 @@ pub(crate) use token_pairs::CommonTokens;
 pub(crate) use word_keys::{
     encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key,
 };
-
-pub use crate::build::{BuiltSegment, SegmentBuilder};
-pub use crate::query::{PackedArray, PackedValues};

@@ -26,5 +26,3 @@ pub(crate) use distance::{ExactScorer, get_stored_length};
 pub(crate) use index::VectorIndex;
 pub(crate) use key_filter::{FilterSummary, KeyCondition, KeyFilter, find_bucket};
 pub(crate) use space::{VectorClass, classify_vector};
-
-pub use crate::query::{Neighbor, VectorSearch, find_rows_with_vectors, search_vectors};

@@ -12,7 +12,7 @@ use coldtier_engine::{
     CheckpointReply, CheckpointRequest, CommitPermit, NamespaceName, Ownership, OwnershipError,
     SegmentObject,
 };
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 

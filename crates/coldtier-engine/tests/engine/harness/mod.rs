@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_engine::*;
-use coldtier_index::model::{Query, QueryRequest, QueryResult, ResultRow, RowQuery, WriteRequest};
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
+use coldtier_index::model::{Query, QueryRequest, RowQuery, WriteRequest};
+use coldtier_index::query::{QueryResult, ResultRow};
 use coldtier_runtime::{Instant, MemoryBudgets, Runtime, VirtualPlatform};
 use coldtier_storage::{BlockCache, CacheConfig, DiskCacheConfig, Storage, StorageConfig};
 

@@ -8,7 +8,7 @@ use coldtier_engine::{
     CheckpointReply, CheckpointRequest, CommitPermit, Engine, NamespaceName, Ownership,
     OwnershipError, WriteGuard,
 };
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use coldtier_bench::model as oracle;
 use coldtier_index::model::*;
+use coldtier_index::query::ResultRow;
 use half::f16;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

@@ -16,7 +16,9 @@ use half::f16;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::{FormatVersion, Segment, SegmentBuilder};
+use super::Segment;
+use crate::build::SegmentBuilder;
+use crate::format::FormatVersion;
 use crate::model::*;
 use crate::plan::{DataLocation, EmptyCache, Plan, Reader, Round, SegmentName};
 

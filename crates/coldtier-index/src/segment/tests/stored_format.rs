@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::*;
 use crate::fixture_file::{read_fixtures, store_fixture};
 use crate::format::size_threshold::run_with_divided_thresholds;
-use crate::query::execute_query;
+use crate::query::{QueryResult, ResultRow, execute_query};
 use crate::segment::row_block::BlockOffsets;
 use crate::segment::{LiveSegment, SegmentId, Snapshot};
 

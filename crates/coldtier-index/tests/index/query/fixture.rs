@@ -8,7 +8,7 @@ use coldtier_index::build::SegmentBuilder;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Reader, Round, SegmentName};
-use coldtier_index::query::execute_query;
+use coldtier_index::query::{QueryResult, ResultRow, execute_query};
 use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 
 pub(super) const DIMENSION_COUNT: usize = 32;

@@ -1,6 +1,7 @@
 //! A query with a small result reads large rows in bounded rounds.
 
 use coldtier_index::model::*;
+use coldtier_index::query::QueryResult;
 
 use super::fixture::*;
 

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use coldtier_index::model::*;
 use coldtier_index::plan::Round;
+use coldtier_index::query::QueryResult;
 
 use super::fixture::*;
 use super::generator::Generator;

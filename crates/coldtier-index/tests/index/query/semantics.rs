@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldtier_index::model::*;
-use coldtier_index::query::Condition;
+use coldtier_index::query::{Condition, QueryResult};
 
 use super::fixture::*;
 use super::generator::Generator;

@@ -1,7 +1,7 @@
 //! Token filters, prefixes and highlights, with expectations from `docs/api.md`.
 
 use coldtier_index::model::*;
-use coldtier_index::query::Condition;
+use coldtier_index::query::{Condition, ResultRow};
 use rand::prelude::*;
 
 use super::fixture::*;

@@ -2,9 +2,8 @@
 
 use coldtier_engine::{Consistency, NamespaceName, RecallSample};
 use coldtier_index::model::limits::{RESULT_BYTES_MAX, RESULT_ROW_COUNT_MAX};
-use coldtier_index::model::{
-    DistanceMetric, Id, Projection, Query, QueryRequest, ResultRow, Schema,
-};
+use coldtier_index::model::{DistanceMetric, Id, Projection, Query, QueryRequest, Schema};
+use coldtier_index::query::ResultRow;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;

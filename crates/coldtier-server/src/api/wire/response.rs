@@ -8,10 +8,9 @@ use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
 use coldtier_engine::{QueryOutcome, ReadStatistics, WriteOutcome};
 use coldtier_index::model::{
-    Fragment, Id, NamedValues, QueryResult, ResultRow, Value, Vector, format_datetime, format_uuid,
-    measure_named_values,
+    Fragment, Id, NamedValues, Value, Vector, format_datetime, format_uuid, measure_named_values,
 };
-use coldtier_index::segment::{PackedArray, PackedValues};
+use coldtier_index::query::{PackedArray, PackedValues, QueryResult, ResultRow};
 use serde::ser::{SerializeMap, SerializeSeq};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldtier_index::segment::FormatVersion;
+use coldtier_index::format::FormatVersion;
 use http::{Request, StatusCode};
 use serde_json::{Value, json};
 use tokio::time::sleep;

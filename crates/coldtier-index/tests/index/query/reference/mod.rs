@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use coldtier_index::model::*;
+use coldtier_index::query::{QueryResult, ResultRow};
 use coldtier_index::text::Tokenizer;
 
 /// Evaluates requests on the live documents of a namespace.
