@@ -166,6 +166,23 @@ fn every_partition_gives_the_result_of_a_single_unit() {
 }
 
 #[test]
+fn a_sum_that_depends_on_its_order_is_equal_in_every_partition() {
+    let mut namespace = Namespace::new(create_schema(ScalarType::Uint));
+    for (id, weight) in (0..).zip([1e40, 1e20, 1.0, -1e40, -1e20]) {
+        let values = vec![("weight", Value::Float(weight))];
+        let document = create_document(&namespace.snapshot.schema, Id::Uint(id), values);
+        namespace.add_segment(&[document], &[], true);
+    }
+    let aggregates = vec![("total".into(), Aggregate::Sum("weight".into()))];
+    let query = AggregateQuery { aggregates, filter: None, group_by: Vec::new(), limit: 1 };
+    let request = QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None };
+    let mut random = StdRng::seed_from_u64(0);
+    for _ in 0..50 {
+        assert_partitions_agree(&mut random, &namespace, &request);
+    }
+}
+
+#[test]
 fn approximate_pages_of_several_units_repeat_no_row_and_have_the_nearest_ones() {
     let mut generator = Generator::new(0, create_schema(ScalarType::Uint), 30, 1);
     let mut namespace = Namespace::new(generator.schema.clone());
