@@ -8,6 +8,7 @@ mod batch;
 mod json_lines;
 mod mapping;
 mod numbers;
+mod parallel;
 mod parquet_reader;
 mod parquet_values;
 mod row;
@@ -29,6 +30,7 @@ use serde_json::{Value, json};
 
 use self::batch::group_rows;
 use self::mapping::ID_ATTRIBUTE;
+use self::parallel::convert_rows;
 use self::scan::{Declarations, ImportPlan, scan_rows};
 use self::schema::{
     add_attributes, find_metric, list_types, merge_schemas, read_schema, replace_metric,
@@ -126,8 +128,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
         );
     }
 
-    let rows = source.read_rows()?.map(move |row| {
-        let row = row?;
+    let rows = convert_rows(source.read_rows()?, move |row| {
         let number = row.number;
         mapping.map_row(row).with_context(|| format!("{row_noun} {number}"))
     });
@@ -162,7 +163,7 @@ pub(super) async fn import_rows(args: ImportArgs) -> Result<()> {
 
 fn scan_source(source: &Source, declarations: &Declarations) -> Result<ImportPlan> {
     let progress_bar = create_progress_bar(None)?.with_message("checking the rows");
-    scan_rows(progress_bar.wrap_iter(source.read_rows()?), declarations)
+    scan_rows(Box::new(progress_bar.wrap_iter(source.read_rows()?)), declarations)
 }
 
 /// Returns null if the namespace does not exist.

@@ -16,6 +16,18 @@ pub(super) struct SourceRow {
     pub(super) cells: Vec<(String, Cell)>,
 }
 
+impl SourceRow {
+    /// Returns an upper bound on the length of the values as JSON.
+    pub(super) fn estimate_json_bytes(&self) -> usize {
+        let measure_cell = |cell: &Cell| match cell {
+            Cell::Json(json) | Cell::Decimals(json) => json.len(),
+            Cell::Floats(elements, _) => elements.len() * "-1.2345678901234567e-100,".len(),
+            Cell::Binary(bytes) => bytes.len().div_ceil(3) * 4,
+        };
+        self.cells.iter().map(|(_, cell)| measure_cell(cell)).sum()
+    }
+}
+
 /// The value of one column in a row.
 #[derive(Debug, PartialEq)]
 pub(super) enum Cell {

@@ -9,9 +9,10 @@ use serde_json::{Value, json};
 
 use super::mapping::{Conversion, ID_ATTRIBUTE, RowMapping};
 use super::numbers::NumberForm;
-use super::row::{Cell, ListShape, SourceRow, classify_list};
+use super::parallel::convert_rows;
+use super::row::{Cell, ListShape, Rows, SourceRow, classify_list};
 use super::value_kinds::ValueKinds;
-use super::vector_detection::VectorEvidence;
+use super::vector_detection::{ParsedVector, VectorEvidence, parse_undeclared_vector};
 use super::vectors::VectorType;
 use crate::client::print_notice;
 
@@ -35,6 +36,18 @@ pub(super) struct Declarations {
     pub(super) row_noun: &'static str,
 }
 
+impl Declarations {
+    /// Reads `cell` as the declared vector type of its column, or as any vector if there is no type.
+    fn parse_vector(&self, column_name: &str, cell: &Cell) -> ParsedVector {
+        let name = if column_name == self.id_column { ID_ATTRIBUTE } else { column_name };
+        match self.types.get(name) {
+            _ if cell.is_null() => None,
+            Some(type_name) => Some(VectorType::parse_name(type_name)?.read_vector(cell)),
+            None => parse_undeclared_vector(name, cell),
+        }
+    }
+}
+
 /// What the second pass needs from the first.
 pub(super) struct ImportPlan {
     pub(super) mapping: RowMapping,
@@ -54,15 +67,17 @@ struct Column {
     evidence: Option<VectorEvidence>,
 }
 
-pub(super) fn scan_rows(
-    rows: impl Iterator<Item = Result<SourceRow>>,
-    declarations: &Declarations,
-) -> Result<ImportPlan> {
+pub(super) fn scan_rows(rows: Rows, declarations: &Declarations) -> Result<ImportPlan> {
     let mut scan = Scan { declarations, columns: BTreeMap::new(), row_count: 0 };
     let mut oversized_row_number = None;
-    for row in rows {
-        let row = row?;
-        scan.add_row(&row).with_context(|| format!("{} {}", declarations.row_noun, row.number))?;
+    let parse_row = |row: SourceRow| {
+        let vectors = row.cells.iter().map(|(name, cell)| declarations.parse_vector(name, cell));
+        Ok((vectors.collect(), row))
+    };
+    for row in convert_rows(rows, parse_row) {
+        let (vectors, row) = row?;
+        scan.add_row(&row, vectors)
+            .with_context(|| format!("{} {}", declarations.row_noun, row.number))?;
         oversized_row_number = oversized_row_number.or(is_oversized(&row).then_some(row.number));
     }
     Ok(ImportPlan { oversized_row_number, ..scan.create_plan()? })
@@ -76,20 +91,27 @@ struct Scan<'a> {
 }
 
 impl Scan<'_> {
-    fn add_row(&mut self, row: &SourceRow) -> Result<()> {
+    fn add_row(&mut self, row: &SourceRow, vectors: Vec<ParsedVector>) -> Result<()> {
         let id_column = &self.declarations.id_column;
         ensure!(
             row.cells.iter().any(|(name, cell)| name == id_column && !cell.is_null()),
             "column {id_column:?} is absent or null; --id-column names the column of ids"
         );
-        for (name, cell) in &row.cells {
-            self.add_cell(row.number, name, cell).with_context(|| format!("column {name:?}"))?;
+        for ((name, cell), vector) in row.cells.iter().zip(vectors) {
+            self.add_cell(row.number, name, cell, vector)
+                .with_context(|| format!("column {name:?}"))?;
         }
         self.row_count += 1;
         Ok(())
     }
 
-    fn add_cell(&mut self, number: u64, name: &str, cell: &Cell) -> Result<()> {
+    fn add_cell(
+        &mut self,
+        number: u64,
+        name: &str,
+        cell: &Cell,
+        vector: ParsedVector,
+    ) -> Result<()> {
         let Declarations { id_column, vector_columns, types, .. } = self.declarations;
         let is_id = name == id_column;
         ensure!(
@@ -118,12 +140,16 @@ impl Scan<'_> {
         }
         let column = self.columns.get_mut(name).expect("it was inserted");
         column.value_count += 1;
-        column.evidence.iter_mut().for_each(|evidence| evidence.add_value(number, cell));
-        match column.vector_type {
-            Some(vector_type) => vector_type.read_vector(cell).map(drop),
-            None if column.evidence.as_ref().is_some_and(VectorEvidence::is_certain) => Ok(()),
-            None => column.kinds.add_value(number, cell),
+        if column.vector_type.is_some() {
+            return vector.transpose().map(drop);
         }
+        if let Some(evidence) = &mut column.evidence {
+            evidence.add_value(number, cell, vector);
+            if evidence.is_certain() {
+                return Ok(());
+            }
+        }
+        column.kinds.add_value(number, cell)
     }
 
     fn create_plan(&self) -> Result<ImportPlan> {
@@ -209,11 +235,6 @@ impl Scan<'_> {
 /// Reports whether `row` may exceed the limits of one write, as a row can that patches have grown.
 fn is_oversized(row: &SourceRow) -> bool {
     let cells = || row.cells.iter().map(|(_, cell)| cell);
-    let measure_cell = |cell: &Cell| match cell {
-        Cell::Json(json) | Cell::Decimals(json) => json.len(),
-        Cell::Floats(elements, _) => elements.len() * "-1.2345678901234567e-100,".len(),
-        Cell::Binary(bytes) => bytes.len().div_ceil(3) * 4,
-    };
     let count_elements = |cell: &Cell| match cell {
         Cell::Floats(elements, _) => elements.len(),
         Cell::Json(json) | Cell::Decimals(json)
@@ -223,7 +244,7 @@ fn is_oversized(row: &SourceRow) -> bool {
         }
         _ => 0,
     };
-    let byte_count: usize = cells().map(measure_cell).sum();
+    let byte_count = row.estimate_json_bytes();
     byte_count > WRITE_ROW_BYTES_MAX
         || byte_count > WRITE_ELEMENT_COUNT_MAX
             && cells().map(count_elements).sum::<usize>() > WRITE_ELEMENT_COUNT_MAX

@@ -21,6 +21,18 @@ const BYTE_COUNT_MIN: usize = 8;
 /// An `f32` rounds larger integers, so a list of them is no vector.
 const EXACT_INTEGER_MAX: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
 
+/// The elements of a value, or `None` if it does not look like a vector.
+pub(super) type ParsedVector = Option<Result<Vec<f32>>>;
+
+/// Parses `cell` of the column `name`, which has no declared type.
+pub(super) fn parse_undeclared_vector(name: &str, cell: &Cell) -> ParsedVector {
+    let decode_vector =
+        || (name == VECTOR_ATTRIBUTE).then(|| decode_api_vector(cell).map(Ok)).flatten();
+    parse_elements(cell).or_else(decode_vector).map(|elements| {
+        elements.and_then(|list| ElementType::F32.check_elements(&list).map(|()| list))
+    })
+}
+
 /// What the name of a column says about its values.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum NameEvidence {
@@ -89,12 +101,7 @@ impl VectorEvidence {
     }
 
     /// Records `cell` of row `number`, which is not null.
-    pub(super) fn add_value(&mut self, number: u64, cell: &Cell) {
-        let decode_vector =
-            || self.is_api_column.then(|| decode_api_vector(cell).map(Ok)).flatten();
-        let elements = parse_elements(cell).or_else(decode_vector).map(|elements| {
-            elements.and_then(|list| ElementType::F32.check_elements(&list).map(|()| list))
-        });
+    pub(super) fn add_value(&mut self, number: u64, cell: &Cell, elements: ParsedVector) {
         let shape = match &elements {
             Some(Ok(elements)) => {
                 self.has_fraction = self.has_fraction || elements.iter().any(|x| x.fract() != 0.0);
