@@ -21,7 +21,6 @@ DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py"]
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "copy_on_slow_link_fails_queries.py",
-    "branch_shows_write_before_its_source.py",
     "compressed_write_burst_reaches_deadline.py",
     "patch_survives_hanging_scratch_disk.py",
     "patch_survives_hanging_scratch_disk.py --partial",
@@ -42,6 +41,10 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "branch_shows_write_before_its_source.py",
+    "branch_shows_write_before_its_source.py --copy",
+    "refused_swap_has_no_definite_error.py",
+    "refused_swap_has_no_definite_error.py --purge",
     "restored_namespace_retains_itself.py",
     "row_of_control_characters_fails_import.py",
     "row_of_many_elements_fails_export.py",

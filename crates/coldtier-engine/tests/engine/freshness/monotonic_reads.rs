@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{Consistency, EngineError, HeadVersion};
+use coldtier_engine::{CloneMode, Consistency, EngineError, HeadVersion};
+use coldtier_index::format::FormatVersion;
 use coldtier_storage::keys::get_head_key;
 use futures::future::join;
 use tokio::time::sleep;
@@ -179,4 +180,42 @@ async fn failed_fence_is_not_resent_and_may_apply_late() {
     second.write_rows(create_upsert(1..2)).await.unwrap();
     second.assert_ids(0..2).await;
     assert_monotonic_reads(&second).await;
+}
+
+/// In format version 3, a branch reads the source's head like a copy, instead of asking its owner.
+#[tokio::test(start_paused = true)]
+async fn copy_or_branch_on_another_node_shows_no_write_before_its_source() {
+    for mode in [CloneMode::Copy, CloneMode::Branch] {
+        let mut early_read_count = 0;
+        for offset_ms in (0..400).step_by(20) {
+            let source = TestNode::start_owner().await;
+            let clone =
+                source.start_peer(create_config()).select_namespace("clone").activate().await;
+            clone.exclude_slot(&source.name);
+            [&source, &clone].iter().for_each(|node| node.set_write_version(FormatVersion::V3));
+            source.write_rows(create_upsert(0..1)).await.unwrap();
+            // A destination that exists needs no marker, so the operation is as short as it can be.
+            clone.write_rows(create_upsert(0..1)).await.unwrap();
+            clone.write_rows(create_delete(0..1)).await.unwrap();
+            let write_source = async {
+                sleep(Duration::from_millis(offset_ms)).await;
+                let fault = SwapFault::DroppedResponse(Duration::from_secs(2));
+                source.store.swap_faults.lock().push_back(fault);
+                source.write_rows(create_upsert(1..2)).await.unwrap();
+            };
+            let compare_rows = async {
+                sleep(Duration::from_millis(30)).await;
+                clone.clone_namespace(&source, mode).await.unwrap();
+                let cloned_ids = clone.query_ids(Consistency::default()).await.unwrap();
+                let source_ids = source.query_ids(Consistency::default()).await.unwrap();
+                assert!(
+                    source_ids.starts_with(&cloned_ids),
+                    "{source_ids:?} followed {cloned_ids:?}"
+                );
+                early_read_count += usize::from(cloned_ids == [0, 1]);
+            };
+            join(write_source, compare_rows).await;
+        }
+        assert!(early_read_count > 0, "no {mode:?} has read the unacknowledged write");
+    }
 }
