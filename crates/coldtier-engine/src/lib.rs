@@ -56,7 +56,7 @@ pub use config::EngineConfig;
 pub use engine::Engine;
 pub use error::{EngineError, OwnershipError, Result};
 pub use head::{CheckpointSummary, HeadSummary, SegmentObject};
-pub use name::NamespaceName;
+pub use name::{InvalidNamespaceName, NamespaceName};
 pub use ordering::{
     ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,
     WriteOrigin, WritePosition,

@@ -4,9 +4,12 @@ use std::sync::Arc;
 use coldtier_storage::keys;
 use serde::{Deserialize, Serialize};
 
-use crate::{EngineError, Result};
-
 const NAME_LENGTH_MAX: usize = 128;
+
+/// The text that is no valid [`NamespaceName`].
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("namespace name {0:?} must have 1 to {NAME_LENGTH_MAX} characters from A-Z a-z 0-9 - _ .")]
+pub struct InvalidNamespaceName(String);
 
 /// A valid namespace name: 1 to 128 characters from `A-Z a-z 0-9 - _ .`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,15 +18,12 @@ pub struct NamespaceName(Arc<str>);
 
 impl NamespaceName {
     /// Validates `name`.
-    pub fn parse(name: &str) -> Result<Self> {
+    pub fn parse(name: &str) -> Result<Self, InvalidNamespaceName> {
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         if (1..=NAME_LENGTH_MAX).contains(&name.len()) && name.bytes().all(is_allowed) {
             return Ok(Self(name.into()));
         }
-        Err(EngineError::InvalidRequest(format!(
-            "namespace name {name:?} must have 1 to {NAME_LENGTH_MAX} characters \
-             from A-Z a-z 0-9 - _ ."
-        )))
+        Err(InvalidNamespaceName(name.into()))
     }
 
     /// Returns the name.
@@ -43,9 +43,9 @@ impl NamespaceName {
 }
 
 impl TryFrom<String> for NamespaceName {
-    type Error = EngineError;
+    type Error = InvalidNamespaceName;
 
-    fn try_from(name: String) -> Result<Self> {
+    fn try_from(name: String) -> Result<Self, InvalidNamespaceName> {
         Self::parse(&name)
     }
 }

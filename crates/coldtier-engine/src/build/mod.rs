@@ -15,7 +15,7 @@ use self::cleanup::{Cleanups, ObjectCleaner};
 use self::job::BuildRunner;
 use self::local::LocalBuildRunner;
 use crate::environment::Environment;
-use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::segment_reader::SegmentReader;
 use crate::{EngineConfig, Ownership};
 
 /// The owner's side of builds: it names their outputs, and discards those that no commit will add.

@@ -30,7 +30,7 @@ use crate::query::QueryService;
 use crate::replication::Replicator;
 use crate::retention::Retention;
 use crate::snapshot::HeadCache;
-use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::segment_reader::SegmentReader;
 use crate::write::Writer;
 use crate::{EngineConfig, EngineMetrics, Ownership};
 

@@ -22,7 +22,7 @@ use crate::namespace::observer::{MaintenanceEvent, MaintenanceNotifier};
 use crate::namespace::registry::Registry;
 use crate::retention::Retention;
 use crate::snapshot::HeadCache;
-use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::segment_reader::SegmentReader;
 use crate::snapshot::visibility::VisibleHead;
 use crate::{
     Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome, ReadStatistics,

@@ -21,7 +21,7 @@ use crate::head::{HeadSegment, StoredHead};
 use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::HeadCache;
-use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::segment_reader::SegmentReader;
 use crate::{EngineConfig, EngineError, NamespaceName, Ownership, Result};
 
 /// The most bytes of objects in one update. They are those that were not staged, as when a commit

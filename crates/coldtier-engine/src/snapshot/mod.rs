@@ -4,6 +4,7 @@ pub(crate) mod executor;
 pub(crate) mod fencing;
 pub(crate) mod freshness;
 pub(crate) mod rows;
+pub(crate) mod segment_reader;
 pub(crate) mod swap;
 pub(crate) mod visibility;
 

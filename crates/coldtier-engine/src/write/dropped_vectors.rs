@@ -7,7 +7,7 @@ use coldtier_index::query::find_rows_with_vectors;
 use coldtier_index::segment::Snapshot;
 use roaring::RoaringBitmap;
 
-use super::resolve::RowOperations;
+use super::resolve::operations::RowOperations;
 use crate::snapshot::rows::{RowSet, count_rows, locate_ids, read_ids, truncate_rows};
 
 /// The vector columns of a write that drops some and keeps or adds others.

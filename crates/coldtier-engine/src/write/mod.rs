@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 
 use self::prebuild::PrebuildState;
 use self::prepare::WriteInput;
-use self::resolve::RowOperations;
+use self::resolve::operations::RowOperations;
 use self::resolve::unchanged_rows::UnchangedRowCache;
 use self::serial::SerialWrite;
 use crate::build::SegmentWriter;
@@ -37,7 +37,7 @@ use crate::head::{Head, HeadSegment, StoredHead};
 use crate::namespace::activity::ActiveWrite;
 use crate::namespace::registry::Registry;
 use crate::ordering::WriteOrder;
-use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::segment_reader::SegmentReader;
 use crate::{
     EngineConfig, EngineError, NamespaceName, Ownership, Preparation, Result, WriteOptions,
     WriteOutcome,

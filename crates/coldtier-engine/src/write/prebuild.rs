@@ -13,7 +13,9 @@ use coldtier_storage::{RequestClass, StorageError};
 use roaring::RoaringBitmap;
 
 use super::PreparedWrite;
-use super::resolve::{RowEffect, RowOperations, Targets, stage_batches};
+use super::resolve::operations::RowOperations;
+use super::resolve::targets::Targets;
+use super::resolve::{RowEffect, stage_batches};
 use super::rewrite::run_with_scratch_fallback;
 use super::staging::PatchStaging;
 use crate::build::local::memory::reserve_memory;

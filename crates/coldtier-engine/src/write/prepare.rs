@@ -10,7 +10,7 @@ use coldtier_storage::RequestContext;
 use futures::future::try_join;
 use parking_lot::Mutex;
 
-use super::resolve::RowOperations;
+use super::resolve::operations::RowOperations;
 use super::{PreparedWrite, Writer, ambiguous_retry, check_target};
 use crate::build::job::BuildInputs;
 use crate::build::local::cancellation::run_cancellable;

@@ -8,8 +8,10 @@ use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::{BlockingClass, Instant};
 
+use super::resolve::operations::RowOperations;
+use super::resolve::targets::{Targets, find_targets};
 use super::resolve::unchanged_rows::ChangeSearch;
-use super::resolve::{Resolution, RowOperations, Targets, find_targets, resolve_write};
+use super::resolve::{Resolution, resolve_write};
 use super::staging::PatchStaging;
 use super::{PreparedWrite, create_snapshot};
 use crate::build::local::memory::{FOREGROUND_BUILD_BYTES_MAX, reserve_memory};

@@ -8,7 +8,7 @@ use coldtier_index::model::{
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 
-use super::resolve::RowOperations;
+use super::resolve::operations::RowOperations;
 use crate::snapshot::rows::find_rows;
 
 /// Every integer up to this magnitude has an exact `f64`.

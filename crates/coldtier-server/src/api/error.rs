@@ -5,7 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::UnknownMessage;
-use coldtier_engine::{EngineError, OwnershipError};
+use coldtier_engine::{EngineError, InvalidNamespaceName, OwnershipError};
 use coldtier_index::model::IndexError;
 use coldtier_runtime::Overloaded;
 use coldtier_storage::StorageError;
@@ -131,6 +131,12 @@ impl ApiError {
 impl From<UnknownMessage> for ApiError {
     fn from(error: UnknownMessage) -> Self {
         Self::new(ErrorKind::UnknownMessage, error.to_string())
+    }
+}
+
+impl From<InvalidNamespaceName> for ApiError {
+    fn from(error: InvalidNamespaceName) -> Self {
+        EngineError::InvalidRequest(error.to_string()).into()
     }
 }
 

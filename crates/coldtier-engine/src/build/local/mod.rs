@@ -19,7 +19,7 @@ use self::cancellation::run_cancellable;
 use super::cleanup::ObjectCleaner;
 use super::job::{BuildInputs, BuildJob, BuildOptions, BuildOutput, BuildRunner};
 use crate::environment::Environment;
-use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::segment_reader::SegmentReader;
 use crate::{EngineConfig, Result};
 
 /// Builds segments with this node's threads, scratch disk and block cache. It uses no head.

@@ -16,7 +16,7 @@ use crate::build::job::{
 };
 use crate::context::create_sweep_context;
 use crate::head::SegmentDescriptor;
-use crate::snapshot::executor::SegmentReader;
+use crate::snapshot::segment_reader::SegmentReader;
 use crate::{EngineConfig, NamespaceName};
 
 const GENERATION: u64 = 7;
