@@ -185,14 +185,16 @@ async fn failed_fence_is_not_resent_and_may_apply_late() {
 /// In format version 3, a branch reads the source's head like a copy, instead of asking its owner.
 #[tokio::test(start_paused = true)]
 async fn copy_or_branch_on_another_node_shows_no_write_before_its_source() {
-    for mode in [CloneMode::Copy, CloneMode::Branch] {
-        let mut early_read_count = 0;
+    use FormatVersion::{V3, V4};
+    for (mode, version) in [(CloneMode::Copy, V4), (CloneMode::Branch, V3), (CloneMode::Branch, V4)]
+    {
+        let mut shown_write_count = 0;
         for offset_ms in (0..400).step_by(20) {
             let source = TestNode::start_owner().await;
             let clone =
                 source.start_peer(create_config()).select_namespace("clone").activate().await;
-            clone.exclude_slot(&source.name);
-            [&source, &clone].iter().for_each(|node| node.set_write_version(FormatVersion::V3));
+            clone.route_to_owner(&source);
+            [&source, &clone].iter().for_each(|node| node.set_write_version(version));
             source.write_rows(create_upsert(0..1)).await.unwrap();
             // A destination that exists needs no marker, so the operation is as short as it can be.
             clone.write_rows(create_upsert(0..1)).await.unwrap();
@@ -212,10 +214,10 @@ async fn copy_or_branch_on_another_node_shows_no_write_before_its_source() {
                     source_ids.starts_with(&cloned_ids),
                     "{source_ids:?} followed {cloned_ids:?}"
                 );
-                early_read_count += usize::from(cloned_ids == [0, 1]);
+                shown_write_count += usize::from(cloned_ids == [0, 1]);
             };
             join(write_source, compare_rows).await;
         }
-        assert!(early_read_count > 0, "no {mode:?} has read the unacknowledged write");
+        assert!(shown_write_count > 0, "no {mode:?} has included the write");
     }
 }

@@ -108,11 +108,6 @@ impl TestNode {
         self.ownership.activated_at.lock().unwrap()
     }
 
-    /// Removes the slot of namespace `name` from this node's lease.
-    pub(crate) fn exclude_slot(&self, name: &NamespaceName) {
-        *self.ownership.foreign_slot.lock() = Some(name.compute_slot());
-    }
-
     pub(crate) fn revoke_lease(&self) {
         *self.ownership.activated_at.lock() = None;
     }

@@ -15,8 +15,6 @@ use parking_lot::Mutex;
 #[derive(Clone, Default)]
 pub(crate) struct TestOwnership {
     pub(crate) activated_at: Arc<Mutex<Option<Instant>>>,
-    /// The one slot that another node owns.
-    pub(crate) foreign_slot: Arc<Mutex<Option<u16>>>,
     /// `None` is the latest.
     pub(crate) write_version: Arc<Mutex<Option<FormatVersion>>>,
     pub(crate) foreign_slot: Arc<OnceLock<ForeignSlot>>,
@@ -44,8 +42,8 @@ impl CommitPermit for TestOwnership {
 
 #[async_trait]
 impl Ownership for TestOwnership {
-    fn get_activation_time(&self, slot: u16) -> Option<Instant> {
-        self.activated_at.lock().filter(|_| *self.foreign_slot.lock() != Some(slot))
+    fn get_activation_time(&self, _: u16) -> Option<Instant> {
+        *self.activated_at.lock()
     }
 
     fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>> {
