@@ -7,8 +7,9 @@ use coldtier_runtime::{Instant, Ticket};
 use coldtier_storage::RequestClass;
 use futures::future::join_all;
 
+use super::queue::{Claimant, PendingCommit};
 use super::receipt_clock::ReceiptTime;
-use super::{Claimant, CommitScope, Committed, Committer, Mutation, PendingCommit, receipt};
+use super::{CommitScope, Committed, Committer, Mutation, receipt};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, StoredHead};

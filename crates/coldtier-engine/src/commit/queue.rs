@@ -1,18 +1,19 @@
 //! The mutations of a namespace that wait for a swap. See `journal/group-commit.md`.
 
 use std::collections::VecDeque;
-use std::sync::Weak;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, Ticket};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::oneshot;
 
-use super::PendingCommit;
 use super::head_memory::HeadMemory;
+use super::{Committed, Mutation};
+use crate::error::CommitResult;
 use crate::namespace::Namespace;
-use crate::ordering::OrderKey;
-use crate::ordering::{WritePosition, WriteStage};
-use crate::{EngineError, NamespaceName};
+use crate::ordering::{OrderKey, WritePosition, WriteStage};
+use crate::{EngineError, NamespaceName, WriteOptions};
 
 /// Bounds the segments that one swap merges into the tail.
 const GROUP_SIZE_MAX: usize = 512;
@@ -23,6 +24,47 @@ const QUEUE_DELAY_MAX: Duration = Duration::from_secs(1);
 /// This many of the newest writes may instead wait for half of their timeout, so that a few clients
 /// with slow writes are not refused.
 const SHORT_QUEUE_LENGTH: usize = 64;
+
+/// The side that first takes a queued mutation.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Claimant {
+    /// A swap may commit the mutation.
+    Group,
+    /// The mutation is withdrawn, and no group applies it.
+    Caller,
+}
+
+impl Claimant {
+    /// Reports whether this side has, or now gets, `claim`.
+    pub(super) fn acquire_claim(self, claim: &OnceLock<Self>) -> bool {
+        *claim.get_or_init(|| self) == self
+    }
+}
+
+/// A mutation that waits for its swap.
+pub(crate) struct PendingCommit {
+    pub(super) mutation: Arc<dyn Mutation>,
+    /// `None` for maintenance, which changes no row and no `snapshot_version`.
+    pub(super) options: Option<WriteOptions>,
+    pub(super) queued_at: Instant,
+    pub(super) deadline: Instant,
+    /// The request that is charged for the application.
+    pub(super) ticket: Option<Arc<Ticket>>,
+    pub(super) claim: Arc<OnceLock<Claimant>>,
+    pub(super) reply: oneshot::Sender<CommitResult<Committed>>,
+}
+
+impl PendingCommit {
+    pub(super) fn get_position(&self) -> Option<&WritePosition> {
+        self.options.as_ref()?.position.as_ref()
+    }
+
+    pub(super) fn set_stage(&self, stage: WriteStage) {
+        if let Some(position) = self.get_position() {
+            position.set_stage(stage);
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct CommitQueue {

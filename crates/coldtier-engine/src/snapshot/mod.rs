@@ -3,6 +3,7 @@
 pub(crate) mod executor;
 pub(crate) mod fencing;
 pub(crate) mod freshness;
+mod head_reads;
 pub(crate) mod rows;
 pub(crate) mod segment_reader;
 pub(crate) mod swap;

@@ -1,0 +1,240 @@
+//! One background compaction, from its admission to its commit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_index::model::Schema;
+use coldtier_storage::{RequestClass, StorageError};
+use futures::future::join;
+
+use super::{Compactor, admission};
+use crate::build::merge::Merge;
+use crate::build::policy;
+use crate::build::policy::count_live_bytes;
+use crate::commit::{CommitScope, HeadRewrite, Mutation, check_generation};
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
+use crate::head::{Head, HeadSegment, ObjectName};
+use crate::namespace::Namespace;
+use crate::namespace::activity::WriteKind;
+use crate::{EngineError, OwnershipError, WriteOutcome};
+
+/// Exceeds any computation. Each storage request of a merge fails by itself if it makes no progress.
+const MERGE_TIMEOUT: Duration = Duration::from_hours(30 * 24);
+
+/// The longest wait of a merge for the lease.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The interval at which a merge that delays others checks its bucket.
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Such a merge outlasts an outage for its number of checks divided by this.
+const OUTAGE_TOLERANCE_DIVISOR: u32 = 8;
+
+/// The time that waiting writes get to join the commit of a merge.
+const REQUEUE_DELAY: Duration = Duration::from_millis(1);
+
+/// The query rate of a namespace six minutes after a single query.
+const UNQUERIED_RATE_MAX: f64 = 1e-3;
+
+/// A background compaction. It reserves its inputs until it is dropped.
+pub(super) struct Compaction {
+    pub(super) compactor: Arc<Compactor>,
+    pub(super) namespace: Arc<Namespace>,
+    pub(super) schema: Arc<Schema>,
+    pub(super) inputs: Vec<HeadSegment>,
+}
+
+impl Compaction {
+    pub(super) async fn run_merge(&mut self) -> CommitResult<()> {
+        let (compactor, namespace) = (&self.compactor.clone(), &self.namespace.clone());
+        if self.inputs.iter().all(|input| input.count_live_rows() == 0) {
+            self.release_inputs();
+            return compactor
+                .committer
+                .commit(namespace, Arc::new(HeadRewrite), None)
+                .await
+                .map(drop);
+        }
+        let merge = {
+            let (live_bytes, write_blocked) =
+                (count_live_bytes(&self.inputs), self.wait_for_blocked_write());
+            let (_permit, pool) = tokio::select! {
+                biased;
+                admission = compactor.admission.admit_merge(live_bytes, write_blocked) => admission,
+                error = self.wait_until_obsolete() => return Err(error),
+            };
+            self.extend_inputs();
+            let now = compactor.runtime.now();
+            compactor.ownership.acquire_commit_permit(namespace.slot, now + LEASE_TIMEOUT).await?;
+            let context = create_context(&namespace.name, RequestClass::Bulk, now + MERGE_TIMEOUT);
+            let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
+            tokio::select! {
+                biased;
+                merge = compactor.segment_writer.merge_segments(namespace, schema, inputs, pool, &context) => Arc::new(merge?),
+                error = self.wait_until_obsolete() => return Err(error),
+                error = self.wait_for_outage() => return Err(error.into()),
+            }
+        };
+        let outputs = Vec::from_iter(merge.outputs.iter().map(|output| output.segment.clone()));
+        compactor
+            .admission
+            .compacted_bytes
+            .fetch_add(count_live_bytes(&outputs), Ordering::Relaxed);
+        compactor.segment_writer.stage_segments(&namespace.name, &outputs).await;
+        let result = self.commit_merge(merge).await;
+        if result.as_ref().is_err_and(CommitError::is_definite) {
+            compactor.segment_writer.discard_segments(&namespace.name, &outputs);
+        } else if result.is_err() {
+            // The inputs stay reserved, since each further merge would leave another output to the sweep.
+            compactor.committer.wait_for_fence(namespace).await;
+        }
+        result.map(|()| self.evict_loaded_segments(&outputs))
+    }
+
+    /// Completes when the merge can no longer commit. Its output may then have purged rows.
+    async fn wait_until_obsolete(&self) -> CommitError {
+        let Self { compactor, namespace, inputs, .. } = self;
+        let wait_for_removed_input = async {
+            loop {
+                let head_changed = namespace.head_changed.notified();
+                let stored = namespace.get_cached_head().stored;
+                let segments = stored.head.get_segments();
+                if !inputs.iter().all(|input| segments.iter().any(|s| s.id == input.id)) {
+                    return;
+                }
+                drop(stored);
+                head_changed.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_removed_input => CommitError::Stale,
+            () = compactor.committer.wait_until_moved(namespace) => OwnershipError::NotOwner.into(),
+        }
+    }
+
+    /// Completes when a write waits for the namespace to have fewer objects.
+    async fn wait_for_blocked_write(&self) {
+        let Self { compactor, namespace, .. } = self;
+        let write_blocked = namespace.write_blocked.notified();
+        let is_idle = namespace.write_activity.lock().is_idle();
+        if is_idle
+            || !compactor.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head)
+        {
+            write_blocked.await;
+        }
+    }
+
+    /// Completes when other merges wait for a permit while the namespace's bucket is unavailable.
+    async fn wait_for_outage(&self) -> EngineError {
+        let Self { compactor, namespace, .. } = self;
+        let (mut check_count, mut failure_count) = (0, 0);
+        loop {
+            compactor.runtime.sleep(OUTAGE_CHECK_INTERVAL).await;
+            check_count += 1;
+            let context = compactor.head_cache.create_query_context(&namespace.name);
+            if compactor.admission.has_waiters()
+                && let Err(error @ EngineError::Storage(StorageError::Unavailable { .. })) =
+                    compactor.head_cache.read_head(namespace, &context).await
+            {
+                failure_count += 1;
+                if failure_count * OUTAGE_TOLERANCE_DIVISOR >= check_count {
+                    return error;
+                }
+            } else {
+                failure_count = 0;
+            }
+        }
+    }
+
+    fn release_inputs(&mut self) {
+        let mut compacting_ids = self.namespace.compacting_ids.lock();
+        for input in self.inputs.drain(..) {
+            compacting_ids.remove(&input.id);
+        }
+    }
+
+    /// Commits `merge`. The writes that wait for it retry in the same swap, instead of the next.
+    async fn commit_merge(&self, merge: Arc<Merge>) -> CommitResult<()> {
+        let Self { compactor, namespace, .. } = self;
+        let commit_guard = namespace.commit_lock.lock().await;
+        let requeue_writes = async {
+            if compactor.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head) {
+                namespace.head_changed.notify_waiters();
+                compactor.runtime.sleep(REQUEUE_DELAY).await;
+            }
+            drop(commit_guard);
+        };
+        join(compactor.committer.commit(namespace, merge, None), requeue_writes).await.0.map(drop)
+    }
+
+    /// Adds the objects that a bulk load has written while this merge waited for its permit, which
+    /// saves their rows a merge.
+    fn extend_inputs(&mut self) {
+        let Ok(_commit_guard) = self.namespace.commit_lock.try_lock() else { return };
+        let write_kind = self.namespace.write_activity.lock().latest_kind;
+        let stored = self.namespace.get_cached_head().stored;
+        let contents = stored.head.contents.as_ref().filter(|_| write_kind != WriteKind::Edit);
+        let Some(contents) = contents.filter(|contents| contents.schema == self.schema) else {
+            return;
+        };
+        let mut compacting_ids = self.namespace.compacting_ids.lock();
+        let own_ids = BTreeSet::from_iter(self.inputs.iter().map(|input| input.id));
+        let other_ids = &*compacting_ids - &own_ids;
+        let inputs =
+            policy::select_active_inputs(contents, &other_ids, write_kind, &self.compactor.config);
+        let input_ids = BTreeSet::from_iter(inputs.iter().map(|input| input.id));
+        if input_ids.is_superset(&own_ids)
+            && admission::fits_permit(count_live_bytes(&self.inputs), count_live_bytes(&inputs))
+        {
+            compacting_ids.extend(input_ids);
+            self.inputs = inputs.into_iter().cloned().collect();
+        }
+    }
+
+    /// Keeps a bulk load from filling the memory cache with objects that no query reads.
+    fn evict_loaded_segments(&self, outputs: &[HeadSegment]) {
+        let Self { compactor, namespace, inputs, .. } = self;
+        let is_loading = {
+            let activity = namespace.write_activity.lock();
+            if activity.latest_kind == WriteKind::Edit {
+                return;
+            }
+            !activity.is_idle()
+        };
+        if namespace.query_rate.lock().get_rate(compactor.runtime.now()) > UNQUERIED_RATE_MAX {
+            return;
+        }
+        let names = inputs
+            .iter()
+            .chain(outputs.iter().filter(|_| is_loading))
+            .filter_map(HeadSegment::get_name);
+        for name in names {
+            compactor
+                .block_cache
+                .evict_from_memory(&ObjectName::Segment(name).get_key(&namespace.name));
+        }
+    }
+}
+
+impl Drop for Compaction {
+    fn drop(&mut self) {
+        self.release_inputs();
+        self.compactor.admission.backlog.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[async_trait]
+impl Mutation for Merge {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        check_generation(head, self.outputs.iter().map(|output| &output.segment))?;
+        if head.contents.as_ref().is_some_and(|contents| self.removes_index(&contents.schema)) {
+            return Err(CommitError::Stale);
+        }
+        self.replace_inputs(head, scope.now_ms).map(|()| WriteOutcome::default())
+    }
+}
