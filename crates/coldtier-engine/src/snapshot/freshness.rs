@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coldtier_runtime::{Instant, Ticket};
 use coldtier_storage::{RequestClass, RequestContext};
-use futures::future::{FutureExt, OptionFuture, join};
+use futures::future::{OptionFuture, join};
 
 use super::HeadCache;
 use super::visibility::{LoadedHead, VisibleHead};

@@ -42,13 +42,13 @@ impl CommitPermit for TestOwnership {
 
 #[async_trait]
 impl Ownership for TestOwnership {
-    fn get_activation_time(&self, _: u16) -> Option<Instant> {
-        *self.activated_at.lock()
+    fn get_activation_time(&self, slot: u16) -> Option<Instant> {
+        let is_foreign = self.foreign_slot.get().is_some_and(|foreign| foreign.slot == slot);
+        self.activated_at.lock().filter(|_| !is_foreign)
     }
 
     fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>> {
-        let is_foreign = self.foreign_slot.get().is_some_and(|foreign| foreign.slot == slot);
-        self.activated_at.lock().filter(|_| !is_foreign).map(|time| time..time)
+        self.get_activation_time(slot).map(|time| time..time)
     }
 
     fn get_write_version(&self) -> FormatVersion {
