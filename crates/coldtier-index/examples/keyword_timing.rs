@@ -90,7 +90,7 @@ fn time_request(snapshot: &Snapshot, request: &QueryRequest) -> Result<f64> {
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         execute_query(snapshot, &reader, request).await
     });
-    plan.run(|_, _| unreachable!("the segment is inline")).0?;
+    plan.run_synchronously(|_, _| unreachable!("the segment is inline")).0?;
     Ok(start.elapsed().as_secs_f64() * 1e6)
 }
 
@@ -137,10 +137,10 @@ fn build_segment(schema: &Arc<Schema>, directory: &Path) -> Result<Segment> {
             Value::Vector(Vector::F32(vector)),
         ];
         let attributes = (0..).map(AttributeId).zip(values).collect();
-        builder.add(&Document { id: Id::Uint(id), attributes })?;
+        builder.add_document(&Document { id: Id::Uint(id), attributes })?;
     }
     let mut data = Vec::new();
-    let root = builder.finish(&mut data)?.root;
+    let root = builder.write_segment(&mut data)?.root;
     Ok(Segment::open(root, DataLocation::Inline(data.into()))?)
 }
 

@@ -99,7 +99,7 @@ impl Executor {
         while matches!(step.0, Progress::Paused) && step.1.get_reserved_bytes() == 0 {
             self.pool.get_or_insert(BlockingClass::Foreground);
             let mut plan = step.1;
-            step = self.run_computation(|| (plan.advance(), plan)).await;
+            step = self.run_computation(|| (plan.advance_to_round(), plan)).await;
         }
         Ok((step, guard))
     }
@@ -125,7 +125,7 @@ impl Executor {
             ticket.reserve_thread().await?;
         }
         let guard = plan.create_cancellation_guard();
-        Ok((self.run_computation(|| (plan.advance(), plan)).await, guard))
+        Ok((self.run_computation(|| (plan.advance_to_round(), plan)).await, guard))
     }
 
     async fn finish_plan<T: Send + 'static>(
@@ -143,7 +143,8 @@ impl Executor {
                     if plan.get_reserved_bytes() > 0 {
                         self.reserve_memory(supplied_bytes + plan.get_reserved_bytes()).await?;
                     }
-                    (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
+                    (progress, plan) =
+                        self.run_computation(|| (plan.advance_to_round(), plan)).await;
                     continue;
                 }
             };
@@ -166,7 +167,7 @@ impl Executor {
             }
             supplied_bytes = add_round(round_bytes);
             plan = self.fetch_round(&round, plan).await?;
-            (progress, plan) = self.run_computation(|| (plan.advance(), plan)).await;
+            (progress, plan) = self.run_computation(|| (plan.advance_to_round(), plan)).await;
         }
     }
 

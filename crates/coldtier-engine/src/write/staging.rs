@@ -55,7 +55,7 @@ impl PatchStaging {
         let builder = self.builder.get_or_insert_with(|| {
             SegmentBuilder::new(self.schema.clone(), self.version, self.scratch_directory.clone())
         });
-        builder.add(document)?;
+        builder.add_document(document)?;
         if self.scratch_directory.is_some() {
             return Ok(());
         }

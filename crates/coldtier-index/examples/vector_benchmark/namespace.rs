@@ -55,10 +55,10 @@ impl Namespace {
                     (AttributeId(3), Value::String(get_language(&corpus.paths[row]).into())),
                     (AttributeId(4), Value::Float(get_random_value(row))),
                 ];
-                builder.add(&Document { id: Id::Uint(row as u64), attributes })?;
+                builder.add_document(&Document { id: Id::Uint(row as u64), attributes })?;
             }
             let mut data = Vec::new();
-            let built = builder.finish(&mut data)?;
+            let built = builder.write_segment(&mut data)?;
             let location = DataLocation::Object(SegmentName { generation: 0, nonce });
             let segment = Arc::new(Segment::open(built.root, location)?);
             segments.push(LiveSegment::new(SegmentId(nonce), segment, Arc::default()));
@@ -85,7 +85,8 @@ impl Namespace {
         create_future: impl FnOnce(Reader) -> F,
     ) -> Result<(T, Vec<Round>)> {
         let plan = Plan::new(cache, create_future);
-        let (result, rounds) = plan.run(|name, range| self.data.read_range(name, range));
+        let (result, rounds) =
+            plan.run_synchronously(|name, range| self.data.read_range(name, range));
         Ok((result?, rounds))
     }
 

@@ -84,7 +84,7 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
         Ok(self.term_count - 1)
     }
 
-    pub(super) fn finish(mut self) -> Result<BlockIndex> {
+    pub(super) fn finish_dictionary(mut self) -> Result<BlockIndex> {
         if self.block_term_count > 0 {
             self.flush_block()?;
         }

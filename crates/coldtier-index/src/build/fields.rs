@@ -116,7 +116,7 @@ pub(super) fn write_field(
     let merge_range = |keys: &KeyRange| merge_terms(source, spill, runs, keys);
     run_pipeline(&split_keys(runs, range_size), thread_count, merge_range, write_terms)?;
     writer.flush_long_keys()?;
-    let blocks = writer.dictionary.finish()?;
+    let blocks = writer.dictionary.finish_dictionary()?;
     let column = leading_column.map_or_else(|| output.write_array(&column), Ok)?;
     Ok(FieldLayout { blocks, column, totals })
 }

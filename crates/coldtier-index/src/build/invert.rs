@@ -82,7 +82,7 @@ impl<'a> Inverter<'a> {
     }
 
     /// Adds a row. Ordinals must ascend.
-    pub(super) fn add(&mut self, ordinal: u32, document: &Document) {
+    pub(super) fn add_row(&mut self, ordinal: u32, document: &Document) {
         let mut token_count = 0;
         self.row_start = self.postings.len() as u32;
         match self.source {

@@ -168,7 +168,9 @@ mod tests {
         let create_suffix =
             |ordinal: u32| format!("{:b}", ordinal.wrapping_mul(7919) % 5000).replace('0', "\0");
         let (mut spill, mut suffixes) = (SpillBuffer::new(None), Vec::new());
-        spill.append(String::from_iter((0..TERM_COUNT).map(create_suffix)).as_bytes()).unwrap();
+        spill
+            .append_record(String::from_iter((0..TERM_COUNT).map(create_suffix)).as_bytes())
+            .unwrap();
         let mut sorter = LongKeySorter::new(&spill, [(0, 0)].into());
         let mut expected = BTreeMap::<_, Vec<_>>::new();
         for ordinal in 0..TERM_COUNT {

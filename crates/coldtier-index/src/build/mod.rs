@@ -1,6 +1,6 @@
 //! Builds segments.
 //!
-//! Added documents are staged uncompressed. [`SegmentBuilder::finish`] clusters the vectors, makes
+//! Added documents are staged uncompressed. [`SegmentBuilder::write_segment`] clusters the vectors, makes
 //! one pass over the rows in cluster order that writes them and inverts them into sorted runs, and
 //! merges the runs of each field. Staged rows and runs spill to files, so memory grows only by a
 //! few integers per row.
@@ -59,7 +59,7 @@ use crate::vector::invert_permutation;
 const PARALLEL_ROW_COUNT_MIN: u32 = 2048;
 const ROWS_PER_THREAD_MIN: u32 = 1024;
 
-/// The result of [`SegmentBuilder::finish`].
+/// The result of [`SegmentBuilder::write_segment`].
 #[derive(Clone, Debug)]
 pub struct BuiltSegment {
     /// The encoded root.
@@ -135,7 +135,7 @@ impl SegmentBuilder {
     }
 
     /// Adds a document, without the attributes that the schema lacks.
-    pub fn add(&mut self, document: &Document) -> Result<()> {
+    pub fn add_document(&mut self, document: &Document) -> Result<()> {
         let id_type = match document.id {
             Id::Uint(_) => ScalarType::Uint,
             Id::String(_) => ScalarType::String,
@@ -147,10 +147,10 @@ impl SegmentBuilder {
             document.attributes.iter().filter(|(id, _)| self.value_totals.contains_key(id));
         let mut row = Vec::with_capacity(self.rows.get_mean_size() * 5 / 4);
         write_row(&mut row, &document.id, attributes);
-        let (row_index, row_offset) = (self.rows.get_row_count(), self.rows.append(&row)?);
+        let (row_index, row_offset) = (self.rows.get_row_count(), self.rows.append_row(&row)?);
         let row = Row::from_uncompressed(row.into());
         for column in &mut self.vector_columns {
-            column.add(&row, row_index, row_offset)?;
+            column.add_row(&row, row_index, row_offset)?;
         }
         for (id, value) in &document.attributes {
             if let Some(totals) = self.value_totals.get_mut(id) {
@@ -208,7 +208,7 @@ impl SegmentBuilder {
     }
 
     /// Writes the data to `output`.
-    pub fn finish(self, output: &mut (dyn Write + Send)) -> Result<BuiltSegment> {
+    pub fn write_segment(self, output: &mut (dyn Write + Send)) -> Result<BuiltSegment> {
         let row_count = self.rows.get_row_count();
         let mut build = move || self.write_data(DataWriter::new(output));
         if row_count < PARALLEL_ROW_COUNT_MIN || rayon::current_num_threads() == 1 {
@@ -220,7 +220,8 @@ impl SegmentBuilder {
 
     fn write_data(&self, mut output: DataWriter) -> Result<BuiltSegment> {
         let first_column = self.vector_columns.iter().find(|column| !column.is_empty());
-        let clustered = first_column.map(|column| column.cluster(&self.rows)).transpose()?;
+        let clustered =
+            first_column.map(|column| column.cluster_vectors(&self.rows)).transpose()?;
         let order = match &clustered {
             Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
             None => (0..self.rows.get_row_count()).collect(),
@@ -243,7 +244,7 @@ impl SegmentBuilder {
         indexes.copy_to(&mut output)?;
         output.flush()?;
         root.data_length = output.get_offset();
-        Ok(BuiltSegment { root: root.encode(), data_length: root.data_length, ordinals })
+        Ok(BuiltSegment { root: root.encode_root(), data_length: root.data_length, ordinals })
     }
 
     /// `first_clustered` is the first column that is not empty.
@@ -256,7 +257,11 @@ impl SegmentBuilder {
         let write_index = |column: &VectorColumn| {
             let section = match first_clustered.take() {
                 Some(clustered) => clustered.write(output, None, &self.schema)?,
-                None => column.cluster(&self.rows)?.write(output, Some(ordinals), &self.schema)?,
+                None => column.cluster_vectors(&self.rows)?.write(
+                    output,
+                    Some(ordinals),
+                    &self.schema,
+                )?,
             };
             Ok((column.attribute_id, section))
         };

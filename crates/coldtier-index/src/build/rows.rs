@@ -183,7 +183,7 @@ impl<'a> RowWriter<'a> {
             }
             for (row, ordinal) in rows.iter().zip(&mut ordinals) {
                 let document = row.decode_document(|id| inverted_ids.contains(&id))?;
-                inverters.iter_mut().for_each(|inverter| inverter.add(ordinal, &document));
+                inverters.iter_mut().for_each(|inverter| inverter.add_row(ordinal, &document));
             }
         }
         let runs = inverters.into_iter().map(Inverter::encode_run).collect::<Result<_>>()?;

@@ -70,7 +70,8 @@ impl RunWriter {
     }
 
     pub(super) fn store_run(self, spill: &mut SpillBuffer) -> Result<Run> {
-        let (range, suffixes) = (spill.append(&self.bytes)?, spill.append(&self.suffixes)?);
+        let (range, suffixes) =
+            (spill.append_record(&self.bytes)?, spill.append_record(&self.suffixes)?);
         Ok(Run { range, index: self.index, id: self.run_id, suffixes })
     }
 }

@@ -142,7 +142,7 @@ impl<W: Write> Write for RevocableWriter<W> {
 }
 
 impl SegmentBuilder {
-    /// Like [`Self::finish`], but fails if a read of a scratch file stalls. Also returns `output`.
+    /// Like [`Self::write_segment`], but fails if a read of a scratch file stalls. Also returns `output`.
     /// With `requires_fast_disk`, it also fails if the disk is busy for 6 s with fewer bytes than are staged.
     pub fn finish_with_timeout<W: Write + Send + 'static>(
         self,
@@ -151,14 +151,14 @@ impl SegmentBuilder {
     ) -> Result<(BuiltSegment, W)> {
         let has_spilled = self.get_staged_size() > MEMORY_LIMIT as u64;
         let Some(directory) = self.scratch_directory.clone().filter(|_| has_spilled) else {
-            return Ok((self.finish(&mut output)?, output));
+            return Ok((self.write_segment(&mut output)?, output));
         };
         let shared_output = Arc::new(Mutex::new(Some(output)));
         let mut writer = RevocableWriter(shared_output.clone());
         let monitor =
             requires_fast_disk.then(|| ThroughputMonitor::new(&directory, self.get_staged_size()));
         let result = run_with_read_timeout(&directory, OPERATION_TIMEOUT, monitor, move || {
-            self.finish(&mut writer)
+            self.write_segment(&mut writer)
         });
         let output = shared_output.lock().take().expect("only this function takes the output");
         Ok((result?, output))

@@ -39,7 +39,7 @@ impl SpillBuffer {
     }
 
     /// Appends `record` and returns its range.
-    pub(super) fn append(&mut self, record: &[u8]) -> io::Result<Range<u64>> {
+    pub(super) fn append_record(&mut self, record: &[u8]) -> io::Result<Range<u64>> {
         let start = self.get_length();
         if let Some(directory) = &self.directory
             && self.memory.len() + record.len() > MEMORY_LIMIT
@@ -127,7 +127,7 @@ impl SpillBuffer {
 
 impl Write for SpillBuffer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.append(bytes).map(|_| bytes.len())
+        self.append_record(bytes).map(|_| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -158,7 +158,7 @@ mod tests {
     fn creates_a_missing_directory() {
         let parent = tempfile::tempdir().unwrap();
         let mut spill = SpillBuffer::new(Some(parent.path().join("cache/scratch")));
-        spill.append(&vec![7; MEMORY_LIMIT + 1]).unwrap();
+        spill.append_record(&vec![7; MEMORY_LIMIT + 1]).unwrap();
         assert_eq!(spill.get_file_length(), MEMORY_LIMIT as u64 + 1);
     }
 }

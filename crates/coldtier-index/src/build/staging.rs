@@ -49,9 +49,9 @@ impl StagedRows {
     }
 
     /// Appends an encoded row and returns its offset.
-    pub(super) fn append(&mut self, row: &[u8]) -> Result<u64> {
+    pub(super) fn append_row(&mut self, row: &[u8]) -> Result<u64> {
         let start = self.get_total_size();
-        self.get_last_buffer().append(row)?;
+        self.get_last_buffer().append_record(row)?;
         self.offsets.push(start + row.len() as u64);
         Ok(start)
     }

@@ -55,7 +55,7 @@ impl VectorColumn {
     }
 
     /// Records the vector, if any, of the row that was staged as `row_index` at `row_offset`.
-    pub(super) fn add(&mut self, row: &Row, row_index: u32, row_offset: u64) -> Result<()> {
+    pub(super) fn add_row(&mut self, row: &Row, row_index: u32, row_offset: u64) -> Result<()> {
         if let Some(vector) = row.find_vector_bytes(self.attribute_id)? {
             self.row_indexes.push(row_index);
             self.classes.push(classify_vector(self.vector_type, vector));
@@ -74,7 +74,10 @@ impl VectorColumn {
         self.digests.extend(&other.digests);
     }
 
-    pub(super) fn cluster<'a>(&'a self, rows: &'a StagedRows) -> Result<ClusteredColumn<'a>> {
+    pub(super) fn cluster_vectors<'a>(
+        &'a self,
+        rows: &'a StagedRows,
+    ) -> Result<ClusteredColumn<'a>> {
         let source = StagedVectors { column: self, rows };
         Ok(ClusteredColumn { layout: VectorLayout::compute(self.vector_type, &source)?, source })
     }

@@ -19,7 +19,7 @@ pub enum IndexError {
     /// A scratch file or the output of a segment build failed.
     #[error("cannot write the segment: {0}")]
     Io(String),
-    /// Nobody waits for the result of the plan.
+    /// The caller has dropped the plan.
     #[error("the query was cancelled")]
     Cancelled,
 }

@@ -1,6 +1,6 @@
 //! Read plans: computations over segment bytes that name their reads instead of performing them.
 //!
-//! A plan is an `async` block that awaits only [`SegmentReader`] reads. [`Plan::advance`] runs it
+//! A plan is an `async` block that awaits only [`SegmentReader`] reads. [`Plan::advance_to_round`] runs it
 //! until every branch waits for uncached bytes, and returns those ranges as one round. Joined
 //! branches therefore share a storage round trip, and a fully cached plan completes in one call.
 //! A branch with time to spare defers its computation to [`Plan::run_deferred`], beside the round.

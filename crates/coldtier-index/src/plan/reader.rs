@@ -122,7 +122,7 @@ pub(super) struct ReaderState {
     /// The bytes of the large reads in `next_round`.
     pub(super) next_round_bytes: u64,
     pub(super) small_reads: SmallReads,
-    /// The rounds that [`Plan::advance`](super::Plan::advance) has returned.
+    /// The rounds that [`Plan::advance_to_round`](super::Plan::advance_to_round) has returned.
     pub(super) started_round_count: u32,
     /// Those of them whose ranges have been supplied.
     pub(super) supplied_round_count: u32,
@@ -185,7 +185,7 @@ impl Reader {
         CancellationGuard(self.is_cancelled.clone())
     }
 
-    /// Fails if nobody waits for the plan's result. Every read checks this, and so must a loop that
+    /// Fails if the caller has cancelled the plan. Every read checks this, and so must a loop that
     /// can run for long without one.
     pub fn check_cancellation(&self) -> Result<()> {
         if self.is_cancelled.load(Ordering::Relaxed) { Err(IndexError::Cancelled) } else { Ok(()) }
@@ -241,7 +241,7 @@ impl Reader {
     }
 
     /// Returns a reader for the data at `location`.
-    pub fn open<'a>(&'a self, location: &'a DataLocation) -> SegmentReader<'a> {
+    pub fn open_segment<'a>(&'a self, location: &'a DataLocation) -> SegmentReader<'a> {
         SegmentReader { reader: self, location }
     }
 

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use super::name::SegmentName;
 use super::reader::{CancellationGuard, RETAINED_BYTES_MAX, Reader, Round, SegmentCache};
 
-/// The result of [`Plan::advance`].
+/// The result of [`Plan::advance_to_round`].
 pub enum Progress<T> {
     /// The plan has finished.
     Complete(T),
@@ -37,7 +37,7 @@ pub struct Plan<'a, T> {
     reader: Reader,
     future: MaybeDone<BoxFuture<'a, T>>,
     wake_flag: Arc<WakeFlag>,
-    /// Whether [`Self::advance`] last returned [`Progress::Paused`].
+    /// Whether [`Self::advance_to_round`] last returned [`Progress::Paused`].
     is_resuming: bool,
 }
 
@@ -63,7 +63,7 @@ impl<'a, T> Plan<'a, T> {
     }
 
     /// Computes until the plan completes or pauses, or every branch waits for a round.
-    pub fn advance(&mut self) -> Progress<T> {
+    pub fn advance_to_round(&mut self) -> Progress<T> {
         let mut state = self.reader.state.lock();
         if std::mem::take(&mut self.is_resuming) {
             (state.is_paused, state.has_paused) = (false, true);
@@ -85,7 +85,7 @@ impl<'a, T> Plan<'a, T> {
         if state.next_round.is_empty() {
             assert!(state.has_deferred_branch, "a plan may await only segment reads");
             drop(state);
-            return self.advance();
+            return self.advance_to_round();
         }
         // Every branch holds the bytes that it has read, so this cannot stall one.
         if state.supplied_bytes > RETAINED_BYTES_MAX {
@@ -129,13 +129,13 @@ impl<'a, T> Plan<'a, T> {
     }
 
     /// Runs the plan with a synchronous `read_range`. Returns the output and the rounds it needed.
-    pub fn run(
+    pub fn run_synchronously(
         mut self,
         mut read_range: impl FnMut(SegmentName, Range<u64>) -> Bytes,
     ) -> (T, Vec<Round>) {
         let mut rounds = Vec::new();
         loop {
-            let round = match self.advance() {
+            let round = match self.advance_to_round() {
                 Progress::Complete(output) => return (output, rounds),
                 Progress::NeedsRound(round) => round,
                 Progress::Paused => continue,

@@ -19,14 +19,14 @@ fn joined_branches_share_rounds() {
     for branch_count in [3, 100] {
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             let location = LOCATION;
-            let segment = reader.open(&location);
+            let segment = reader.open_segment(&location);
             try_join_all((0..branch_count).map(|index| async move {
                 let pointer = u64::from(segment.read_range(index..index + 1).await?[0]) + 100;
                 Ok::<_, IndexError>(segment.read_range(pointer..pointer + 1).await?[0])
             }))
             .await
         });
-        let (output, rounds) = plan.run(read_offsets);
+        let (output, rounds) = plan.run_synchronously(read_offsets);
         assert_eq!(output.unwrap(), (100..100 + branch_count as u8).collect::<Vec<_>>());
         assert_eq!(rounds.len(), 2);
     }
@@ -38,7 +38,7 @@ fn a_scan_releases_the_bytes_of_earlier_rounds_except_requested_ones() {
     let length = block.len() as u64;
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         let location = LOCATION;
-        let segment = reader.open(&location);
+        let segment = reader.open_segment(&location);
         segment.request_range(3 * length..3 * length + 1);
         segment.read_range(0..length).await?;
         segment.read_range(length..2 * length).await?;
@@ -46,7 +46,7 @@ fn a_scan_releases_the_bytes_of_earlier_rounds_except_requested_ones() {
             segment.get_cached_ranges(&[0, 1, 3].map(|i| i * length..i * length + 1)),
         )
     });
-    let (retained, _) = plan.run(|_, _| block.clone());
+    let (retained, _) = plan.run_synchronously(|_, _| block.clone());
     assert_eq!(retained.unwrap(), [None, Some(block.slice(..1)), Some(block.slice(..1))]);
 }
 
@@ -56,7 +56,7 @@ fn computation_is_deferred_only_where_that_adds_no_round() {
     for (leading_count, expected_index) in [(0, 1), (1, 2)] {
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             let location = LOCATION;
-            let segment = reader.open(&location);
+            let segment = reader.open_segment(&location);
             let deferring = async {
                 segment.read_range(0..1).await?;
                 reader.defer_computation().await;
@@ -69,7 +69,7 @@ fn computation_is_deferred_only_where_that_adds_no_round() {
             };
             futures::try_join!(deferring, leading)
         });
-        let (_, rounds) = plan.run(read_offsets);
+        let (_, rounds) = plan.run_synchronously(read_offsets);
         assert_eq!(rounds.len(), expected_index + 1);
         assert!(rounds[expected_index].values().flatten().any(|range| *range == (1..2)));
     }
@@ -78,10 +78,10 @@ fn computation_is_deferred_only_where_that_adds_no_round() {
 #[test]
 fn cancelled_plan_stops_at_its_next_read() {
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
-        reader.open(&LOCATION).read_range(0..1).await
+        reader.open_segment(&LOCATION).read_range(0..1).await
     });
     drop(plan.create_cancellation_guard());
-    assert_eq!(plan.run(read_offsets).0, Err(IndexError::Cancelled));
+    assert_eq!(plan.run_synchronously(read_offsets).0, Err(IndexError::Cancelled));
 }
 
 #[test]
@@ -90,11 +90,11 @@ fn large_reads_wait_while_a_round_is_full() {
     let block = Bytes::from(vec![0; length as usize]);
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         let location = LOCATION;
-        let segment = reader.open(&location);
+        let segment = reader.open_segment(&location);
         let starts = [0, 1, 2, 3, 0, 4].map(|index| index * length);
         try_join_all(starts.map(|start| segment.read_range(start..start + length))).await
     });
-    let rounds = plan.run(|_, _| block.clone()).1;
+    let rounds = plan.run_synchronously(|_, _| block.clone()).1;
     assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [3, 2]);
 }
 
@@ -105,11 +105,11 @@ fn distinct_small_reads_wait_while_a_round_is_full() {
     for (distinct_count, expected) in [(500, &[192, 192, 116][..]), (100, &[100])] {
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             let location = LOCATION;
-            let segment = reader.open(&location);
+            let segment = reader.open_segment(&location);
             let starts = (0..500).map(|index| index % distinct_count * length);
             try_join_all(starts.map(|start| segment.read_range(start..start + length))).await
         });
-        let rounds = plan.run(|_, _| block.clone()).1;
+        let rounds = plan.run_synchronously(|_, _| block.clone()).1;
         assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), expected);
     }
 }
@@ -120,13 +120,13 @@ fn a_read_that_waits_for_a_later_round_retains_no_bytes() {
     let block = Bytes::from(vec![0; length as usize]);
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         let location = LOCATION;
-        let segment = reader.open(&location);
+        let segment = reader.open_segment(&location);
         let read_ranges = |index: u64| async move {
             segment.read_ranges(&[0..1, index * length..(index + 1) * length]).await.map(drop)
         };
         try_join_all((1..=6).map(read_ranges)).await
     });
-    let (_, rounds) = plan.run(|_, range| match range.start {
+    let (_, rounds) = plan.run_synchronously(|_, range| match range.start {
         0 => {
             assert_eq!(Arc::strong_count(&owner), 1);
             Bytes::from_owner(owner.clone())
@@ -141,11 +141,11 @@ fn one_read_does_not_fill_a_round() {
     let block = Bytes::from(vec![0; ROUND_BYTES_MAX as usize]);
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         let location = LOCATION;
-        let segment = reader.open(&location);
+        let segment = reader.open_segment(&location);
         let starts = [0, 1, 2].map(|index| index * ROUND_BYTES_MAX);
         try_join_all(starts.map(|start| segment.read_range(start..start + ROUND_BYTES_MAX))).await
     });
-    let rounds = plan.run(|_, _| block.clone()).1;
+    let rounds = plan.run_synchronously(|_, _| block.clone()).1;
     assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [2, 1]);
 }
 
@@ -153,10 +153,10 @@ fn one_read_does_not_fill_a_round() {
 fn a_round_has_each_range_once() {
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         let location = LOCATION;
-        let segment = reader.open(&location);
+        let segment = reader.open_segment(&location);
         try_join_all((0..100).map(|index| segment.read_range(index % 2..9))).await
     });
-    assert_eq!(Vec::from_iter(plan.run(read_offsets).1[0].values()), [&[0..9, 1..9]]);
+    assert_eq!(Vec::from_iter(plan.run_synchronously(read_offsets).1[0].values()), [&[0..9, 1..9]]);
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn a_plan_pauses_once_for_its_work_and_whenever_its_memory_grows() {
         }
     });
     let mut reservations = Vec::new();
-    while let Progress::Paused = plan.advance() {
+    while let Progress::Paused = plan.advance_to_round() {
         reservations.push(plan.get_reserved_bytes() >> 20);
     }
     assert_eq!(reservations, [0, 32, 112]);
@@ -178,12 +178,12 @@ fn a_plan_pauses_once_for_its_work_and_whenever_its_memory_grows() {
 fn requested_range_saves_a_round() {
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         let location = LOCATION;
-        let segment = reader.open(&location);
+        let segment = reader.open_segment(&location);
         segment.request_range(0..50);
         segment.read_range(10..12).await?;
         segment.read_range(20..22).await
     });
-    let (output, rounds) = plan.run(read_offsets);
+    let (output, rounds) = plan.run_synchronously(read_offsets);
     assert_eq!(output.unwrap(), [20, 21][..]);
     assert_eq!(rounds.len(), 1);
 }

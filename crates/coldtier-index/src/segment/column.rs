@@ -23,7 +23,7 @@ pub(crate) struct StoredArray {
 impl StoredArray {
     pub(crate) const EMPTY: Self = Self { start: 0, length: 0, bit_width: 0 };
 
-    pub(crate) fn validate(&self, length: u32, data_length: u64) -> Result<()> {
+    pub(crate) fn validate_layout(&self, length: u32, data_length: u64) -> Result<()> {
         let size = self.get_bit_offset(self.length).div_ceil(8);
         if self.length != length
             || self.bit_width > PackedArray::BIT_WIDTH_MAX

@@ -40,7 +40,7 @@ impl SymbolTable {
 
     /// Decompresses `codes` into exactly `length` bytes. The library's decoder is not used because
     /// it panics on invalid input.
-    pub(crate) fn decompress(&self, codes: &[u8], length: usize) -> Result<Vec<u8>> {
+    pub(crate) fn decompress_codes(&self, codes: &[u8], length: usize) -> Result<Vec<u8>> {
         self.decode_symbols(codes, length).ok_or_else(|| {
             create_corruption_error(format!(
                 "{} codes do not decompress to {length} bytes",

@@ -86,7 +86,7 @@ fn count_by_seeking(postings: &Postings, ordinals: impl Iterator<Item = u32>) ->
     let mut ordinals = ordinals.peekable();
     let Some(&first) = ordinals.peek() else { return Ok(0) };
     SuspendedCursor::default().resume_at(postings, first, |cursor| {
-        ordinals.map(|ordinal| Ok(u32::from(cursor.seek(ordinal)? == ordinal))).sum()
+        ordinals.map(|ordinal| Ok(u32::from(cursor.seek_ordinal(ordinal)? == ordinal))).sum()
     })
 }
 

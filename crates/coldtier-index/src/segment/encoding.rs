@@ -167,7 +167,7 @@ impl PackedArray {
     }
 
     /// Checks that the array has `length` elements.
-    pub(crate) fn validate(&self, length: u64) -> Result<()> {
+    pub(crate) fn validate_layout(&self, length: u64) -> Result<()> {
         let (bit_width, byte_count) = (self.bit_width, self.bytes.len() as u64);
         if bit_width > Self::BIT_WIDTH_MAX
             || byte_count != (length * u64::from(bit_width)).div_ceil(8)

@@ -41,9 +41,9 @@ pub(crate) static EMPTY_FIELD: FieldLayout = FieldLayout {
 };
 
 impl FieldLayout {
-    pub(crate) fn validate(&self, row_count: u32, data_length: u64) -> Result<()> {
-        self.blocks.validate(data_length)?;
-        self.column.validate(row_count, data_length)
+    pub(crate) fn validate_layout(&self, row_count: u32, data_length: u64) -> Result<()> {
+        self.blocks.validate_layout(data_length)?;
+        self.column.validate_layout(row_count, data_length)
     }
 
     /// Returns the range of the term blocks and the column, which are adjacent in either order.
@@ -178,7 +178,7 @@ impl<'a> Field<'a> {
                     cursor.get_key().filter(|&key| end.is_none_or(|end| key < end))
                 {
                     visit(key, &cursor)?;
-                    cursor.advance()?;
+                    cursor.advance_to_next_term()?;
                 }
             }
         }

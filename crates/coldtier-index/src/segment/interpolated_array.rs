@@ -46,10 +46,10 @@ impl InterpolatedArray {
     }
 
     /// Checks that the array has the groups of `length` elements.
-    pub(crate) fn validate(&self, length: u32) -> Result<()> {
+    pub(crate) fn validate_layout(&self, length: u32) -> Result<()> {
         let anchor_count = u64::from(length.div_ceil(GROUP_LENGTH)) + 1;
-        self.anchors.validate(anchor_count)?;
-        self.width_sums.validate(anchor_count)
+        self.anchors.validate_layout(anchor_count)?;
+        self.width_sums.validate_layout(anchor_count)
     }
 
     /// Returns element `index`, which is arbitrary if the array is corrupt.
@@ -87,7 +87,7 @@ mod tests {
         ) {
             (1..values.len()).for_each(|index| values[index] += values[index - 1]);
             let array = InterpolatedArray::pack(&values);
-            array.validate(values.len() as u32).unwrap();
+            array.validate_layout(values.len() as u32).unwrap();
             prop_assert!((0..values.len() as u32).map(|index| array.get(index)).eq(values));
         }
     }

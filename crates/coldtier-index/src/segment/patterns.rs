@@ -18,9 +18,9 @@ pub(crate) struct PatternLayout {
 }
 
 impl PatternLayout {
-    pub(crate) fn validate(&self, row_count: u32, data_length: u64) -> Result<()> {
-        self.rows.validate(data_length.saturating_sub(self.rows_start))?;
-        self.trigrams.validate(row_count, data_length)
+    pub(crate) fn validate_layout(&self, row_count: u32, data_length: u64) -> Result<()> {
+        self.rows.validate_layout(data_length.saturating_sub(self.rows_start))?;
+        self.trigrams.validate_layout(row_count, data_length)
     }
 }
 

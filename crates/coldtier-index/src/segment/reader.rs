@@ -107,7 +107,7 @@ impl Segment {
 
     /// Returns the bytes from which the segment was opened. Keeping them would double its memory.
     pub fn encode_root(&self) -> Bytes {
-        self.root.encode()
+        self.root.encode_root()
     }
 
     /// Returns the location of the data.
@@ -149,7 +149,7 @@ impl Segment {
 
     /// Returns a reader of the data.
     pub(crate) fn open_data<'a>(&'a self, reader: &'a Reader) -> SegmentReader<'a> {
-        reader.open(&self.location)
+        reader.open_segment(&self.location)
     }
 
     /// Returns the field of the ids. Its column orders the rows by id.

@@ -110,7 +110,7 @@ impl Root {
         }
     }
 
-    pub(crate) fn encode(&self) -> Bytes {
+    pub(crate) fn encode_root(&self) -> Bytes {
         let body = self.encode_body().expect("a Vec accepts any root");
         let checksum = xxh3_64(&body).to_le_bytes();
         [&[self.version.get_number()][..], &checksum, &body].concat().into()
@@ -143,7 +143,7 @@ impl Root {
         }
         let root = Self::decode_body(version, decoder.remaining)
             .map_err(|error| create_corruption_error(format!("cannot decode the root: {error}")))?;
-        root.validate()?;
+        root.validate_layout()?;
         Ok(root)
     }
 
@@ -163,16 +163,16 @@ impl Root {
         Ok(root)
     }
 
-    fn validate(&self) -> Result<()> {
+    fn validate_layout(&self) -> Result<()> {
         let validate_field =
-            |field: &FieldLayout| field.validate(self.rows.row_count, self.data_length);
-        self.rows.validate(self.data_length)?;
+            |field: &FieldLayout| field.validate_layout(self.rows.row_count, self.data_length);
+        self.rows.validate_layout(self.data_length)?;
         validate_field(&self.ids)?;
         for attribute in self.attributes.values() {
             attribute.values.iter().try_for_each(validate_field)?;
             attribute.text.iter().try_for_each(|(_, field)| validate_field(field))?;
             if let Some(patterns) = &attribute.extensions.patterns {
-                patterns.validate(self.rows.row_count, self.data_length)?;
+                patterns.validate_layout(self.rows.row_count, self.data_length)?;
             }
             if let Some(VectorSection { start, .. }) = attribute.vector
                 && start > self.data_length

@@ -43,9 +43,9 @@ pub(crate) struct StoredString<'a> {
 }
 
 impl StoredString<'_> {
-    pub(crate) fn decompress(&self, symbols: &SymbolTable) -> Result<Cow<'_, [u8]>> {
+    pub(crate) fn decompress_string(&self, symbols: &SymbolTable) -> Result<Cow<'_, [u8]>> {
         match self.decompressed_length {
-            Some(length) => symbols.decompress(self.bytes, length as usize).map(Cow::Owned),
+            Some(length) => symbols.decompress_codes(self.bytes, length as usize).map(Cow::Owned),
             None => Ok(Cow::Borrowed(self.bytes)),
         }
     }
@@ -194,7 +194,9 @@ impl Row<'_> {
             tag::STRING => Value::String(decode_string(payload.to_vec())?),
             tag::COMPRESSED_STRING => {
                 let length = decoder.read_varint_u32()? as usize;
-                Value::String(decode_string(self.symbols.decompress(decoder.remaining, length)?)?)
+                Value::String(decode_string(
+                    self.symbols.decompress_codes(decoder.remaining, length)?,
+                )?)
             }
             tag::F32_VECTOR => Value::Vector(Vector::F32(read_vector(payload, f32::from_le_bytes))),
             tag::F16_VECTOR => Value::Vector(Vector::F16(read_vector(payload, f16::from_le_bytes))),

@@ -66,7 +66,7 @@ impl<'a> RowSection<'a> {
     /// Adds the whole section to the next round.
     pub(crate) fn request_all(self, reader: &Reader) {
         request_uncached_range(
-            reader.open(self.location),
+            reader.open_segment(self.location),
             self.start..self.start + self.layout.size,
         );
     }
@@ -82,12 +82,12 @@ impl<'a> RowSection<'a> {
     }
 
     pub(crate) async fn read_rows(self, reader: &Reader, ordinals: &[u32]) -> Result<Vec<Row<'a>>> {
-        self.layout.read_rows(reader.open(self.location), self.start, ordinals).await
+        self.layout.read_rows(reader.open_segment(self.location), self.start, ordinals).await
     }
 }
 
 impl RowLayout {
-    pub(crate) fn validate(&self, data_length: u64) -> Result<()> {
+    pub(crate) fn validate_layout(&self, data_length: u64) -> Result<()> {
         let Self { row_count, rows_per_block, size, .. } = *self;
         if rows_per_block == 0 || size > data_length || u64::from(row_count) > size {
             return Err(create_corruption_error(format!(
@@ -96,9 +96,9 @@ impl RowLayout {
         }
         let offset_count = self.get_block_count().saturating_add(1);
         match &self.offsets {
-            BlockOffsets::Root(offsets) => offsets.validate(offset_count.into()),
-            BlockOffsets::Data(offsets) => offsets.validate(offset_count, data_length),
-            BlockOffsets::Interpolated(offsets) => offsets.validate(offset_count),
+            BlockOffsets::Root(offsets) => offsets.validate_layout(offset_count.into()),
+            BlockOffsets::Data(offsets) => offsets.validate_layout(offset_count, data_length),
+            BlockOffsets::Interpolated(offsets) => offsets.validate_layout(offset_count),
         }
     }
 

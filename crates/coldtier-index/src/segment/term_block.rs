@@ -47,9 +47,11 @@ impl BlockIndex {
     };
 
     /// Checks the invariants on which the other methods rely.
-    pub(crate) fn validate(&self, data_length: u64) -> Result<()> {
+    pub(crate) fn validate_layout(&self, data_length: u64) -> Result<()> {
         let arrays = [&self.offsets, &self.first_ranks, &self.separator_offsets];
-        arrays.iter().try_for_each(|array| array.validate(u64::from(self.block_count) + 1))?;
+        arrays
+            .iter()
+            .try_for_each(|array| array.validate_layout(u64::from(self.block_count) + 1))?;
         let is_ordered = (0..self.block_count).all(|block| {
             self.offsets.get(block) < self.offsets.get(block + 1)
                 && self.first_ranks.get(block) < self.first_ranks.get(block + 1)
@@ -211,7 +213,7 @@ impl TermBlock {
         }
         let mut cursor = self.open_cursor(restarts.start)?;
         while cursor.get_key().is_some_and(|current| compare_keys(current, key).1.is_lt()) {
-            cursor.advance()?;
+            cursor.advance_to_next_term()?;
         }
         Ok(cursor)
     }
@@ -220,7 +222,7 @@ impl TermBlock {
     pub(crate) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
         let mut cursor = self.open_cursor((rank - self.ranks.start) / RESTART_INTERVAL)?;
         while cursor.rank < rank {
-            cursor.advance()?;
+            cursor.advance_to_next_term()?;
         }
         Ok(cursor.key)
     }
@@ -322,7 +324,7 @@ impl TermCursor<'_> {
     }
 
     #[inline]
-    pub(crate) fn advance(&mut self) -> Result<()> {
+    pub(crate) fn advance_to_next_term(&mut self) -> Result<()> {
         self.rank += 1;
         if self.rank < self.block.ranks.end { self.read_entry() } else { Ok(()) }
     }

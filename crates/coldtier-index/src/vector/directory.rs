@@ -121,7 +121,7 @@ impl DirectoryWriter {
     }
 
     /// Returns the directory and the number of row blocks.
-    pub(crate) fn finish(mut self) -> (Vec<u8>, u32) {
+    pub(crate) fn finish_directory(mut self) -> (Vec<u8>, u32) {
         self.add_boundary();
         self.boundaries.extend(self.centroids.into_bytes());
         (self.boundaries, self.block_count)

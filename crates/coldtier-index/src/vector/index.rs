@@ -65,7 +65,7 @@ pub(crate) struct HeaderExtensions {
 }
 
 impl Header {
-    pub(crate) fn encode(&self) -> postcard::Result<Vec<u8>> {
+    pub(crate) fn encode_header(&self) -> postcard::Result<Vec<u8>> {
         postcard::to_stdvec(&(self, &self.extensions, &self.digest_tables))
     }
 
@@ -131,7 +131,7 @@ impl VectorIndex {
             return Err(format!("data offset {} is out of range", self.data_offset));
         }
         let copy_layout = self.header.extensions.copy_layout.as_ref();
-        copy_layout.map_or(Ok(()), |layout| layout.validate(clustered_count, cluster_count))
+        copy_layout.map_or(Ok(()), |layout| layout.validate_layout(clustered_count, cluster_count))
     }
 
     /// Returns the number of rows that have a vector.

@@ -40,7 +40,7 @@ pub(crate) enum Coverage {
 }
 
 impl Coverage {
-    pub(crate) fn negate(self) -> Self {
+    pub(crate) fn negate_coverage(self) -> Self {
         [Self::All, Self::Unknown, Self::None][self as usize]
     }
 }

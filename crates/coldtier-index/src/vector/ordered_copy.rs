@@ -70,7 +70,7 @@ pub(crate) fn decode_count(code: u8) -> u16 {
 }
 
 impl CopyLayout {
-    pub(crate) fn validate(&self, row_count: u32, cluster_count: u32) -> Result<(), String> {
+    pub(crate) fn validate_layout(&self, row_count: u32, cluster_count: u32) -> Result<(), String> {
         let sum_sizes = |sizes: &[u32]| sizes.iter().map(|&size| size as usize).sum::<usize>();
         let cell_count = self.cell_sizes.len();
         let has_valid_buckets = |CopyAttribute { separators, cell_buckets, .. }: &CopyAttribute| {
@@ -170,7 +170,7 @@ impl CopyLayout {
                 cells
             }
             KeyFilter::Not(filter) => {
-                self.cover_cells(filter).into_iter().map(Coverage::negate).collect()
+                self.cover_cells(filter).into_iter().map(Coverage::negate_coverage).collect()
             }
             KeyFilter::Keys(id, condition) => {
                 let Some(attribute) = self.attributes.iter().find(|a| a.attribute_id == *id) else {

@@ -104,7 +104,7 @@ fn create_builder(
         let mut builder = SegmentBuilder::new(schema.clone(), version, scratch_directory);
         let deadline = runtime.now() + STAGING_TIMEOUT;
         let add_document = |document| match runtime.now() < deadline {
-            true => builder.add(document),
+            true => builder.add_document(document),
             false => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
         };
         match documents.iter().try_for_each(add_document) {
@@ -115,7 +115,7 @@ fn create_builder(
         }
     }
     let mut builder = SegmentBuilder::with_capacity(schema.clone(), version, byte_count);
-    documents.into_iter().try_for_each(|document| builder.add(&document))?;
+    documents.into_iter().try_for_each(|document| builder.add_document(&document))?;
     Ok((builder, false))
 }
 

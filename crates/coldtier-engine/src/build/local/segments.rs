@@ -152,7 +152,7 @@ async fn stage_batches(
             for row in try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().flatten() {
                 let mut document = row.decode_document(|_| true)?;
                 document.widen_integers(&schema);
-                builder.add(&document)?;
+                builder.add_document(&document)?;
             }
             Ok(builder)
         };

@@ -270,7 +270,7 @@ impl ClauseCursor<'_> {
         let Some(&(first_ordinal, _)) = rows.first() else { return Ok(()) };
         self.postings.resume_at(postings, first_ordinal, |cursor| {
             for (ordinal, score) in rows {
-                if cursor.seek(*ordinal)? == *ordinal {
+                if cursor.seek_ordinal(*ordinal)? == *ordinal {
                     let length = norms.get_length(*ordinal);
                     *score += weight * norms.saturate_frequency(cursor.get_frequency(), length);
                 }

@@ -322,7 +322,7 @@ impl<'a> ApproximateSearch<'a> {
             for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
                 probe.iter().for_each(|probe| probe.scan_codes(rows, column_index, &mut collector));
             }
-            collector.finish()
+            collector.into_candidates()
         };
         let (mut candidates, mut threshold) = scan_probes(limits);
         let density = candidates.len() / (DENSE_CANDIDATE_RATIO * progress.neighbor_count);
@@ -355,7 +355,7 @@ impl<'a> ApproximateSearch<'a> {
             let mut collector =
                 CandidateCollector::new(progress.neighbor_count, limits, bound, &progress.scored);
             probe.scan_codes(rows, column_index, &mut collector);
-            candidates.extend(collector.finish().0);
+            candidates.extend(collector.into_candidates().0);
         }
         candidates
     }
@@ -390,7 +390,7 @@ impl<'a> ApproximateSearch<'a> {
                     ));
                 scan_batches(query, &batches, rows, column_index as u32, &mut collectors).await?;
                 let (candidate_lists, thresholds): (Vec<_>, Vec<_>) =
-                    collectors.into_iter().map(CandidateCollector::finish).unzip();
+                    collectors.into_iter().map(CandidateCollector::into_candidates).unzip();
                 for candidates in candidate_lists {
                     self.score_leading_candidates_first(progress, candidates).await?;
                 }

@@ -130,7 +130,7 @@ impl<'a> CandidateCollector<'a> {
     }
 
     /// Returns the candidates, each with its least lower bound, and their threshold.
-    pub(super) fn finish(mut self) -> (Vec<Candidate>, f32) {
+    pub(super) fn into_candidates(mut self) -> (Vec<Candidate>, f32) {
         self.trim_candidates();
         self.candidates
             .sort_unstable_by_key(|c| (c.column_index, c.position, pack_key(c.lower_bound, 0)));

@@ -110,7 +110,7 @@ impl MatchingRows<'_> {
         let mut collector =
             CandidateCollector::new(0, limits, search.distance_max, std::slice::from_ref(scored));
         scan_clusters(query, &clusters, self, 0, &mut collector);
-        let positions = Vec::from_iter(collector.finish().0.iter().map(|c| c.position));
+        let positions = Vec::from_iter(collector.into_candidates().0.iter().map(|c| c.position));
         let Some(vectors) = search.vectors else { return positions };
 
         let (index, directory) = (self.column.index, query.get_directory());

@@ -40,7 +40,7 @@ impl SuspendedCursor {
         let block = self.0.unwrap_or_else(|| postings.get_first_block());
         let mut cursor = PostingCursor::create_undecoded(postings, block);
         cursor.decode_block_of(target)?;
-        cursor.seek(target)?;
+        cursor.seek_ordinal(target)?;
         let result = visit(&mut cursor);
         self.0 = Some(cursor.block);
         result
@@ -115,7 +115,7 @@ impl<'a> PostingCursor<'a> {
 
     /// Moves to the first posting at or after `target`, never backwards, and returns its ordinal.
     #[inline]
-    pub(crate) fn seek(&mut self, target: u32) -> Result<u32> {
+    pub(crate) fn seek_ordinal(&mut self, target: u32) -> Result<u32> {
         if self.get_ordinal() >= target {
             return Ok(self.get_ordinal());
         }

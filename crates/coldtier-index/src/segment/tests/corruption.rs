@@ -38,7 +38,7 @@ async fn read_field(segment: &Segment, reader: &Reader, attribute: &Attribute) -
     let is_in_bounds = |ordinal: &u32| *ordinal < segment.get_row_count();
     field
         .scan_terms(&KeyRange::default(), |_, term| {
-            term.postings.open_cursor()?.seek(150)?;
+            term.postings.open_cursor()?.seek_ordinal(150)?;
             term.postings.for_each_block(|block| assert!(block.iter().all(is_in_bounds)))
         })
         .await?;

@@ -37,9 +37,9 @@ impl Fixture {
     fn build(schema: Schema, documents: Vec<Document>) -> Self {
         let schema = Arc::new(schema);
         let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
-        documents.iter().for_each(|document| builder.add(document).unwrap());
+        documents.iter().for_each(|document| builder.add_document(document).unwrap());
         let mut data = Vec::new();
-        let built = builder.finish(&mut data).unwrap();
+        let built = builder.write_segment(&mut data).unwrap();
         assert_eq!(built.data_length, data.len() as u64);
         let mut by_ordinal: Vec<_> = built.ordinals.into_iter().zip(documents).collect();
         by_ordinal.sort_by_key(|(ordinal, _)| *ordinal);
@@ -71,8 +71,10 @@ impl Fixture {
         &self,
         create_future: impl FnOnce(Reader) -> F,
     ) -> (T, Vec<Round>) {
-        let (output, rounds) = Plan::new(Arc::new(EmptyCache), create_future)
-            .run(|_, range| self.data.slice(range.start as usize..range.end as usize));
+        let (output, rounds) =
+            Plan::new(Arc::new(EmptyCache), create_future).run_synchronously(|_, range| {
+                self.data.slice(range.start as usize..range.end as usize)
+            });
         (output.unwrap(), rounds)
     }
 }

@@ -61,7 +61,7 @@ proptest! {
             let target_position = expected.partition_point(|p| p.ordinal < target).max(position);
             match operation {
                 0 => (position, _) = (position + 1, cursor.advance_by(1).unwrap()),
-                1 => (position, _) = (target_position, cursor.seek(target).unwrap()),
+                1 => (position, _) = (target_position, cursor.seek_ordinal(target).unwrap()),
                 _ => {
                     position = (position + 1).next_multiple_of(BLOCK_LENGTH);
                     cursor.advance_block().unwrap();

@@ -66,9 +66,9 @@ fn spilled_parallel_build_equals_the_in_memory_build() {
         FormatVersion::LATEST,
         Some(scratch_directory.path().to_owned()),
     );
-    documents.iter().for_each(|document| builder.add(document).unwrap());
+    documents.iter().for_each(|document| builder.add_document(document).unwrap());
     let mut data = Vec::new();
-    let built = builder.finish(&mut data).unwrap();
+    let built = builder.write_segment(&mut data).unwrap();
 
     let fixture = Fixture::build(create_schema(), documents);
     assert!(built.root == fixture.segment.encode_root() && data == fixture.data);
@@ -81,10 +81,10 @@ fn spilled_parallel_build_equals_the_in_memory_build() {
 fn rejects_duplicate_ids_and_mixed_id_types() {
     let mut builder = SegmentBuilder::new(Arc::default(), FormatVersion::LATEST, None);
     let create_document = |id| Document { id, attributes: Vec::new() };
-    builder.add(&create_document(Id::Uint(7))).unwrap();
-    assert!(builder.add(&create_document(Id::Uuid(7))).is_err());
-    builder.add(&create_document(Id::Uint(7))).unwrap();
-    assert!(matches!(builder.finish(&mut Vec::new()), Err(IndexError::InvalidRequest(_))));
+    builder.add_document(&create_document(Id::Uint(7))).unwrap();
+    assert!(builder.add_document(&create_document(Id::Uuid(7))).is_err());
+    builder.add_document(&create_document(Id::Uint(7))).unwrap();
+    assert!(matches!(builder.write_segment(&mut Vec::new()), Err(IndexError::InvalidRequest(_))));
 }
 
 #[test]

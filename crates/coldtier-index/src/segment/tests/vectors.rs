@@ -41,6 +41,7 @@ fn searches_every_column_when_some_rows_lack_a_vector() {
 fn rejects_a_vector_of_another_type() {
     let (schema, mut document) = (create_schema(), generate_documents(0, 1).remove(0));
     document.set_value(schema.attributes["vector"].id, Value::Vector(Vector::F32(vec![1.0])));
-    let result = SegmentBuilder::new(schema.into(), FormatVersion::LATEST, None).add(&document);
+    let result =
+        SegmentBuilder::new(schema.into(), FormatVersion::LATEST, None).add_document(&document);
     assert!(matches!(result, Err(IndexError::InvalidRequest(_))));
 }

@@ -114,7 +114,7 @@ impl Calibrator {
             let (query, terms) = result?;
             points.add_vector(&query.vector);
             if queries.len() < sum_count {
-                sample.append(&terms);
+                sample.append_points(&terms);
             }
             queries.push(query);
         }

@@ -90,7 +90,7 @@ impl Centroids {
     pub(super) fn concatenate(dimension_count: usize, parts: &[Self]) -> Self {
         let mut centroids = Self::with_capacity(dimension_count, parts.len());
         for part in parts {
-            centroids.points.append(&part.points);
+            centroids.points.append_points(&part.points);
             centroids.penalties.extend(&part.penalties);
         }
         centroids

@@ -121,7 +121,7 @@ impl<'a> VectorLoader<'a> {
         // Batches bound the memory that is held twice.
         for batch in indexes.chunks(32 * TASK_VECTOR_COUNT) {
             for chunk in self.parallelism.map_chunks(batch, load_chunk) {
-                points.append(&chunk?);
+                points.append_points(&chunk?);
             }
         }
         Ok(points)

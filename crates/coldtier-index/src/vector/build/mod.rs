@@ -154,7 +154,7 @@ impl VectorLayout {
         }
         let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
         header.digest_tables = DigestTables::write(digests, data_offset, output)?;
-        let header = header.encode().map_err(|error| IndexError::Io(error.to_string()))?;
+        let header = header.encode_header().map_err(|error| IndexError::Io(error.to_string()))?;
         Ok([header, directory].concat())
     }
 
@@ -211,7 +211,7 @@ impl VectorLayout {
             }
         }
 
-        let (directory, block_count) = directory.finish();
+        let (directory, block_count) = directory.finish_directory();
         let (dimension_count, bit_count) = (loader.bit_count, loader.bit_count);
         let size = CodeSize { dimension_count, bit_count, has_packed_axes: true };
         let view = Directory::new(&directory, self.cluster_sizes.len(), size);

@@ -83,7 +83,7 @@ impl Points {
         self.steps_and_squared_norms.push((step, compute_squared_norm(elements, step)));
     }
 
-    pub(super) fn append(&mut self, other: &Self) {
+    pub(super) fn append_points(&mut self, other: &Self) {
         self.elements.extend_from_slice(&other.elements);
         self.steps_and_squared_norms.extend_from_slice(&other.steps_and_squared_norms);
     }

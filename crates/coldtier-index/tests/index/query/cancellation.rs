@@ -41,7 +41,9 @@ fn assert_plan_stops<F: Future<Output = Result<()>> + Send + 'static>(
 ) {
     let plan = Plan::new(Arc::new(EmptyCache), create_future);
     let (guard, (sender, receiver)) = (plan.create_cancellation_guard(), mpsc::channel());
-    thread::spawn(move || sender.send(plan.run(|_, _| unreachable!("the segment is inline")).0));
+    thread::spawn(move || {
+        sender.send(plan.run_synchronously(|_, _| unreachable!("the segment is inline")).0)
+    });
     thread::sleep(Duration::from_millis(300));
     drop(guard);
     let result = receiver.recv_timeout(TIMEOUT);

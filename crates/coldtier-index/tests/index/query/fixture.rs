@@ -74,9 +74,9 @@ impl Namespace {
     pub(super) fn add_segment(&mut self, live: &[Document], deleted: &[Document], is_inline: bool) {
         let mut builder =
             SegmentBuilder::new(self.snapshot.schema.clone(), FormatVersion::LATEST, None);
-        deleted.iter().chain(live).for_each(|document| builder.add(document).unwrap());
+        deleted.iter().chain(live).for_each(|document| builder.add_document(document).unwrap());
         let mut data = Vec::new();
-        let built = builder.finish(&mut data).unwrap();
+        let built = builder.write_segment(&mut data).unwrap();
         let location = if is_inline {
             DataLocation::Inline(data.into())
         } else {
@@ -99,8 +99,9 @@ impl Namespace {
         &self,
         create_future: impl FnOnce(Reader) -> F,
     ) -> (T, Vec<Round>) {
-        Plan::new(Arc::new(EmptyCache), create_future)
-            .run(|name, range| self.objects[&name].slice(range.start as usize..range.end as usize))
+        Plan::new(Arc::new(EmptyCache), create_future).run_synchronously(|name, range| {
+            self.objects[&name].slice(range.start as usize..range.end as usize)
+        })
     }
 
     pub(super) fn run_request(

@@ -144,7 +144,7 @@ fn random_patterns_equal_a_linear_scan_with_and_without_an_index() {
 }
 
 #[test]
-fn unusual_patterns_equal_a_linear_scan() {
+fn rare_patterns_equal_a_linear_scan() {
     let alternatives = Vec::from_iter((50..1500).map(|number| format!("marker{number}x")));
     let exponential_dfa = "(?s-u)a.{24}k.{12}42task";
     for pattern in [

@@ -108,7 +108,8 @@ impl Expression {
                 strings.drain(..).zip(ordinals.drain(..)).zip(results)
             {
                 reader.check_cancellation()?;
-                let match_decompressed = || matcher.matches_text(&string.decompress(symbols)?);
+                let match_decompressed =
+                    || matcher.matches_text(&string.decompress_string(symbols)?);
                 if result.map_or_else(match_decompressed, Ok)? {
                     matches.push(ordinal);
                 }

@@ -23,9 +23,9 @@ fn clusters_are_balanced_on_any_data() {
         let fixture = Fixture::build(EuclideanSquared, vectors);
         let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
-            index.read_directory(reader.open(&DataLocation::Inline(Bytes::new()))).await
+            index.read_directory(reader.open_segment(&DataLocation::Inline(Bytes::new()))).await
         });
-        let bytes = plan.run(|_, _| Bytes::new()).0.unwrap();
+        let bytes = plan.run_synchronously(|_, _| Bytes::new()).0.unwrap();
         let header = &index.header;
         assert!((70..140).contains(&header.cluster_count), "{} clusters", header.cluster_count);
         let directory =

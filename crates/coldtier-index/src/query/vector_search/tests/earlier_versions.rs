@@ -31,7 +31,9 @@ fn load_fixture(name: &str) -> Fixture {
                 .read_documents(&reader, schema, &Vec::from_iter(0..segment.get_row_count()))
                 .await
         });
-        let documents = plan.run(|_, range| data.slice(range.start as usize..range.end as usize)).0;
+        let documents = plan
+            .run_synchronously(|_, range| data.slice(range.start as usize..range.end as usize))
+            .0;
         fixture
             .vectors
             .resize(fixture.vectors.len() + segment.get_row_count() as usize, Vec::new());

@@ -84,10 +84,10 @@ impl Fixture {
                 (AttributeId(id), Value::Vector(convert_vector(element_type, &self.vectors[row])))
             };
             let attributes = (0..=self.attribute_id.0).map(create_attribute).collect();
-            builder.add(&Document { id: Id::Uint(row as u64), attributes }).unwrap();
+            builder.add_document(&Document { id: Id::Uint(row as u64), attributes }).unwrap();
         }
         let mut data = Vec::new();
-        let built = builder.finish(&mut data).unwrap();
+        let built = builder.write_segment(&mut data).unwrap();
         let name = SegmentName { generation: 0, nonce: self.data.len() as u128 };
         let segment = Segment::open(built.root, DataLocation::Object(name)).unwrap();
         self.snapshot.segments.push(LiveSegment::new(
@@ -135,7 +135,7 @@ impl Fixture {
             let filter = matches.map(|matches| (&summary, read_matches(matches).boxed()));
             search_filtered_vectors(&self.snapshot, &reader, search, filter).await
         });
-        plan.run(|name, range| {
+        plan.run_synchronously(|name, range| {
             self.data[name.nonce as usize].slice(range.start as usize..range.end as usize)
         })
     }

@@ -109,10 +109,10 @@ fn large_directory_costs_one_round_beside_the_filter() {
     let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
     for row in 0..row_count {
         let attributes = vec![(FIRST_COLUMN, Value::Vector(Vector::I8(create_vector(row))))];
-        builder.add(&Document { id: Id::Uint(row as u64), attributes }).unwrap();
+        builder.add_document(&Document { id: Id::Uint(row as u64), attributes }).unwrap();
     }
     let mut data = Vec::new();
-    let built = builder.finish(&mut data).unwrap();
+    let built = builder.write_segment(&mut data).unwrap();
     let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
     let segment = Arc::new(Segment::open(built.root, location).unwrap());
     let fixture = Fixture {
@@ -179,7 +179,7 @@ fn search_pauses_before_it_scores_a_dense_group() {
         });
         let mut pause_count = 0;
         loop {
-            let round = match plan.advance() {
+            let round = match plan.advance_to_round() {
                 Progress::Complete(_) => break,
                 Progress::NeedsRound(round) => round,
                 Progress::Paused => {

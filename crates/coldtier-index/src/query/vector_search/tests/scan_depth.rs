@@ -135,7 +135,9 @@ fn joined_searches_hold_at_most_one_batch_of_codes() {
         });
         let divisor = get_whole_scan_length_max().div_ceil(batch_length) as usize;
         let (_, rounds) = run_with_divided_thresholds(divisor, || {
-            plan.run(|_, range| fixture.data[0].slice(range.start as usize..range.end as usize))
+            plan.run_synchronously(|_, range| {
+                fixture.data[0].slice(range.start as usize..range.end as usize)
+            })
         });
         let length = rounds.iter().map(|round| count_code_bytes(round, &codes)).max().unwrap();
         assert!(length <= batch_length, "{query_count} joined searches exceed one batch: {length}");

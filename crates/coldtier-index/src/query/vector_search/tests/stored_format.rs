@@ -33,7 +33,7 @@ fn load_fixture((segment, data): (Segment, Bytes)) -> Fixture {
         segment.read_documents(&reader, schema, &Vec::from_iter(0..ROW_COUNT as u32)).await
     });
     let (documents, rounds) =
-        plan.run(|_, range| data.slice(range.start as usize..range.end as usize));
+        plan.run_synchronously(|_, range| data.slice(range.start as usize..range.end as usize));
     assert_eq!(rounds.len(), 2, "the row index is in the data");
     let vectors = Vec::from_iter((0..ROW_COUNT).map(generate_vector));
     let check_document = |document: Document| {
