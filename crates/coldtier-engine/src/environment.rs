@@ -5,7 +5,7 @@ use coldtier_storage::{BlockCache, Storage};
 
 use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
-use crate::{EngineConfig, Ownership};
+use crate::{ClusterFormat, EngineConfig, Ownership, ReplicaClient, RetentionClient};
 
 /// The services of a node, from which each component takes those that it uses.
 pub(crate) struct Environment {
@@ -15,6 +15,9 @@ pub(crate) struct Environment {
     pub(crate) storage: Storage,
     pub(crate) block_cache: BlockCache,
     pub(crate) ownership: Arc<dyn Ownership>,
+    pub(crate) format: Arc<dyn ClusterFormat>,
+    pub(crate) retention_client: Arc<dyn RetentionClient>,
+    pub(crate) replica_client: Arc<dyn ReplicaClient>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) maintenance: MaintenanceNotifier,
 }

@@ -11,7 +11,7 @@
 //! |---|---|---|
 //! | `name`, `config`, `context`, `error`, `types` | | Parameters and results |
 //! | `head` | | The stored state of a namespace |
-//! | `ownership` | | What the engine needs from the cluster |
+//! | `cluster` | | What the engine needs from the cluster |
 //! | `namespace`, `environment` | `Registry` | The in-memory state of namespaces and the node |
 //! | `catalog` | `Catalog` | Heads, markers and listings in storage |
 //! | `snapshot` | `HeadCache`, `SegmentReader` | Current heads and their segment data |
@@ -29,6 +29,7 @@
 
 mod build;
 mod catalog;
+mod cluster;
 mod commit;
 mod compaction;
 mod config;
@@ -43,7 +44,6 @@ mod maintenance;
 mod name;
 mod namespace;
 mod ordering;
-mod ownership;
 mod query;
 mod replication;
 mod retention;
@@ -52,6 +52,9 @@ mod types;
 mod write;
 
 pub use build::local::documents::SPLIT_UPSERTS_HINT;
+pub use cluster::ownership::{CommitPermit, Ownership, WriteGuard};
+pub use cluster::peers::{CheckpointReply, CheckpointRequest, ReplicaClient, RetentionClient};
+pub use cluster::{ClusterFormat, ClusterServices};
 pub use config::EngineConfig;
 pub use engine::Engine;
 pub use error::{EngineError, OwnershipError, Result};
@@ -61,7 +64,6 @@ pub use ordering::{
     ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,
     WriteOrigin, WritePosition,
 };
-pub use ownership::{CheckpointReply, CheckpointRequest, CommitPermit, Ownership, WriteGuard};
 pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};

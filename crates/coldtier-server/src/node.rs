@@ -100,11 +100,12 @@ impl Node {
             memory,
             storage.clone(),
             block_cache.clone(),
-            Arc::new(ClusterOwnership {
+            ClusterOwnership {
                 runtime: runtime.clone(),
                 cluster: cluster.clone(),
                 replicas: replicas.clone(),
-            }),
+            }
+            .into_services(),
         );
         let metrics = Arc::<RoutingMetrics>::default();
         let health_checks = Arc::new(HealthChecks::new(runtime.clone()));

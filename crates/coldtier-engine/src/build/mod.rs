@@ -16,13 +16,15 @@ use self::job::BuildRunner;
 use self::local::LocalBuildRunner;
 use crate::environment::Environment;
 use crate::snapshot::segment_reader::SegmentReader;
-use crate::{EngineConfig, Ownership};
+use crate::{ClusterFormat, EngineConfig, Ownership, ReplicaClient};
 
 /// The owner's side of builds: it names their outputs, and discards those that no commit will add.
 pub(crate) struct SegmentWriter {
     config: Arc<EngineConfig>,
     runtime: Runtime,
     ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
+    replica_client: Arc<dyn ReplicaClient>,
     /// Runs merges and bulk upserts.
     runner: Arc<dyn BuildRunner>,
     /// Builds small upserts and patched rows, which are already encoded on this node.
@@ -44,6 +46,8 @@ impl SegmentWriter {
             config: environment.config.clone(),
             runtime: environment.runtime.clone(),
             ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
+            replica_client: environment.replica_client.clone(),
             runner: local_runner.clone(),
             local_runner,
             cleaner,

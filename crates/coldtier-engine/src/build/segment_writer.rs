@@ -80,7 +80,7 @@ impl SegmentWriter {
         may_spill: bool,
     ) -> BuildOptions {
         BuildOptions {
-            format_version: self.ownership.get_write_version(),
+            format_version: self.format.get_write_version(),
             uncompressed_bytes_max: self.get_uncompressed_bytes_max(namespace),
             may_spill,
         }
@@ -111,6 +111,6 @@ impl SegmentWriter {
     /// Lets the replicas of namespace `name` load the uploaded `segments`, before their commit.
     pub(crate) async fn stage_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
         let objects = segments.iter().filter_map(SegmentObject::from_segment);
-        join_all(objects.map(|object| self.ownership.stage_object(name, object))).await;
+        join_all(objects.map(|object| self.replica_client.stage_object(name, object))).await;
     }
 }

@@ -127,7 +127,7 @@ impl Catalog {
         let (key, mut head) = (keys::get_head_key(name.as_str()), base.head.clone());
         fence(&mut head);
         head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
-        let body = head.encode(name, self.ownership.get_write_version());
+        let body = head.encode(name, self.format.get_write_version());
         let outcome = self.storage.swap(&key, body, base.etag.as_ref(), context).await;
         matches!(outcome, SwapOutcome::Committed(_))
     }

@@ -152,10 +152,8 @@ impl Catalog {
     ) -> Result<()> {
         let mut head = self.create_replacement_head(name, 0, context).await?;
         head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
-        let (key, body) = (
-            keys::get_head_key(name.as_str()),
-            head.encode(name, self.ownership.get_write_version()),
-        );
+        let (key, body) =
+            (keys::get_head_key(name.as_str()), head.encode(name, self.format.get_write_version()));
         self.storage.put_if_absent(&key, || body.clone(), context).await?;
         Ok(())
     }
@@ -177,7 +175,7 @@ impl Catalog {
         let counter = (now_ms.max(0) as u64 * 1000).max(known.saturating_add(COUNTER_STEP_MIN));
         let log = &mut head.log;
         [log.sequence, log.snapshot_version, log.upload_generation, log.incarnation] = [counter; 4];
-        if self.ownership.get_write_version() >= FormatVersion::V4 {
+        if self.format.get_write_version() >= FormatVersion::V4 {
             log.extension.checkpoints.record_loss(self.runtime.generate_u128());
         }
         for incarnation in incarnations {

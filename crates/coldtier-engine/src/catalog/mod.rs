@@ -13,7 +13,7 @@ use coldtier_storage::{BlockCache, Storage};
 
 use crate::environment::Environment;
 use crate::namespace::registry::Registry;
-use crate::{EngineConfig, Ownership};
+use crate::{ClusterFormat, EngineConfig};
 
 /// Accesses the heads, markers and object listings in storage.
 pub(crate) struct Catalog {
@@ -21,7 +21,7 @@ pub(crate) struct Catalog {
     runtime: Runtime,
     storage: Storage,
     block_cache: BlockCache,
-    ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
 }
 
@@ -32,7 +32,7 @@ impl Catalog {
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
             block_cache: environment.block_cache.clone(),
-            ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
             registry: environment.registry.clone(),
         })
     }

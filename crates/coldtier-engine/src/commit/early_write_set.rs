@@ -32,7 +32,7 @@ impl Committer {
         if !position.is_write_set_unknown() {
             return Ok(());
         }
-        let version = self.ownership.get_write_version();
+        let version = self.format.get_write_version();
         let compute = move || {
             let (_parse_guard, base_schema) = (parse_guard, base_schema.as_deref());
             if let Some(request) = parse()

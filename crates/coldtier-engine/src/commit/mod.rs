@@ -37,7 +37,9 @@ use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
 use crate::ordering::WriteOrder;
 use crate::snapshot::HeadCache;
-use crate::{EngineConfig, EngineError, Ownership, Result, WriteOptions, WriteOutcome};
+use crate::{
+    ClusterFormat, EngineConfig, EngineError, Ownership, Result, WriteOptions, WriteOutcome,
+};
 
 /// The time after its deadline for which a write waits for a swap that may carry it.
 const OUTCOME_TIMEOUT: Duration = Duration::from_millis(400);
@@ -54,7 +56,8 @@ pub(crate) struct Committer {
     config: Arc<EngineConfig>,
     pub(crate) runtime: Runtime,
     storage: Storage,
-    pub(crate) ownership: Arc<dyn Ownership>,
+    ownership: Arc<dyn Ownership>,
+    pub(crate) format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
     maintenance: MaintenanceNotifier,
     catalog: Arc<Catalog>,
@@ -77,6 +80,7 @@ impl Committer {
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
             ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
             registry: environment.registry.clone(),
             maintenance: environment.maintenance.clone(),
             catalog: catalog.clone(),

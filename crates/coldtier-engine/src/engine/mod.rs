@@ -32,7 +32,7 @@ use crate::retention::Retention;
 use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::write::Writer;
-use crate::{EngineConfig, EngineMetrics, Ownership};
+use crate::{ClusterServices, EngineConfig, EngineMetrics};
 
 /// The namespaces of one node.
 pub struct Engine {
@@ -60,7 +60,7 @@ impl Engine {
         memory: MemoryBudgets,
         storage: Storage,
         block_cache: BlockCache,
-        ownership: Arc<dyn Ownership>,
+        cluster: ClusterServices,
     ) -> Arc<Self> {
         let config = config.fit_erasure_deadline();
         block_cache.limit_disk_retention(config.get_disk_retention());
@@ -71,7 +71,10 @@ impl Engine {
             memory,
             storage,
             block_cache,
-            ownership,
+            ownership: cluster.ownership,
+            format: cluster.format,
+            retention_client: cluster.retention_client,
+            replica_client: cluster.replica_client,
             maintenance: MaintenanceNotifier::default(),
         };
         let catalog = Catalog::new(&environment);
@@ -181,6 +184,6 @@ impl Engine {
 
     /// Returns the newest format version that every node of the cluster reads.
     pub fn get_write_version(&self) -> FormatVersion {
-        self.environment.ownership.get_write_version()
+        self.environment.format.get_write_version()
     }
 }

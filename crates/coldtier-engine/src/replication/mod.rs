@@ -22,7 +22,7 @@ use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
-use crate::{EngineConfig, EngineError, NamespaceName, Ownership, Result};
+use crate::{ClusterFormat, EngineConfig, EngineError, NamespaceName, Result};
 
 /// The most bytes of objects in one update. They are those that were not staged, as when a commit
 /// itself flushes the tail, and would stall the receiver's queries for a storage round trip.
@@ -77,7 +77,7 @@ pub(crate) struct Replicator {
     config: Arc<EngineConfig>,
     runtime: Runtime,
     block_cache: BlockCache,
-    ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
     head_cache: Arc<HeadCache>,
     segment_reader: Arc<SegmentReader>,
@@ -93,7 +93,7 @@ impl Replicator {
             config: environment.config.clone(),
             runtime: environment.runtime.clone(),
             block_cache: environment.block_cache.clone(),
-            ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
             registry: environment.registry.clone(),
             head_cache: head_cache.clone(),
             segment_reader: segment_reader.clone(),
@@ -149,7 +149,7 @@ impl Replicator {
     ) -> HeadUpdate {
         let etag = stored.etag.as_ref().filter(|_| stored.head.log.sequence > known.sequence);
         let Some(etag) = etag else { return HeadUpdate(None) };
-        let version = self.ownership.get_write_version();
+        let version = self.format.get_write_version();
         HeadUpdate(Some(NewerHead {
             delta: HeadDelta::new(name, stored.head.clone(), &known.segments, version),
             stored_length: stored.encoded_length,

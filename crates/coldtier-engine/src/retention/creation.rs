@@ -12,13 +12,13 @@ use parking_lot::Mutex;
 
 use super::Retention;
 use super::table::check_write_version;
+use crate::cluster::peers::{CheckpointReply, CheckpointRequest, RequestKind};
 use crate::commit::{CommitScope, Mutation};
 use crate::context::{MAINTENANCE_TIMEOUT, create_context};
 use crate::error::{CommitError, CommitResult};
 use crate::head::delta::{HeadDelta, KnownSegments};
 use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, Holder};
 use crate::namespace::Namespace;
-use crate::ownership::{CheckpointReply, CheckpointRequest, RequestKind};
 use crate::{NamespaceName, OwnershipError, Result, WriteOutcome};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -32,14 +32,14 @@ pub(crate) struct RetainedSnapshot {
 impl Retention {
     /// Caches the head of `source` where [`Self::create_checkpoint`] needs it. That reports any error.
     pub(crate) async fn prefetch_source(&self, source: &Arc<Namespace>, context: &RequestContext) {
-        if self.ownership.get_write_version() < FormatVersion::V4 {
+        if self.format.get_write_version() < FormatVersion::V4 {
             let _ = self.head_cache.read_head(source, context).await;
         } else if self.is_owner(&source.name) {
             let _ = self.head_cache.load_current_head(source, context).await;
         } else {
             let request = CheckpointRequest(RequestKind::Prefetch);
             let prefetch =
-                self.ownership.request_checkpoint(&source.name, request, context.deadline);
+                self.retention_client.request_checkpoint(&source.name, request, context.deadline);
             // The owner then sends only what has changed, and concurrent branches share the rest.
             let _ = join(prefetch, self.head_cache.read_head(source, context)).await;
         }
@@ -53,7 +53,7 @@ impl Retention {
         attempt: &BranchAttempt,
         context: &RequestContext,
     ) -> Result<RetainedSnapshot> {
-        if self.ownership.get_write_version() < FormatVersion::V4
+        if self.format.get_write_version() < FormatVersion::V4
             && let Some(snapshot) = self.create_reference(source, attempt, context).await?
         {
             return Ok(snapshot);
@@ -105,7 +105,8 @@ impl Retention {
         let cached = source.get_cached_head().stored;
         let known = KnownSegments::new(cached.head.get_segments());
         let request = CheckpointRequest(RequestKind::Create { id, attempt, known });
-        let bytes = self.ownership.request_checkpoint(name, request, context.deadline).await?;
+        let bytes =
+            self.retention_client.request_checkpoint(name, request, context.deadline).await?;
         let delta: HeadDelta = postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
         let head = delta
             .assemble_head(name, cached.head.get_segments())

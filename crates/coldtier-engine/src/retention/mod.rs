@@ -43,7 +43,7 @@ use crate::commit::Committer;
 use crate::environment::Environment;
 use crate::namespace::registry::Registry;
 use crate::snapshot::HeadCache;
-use crate::{EngineConfig, Ownership};
+use crate::{ClusterFormat, EngineConfig, Ownership, RetentionClient};
 
 /// Tracks the pins, copies and branches that use replaced segments.
 pub(crate) struct Retention {
@@ -51,6 +51,8 @@ pub(crate) struct Retention {
     runtime: Runtime,
     storage: Storage,
     ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
+    retention_client: Arc<dyn RetentionClient>,
     registry: Arc<Registry>,
     catalog: Arc<Catalog>,
     head_cache: Arc<HeadCache>,
@@ -71,6 +73,8 @@ impl Retention {
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
             ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
+            retention_client: environment.retention_client.clone(),
             registry: environment.registry.clone(),
             catalog: catalog.clone(),
             head_cache: head_cache.clone(),

@@ -77,7 +77,7 @@ impl Retention {
         };
         let add_entry = self.add_index_entry(&source.name, &key, context);
         let ((contents, version), ()) = try_join(store_reference, add_entry).await?;
-        let is_protected = version.max(self.ownership.get_write_version()) < FormatVersion::V4;
+        let is_protected = version.max(self.format.get_write_version()) < FormatVersion::V4;
         Ok(is_protected.then_some(RetainedSnapshot { checkpoint_id, contents }))
     }
 

@@ -176,7 +176,7 @@ impl Retention {
         incarnation: u64,
     ) -> Option<Vec<String>> {
         match self.list_pinned_keys(name, incarnation) {
-            None => self.ownership.request_pinned_keys(name, incarnation).await,
+            None => self.retention_client.request_pinned_keys(name, incarnation).await,
             keys => keys,
         }
     }

@@ -36,7 +36,9 @@ impl Retention {
             if self.ownership.get_activation_time(name.compute_slot()).is_some() {
                 self.retain_copied_objects(name, head.log.incarnation, keys);
             } else {
-                self.ownership.request_object_retention(name, head.log.incarnation, &keys).await;
+                self.retention_client
+                    .request_object_retention(name, head.log.incarnation, &keys)
+                    .await;
             }
         }
         std::future::pending().await

@@ -15,7 +15,7 @@ use crate::{EngineError, NamespaceName, OwnershipError, Result, WriteOutcome};
 
 /// Fails unless the swap stores the checkpoint table.
 pub(super) fn check_write_version(scope: &CommitScope<'_>) -> Result<()> {
-    if scope.committer.ownership.get_write_version() >= FormatVersion::V4 {
+    if scope.committer.format.get_write_version() >= FormatVersion::V4 {
         return Ok(());
     }
     let message = "the namespace's owner does not write format version 4 yet";
@@ -89,7 +89,7 @@ impl Retention {
         listed: BTreeSet<Checkpoint>,
     ) -> CommitResult<Option<Arc<Head>>> {
         let table = &log.extension.checkpoints;
-        if self.ownership.get_write_version() < FormatVersion::V4
+        if self.format.get_write_version() < FormatVersion::V4
             || (table.has_imported_references && listed.is_empty())
         {
             return Ok(None);

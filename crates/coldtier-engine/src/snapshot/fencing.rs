@@ -110,7 +110,7 @@ impl HeadCache {
         }
         let (key, mut head) = (namespace.get_head_key(), base.head.clone());
         head.log.record_swap(self.generate_swap_id(namespace), self.config.swap_id_count_max);
-        let body = head.encode(&namespace.name, self.ownership.get_write_version());
+        let body = head.encode(&namespace.name, self.format.get_write_version());
         let (encoded_length, sent_at) = (body.len() as u64, self.runtime.now());
         match self.storage.swap(&key, body, base.etag.as_ref(), &context).await {
             SwapOutcome::Committed(etag) => {

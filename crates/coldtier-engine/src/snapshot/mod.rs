@@ -19,7 +19,7 @@ use crate::catalog::Catalog;
 use crate::environment::Environment;
 use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
-use crate::{EngineConfig, Ownership};
+use crate::{ClusterFormat, EngineConfig, Ownership};
 
 /// Serves heads from memory while a lease proves them current, and otherwise from storage.
 pub(crate) struct HeadCache {
@@ -27,6 +27,7 @@ pub(crate) struct HeadCache {
     runtime: Runtime,
     storage: Storage,
     ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
     maintenance: MaintenanceNotifier,
     catalog: Arc<Catalog>,
@@ -40,6 +41,7 @@ impl HeadCache {
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
             ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
             registry: environment.registry.clone(),
             maintenance: environment.maintenance.clone(),
             catalog: catalog.clone(),

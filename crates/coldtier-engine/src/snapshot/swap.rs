@@ -36,7 +36,7 @@ impl HeadCache {
     ) -> Result<SwapResult> {
         head.log.record_swap(self.generate_swap_id(namespace), self.config.swap_id_count_max);
         let key = namespace.get_head_key();
-        let body = head.encode(&namespace.name, self.ownership.get_write_version());
+        let body = head.encode(&namespace.name, self.format.get_write_version());
         let mut is_first_attempt = true;
         loop {
             // Resending is safe at any time: the same bytes can only replace the same base.

@@ -39,7 +39,7 @@ use crate::namespace::registry::Registry;
 use crate::ordering::WriteOrder;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::{
-    EngineConfig, EngineError, NamespaceName, Ownership, Preparation, Result, WriteOptions,
+    ClusterFormat, EngineConfig, EngineError, NamespaceName, Preparation, Result, WriteOptions,
     WriteOutcome,
 };
 
@@ -63,7 +63,7 @@ struct PreparedWrite {
 pub(crate) struct Writer {
     config: Arc<EngineConfig>,
     runtime: Runtime,
-    ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
     catalog: Arc<Catalog>,
     write_order: Arc<WriteOrder>,
@@ -87,7 +87,7 @@ impl Writer {
         Arc::new(Self {
             config: environment.config.clone(),
             runtime: environment.runtime.clone(),
-            ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
             registry: environment.registry.clone(),
             catalog: catalog.clone(),
             write_order: write_order.clone(),

@@ -230,7 +230,7 @@ impl PreparedWrite {
         )
         .await?;
         Ticket::get_current().iter().for_each(|ticket| ticket.extend_memory_wait(context.deadline));
-        let (version, targets) = (self.writer.ownership.get_write_version(), targets.clone());
+        let (version, targets) = (self.writer.format.get_write_version(), targets.clone());
         let mut staging =
             PatchStaging::new(self.schema.clone(), version, scratch_directory.cloned(), 0);
         let stage = |snapshot, reader, operations: Arc<RowOperations>| async move {

@@ -132,7 +132,7 @@ impl PreparedWrite {
             let build_bytes =
                 self.writer.segment_writer.local_runner.estimate_build_memory(patched_bytes);
             reserve_memory(build_bytes + targets.reported_id_bytes).await?;
-            let version = self.writer.ownership.get_write_version();
+            let version = self.writer.format.get_write_version();
             let (runtime, read_deadline) =
                 (self.writer.runtime.clone(), scope.compute_intermediate_deadline(READ_TIME_SHARE));
             let mut staging = PatchStaging::new(

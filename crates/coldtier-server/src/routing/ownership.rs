@@ -9,8 +9,8 @@ use coldtier_cluster::{
     Cluster, Member, PermitError, WriteRefusal, create_peer_request, extract_reply,
 };
 use coldtier_engine::{
-    CheckpointReply, CheckpointRequest, CommitPermit, NamespaceName, Ownership, OwnershipError,
-    SegmentObject,
+    CheckpointReply, CheckpointRequest, ClusterFormat, ClusterServices, CommitPermit,
+    NamespaceName, Ownership, OwnershipError, ReplicaClient, RetentionClient, SegmentObject,
 };
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
@@ -28,6 +28,16 @@ pub(crate) struct ClusterOwnership {
 }
 
 impl ClusterOwnership {
+    pub(crate) fn into_services(self) -> ClusterServices {
+        let adapter = Arc::new(self);
+        ClusterServices {
+            ownership: adapter.clone(),
+            format: adapter.clone(),
+            retention_client: adapter.clone(),
+            replica_client: adapter,
+        }
+    }
+
     fn find_owner(&self, name: &NamespaceName) -> Option<Member> {
         let map = self.cluster.get_map();
         map.find_member(map.get_slot(name.compute_slot()).owner?).cloned()
@@ -71,13 +81,18 @@ impl Ownership for ClusterOwnership {
             Err(error) => Err(OwnershipError::Unavailable(error.to_string())),
         }
     }
+}
 
+impl ClusterFormat for ClusterOwnership {
     fn get_write_version(&self) -> FormatVersion {
         FormatVersion::from_number(self.cluster.get_map().get_format_version())
             .expect("a node accepts no map beyond its `format_version_max`")
             .max(FormatVersion::V3)
     }
+}
 
+#[async_trait]
+impl RetentionClient for ClusterOwnership {
     async fn request_pinned_keys(
         &self,
         name: &NamespaceName,
@@ -110,7 +125,10 @@ impl Ownership for ClusterOwnership {
             PeerMessage::RetainObjects { name: name.clone(), incarnation, keys: keys.to_vec() };
         self.send_to_owner::<()>(name, &message).await;
     }
+}
 
+#[async_trait]
+impl ReplicaClient for ClusterOwnership {
     async fn stage_object(&self, name: &NamespaceName, object: SegmentObject) {
         self.replicas.stage_object(&self.runtime, name, object).await;
     }

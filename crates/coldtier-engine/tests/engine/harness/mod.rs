@@ -85,7 +85,7 @@ impl TestNode {
             MemoryBudgets::new(512 << 20),
             storage,
             cache,
-            Arc::new(ownership.clone()),
+            ownership.create_services(),
         );
         Self {
             engine,

@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use coldtier_engine::{
-    CheckpointReply, CheckpointRequest, CommitPermit, Engine, NamespaceName, Ownership,
-    OwnershipError, WriteGuard,
+    CheckpointReply, CheckpointRequest, ClusterFormat, ClusterServices, CommitPermit, Engine,
+    NamespaceName, Ownership, OwnershipError, ReplicaClient, RetentionClient, SegmentObject,
+    WriteGuard,
 };
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Instant;
@@ -51,8 +52,27 @@ impl Ownership for TestOwnership {
         self.get_activation_time(slot).map(|time| time..time)
     }
 
+    async fn acquire_commit_permit(
+        &self,
+        _: u16,
+        deadline: Instant,
+    ) -> Result<Box<dyn CommitPermit>, OwnershipError> {
+        self.wait_for_lease(deadline).await?;
+        Ok(Box::new(self.clone()))
+    }
+}
+
+impl ClusterFormat for TestOwnership {
     fn get_write_version(&self) -> FormatVersion {
         self.write_version.lock().unwrap_or(FormatVersion::LATEST)
+    }
+}
+
+/// No other node answers.
+#[async_trait]
+impl RetentionClient for TestOwnership {
+    async fn request_pinned_keys(&self, _: &NamespaceName, _: u64) -> Option<Vec<String>> {
+        None
     }
 
     async fn request_checkpoint(
@@ -67,12 +87,22 @@ impl Ownership for TestOwnership {
         Ok(reply)
     }
 
-    async fn acquire_commit_permit(
-        &self,
-        _: u16,
-        deadline: Instant,
-    ) -> Result<Box<dyn CommitPermit>, OwnershipError> {
-        self.wait_for_lease(deadline).await?;
-        Ok(Box::new(self.clone()))
+    async fn request_object_retention(&self, _: &NamespaceName, _: u64, _: &[String]) {}
+}
+
+#[async_trait]
+impl ReplicaClient for TestOwnership {
+    async fn stage_object(&self, _: &NamespaceName, _: SegmentObject) {}
+}
+
+impl TestOwnership {
+    pub(crate) fn create_services(&self) -> ClusterServices {
+        let adapter = Arc::new(self.clone());
+        ClusterServices {
+            ownership: adapter.clone(),
+            format: adapter.clone(),
+            retention_client: adapter.clone(),
+            replica_client: adapter,
+        }
     }
 }

@@ -1,0 +1,28 @@
+//! What the engine needs from the cluster, as one trait for each service.
+
+pub(crate) mod ownership;
+pub(crate) mod peers;
+
+use std::sync::Arc;
+
+use coldtier_index::format::FormatVersion;
+
+use crate::{Ownership, ReplicaClient, RetentionClient};
+
+/// The cluster's side of an [`crate::Engine`].
+pub struct ClusterServices {
+    /// The leases of this node.
+    pub ownership: Arc<dyn Ownership>,
+    /// The format that the cluster writes.
+    pub format: Arc<dyn ClusterFormat>,
+    /// The owners of other namespaces.
+    pub retention_client: Arc<dyn RetentionClient>,
+    /// The replicas of this node's namespaces.
+    pub replica_client: Arc<dyn ReplicaClient>,
+}
+
+/// Selects the format of new heads and segments.
+pub trait ClusterFormat: Send + Sync {
+    /// Returns the newest format version that every member of the cluster reads.
+    fn get_write_version(&self) -> FormatVersion;
+}

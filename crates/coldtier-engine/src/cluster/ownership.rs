@@ -1,0 +1,47 @@
+//! This node's leases. Durability never depends on them: only the freshness of cached heads does.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use coldtier_runtime::Instant;
+
+use crate::{OwnershipError, Result};
+
+/// This node's tenures. A `slot` is a result of [`crate::NamespaceName::compute_slot`].
+#[async_trait]
+pub trait Ownership: Send + Sync {
+    /// Returns when the tenure of `slot` was activated, if it is active and leased at this instant.
+    fn get_activation_time(&self, slot: u16) -> Option<Instant>;
+
+    /// Returns a past period in which only this node could acknowledge writes to `slot`. Unlike
+    /// the lease, it outlasts an outage of storage. It is empty until the tenure is activated, and
+    /// `None` if this node has no tenure of `slot`.
+    fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>>;
+
+    /// Waits until `deadline` for an active, leased tenure of `slot`. Fails at once if another
+    /// node owns the slot, or if this node's map reads have failed for a whole lease.
+    async fn acquire_commit_permit(
+        &self,
+        slot: u16,
+        deadline: Instant,
+    ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
+}
+
+/// The right to commit under one tenure. The tenure is not released while a permit exists.
+#[async_trait]
+pub trait CommitPermit: Send + Sync {
+    /// Waits until `deadline` for this node to hold the lease of the permit's tenure.
+    async fn wait_for_lease(&self, deadline: Instant) -> Result<(), OwnershipError>;
+}
+
+/// Keeps a paused node from replaying an old write over newer ones.
+#[async_trait]
+pub trait WriteGuard: Send + Sync {
+    /// Fetches any remote state that [`Self::check_write`] needs. Called before each swap, once
+    /// every write that can precede this one has arrived.
+    async fn refresh_state(&self) {}
+
+    /// Called before each swap that would carry the write. Fails if this node was evicted since
+    /// the write arrived, or if its forwarder is no longer a member.
+    fn check_write(&self) -> Result<(), OwnershipError>;
+}
