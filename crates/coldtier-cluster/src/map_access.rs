@@ -103,7 +103,7 @@ impl Context {
         let (sent_at, range) = (self.runtime.now(), byte_count.map(|count| 0..count as u64));
         let request_context =
             RequestContext { is_hedged, ..create_request_context(sent_at + timeout) };
-        let read = self.storage.get_part(MAP_KEY, range, etag.as_ref(), &request_context);
+        let read = self.storage.get_object_part(MAP_KEY, range, etag.as_ref(), &request_context);
         let (bytes, etag) = match read.await? {
             GetOutcome::Found { bytes, etag } => (bytes, etag),
             GetOutcome::NotFound if known_map.epoch > 0 => return Err(ReadError::Replaced),
@@ -139,7 +139,11 @@ impl Context {
             let Some(next) = edit(&map) else { return false };
             let sent_at = self.runtime.now();
             let request_context = create_request_context(sent_at + LEASE_DURATION);
-            match self.storage.swap(MAP_KEY, next.encode(), etag.as_ref(), &request_context).await {
+            match self
+                .storage
+                .swap_object(MAP_KEY, next.encode(), etag.as_ref(), &request_context)
+                .await
+            {
                 SwapOutcome::Committed(etag) => {
                     self.publish_map(&map, &Arc::new(next), etag, sent_at).await;
                     return true;

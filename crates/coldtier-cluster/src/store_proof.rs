@@ -108,20 +108,20 @@ impl Context {
     pub(crate) async fn store_proof(&self, identity: &Member) -> Result<(), StorageError> {
         let key = format_proof_key(identity.incarnation);
         self.storage
-            .put(&key, pad_message(&encode_message(identity)), &self.create_proof_context())
+            .put_object(&key, pad_message(&encode_message(identity)), &self.create_proof_context())
             .await
     }
 
     /// The sweep covers a failure.
     pub(crate) async fn delete_proof(&self, incarnation: Incarnation) {
         let key = format_proof_key(incarnation);
-        let _ = self.storage.delete(&key, &self.create_proof_context()).await;
+        let _ = self.storage.delete_object(&key, &self.create_proof_context()).await;
     }
 
     /// Returns the nodes whose proofs are readable.
     pub(crate) async fn list_proof_owners(&self) -> Vec<Member> {
         let read_owner = |key: String| async move {
-            match self.storage.get(&key, None, &self.create_proof_context()).await {
+            match self.storage.get_object(&key, None, &self.create_proof_context()).await {
                 Ok(GetOutcome::Found { bytes, .. }) => postcard::from_bytes(&bytes).ok(),
                 _ => None,
             }
@@ -133,7 +133,7 @@ impl Context {
 
     pub(crate) async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, StorageError> {
         let request_context = self.create_proof_context();
-        let entries = self.storage.list(prefix, None, usize::MAX, &request_context).await?;
+        let entries = self.storage.list_objects(prefix, None, usize::MAX, &request_context).await?;
         Ok(entries.into_iter().map(|entry| entry.key).collect())
     }
 
@@ -149,7 +149,7 @@ impl Context {
             self.runtime.sleep(PROOF_GRACE_PERIOD).await;
         }
         for key in keys {
-            self.storage.delete(&key, &self.create_proof_context()).await?;
+            self.storage.delete_object(&key, &self.create_proof_context()).await?;
         }
         Ok(())
     }

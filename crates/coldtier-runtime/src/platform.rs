@@ -35,7 +35,7 @@ pub enum BlockingClass {
     /// behind bulk writes or merges.
     Flush,
     /// The scans of writes, whose time grows with the stored rows. It yields to queries.
-    Throttled,
+    WriteScan,
     /// The foreground functions of reads whose tenant is heavy, or that exceed their half of the
     /// foreground threads. It yields to the other queries.
     ThrottledRead,

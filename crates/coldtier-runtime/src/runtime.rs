@@ -128,7 +128,7 @@ impl Runtime {
     }
 
     /// Runs `function` on the pool of `class`. A panic resumes in the caller. Inside the handler of
-    /// a request, a foreground or throttled function waits for its tenant's turn.
+    /// a request, a foreground function or a scan waits for its tenant's turn.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         class: BlockingClass,

@@ -218,7 +218,7 @@ impl Platform for SystemPlatform {
             BlockingClass::Bulk => self.bulk_pool.spawn_fifo(function),
             BlockingClass::Flush => self.flush_pool.spawn_fifo(function),
             BlockingClass::LongRunning => self.long_running_pool.spawn_fifo(function),
-            BlockingClass::Throttled => self.scan_pool.spawn_fifo(function),
+            BlockingClass::WriteScan => self.scan_pool.spawn_fifo(function),
             BlockingClass::ThrottledRead => self.throttled_read_pool.spawn_fifo(function),
             BlockingClass::ThrottledWrite => self.throttled_write_pool.spawn_fifo(function),
             BlockingClass::Background => self.background_pool.spawn_fifo(function),

@@ -42,15 +42,15 @@ async fn measure_tiers(store: &SimulatedStore, directory: &Path) {
     };
     let open_object = |memory_capacity, name| {
         let path = directory.join(name);
-        client.create_cache(memory_capacity, Some((&path, 1024 * MIB))).open(KEY, LENGTH)
+        client.create_cache(memory_capacity, Some((&path, 1024 * MIB))).open_object(KEY, LENGTH)
     };
 
     let (source, start) = (UploadSource::Bytes(generate_bytes(0, LENGTH)), Instant::now());
     let context = client.create_context(RequestClass::Foreground);
-    client.create_cache(0, None).upload(KEY, source, &context).await.unwrap();
+    client.create_cache(0, None).upload_object(KEY, source, &context).await.unwrap();
     println!("upload: {:.0?}", start.elapsed());
 
-    let uncached = client.create_cache(0, None).open(KEY, LENGTH);
+    let uncached = client.create_cache(0, None).open_object(KEY, LENGTH);
     let codes = [0..5 * MIB];
     println!(
         "5 MiB from the store: {:.1?}",

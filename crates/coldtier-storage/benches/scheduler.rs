@@ -101,7 +101,9 @@ async fn run_query(storage: &Storage, runtime: &Runtime, tenant: u64) -> Option<
     let context =
         RequestContext::new(RequestClass::Foreground, tenant, start + Duration::from_secs(10));
     for request_count in ROUNDS {
-        try_join_all((0..request_count).map(|_| storage.get(KEY, None, &context))).await.ok()?;
+        try_join_all((0..request_count).map(|_| storage.get_object(KEY, None, &context)))
+            .await
+            .ok()?;
     }
     Some(runtime.now() - start)
 }
@@ -110,7 +112,7 @@ async fn run_prefetch(storage: &Storage, runtime: &Runtime) {
     for _ in 0..PREFETCH_REQUEST_COUNT {
         let context =
             RequestContext::new(RequestClass::Bulk, 0, runtime.now() + Duration::from_secs(30));
-        if storage.get(KEY, None, &context).await.is_err() {
+        if storage.get_object(KEY, None, &context).await.is_err() {
             return;
         }
     }

@@ -69,8 +69,8 @@ impl Context {
         let key =
             format!("{}{:016x}", self.find_test_prefix(bucket_index), self.runtime.generate_u64());
         let context = &self.create_proof_context();
-        self.hedge_test_write(|| self.storage.put(&key, pad_message(&[]), context)).await?;
-        let _ = self.storage.delete(&key, &self.create_proof_context()).await;
+        self.hedge_test_write(|| self.storage.put_object(&key, pad_message(&[]), context)).await?;
+        let _ = self.storage.delete_object(&key, &self.create_proof_context()).await;
         Ok(())
     }
 

@@ -36,7 +36,9 @@ impl Context {
     }
 
     async fn list_takeover_records(&self) -> Result<Vec<ObjectEntry>, StorageError> {
-        self.storage.list(RECORD_PREFIX, None, usize::MAX, &self.create_proof_context()).await
+        self.storage
+            .list_objects(RECORD_PREFIX, None, usize::MAX, &self.create_proof_context())
+            .await
     }
 
     async fn is_minority_of_former_cluster(&self) -> bool {
@@ -141,7 +143,7 @@ async fn complete_takeover(
     let key = format!("{RECORD_PREFIX}{}", map.members.len());
     let (statuses, _) = join(
         context.peers.collect_statuses(map, others.clone(), usize::MAX, PROBE_TIMEOUT),
-        context.storage.put(&key, Bytes::new(), &request_context),
+        context.storage.put_object(&key, Bytes::new(), &request_context),
     )
     .await;
     let mut changes = vec![Change::ClearTakeover, Change::Join(identity.clone())];

@@ -66,7 +66,7 @@ impl ObjectCleaner {
         token: Arc<()>,
     ) {
         self.cleanups.register_token(name, &token);
-        keys.iter().for_each(|key| self.block_cache.remove(key));
+        keys.iter().for_each(|key| self.block_cache.evict_object(key));
         let (storage, runtime, name) = (self.storage.clone(), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
             let _token = token;
@@ -75,7 +75,7 @@ impl ObjectCleaner {
             }
             let deadline = runtime.now() + DELETION_TIMEOUT;
             let context = create_context(&name, RequestClass::Bulk, deadline);
-            let deletions = keys.iter().map(|key| storage.delete(key, &context));
+            let deletions = keys.iter().map(|key| storage.delete_object(key, &context));
             if let Err(error) = futures::future::try_join_all(deletions).await {
                 tracing::debug!(namespace = %name, %error, "cannot discard an unused segment");
             }

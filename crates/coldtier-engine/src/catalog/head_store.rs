@@ -63,7 +63,7 @@ impl Catalog {
         let key = &keys::get_head_key(name.as_str());
         let known_etag = known.confirmed_at.and(known.stored.etag.as_ref());
         let known_head = &known.stored.head;
-        let (bytes, etag) = match self.storage.get(key, known_etag, context).await? {
+        let (bytes, etag) = match self.storage.get_object(key, known_etag, context).await? {
             GetOutcome::Found { bytes, etag } => (bytes, etag),
             GetOutcome::NotModified => return Ok(known.stored.clone()),
             GetOutcome::NotFound if known.stored.etag.is_none() => return Ok(Arc::default()),
@@ -105,7 +105,7 @@ impl Catalog {
         };
         let mut repeated = Vec::new();
         for range in ranges {
-            match self.storage.get_part(key, range, None, context).await? {
+            match self.storage.get_object_part(key, range, None, context).await? {
                 GetOutcome::Found { bytes, etag: other } if other == *etag => {
                     repeated.extend(bytes)
                 }
@@ -128,7 +128,7 @@ impl Catalog {
         fence(&mut head);
         head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
         let body = head.encode(name, self.format.get_write_version());
-        let outcome = self.storage.swap(&key, body, base.etag.as_ref(), context).await;
+        let outcome = self.storage.swap_object(&key, body, base.etag.as_ref(), context).await;
         matches!(outcome, SwapOutcome::Committed(_))
     }
 }

@@ -117,7 +117,8 @@ impl Catalog {
         context: &RequestContext,
     ) -> Result<Vec<(String, MarkerState)>> {
         let start_after = shard.last_key.as_deref();
-        let entries = self.storage.list(&shard.key_prefix, start_after, key_count, context).await?;
+        let entries =
+            self.storage.list_objects(&shard.key_prefix, start_after, key_count, context).await?;
         shard.is_exhausted = entries.len() < key_count;
         shard.last_key = entries.last().map(|entry| entry.key.clone());
         Ok(Vec::from_iter(entries.iter().filter_map(|entry| {

@@ -66,7 +66,7 @@ impl Catalog {
         context: &RequestContext,
     ) -> Result<bool> {
         let key = self.get_marker_prefixes(name).home + "0";
-        let read_marker = async { Ok(self.storage.get(&key, None, context).await?) };
+        let read_marker = async { Ok(self.storage.get_object(&key, None, context).await?) };
         Ok(match try_join(read_marker, self.read_head_record(name, context)).await? {
             (GetOutcome::Found { bytes, .. }, None) => {
                 MarkerState::from_length(bytes.len() as u64) == MarkerState::Pending
@@ -111,7 +111,8 @@ impl Catalog {
         context: &RequestContext,
     ) -> Result<Option<u64>> {
         let key = keys::get_head_record_key(name.as_str());
-        let GetOutcome::Found { bytes, .. } = self.storage.get(&key, None, context).await? else {
+        let GetOutcome::Found { bytes, .. } = self.storage.get_object(&key, None, context).await?
+        else {
             return Ok(None);
         };
         // A damaged record still proves a head, but must not set the counters.
@@ -127,7 +128,10 @@ impl Catalog {
         context: &RequestContext,
     ) -> Result<()> {
         let body = Bytes::from(sequence.to_le_bytes().repeat(2));
-        Ok(self.storage.put(&keys::get_head_record_key(name.as_str()), body, context).await?)
+        Ok(self
+            .storage
+            .put_object(&keys::get_head_record_key(name.as_str()), body, context)
+            .await?)
     }
 
     /// Like [`Self::store_head_record`], unless there is a record.

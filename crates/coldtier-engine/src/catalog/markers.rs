@@ -117,7 +117,8 @@ impl Catalog {
     ) -> Result<()> {
         let MarkerPrefixes { home, foreign } = self.get_marker_prefixes(name);
         let contains_marker = |prefix: String, context: RequestContext| async move {
-            let outcome = self.storage.get(&format!("{prefix}{incarnation}"), None, &context).await;
+            let outcome =
+                self.storage.get_object(&format!("{prefix}{incarnation}"), None, &context).await;
             outcome.map(|outcome| outcome != GetOutcome::NotFound)
         };
         if contains_marker(home, context.clone()).await? {
@@ -256,7 +257,7 @@ impl Catalog {
                 }
             }
             let (key, etag) = pending.take().expect("a marker was found");
-            match self.storage.swap(&key, body.clone(), Some(&etag), context).await {
+            match self.storage.swap_object(&key, body.clone(), Some(&etag), context).await {
                 SwapOutcome::Committed(etag) => return Ok(Some((key, etag))),
                 SwapOutcome::Unknown(error) if error.is_refusal() => return Err(error.into()),
                 SwapOutcome::Rejected | SwapOutcome::Unknown(_) => {}
@@ -274,7 +275,7 @@ impl Catalog {
         key: &str,
         context: &RequestContext,
     ) -> Result<Option<(String, ETag)>> {
-        Ok(match self.storage.get(key, None, context).await? {
+        Ok(match self.storage.get_object(key, None, context).await? {
             GetOutcome::Found { bytes, etag } if bytes != CONFIRMED_BODY => {
                 Some((key.into(), etag))
             }
@@ -316,7 +317,7 @@ impl Catalog {
         prefix: &str,
         context: &RequestContext,
     ) -> Result<Vec<Marker>> {
-        let entries = self.storage.list(prefix, None, LIST_PAGE_SIZE, context).await?;
+        let entries = self.storage.list_objects(prefix, None, LIST_PAGE_SIZE, context).await?;
         Ok(Vec::from_iter(entries.iter().filter_map(|entry| {
             let incarnation = keys::parse_marker_key(&entry.key)?.1.parse().ok()?;
             let state = MarkerState::from_length(entry.length);

@@ -38,7 +38,7 @@ impl Catalog {
             (keys::get_object_key(name.as_str(), ""), keys::get_head_key(name.as_str()));
         // The head may have been created after the first listing.
         for _ in 0..2 {
-            let entries = self.storage.list(&prefix, start_after, limit, context).await?;
+            let entries = self.storage.list_objects(&prefix, start_after, limit, context).await?;
             let keys = Vec::from_iter(entries.into_iter().map(|entry| entry.key));
             if keys.len() >= limit
                 || keys.contains(&head_key)
@@ -57,8 +57,8 @@ impl Catalog {
     ) -> Result<()> {
         let create_context = &create_context;
         let delete_object = |key: String| async move {
-            self.block_cache.remove(&key);
-            self.storage.delete(&key, &create_context()).await
+            self.block_cache.evict_object(&key);
+            self.storage.delete_object(&key, &create_context()).await
         };
         let deletes = stream::iter(keys).map(delete_object).buffered(DELETE_CONCURRENCY);
         Ok(deletes.try_collect().await?)

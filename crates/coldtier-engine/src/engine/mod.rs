@@ -145,7 +145,7 @@ impl Engine {
     /// Drops every cached head and block.
     pub async fn drop_caches(&self) {
         // A working set starts over when its head is dropped, and must then find no blocks.
-        self.environment.block_cache.clear().await;
+        self.environment.block_cache.evict_all_objects().await;
         self.environment.registry.clear();
     }
 

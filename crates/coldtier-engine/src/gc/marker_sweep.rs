@@ -45,8 +45,10 @@ impl Collector {
         let (mut start_after, mut is_complete) = (None, true);
         while self.ownership.get_activation_time(shard).is_some() {
             let context = create_sweep_context(&self.runtime);
-            let mut entries =
-                self.storage.list(prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context).await?;
+            let mut entries = self
+                .storage
+                .list_objects(prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context)
+                .await?;
             let markers = entries.iter().filter_map(|entry| self.parse_unsettled_marker(entry));
             is_complete &= self.sweep_markers(markers.collect()).await?;
             if entries.len() < LIST_PAGE_SIZE {

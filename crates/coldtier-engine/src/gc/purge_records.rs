@@ -31,7 +31,7 @@ impl Collector {
         let key = format!("{RECORD_PREFIX}{now_ms}-{:x}", hash_directory(name));
         Ok(self
             .storage
-            .put(&key, name.to_string().into(), &create_sweep_context(&self.runtime))
+            .put_object(&key, name.to_string().into(), &create_sweep_context(&self.runtime))
             .await?)
     }
 
@@ -68,7 +68,8 @@ impl Collector {
 
     /// Returns the stored keys of the namespace that the record `key` names; none if it is damaged.
     async fn list_retained_keys(&self, key: &str, directory_hash: u64) -> Result<Vec<String>> {
-        let outcome = self.storage.get(key, None, &create_sweep_context(&self.runtime)).await?;
+        let outcome =
+            self.storage.get_object(key, None, &create_sweep_context(&self.runtime)).await?;
         let GetOutcome::Found { bytes, .. } = outcome else { return Ok(Vec::new()) };
         match NamespaceName::parse(&String::from_utf8_lossy(&bytes)) {
             Ok(name) if hash_directory(&name) == directory_hash => {
@@ -84,7 +85,7 @@ impl Collector {
 
     async fn list_purge_records(&self) -> Result<BTreeSet<String>> {
         let context = create_sweep_context(&self.runtime);
-        let entries = self.storage.list(RECORD_PREFIX, None, usize::MAX, &context).await?;
+        let entries = self.storage.list_objects(RECORD_PREFIX, None, usize::MAX, &context).await?;
         Ok(entries.into_iter().map(|entry| entry.key).collect())
     }
 

@@ -62,7 +62,8 @@ impl Collector {
         loop {
             let context = create_sweep_context(&self.runtime);
             let start_after = listed_keys.last().map(String::as_str);
-            let page = self.storage.list(&prefix, start_after, LIST_PAGE_SIZE, &context).await?;
+            let page =
+                self.storage.list_objects(&prefix, start_after, LIST_PAGE_SIZE, &context).await?;
             let is_last_page = page.len() < LIST_PAGE_SIZE;
             listed_keys.extend(page.into_iter().map(|entry| entry.key));
             has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));

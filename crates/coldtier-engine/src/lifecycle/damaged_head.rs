@@ -52,7 +52,7 @@ impl Lifecycle {
             Ok(head) => head.log.sequence < known_sequence,
             Err(error) => error.is::<MisplacedHead>(),
         };
-        let etag = match self.storage.get(&key, None, context).await? {
+        let etag = match self.storage.get_object(&key, None, context).await? {
             GetOutcome::NotFound => None,
             GetOutcome::Found { bytes, etag }
                 if is_wrong_head(&bytes)

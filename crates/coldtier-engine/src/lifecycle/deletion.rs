@@ -106,7 +106,7 @@ impl Lifecycle {
             if prefixes.foreign.is_none()
                 || self
                     .storage
-                    .put(&key, self.catalog.create_pending_body(), context)
+                    .put_object(&key, self.catalog.create_pending_body(), context)
                     .await
                     .is_err()
             {

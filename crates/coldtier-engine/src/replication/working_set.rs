@@ -116,7 +116,7 @@ impl WorkingSet<'_> {
             let is_retained = now < entry.expires_at;
             let get_key = || ObjectName::Segment(name).get_key(&self.namespace.name);
             if !is_retained {
-                self.replicator.block_cache.remove(&get_key());
+                self.replicator.block_cache.evict_object(&get_key());
             } else if entry
                 .named_at
                 .take_if(|time| now > *time + MEMORY_RETENTION_DURATION)
@@ -151,7 +151,7 @@ impl WorkingSet<'_> {
         let entry = self.entries.entry(object.name).or_insert_with(|| {
             let origin = object.origin.as_ref().unwrap_or(&self.namespace.name);
             let key = ObjectName::Segment(object.name).get_key(origin);
-            let cached = self.replicator.block_cache.open(&key, object.length);
+            let cached = self.replicator.block_cache.open_object(&key, object.length);
             Entry { cached, loaded_bytes: 0, is_staged: false, named_at: None, expires_at }
         });
         entry.expires_at = expires_at;

@@ -43,7 +43,8 @@ impl Retention {
     ) -> Result<Option<BTreeSet<Checkpoint>>> {
         let key = ObjectName::CheckpointPage(page.name).get_key(name);
         let context = self.create_page_context(name);
-        let GetOutcome::Found { bytes, etag } = self.storage.get(&key, None, &context).await?
+        let GetOutcome::Found { bytes, etag } =
+            self.storage.get_object(&key, None, &context).await?
         else {
             return Ok(None);
         };
@@ -132,7 +133,7 @@ impl Retention {
             };
             let key = ObjectName::CheckpointPage(page_name).get_key(name);
             let body = CheckpointPage::encode(page_name, &merged);
-            self.storage.put(&key, body, &self.create_page_context(name)).await?;
+            self.storage.put_object(&key, body, &self.create_page_context(name)).await?;
             new_page = Some(CheckpointPage { name: page_name, checkpoint_count: merged.len() });
             merged.clear();
         }

@@ -289,7 +289,7 @@ impl Retention {
 
     async fn list_slot_keys(&self, slot: u16) -> Result<Vec<String>> {
         let (prefix, context) = (keys::get_slot_prefix(slot), create_sweep_context(&self.runtime));
-        let entries = self.storage.list(&prefix, None, usize::MAX, &context).await?;
+        let entries = self.storage.list_objects(&prefix, None, usize::MAX, &context).await?;
         Ok(entries.into_iter().map(|entry| entry.key).collect())
     }
 

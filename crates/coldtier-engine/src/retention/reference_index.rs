@@ -71,7 +71,7 @@ impl Retention {
         let suffix = shard.map(|shard| format!("-{shard}")).unwrap_or_default();
         let object_key = keys::get_branch_index_key(source.as_str()) + &suffix;
         while let GetOutcome::Found { bytes, etag } =
-            self.storage.get(&object_key, None, context).await?
+            self.storage.get_object(&object_key, None, context).await?
         {
             let decoded = IndexObject::decode(&object_key, &bytes);
             if decoded.is_some()
@@ -106,7 +106,7 @@ impl Retention {
         context: &RequestContext,
     ) -> SwapOutcome {
         let body = object.encode(id).into();
-        self.storage.swap(&object.object_key, body, object.etag.as_ref(), context).await
+        self.storage.swap_object(&object.object_key, body, object.etag.as_ref(), context).await
     }
 
     /// Adds `key` to the root of the index of `source`, or to a shard if that is large or contended.

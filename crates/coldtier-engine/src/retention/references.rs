@@ -72,7 +72,7 @@ impl Retention {
         let checkpoint_id = self.runtime.generate_u128();
         let key = format_key(&source.name, checkpoint_id, attempt);
         let store_reference = async {
-            self.storage.put(&key, Bytes::new(), context).await?;
+            self.storage.put_object(&key, Bytes::new(), context).await?;
             read_source().await
         };
         let add_entry = self.add_index_entry(&source.name, &key, context);
@@ -148,7 +148,8 @@ impl Retention {
 
     async fn select_absent_keys(&self, keys: BTreeSet<String>) -> Result<BTreeSet<String>> {
         let read_reference = |key: String| async move {
-            let outcome = self.storage.get(&key, None, &create_sweep_context(&self.runtime)).await;
+            let outcome =
+                self.storage.get_object(&key, None, &create_sweep_context(&self.runtime)).await;
             outcome.map(|outcome| (outcome == GetOutcome::NotFound).then_some(key))
         };
         let reads = stream::iter(keys).map(read_reference);

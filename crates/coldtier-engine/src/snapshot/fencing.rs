@@ -112,7 +112,7 @@ impl HeadCache {
         head.log.record_swap(self.generate_swap_id(namespace), self.config.swap_id_count_max);
         let body = head.encode(&namespace.name, self.format.get_write_version());
         let (encoded_length, sent_at) = (body.len() as u64, self.runtime.now());
-        match self.storage.swap(&key, body, base.etag.as_ref(), &context).await {
+        match self.storage.swap_object(&key, body, base.etag.as_ref(), &context).await {
             SwapOutcome::Committed(etag) => {
                 namespace.install_head(StoredHead::new(head, etag, encoded_length), sent_at);
                 *namespace.swap_state.lock() = SwapState::Finished;

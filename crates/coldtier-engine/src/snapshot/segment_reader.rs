@@ -56,7 +56,7 @@ impl SegmentReader {
     ) -> Option<(SegmentName, CachedObject)> {
         let name = segment.get_name()?;
         let key = segment.get_object()?.get_key(namespace);
-        Some((name, self.block_cache.open(&key, segment.live.segment.get_data_length())))
+        Some((name, self.block_cache.open_object(&key, segment.live.segment.get_data_length())))
     }
 
     /// Starts loading `segments` into the cache.

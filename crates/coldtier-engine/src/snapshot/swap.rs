@@ -41,16 +41,17 @@ impl HeadCache {
         loop {
             // Resending is safe at any time: the same bytes can only replace the same base.
             let sent_at = self.runtime.now();
-            let swap_error = match self.storage.swap(&key, body.clone(), base_etag, context).await {
-                SwapOutcome::Committed(etag) => {
-                    let stored = StoredHead::new(head.clone(), etag, body.len() as u64);
-                    namespace.install_head(stored, sent_at);
-                    return Ok(SwapResult::Committed);
-                }
-                SwapOutcome::NotApplied(error) if is_first_attempt => return Err(error.into()),
-                SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => Some(error),
-                SwapOutcome::Rejected => None,
-            };
+            let swap_error =
+                match self.storage.swap_object(&key, body.clone(), base_etag, context).await {
+                    SwapOutcome::Committed(etag) => {
+                        let stored = StoredHead::new(head.clone(), etag, body.len() as u64);
+                        namespace.install_head(stored, sent_at);
+                        return Ok(SwapResult::Committed);
+                    }
+                    SwapOutcome::NotApplied(error) if is_first_attempt => return Err(error.into()),
+                    SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => Some(error),
+                    SwapOutcome::Rejected => None,
+                };
             let read_error = match self.read_head(namespace, context).await {
                 Ok(current) => match resolve_swap(&head.log, base_etag, &current)? {
                     Some(result) => return Ok(result),

@@ -69,7 +69,7 @@ impl PreparedWrite {
                 widen::check_stored_values(&snapshot, &reader, &operations, &name, scalar_type)
                     .await
             };
-            let pool = Some(BlockingClass::Throttled);
+            let pool = Some(BlockingClass::WriteScan);
             self.writer
                 .segment_reader
                 .create_executor(&namespace.name, segments, context, pool)
@@ -89,7 +89,7 @@ impl PreparedWrite {
         let (snapshot, operations) = (create_snapshot(schema, segments), self.operations.clone());
         let check =
             |reader| async move { change.check_rows(&snapshot, &reader, &operations).await };
-        let (reader, pool) = (&self.writer.segment_reader, Some(BlockingClass::Throttled));
+        let (reader, pool) = (&self.writer.segment_reader, Some(BlockingClass::WriteScan));
         reader.create_executor(&namespace.name, segments, context, pool).run_plan(check).await
     }
 

@@ -239,7 +239,7 @@ impl PreparedWrite {
                 .await
                 .map(|result| (result, staging.builder))
         };
-        let pool = Some(BlockingClass::Throttled);
+        let pool = Some(BlockingClass::WriteScan);
         let ((effects, next_index), builder) =
             self.run_plan(scope, segments, pool, false, stage).await?;
         if effects.iter().any(|(_, effect)| effect.has_changed_value) {

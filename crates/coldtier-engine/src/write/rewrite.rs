@@ -123,7 +123,7 @@ impl PreparedWrite {
         let CommitScope { namespace, context, .. } = *scope;
         let pool = match targets.document_bytes {
             ..=FOREGROUND_BUILD_BYTES_MAX => self.operations.select_resolution_pool(targets),
-            _ => Some(BlockingClass::Throttled),
+            _ => Some(BlockingClass::WriteScan),
         };
         let pool = pool.and_then(|pool| self.adjust_pool(Some(pool)));
         let mut cost_max = PARTIAL_COST_MAX;
@@ -179,7 +179,7 @@ impl PreparedWrite {
     /// Keeps the short steps of a bulk write off the threads of queries.
     fn adjust_pool(&self, pool: Option<BlockingClass>) -> Option<BlockingClass> {
         match (self.get_kind(), pool) {
-            (WriteKind::Edit, _) | (_, Some(BlockingClass::Throttled)) => pool,
+            (WriteKind::Edit, _) | (_, Some(BlockingClass::WriteScan)) => pool,
             _ => Some(BlockingClass::BulkDisk),
         }
     }

@@ -404,7 +404,7 @@ async fn slow_queries_of_many_tenants_take_no_thread_of_writes_or_of_another_key
             ticket.run_delegated_work(handler).await;
         };
         let check = async {
-            for class in [BlockingClass::Foreground, BlockingClass::Throttled] {
+            for class in [BlockingClass::Foreground, BlockingClass::WriteScan] {
                 let writes =
                     (100..120).map(|id| run_function(id.into(), RequestKind::Write, class));
                 join_all(writes).await;

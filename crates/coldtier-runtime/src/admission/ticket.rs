@@ -310,7 +310,7 @@ impl Ticket {
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let permit = self.acquire_in_order(&self.admission.write_scans, 1).await;
-        self.run_with_permit(BlockingClass::Throttled, permit, function).await
+        self.run_with_permit(BlockingClass::WriteScan, permit, function).await
     }
 
     /// Holds `permit` as long as `function` runs, even if this future is dropped meanwhile.
@@ -444,7 +444,7 @@ impl FunctionScheduler for Ticket {
             let runtime = self.admission.runtime.clone();
             match class {
                 BlockingClass::Foreground => self.run_function(function).await,
-                BlockingClass::Throttled => self.run_write_scan(function).await,
+                BlockingClass::WriteScan => self.run_write_scan(function).await,
                 BlockingClass::Bulk => {
                     runtime.run_on_pool(class, move || self.charge_function(function).0).await
                 }

@@ -241,7 +241,7 @@ async fn encode_segment(size: Size, is_striped: bool) -> Contents {
     let cache = BlockCache::new(storage, CacheConfig { memory_capacity: 0, disk: None });
     let source = UploadSource::Bytes(vec![0; size.get_segment_length() as usize].into());
     let key = size.get_key(0, is_striped);
-    cache.upload(&key, source, &context).await.unwrap();
+    cache.upload_object(&key, source, &context).await.unwrap();
     let read_object = |key: String| (get_content_id(&key), backend.get_object(&key).unwrap());
     backend.list_keys().into_iter().map(read_object).collect()
 }
@@ -254,7 +254,7 @@ async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
         let namespaces = create_namespaces(scenario, &nodes, &router, &mut random);
         if !scenario.is_restart {
             join_all(namespaces.iter().flatten().map(|namespace| namespace.load_segment())).await;
-            join_all(nodes.iter().map(|node| node.cache.clear())).await;
+            join_all(nodes.iter().map(|node| node.cache.evict_all_objects())).await;
             sleep(IDLE_DURATION).await;
         }
         let earlier_counts = sum_counts(&nodes);
@@ -263,7 +263,7 @@ async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
             totals[index] += count - earlier_counts[index];
         }
         for node in nodes {
-            node.cache.clear().await;
+            node.cache.evict_all_objects().await;
         }
     }
     let format_quantiles = |is_selected: fn(&&Sample) -> bool| {

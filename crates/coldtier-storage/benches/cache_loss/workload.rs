@@ -70,7 +70,7 @@ impl Namespace {
     pub(crate) async fn load_segment(&self) {
         let length = self.size.get_segment_length();
         for (node, _) in &self.replicas {
-            let object = node.cache.open(&self.get_key(), length);
+            let object = node.cache.open_object(&self.get_key(), length);
             object.prefetch(&self.size.list_sections());
             while object.is_prefetching() {
                 node.runtime.sleep(Duration::from_secs(1)).await;
@@ -85,11 +85,12 @@ impl Namespace {
         let context =
             RequestContext::new(RequestClass::Foreground, self.id, runtime.now() + QUERY_TIMEOUT);
         let key = self.get_key();
-        head.get_or_try_init(async || storage.get(&key, None, &context).await.map(drop)).await?;
+        head.get_or_try_init(async || storage.get_object(&key, None, &context).await.map(drop))
+            .await?;
         if self.size == Size::Small {
             return Ok(());
         }
-        let object = cache.open(&key, self.size.get_segment_length());
+        let object = cache.open_object(&key, self.size.get_segment_length());
         if self.is_prefetched {
             let [rows, _, codes] = self.size.list_sections();
             object.record_use(&[rows.end..codes.end, rows], LoadPolicy::Speculative);

@@ -140,7 +140,7 @@ impl BlockCache {
 
     /// Returns a handle to an object of `logical_length` bytes, without I/O. Keep it for as long as
     /// the object is in use.
-    pub fn open(&self, key: &str, logical_length: u64) -> CachedObject {
+    pub fn open_object(&self, key: &str, logical_length: u64) -> CachedObject {
         CachedObject {
             tiers: self.tiers.clone(),
             object: self.tiers.objects.open(key, logical_length),
@@ -148,7 +148,7 @@ impl BlockCache {
     }
 
     /// Drops the cached bytes of `key` and stops its prefetch. The stored object stays.
-    pub fn remove(&self, key: &str) {
+    pub fn evict_object(&self, key: &str) {
         self.remove_object(compute_object_id(key));
     }
 
@@ -228,7 +228,7 @@ impl BlockCache {
 
     /// Drops all cached bytes, in memory and on disk, and stops all prefetches. Reads that began
     /// earlier complete, but do not fill the cache.
-    pub async fn clear(&self) {
+    pub async fn evict_all_objects(&self) {
         for object in self.tiers.objects.list() {
             object.invalidate();
             self.tiers.loader.remove_object(object.id);

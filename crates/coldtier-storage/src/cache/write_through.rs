@@ -36,7 +36,7 @@ struct PartEncoder<'a> {
 
 impl BlockCache {
     /// Stores `source` under the new key `key` and adds it to the cache.
-    pub async fn upload(
+    pub async fn upload_object(
         &self,
         key: &str,
         source: UploadSource,
@@ -47,7 +47,7 @@ impl BlockCache {
         let upload = Upload { storage, key, stripe_length: parse_stripe_length(key), context };
         let encoder = &PartEncoder {
             tiers: &self.tiers,
-            token: FillToken::new(&self.open(key, 0).object),
+            token: FillToken::new(&self.open_object(key, 0).object),
             has_shared_buffer: matches!(source, UploadSource::Bytes(_)),
             length: 0.into(),
         };
@@ -67,7 +67,7 @@ impl BlockCache {
         };
         match result {
             Ok(()) => encoder.token.object.set_length(encoder.length.load(Ordering::Relaxed)),
-            Err(_) => self.remove(key),
+            Err(_) => self.evict_object(key),
         }
         result
     }

@@ -165,7 +165,9 @@ impl MemberCopy<'_> {
     }
 
     async fn send_copy_request(&self) -> Result<(), StorageError> {
-        self.storage.copy(&self.source.stored_key, &self.destination.stored_key, self.context).await
+        self.storage
+            .copy_object(&self.source.stored_key, &self.destination.stored_key, self.context)
+            .await
     }
 
     /// Returns whether `proof` holds after a copy. The destination has the right length in any case.
@@ -215,7 +217,7 @@ impl MemberCopy<'_> {
     /// Reads one byte of `member`, and fails if that has the wrong length.
     async fn read_etag(&self, member: &Member<'_>) -> Result<ETag, StorageError> {
         let operation = Operation::Get { range: Some(0..1), if_none_match: None };
-        match self.storage.execute(&member.stored_key, operation, self.context).await? {
+        match self.storage.execute_operation(&member.stored_key, operation, self.context).await? {
             Response::Object { etag, object_length, .. }
                 if object_length == compute_encoded_length(member.stored_length) =>
             {

@@ -61,7 +61,7 @@ pub(crate) async fn store_striped_flag(
     if parse_stripe_length(key).is_none() {
         return Ok(());
     }
-    storage.put(&get_striped_flag_key(key), Bytes::new(), context).await
+    storage.put_object(&get_striped_flag_key(key), Bytes::new(), context).await
 }
 
 impl Upload<'_> {

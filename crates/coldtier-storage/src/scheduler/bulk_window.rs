@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use coldtier_runtime::{Instant, MovingRate};
 
-use super::gate::{Gate, Permit};
+use super::semaphore::{FairSemaphore, Permit};
 
 /// One read at a time, about 30 MB/s.
 const WINDOW_BYTES_MIN: u64 = 4 << 20;
@@ -38,7 +38,7 @@ pub(super) struct BulkController {
 }
 
 struct Window {
-    gate: Gate,
+    semaphore: FairSemaphore,
     increased_at: Instant,
     decreased_at: Instant,
 }
@@ -69,12 +69,12 @@ impl BulkController {
 
     /// Returns whether so few bytes are in flight that a smaller window would change nothing.
     pub(super) fn is_usage_minimal(&self) -> bool {
-        self.node.gate.get_usage().used <= WINDOW_BYTES_MIN
+        self.node.semaphore.get_usage().used <= WINDOW_BYTES_MIN
     }
 
     /// Records a late read that was sent at `start`.
     pub(super) fn record_late_read(&mut self, bucket_index: usize, start: Instant, now: Instant) {
-        let [_, node] = self.update_gates(bucket_index, now);
+        let [_, node] = self.update_semaphores(bucket_index, now);
         let node_limit = node.get_usage().limit;
         self.buckets[bucket_index].halve_limit(node_limit, start, now);
         let previous = self.last_late_read.replace((bucket_index, now));
@@ -83,18 +83,22 @@ impl BulkController {
         }
     }
 
-    /// Returns the gates of the bucket and of the node, with their limits at `now`.
-    pub(super) fn update_gates(&mut self, bucket_index: usize, now: Instant) -> [Gate; 2] {
+    /// Returns the semaphores of the bucket and of the node, with their limits at `now`.
+    pub(super) fn update_semaphores(
+        &mut self,
+        bucket_index: usize,
+        now: Instant,
+    ) -> [FairSemaphore; 2] {
         self.update_node_limit(now);
         self.buckets[bucket_index].increase_limit(WINDOW_BYTES_MAX, now);
-        [self.buckets[bucket_index].gate.clone(), self.node.gate.clone()]
+        [self.buckets[bucket_index].semaphore.clone(), self.node.semaphore.clone()]
     }
 
     /// Returns the limit at `now` on the reads of the bucket with the widest window.
     pub(super) fn update_widest_limit(&mut self, now: Instant) -> u64 {
-        let gates = (0..self.buckets.len()).map(|index| self.update_gates(index, now));
+        let semaphores = (0..self.buckets.len()).map(|index| self.update_semaphores(index, now));
         let limits =
-            gates.map(|[bucket, node]| bucket.get_usage().limit.min(node.get_usage().limit));
+            semaphores.map(|[bucket, node]| bucket.get_usage().limit.min(node.get_usage().limit));
         limits.max().unwrap_or_default()
     }
 
@@ -111,7 +115,7 @@ impl BulkController {
         max_length: u64,
         now: Instant,
     ) -> Option<(u64, [Permit; 2])> {
-        let [bucket, node] = self.update_gates(bucket_index, now);
+        let [bucket, node] = self.update_semaphores(bucket_index, now);
         let length = max_length.min(bucket.get_usage().limit).min(node.get_usage().limit);
         let permits = [bucket.try_acquire(length)?, node.try_acquire(length)?];
         self.reserved_bytes.add_amount(length as f64, now);
@@ -122,20 +126,21 @@ impl BulkController {
 impl Window {
     fn new() -> Self {
         let (increased_at, decreased_at) = Default::default();
-        Self { gate: Gate::new(WINDOW_BYTES_MAX), increased_at, decreased_at }
+        Self { semaphore: FairSemaphore::new(WINDOW_BYTES_MAX), increased_at, decreased_at }
     }
 
     fn increase_limit(&mut self, max_limit: u64, now: Instant) {
         let growth = ((now - self.increased_at).as_secs_f64() * GROWTH_BYTES_PER_SECOND) as u64;
         self.increased_at = self.increased_at.max(now);
-        self.gate.update_limit(|usage| max_limit.min(usage.limit + growth));
+        self.semaphore.update_limit(|usage| max_limit.min(usage.limit + growth));
     }
 
     /// A read that was sent, at `start`, before the last decrease says nothing about the new limit.
     fn halve_limit(&mut self, max_limit: u64, start: Instant, now: Instant) {
         if start >= self.decreased_at {
             self.decreased_at = now;
-            self.gate.update_limit(|usage| WINDOW_BYTES_MIN.max(usage.limit.min(max_limit) / 2));
+            self.semaphore
+                .update_limit(|usage| WINDOW_BYTES_MIN.max(usage.limit.min(max_limit) / 2));
         }
     }
 }

@@ -149,7 +149,7 @@ impl<'a> Call<'a> {
             };
             let Err(error) = outcome else { return outcome };
             failure_count += 1;
-            unanswered_count += u32::from(!policy::is_answer(&error));
+            unanswered_count += u32::from(!policy::is_response(&error));
             // A throttled request occupies its partition's window during the backoff, which paces
             // the partition and keeps the request ahead of newer ones.
             kept_permit =
@@ -309,17 +309,17 @@ impl<'a> Call<'a> {
 
     fn record_outcome(&self, outcome: &Outcome, transfer: &Transfer) {
         let (class, error) = (self.context.class as usize, outcome.as_ref().err());
-        let is_answer = error.is_none_or(policy::is_answer);
+        let is_response = error.is_none_or(policy::is_response);
         let is_throttled = error == Some(&BackendError::Throttled);
-        let is_failure = !is_answer || matches!(error, Some(BackendError::Refused(_)));
+        let is_failure = !is_response || matches!(error, Some(BackendError::Refused(_)));
         if is_throttled {
             self.may_have_applied.store(true, Ordering::Relaxed);
         }
         if error == Some(&BackendError::Conflict) {
             self.has_conflicted.store(true, Ordering::Relaxed);
         }
-        if is_answer {
-            self.bucket.outage_detector.record_answer();
+        if is_response {
+            self.bucket.outage_detector.record_response();
         }
         if is_throttled {
             self.limiter.narrow_windows(self.key);

@@ -30,14 +30,14 @@ impl Caller {
 
 /// Identifies and orders a queued item.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Ticket {
+pub(super) struct QueueKey {
     virtual_time: Instant,
     sequence: u64,
     tenant: u64,
 }
 
 pub(super) struct FairQueue<T> {
-    items: BTreeMap<Ticket, T>,
+    items: BTreeMap<QueueKey, T>,
     tenant_lengths: BTreeMap<u64, u32>,
     next_sequence: u64,
 }
@@ -57,27 +57,27 @@ impl<T> FairQueue<T> {
         (own_count, self.tenant_lengths.len() as u64 - own_count.min(1))
     }
 
-    pub(super) fn push(&mut self, Caller { tenant, started_at }: Caller, item: T) -> Ticket {
+    pub(super) fn push(&mut self, Caller { tenant, started_at }: Caller, item: T) -> QueueKey {
         let tenant_length = self.tenant_lengths.entry(tenant).or_default();
         let virtual_time = started_at + TENANT_INTERVAL * *tenant_length;
-        let ticket = Ticket { virtual_time, sequence: self.next_sequence, tenant };
+        let queue_key = QueueKey { virtual_time, sequence: self.next_sequence, tenant };
         *tenant_length += 1;
         self.next_sequence += 1;
-        self.items.insert(ticket, item);
-        ticket
+        self.items.insert(queue_key, item);
+        queue_key
     }
 
     /// Removes the next item if `is_ready` accepts it.
     pub(super) fn pop_if(&mut self, is_ready: impl FnOnce(&T) -> bool) -> Option<T> {
-        let (&ticket, _) = self.items.first_key_value().filter(|(_, item)| is_ready(item))?;
-        self.remove(ticket)
+        let (&queue_key, _) = self.items.first_key_value().filter(|(_, item)| is_ready(item))?;
+        self.remove(queue_key)
     }
 
-    pub(super) fn remove(&mut self, ticket: Ticket) -> Option<T> {
-        let item = self.items.remove(&ticket)?;
-        match self.tenant_lengths.get_mut(&ticket.tenant) {
+    pub(super) fn remove(&mut self, queue_key: QueueKey) -> Option<T> {
+        let item = self.items.remove(&queue_key)?;
+        match self.tenant_lengths.get_mut(&queue_key.tenant) {
             Some(length) if *length > 1 => *length -= 1,
-            _ => drop(self.tenant_lengths.remove(&ticket.tenant)),
+            _ => drop(self.tenant_lengths.remove(&queue_key.tenant)),
         }
         Some(item)
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::StorageConfig;
 use super::fair_queue::Caller;
-use super::gate::{Gate, Permit};
+use super::semaphore::{FairSemaphore, Permit};
 use crate::RequestClass;
 use crate::keys::MAP_KEY;
 
@@ -52,13 +52,13 @@ pub(super) struct RequestLimiter {
     runtime: Runtime,
     partitions: [RequestWindow; PARTITION_COUNT],
     bucket: RequestWindow,
-    foreground_bytes: Gate,
-    bulk_requests: Gate,
+    foreground_bytes: FairSemaphore,
+    bulk_requests: FairSemaphore,
     lease_throttled_until: Mutex<Instant>,
 }
 
 struct RequestWindow {
-    gate: Gate,
+    semaphore: FairSemaphore,
     min_size: f64,
     max_size: f64,
     throttling: Mutex<Option<Throttling>>,
@@ -99,8 +99,8 @@ impl RequestLimiter {
                 RequestWindow::new(PARTITION_WINDOW_MIN, config.max_in_flight_requests)
             }),
             bucket: RequestWindow::new(1.0, config.max_in_flight_requests),
-            foreground_bytes: Gate::new(config.max_in_flight_bytes),
-            bulk_requests: Gate::new(BULK_REQUEST_COUNT_MAX),
+            foreground_bytes: FairSemaphore::new(config.max_in_flight_bytes),
+            bulk_requests: FairSemaphore::new(BULK_REQUEST_COUNT_MAX),
             lease_throttled_until: Mutex::default(),
         }
     }
@@ -136,7 +136,7 @@ impl RequestLimiter {
     pub(super) fn has_backlog(&self, key: &str, tenant: u64) -> bool {
         let partition = self.select_partition(key);
         let estimate_work = |window: &RequestWindow| {
-            let (own_count, tenant_count) = window.gate.count_waiters(tenant);
+            let (own_count, tenant_count) = window.semaphore.count_waiters(tenant);
             own_count + tenant_count * self.requests_per_caller
         };
         let get_capacity = |window: &RequestWindow| window.compute_capacity(self.runtime.now());
@@ -180,7 +180,7 @@ impl RequestLimiter {
         let now = self.runtime.now();
         let estimate = |window: &RequestWindow| {
             let rate = window.success_rate.lock().get_rate(now).max(ROUND_TRIPS_PER_SECOND);
-            window.gate.count_queued() as f64 / rate
+            window.semaphore.count_queued() as f64 / rate
         };
         estimate(self.select_partition(key)) + estimate(&self.bucket)
     }
@@ -194,7 +194,7 @@ impl RequestLimiter {
             return self.bucket.record_success(1.0, now);
         }
         // Lifting the window would send its whole queue at once.
-        if self.bucket.gate.count_queued() > 0
+        if self.bucket.semaphore.count_queued() > 0
             && let Some(throttling) = &mut *self.bucket.throttling.lock()
         {
             throttling.expiry = now + THROTTLING_DURATION;
@@ -224,8 +224,11 @@ impl RequestLimiter {
     }
 
     pub(super) fn count_queued(&self) -> u64 {
-        let windows = self.partitions.iter().chain([&self.bucket]).map(|window| &window.gate);
-        windows.chain([&self.foreground_bytes, &self.bulk_requests]).map(Gate::count_queued).sum()
+        let windows = self.partitions.iter().chain([&self.bucket]).map(|window| &window.semaphore);
+        windows
+            .chain([&self.foreground_bytes, &self.bulk_requests])
+            .map(FairSemaphore::count_queued)
+            .sum()
     }
 
     fn select_partition(&self, key: &str) -> &RequestWindow {
@@ -238,7 +241,7 @@ impl RequestWindow {
     fn new(min_size: f64, max_size: u64) -> Self {
         let (throttling, success_rate, throttled_rate) = Default::default();
         Self {
-            gate: Gate::new(max_size),
+            semaphore: FairSemaphore::new(max_size),
             min_size,
             max_size: max_size as f64,
             throttling,
@@ -257,9 +260,9 @@ impl RequestWindow {
 
     async fn acquire_permit(&self, caller: Caller, now: Instant) -> Permit {
         if self.throttling.lock().take_if(|throttling| throttling.expiry <= now).is_some() {
-            self.gate.update_limit(|_| self.max_size as u64);
+            self.semaphore.update_limit(|_| self.max_size as u64);
         }
-        self.gate.acquire(1, caller).await
+        self.semaphore.acquire(1, caller).await
     }
 
     /// Returns the queued work at which new callers are refused: about a second of requests.
@@ -286,7 +289,7 @@ impl RequestWindow {
         self.success_rate.lock().add_amount(1.0, now);
         if let Some(Throttling { size, .. }) = &mut *self.throttling.lock() {
             *size = self.max_size.min(*size + increment);
-            self.gate.update_limit(|_| *size as u64);
+            self.semaphore.update_limit(|_| *size as u64);
         }
     }
 
@@ -297,7 +300,7 @@ impl RequestWindow {
         throttling.take_if(|old| old.expiry <= now);
         let (size, start) =
             throttling.as_ref().map_or((self.max_size, now), |old| (old.size, old.start));
-        let used_size = self.gate.get_usage().used;
+        let used_size = self.semaphore.get_usage().used;
         let (min_size, retained_size) = if now - start < INITIAL_DURATION {
             (initial_min_size, used_size.max(UNUSED_WINDOW_MAX))
         } else {
@@ -310,7 +313,7 @@ impl RequestWindow {
             last_throttled_at: now,
             expiry: now + THROTTLING_DURATION,
         });
-        self.gate.update_limit(|_| size as u64);
+        self.semaphore.update_limit(|_| size as u64);
         size <= min_size
     }
 }

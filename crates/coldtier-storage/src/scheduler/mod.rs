@@ -8,11 +8,11 @@ mod budget;
 mod bulk_window;
 mod call;
 mod fair_queue;
-mod gate;
 mod latency;
 mod limiter;
 mod outage;
 mod policy;
+mod semaphore;
 mod transfer;
 
 use std::sync::Arc;
@@ -25,11 +25,11 @@ use self::budget::AttemptBudgets;
 use self::bulk_window::BulkController;
 use self::call::Call;
 use self::fair_queue::Caller;
-use self::gate::Gate;
-pub(crate) use self::gate::Permit;
 use self::latency::LatencyBaseline;
 use self::limiter::RequestLimiter;
 use self::outage::OutageDetector;
+use self::semaphore::FairSemaphore;
+pub(crate) use self::semaphore::Permit;
 use crate::backend::{BodySink, Operation, Response};
 use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics};
 
@@ -62,7 +62,7 @@ pub(crate) struct Scheduler {
     buckets: Vec<Arc<BucketClient>>,
     bulk_controller: Mutex<BulkController>,
     /// Counts the bytes of the foreground reads that are queued or in flight. It has no limit.
-    pending_bytes: Gate,
+    pending_bytes: FairSemaphore,
     bandwidth: Arc<BandwidthEstimator>,
     metrics: Mutex<StorageMetrics>,
 }
@@ -93,7 +93,7 @@ impl Scheduler {
         Self {
             buckets: (0..backend.count_buckets()).map(create_client).map(Arc::new).collect(),
             bulk_controller: BulkController::new(backend.count_buckets()).into(),
-            pending_bytes: Gate::new(u64::MAX),
+            pending_bytes: FairSemaphore::new(u64::MAX),
             metrics: Mutex::default(),
             bandwidth,
             backend,
@@ -168,7 +168,7 @@ impl Scheduler {
         context: &RequestContext,
     ) -> [Permit; 2] {
         let (bucket_index, now) = (self.backend.select_bucket(key), self.runtime.now());
-        let [bucket, node] = self.bulk_controller.lock().update_gates(bucket_index, now);
+        let [bucket, node] = self.bulk_controller.lock().update_semaphores(bucket_index, now);
         let caller = Caller::new(context, now);
         [bucket.acquire(length, caller).await, node.acquire(length, caller).await]
     }

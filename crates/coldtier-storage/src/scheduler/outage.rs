@@ -38,7 +38,7 @@ pub(super) struct OutageDetector {
     backend: Arc<dyn Backend>,
     runtime: Runtime,
     period: Mutex<Option<UnansweredPeriod>>,
-    answered_at: Mutex<Instant>,
+    responded_at: Mutex<Instant>,
     probed_at: Mutex<Instant>,
     /// Whether the latest answer to a probe took over [`PROBE_INTERVAL`].
     is_slow: AtomicBool,
@@ -46,12 +46,12 @@ pub(super) struct OutageDetector {
 
 impl OutageDetector {
     pub(super) fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Arc<Self> {
-        let answered_at = Mutex::new(runtime.now());
+        let responded_at = Mutex::new(runtime.now());
         Arc::new(Self {
             backend,
             runtime,
             period: Mutex::default(),
-            answered_at,
+            responded_at,
             probed_at: Mutex::default(),
             is_slow: AtomicBool::new(false),
         })
@@ -61,9 +61,9 @@ impl OutageDetector {
         self.extend_period(|_, _| ());
     }
 
-    pub(super) fn record_answer(&self) {
+    pub(super) fn record_response(&self) {
         *self.period.lock() = None;
-        *self.answered_at.lock() = self.runtime.now();
+        *self.responded_at.lock() = self.runtime.now();
     }
 
     /// Completes when the bucket, which holds `key`, is unresponsive.
@@ -91,7 +91,7 @@ impl OutageDetector {
     /// It needs no waiting request. The period continues from one call to the next.
     pub(super) async fn probe_until_outage(self: &Arc<Self>, key: &str) {
         loop {
-            let is_idle = self.runtime.now() - *self.answered_at.lock() >= PROBE_INTERVAL;
+            let is_idle = self.runtime.now() - *self.responded_at.lock() >= PROBE_INTERVAL;
             if is_idle && self.check_period(key, true) >= OUTAGE_THRESHOLD {
                 return;
             }
@@ -144,9 +144,9 @@ impl OutageDetector {
             let Self { backend, runtime, .. } = &*detector;
             let deadline = runtime.now() + PROBE_TIMEOUT;
             if let Ok(outcome) = runtime.run_until(deadline, backend.execute(request)).await
-                && outcome.err().is_none_or(|error| policy::is_answer(&error))
+                && outcome.err().is_none_or(|error| policy::is_response(&error))
             {
-                detector.record_answer();
+                detector.record_response();
                 detector.is_slow.store(runtime.now() - sent_at > PROBE_INTERVAL, Ordering::Relaxed);
             }
         });

@@ -52,7 +52,7 @@ pub(super) fn count_sent_bytes(operation: &Operation) -> u64 {
 }
 
 /// Returns whether `error` shows that the store is working.
-pub(super) fn is_answer(error: &BackendError) -> bool {
+pub(super) fn is_response(error: &BackendError) -> bool {
     !matches!(error, BackendError::NotSent(_) | BackendError::Unknown(_))
 }
 

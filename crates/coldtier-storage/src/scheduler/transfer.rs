@@ -132,7 +132,7 @@ impl Transfer {
         let now = self.progress.runtime.now();
         *self.received_at.lock() = now;
         *self.progress.received_at.lock() = now;
-        self.progress.bucket.outage_detector.record_answer();
+        self.progress.bucket.outage_detector.record_response();
         now
     }
 }

@@ -138,7 +138,7 @@ impl Bucket {
     async fn probe_conditions(&self, probe_id: u128) -> Result<(), SetupError> {
         let key = format!("store/probe-{probe_id:032x}");
         let violation = self.find_violation(&key).await?;
-        if let Err(error) = self.storage.delete(&key, &self.context).await {
+        if let Err(error) = self.storage.delete_object(&key, &self.context).await {
             tracing::warn!(%error, "cannot delete the probe object");
         }
         let position = self.position;
@@ -176,12 +176,12 @@ impl Bucket {
         body: Bytes,
         expected: Option<&ETag>,
     ) -> Result<Option<ETag>, SetupError> {
-        match self.storage.swap(key, body.clone(), expected, &self.context).await {
+        match self.storage.swap_object(key, body.clone(), expected, &self.context).await {
             SwapOutcome::Committed(etag) => Ok(Some(etag)),
             SwapOutcome::Rejected => Ok(None),
             SwapOutcome::NotApplied(error) => Err(self.convert_error(error)),
             SwapOutcome::Unknown(error) => {
-                match self.storage.get(key, expected, &self.context).await {
+                match self.storage.get_object(key, expected, &self.context).await {
                     Ok(GetOutcome::Found { bytes, etag }) => Ok((bytes == body).then_some(etag)),
                     _ => Err(self.convert_error(error)),
                 }
@@ -202,7 +202,7 @@ impl Bucket {
     }
 
     async fn read_text_once(&self, key: &str) -> Result<Option<String>, SetupError> {
-        match self.storage.get(key, None, &self.context).await {
+        match self.storage.get_object(key, None, &self.context).await {
             Ok(GetOutcome::Found { bytes, .. }) => Ok(Some(String::from_utf8_lossy(&bytes).into())),
             Ok(_) => Ok(None),
             Err(error) => Err(self.convert_error(error)),

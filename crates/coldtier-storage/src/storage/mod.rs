@@ -25,7 +25,7 @@ use crate::{
 const CREATE_ATTEMPTS_MAX: u32 = 6;
 const CREATE_INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 
-/// The result of [`Storage::get`].
+/// The result of [`Storage::get_object`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GetOutcome {
     /// The object's contents.
@@ -41,7 +41,7 @@ pub enum GetOutcome {
     NotFound,
 }
 
-/// The result of [`Storage::swap`].
+/// The result of [`Storage::swap_object`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use]
 pub enum SwapOutcome {
@@ -74,17 +74,17 @@ impl Storage {
     }
 
     /// Reads a whole object. Every attempt is sent after the call begins.
-    pub async fn get(
+    pub async fn get_object(
         &self,
         key: &str,
         if_none_match: Option<&ETag>,
         context: &RequestContext,
     ) -> Result<GetOutcome, StorageError> {
-        self.get_part(key, None, if_none_match, context).await
+        self.get_object_part(key, None, if_none_match, context).await
     }
 
-    /// Like [`Self::get`], but reads only `range` if there is one. Its end may exceed the object's.
-    pub async fn get_part(
+    /// Like [`Self::get_object`], but reads only `range` if there is one. Its end may exceed the object's.
+    pub async fn get_object_part(
         &self,
         key: &str,
         range: Option<Range<u64>>,
@@ -92,7 +92,7 @@ impl Storage {
         context: &RequestContext,
     ) -> Result<GetOutcome, StorageError> {
         let operation = Operation::Get { range, if_none_match: if_none_match.cloned() };
-        match self.execute(key, operation, context).await {
+        match self.execute_operation(key, operation, context).await {
             Ok(Response::Object { bytes, etag, .. }) => Ok(GetOutcome::Found { bytes, etag }),
             Ok(Response::NotModified) if if_none_match.is_some() => Ok(GetOutcome::NotModified),
             Ok(_) => Err(StorageError::from_unexpected_response(key)),
@@ -108,7 +108,7 @@ impl Storage {
         context: &RequestContext,
     ) -> Result<bool, StorageError> {
         let operation = Operation::Get { range: Some(0..1), if_none_match: None };
-        match self.execute(key, operation, context).await {
+        match self.execute_operation(key, operation, context).await {
             Err(StorageError::NotFound { .. }) => Ok(false),
             Err(StorageError::Unavailable {
                 source: BackendError::RangeNotSatisfiable, ..
@@ -119,7 +119,7 @@ impl Storage {
 
     /// Writes `body` if the object's version is `expected`, or if `expected` is `None` and the
     /// object is absent. At most one attempt can apply.
-    pub async fn swap(
+    pub async fn swap_object(
         &self,
         key: &str,
         body: Bytes,
@@ -140,14 +140,14 @@ impl Storage {
     }
 
     /// Writes an object unconditionally. An attempt that timed out may apply after the call.
-    pub async fn put(
+    pub async fn put_object(
         &self,
         key: &str,
         body: Bytes,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
         let operation = Operation::Put { body, condition: PutCondition::Always };
-        self.execute(key, operation, context).await.map(drop)
+        self.execute_operation(key, operation, context).await.map(drop)
     }
 
     /// Writes an object and returns its version, unless it exists. Each attempt has its own result
@@ -180,9 +180,13 @@ impl Storage {
     }
 
     /// Deletes an object, or each member of a striped one, if it exists.
-    pub async fn delete(&self, key: &str, context: &RequestContext) -> Result<(), StorageError> {
+    pub async fn delete_object(
+        &self,
+        key: &str,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
         let delete_key = |key: String| async move {
-            match self.execute(&key, Operation::Delete, context).await {
+            match self.execute_operation(&key, Operation::Delete, context).await {
                 Ok(_) | Err(StorageError::NotFound { .. }) => Ok(()),
                 Err(error) => Err(error),
             }
@@ -193,7 +197,7 @@ impl Storage {
 
     /// Copies an object of up to 5 GiB inside one bucket.
     /// [`ObjectCopier`](crate::ObjectCopier) has neither limit.
-    pub async fn copy(
+    pub async fn copy_object(
         &self,
         source_key: &str,
         destination_key: &str,
@@ -206,7 +210,7 @@ impl Storage {
 
     /// Lists the keys that start with `prefix` and sort after the whole key `start_after`. Fewer
     /// than `limit` entries mean that the listing is complete. `prefix` includes the first slash.
-    pub async fn list(
+    pub async fn list_objects(
         &self,
         prefix: &str,
         start_after: Option<&str>,
@@ -221,7 +225,7 @@ impl Storage {
                 page_token,
                 limit: limit - listed.len(),
             };
-            let response = self.execute(prefix, operation, context).await?;
+            let response = self.execute_operation(prefix, operation, context).await?;
             let Response::Listing { entries, next_page_token } = response else {
                 return Err(StorageError::from_unexpected_response(prefix));
             };
@@ -235,14 +239,14 @@ impl Storage {
     }
 
     /// Lists the striped objects whose key starts with `prefix`, and of which any member exists.
-    /// [`Self::list`] omits them.
+    /// [`Self::list_objects`] omits them.
     pub async fn list_striped_keys(
         &self,
         prefix: &str,
         context: &RequestContext,
     ) -> Result<BTreeSet<String>, StorageError> {
         let list_members = |index| async move {
-            self.list(&keys::get_member_key(prefix, index), None, usize::MAX, context).await
+            self.list_objects(&keys::get_member_key(prefix, index), None, usize::MAX, context).await
         };
         let listings = try_join_all((0..keys::MEMBER_COUNT).map(list_members)).await?;
         let members = listings.iter().flatten().filter_map(|e| keys::parse_member_key(&e.key));
@@ -291,7 +295,7 @@ impl Storage {
         }
     }
 
-    pub(crate) async fn execute(
+    pub(crate) async fn execute_operation(
         &self,
         key: &str,
         operation: Operation,

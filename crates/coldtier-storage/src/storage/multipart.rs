@@ -62,10 +62,10 @@ pub(crate) async fn execute_write(
     context: &RequestContext,
 ) -> Result<Response, StorageError> {
     if !operation.is_bulk_upload() {
-        return storage.execute(key, operation, context).await;
+        return storage.execute_operation(key, operation, context).await;
     }
     let (client, key, context) = (storage.clone(), key.to_owned(), context.clone());
-    let request = async move { client.execute(&key, operation, &context).await };
+    let request = async move { client.execute_operation(&key, operation, &context).await };
     storage.get_runtime().spawn_scoped(TaskClass::Bulk, request).await
 }
 
@@ -75,7 +75,7 @@ impl<'a> MultipartUpload<'a> {
         key: String,
         context: &'a RequestContext,
     ) -> Result<Self, StorageError> {
-        match storage.execute(&key, Operation::CreateUpload, context).await? {
+        match storage.execute_operation(&key, Operation::CreateUpload, context).await? {
             Response::UploadCreated(upload_id) => {
                 let mut uploads = storage.open_uploads.lock();
                 uploads.ids.insert((key.clone(), upload_id.clone()));
@@ -117,7 +117,7 @@ impl<'a> MultipartUpload<'a> {
             return Ok(());
         }
         let operation = Operation::CompleteUpload { upload_id: upload_id.clone(), parts };
-        match storage.execute(key, operation, context).await {
+        match storage.execute_operation(key, operation, context).await {
             // An earlier attempt whose response was lost may have completed the upload. If a sweep
             // has deleted that object since, no data is missing, and the caller can start again.
             Err(StorageError::NotFound { .. }) => {
@@ -168,7 +168,7 @@ async fn send_abort(
     context: &RequestContext,
 ) -> bool {
     let operation = Operation::AbortUpload { upload_id: upload_id.to_owned() };
-    match storage.execute(key, operation, context).await {
+    match storage.execute_operation(key, operation, context).await {
         Ok(_) | Err(StorageError::NotFound { .. }) => {
             storage.close_upload(key, upload_id);
             true

@@ -67,22 +67,25 @@ async fn run_suite(connect: Connect<'_>) {
 async fn check_conditional_requests(client: &Client, connect: Connect<'_>) {
     let (storage, context) = (&client.storage, &client.create_context(RequestClass::Lease));
     for key in &[".", "..", "a.b-c_D"].map(keys::get_head_key) {
-        assert_eq!(storage.get(key, None, context).await, Ok(GetOutcome::NotFound));
+        assert_eq!(storage.get_object(key, None, context).await, Ok(GetOutcome::NotFound));
         let SwapOutcome::Committed(first) = swap_once(connect, key, "1".into(), None).await else {
             panic!("creating {key} did not commit");
         };
         assert_eq!(swap_once(connect, key, "x".into(), None).await, SwapOutcome::Rejected);
-        assert_eq!(storage.get(key, Some(&first), context).await, Ok(GetOutcome::NotModified));
+        assert_eq!(
+            storage.get_object(key, Some(&first), context).await,
+            Ok(GetOutcome::NotModified)
+        );
         let SwapOutcome::Committed(etag) = swap_once(connect, key, "2".into(), Some(&first)).await
         else {
             panic!("swapping {key} did not commit");
         };
         assert_eq!(swap_once(connect, key, "x".into(), Some(&first)).await, SwapOutcome::Rejected);
         let expected = GetOutcome::Found { bytes: "2".into(), etag };
-        assert_eq!(storage.get(key, Some(&first), context).await, Ok(expected));
+        assert_eq!(storage.get_object(key, Some(&first), context).await, Ok(expected));
         for _ in 0..2 {
-            storage.delete(key, context).await.unwrap();
-            assert_eq!(storage.get(key, None, context).await, Ok(GetOutcome::NotFound));
+            storage.delete_object(key, context).await.unwrap();
+            assert_eq!(storage.get_object(key, None, context).await, Ok(GetOutcome::NotFound));
         }
     }
 }
@@ -96,7 +99,10 @@ async fn swap_once(
     expected: Option<&ETag>,
 ) -> SwapOutcome {
     let client = Client::new(connect());
-    client.storage.swap(key, body, expected, &client.create_context(RequestClass::Foreground)).await
+    client
+        .storage
+        .swap_object(key, body, expected, &client.create_context(RequestClass::Foreground))
+        .await
 }
 
 async fn check_racing_swaps(client: &Client, connect: Connect<'_>) {
@@ -110,7 +116,7 @@ async fn check_racing_swaps(client: &Client, connect: Connect<'_>) {
         outcomes.retain(|outcome| *outcome != SwapOutcome::Rejected);
         let [SwapOutcome::Committed(etag)] = &outcomes[..] else { panic!("winners: {outcomes:?}") };
         let stored =
-            client.storage.get(key, None, &client.create_context(RequestClass::Lease)).await;
+            client.storage.get_object(key, None, &client.create_context(RequestClass::Lease)).await;
         let bytes = vec![round, winner as u8].into();
         assert_eq!(stored, Ok(GetOutcome::Found { bytes, etag: etag.clone() }));
         expected = Some(etag.clone());
@@ -121,10 +127,10 @@ async fn check_listing(client: &Client) {
     let (storage, context) = (&client.storage, &client.create_context(RequestClass::Foreground));
     let all_keys = ["x0/..!1", "x0/a!1", "x0/a!2", "x0/a-b!1", "x0/b/c", "x1/a!1"];
     for key in all_keys {
-        storage.put(key, Bytes::new(), context).await.unwrap();
+        storage.put_object(key, Bytes::new(), context).await.unwrap();
     }
     let list = async |prefix, start_after, limit| {
-        let entries = storage.list(prefix, start_after, limit, context).await.unwrap();
+        let entries = storage.list_objects(prefix, start_after, limit, context).await.unwrap();
         entries.into_iter().map(|entry| entry.key).collect::<Vec<_>>()
     };
     assert_eq!(list("x0/", None, 5000).await, all_keys[..5]);
@@ -141,15 +147,18 @@ async fn check_immutable_object(client: &Client, length: u64, object_name: &str)
     let contents = generate_bytes(length, length);
     let [source, copy, absent] =
         ["a", "b", "c"].map(|name| keys::get_object_key(name, object_name));
-    cache.upload(&source, UploadSource::Bytes(contents.clone()), context).await.unwrap();
+    cache.upload_object(&source, UploadSource::Bytes(contents.clone()), context).await.unwrap();
     client.create_copier().copy_object(&source, &copy, length, context).await.unwrap();
     for key in [&source, &copy] {
         let halves = [0..length / 2, length / 2..length];
-        let results = cache.open(key, length).fetch_ranges(&halves, context).await.unwrap();
+        let results = cache.open_object(key, length).fetch_ranges(&halves, context).await.unwrap();
         assert!(results.concat() == contents);
     }
     let expected = StorageError::NotFound { key: keys::list_stored_keys(&absent, 10).remove(0) };
-    assert_eq!(cache.open(&absent, 10).fetch_ranges(&[0..1], context).await, Err(expected.clone()));
+    assert_eq!(
+        cache.open_object(&absent, 10).fetch_ranges(&[0..1], context).await,
+        Err(expected.clone())
+    );
     assert_eq!(
         client.create_copier().copy_object(&absent, &copy, 10, context).await,
         Err(expected)

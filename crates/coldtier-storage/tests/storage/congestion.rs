@@ -119,10 +119,10 @@ async fn slow_bucket_takes_no_requests_hedges_or_bulk_window_from_another() {
     let contains_object = |key| client.storage.contains_object(key, &context);
     join_all([&slow_key; 200].map(|key| contains_object(key))).await;
     slow_bucket.set_script(|_| Behavior::Answer(Duration::from_millis(900)));
-    cache.open(&slow_key, 64 * MIB).prefetch(&[0..64 * MIB]);
+    cache.open_object(&slow_key, 64 * MIB).prefetch(&[0..64 * MIB]);
     let use_healthy_bucket = async {
         sleep(Duration::from_millis(1500)).await;
-        let (start, object) = (Instant::now(), cache.open(&key, 64 * MIB));
+        let (start, object) = (Instant::now(), cache.open_object(&key, 64 * MIB));
         object.prefetch(&[0..64 * MIB]);
         wait_for_prefetch(&object).await;
         fixture.store.set_behaviors([Behavior::HANG]);

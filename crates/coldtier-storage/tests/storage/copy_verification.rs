@@ -24,7 +24,10 @@ async fn copy_of_a_damaged_source_is_an_error_that_names_it() {
         let (cache, context) =
             (client.create_cache(64 * MIB, None), client.create_context(RequestClass::Bulk));
         let [source, destination] = ["source", "copy"].map(|name| format!("0000/{name}/a{suffix}"));
-        cache.upload(&source, UploadSource::Bytes(generate_bytes(0, MIB)), &context).await.unwrap();
+        cache
+            .upload_object(&source, UploadSource::Bytes(generate_bytes(0, MIB)), &context)
+            .await
+            .unwrap();
         let damaged_key = keys::list_stored_keys(&source, MIB).pop().unwrap();
         let mut bytes = store.memory.get_object(&damaged_key).unwrap().to_vec();
         match is_truncated {
@@ -52,7 +55,7 @@ async fn copy_that_the_store_only_acknowledged_passes_through_the_node() {
     let cache = fixture.client.create_cache(0, None);
     let context = fixture.client.create_context(RequestClass::Bulk);
     fixture.client.create_copier().copy_object(KEY, "0000/copy/a", MIB, &context).await.unwrap();
-    fixture.check_fetch(&cache.open("0000/copy/a", MIB), &[0..MIB]).await;
+    fixture.check_fetch(&cache.open_object("0000/copy/a", MIB), &[0..MIB]).await;
 }
 
 /// Changes the stored bytes of an object.
@@ -116,7 +119,7 @@ impl RepeatedCopies {
             let (client, source) = (Client::new(store.clone()), format!("0000/source/a{suffix}"));
             let contents = UploadSource::Bytes(generate_bytes(0, MIB));
             let context = client.create_context(RequestClass::Bulk);
-            client.create_cache(0, None).upload(&source, contents, &context).await.unwrap();
+            client.create_cache(0, None).upload_object(&source, contents, &context).await.unwrap();
             cases.push(Self { store, copier: client.create_copier(), client, source });
         }
         cases

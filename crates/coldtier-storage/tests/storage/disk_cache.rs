@@ -39,7 +39,7 @@ async fn survives_a_restart_and_promotes_hits() {
     assert!(object.get_range(range.clone()).is_some());
     cache.set_memory_limit(0);
     assert_eq!((object.get_range(range), cache.get_metrics().memory_bytes), (None, 0));
-    cache.clear().await;
+    cache.evict_all_objects().await;
     assert_eq!(read_after_restart(&fixture, directory.path(), 64 * MIB, 1).await, 1);
 }
 

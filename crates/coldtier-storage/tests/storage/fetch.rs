@@ -33,8 +33,8 @@ async fn random_concurrent_operations_return_the_uploaded_bytes() {
         join_all(operations.map(async |(delay, action, ranges)| {
             sleep(delay).await;
             match action {
-                0 => cache.clear().await,
-                1 => cache.remove(KEY),
+                0 => cache.evict_all_objects().await,
+                1 => cache.evict_object(KEY),
                 2 | 3 => object.prefetch(&ranges),
                 4..8 => drop(timeout(LATENCY / 2, fixture.check_fetch(&object, &ranges)).await),
                 _ => drop(fixture.check_fetch(&object, &ranges).await),

@@ -74,7 +74,10 @@ async fn check_copy(length: usize) {
     context.deadline = context.deadline + Duration::from_secs(600);
     let mut contents = vec![0; length];
     (0..length).step_by(1_000_003).for_each(|offset| contents[offset] = offset as u8);
-    cache.upload("0000/source", UploadSource::Bytes(contents.into()), &context).await.unwrap();
+    cache
+        .upload_object("0000/source", UploadSource::Bytes(contents.into()), &context)
+        .await
+        .unwrap();
     client
         .create_copier()
         .copy_object("0000/source", "0000/copy", length as u64, &context)

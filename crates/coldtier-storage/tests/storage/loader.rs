@@ -43,7 +43,7 @@ async fn clear_cancels_prefetch_and_discards_reads_in_flight() {
     object.prefetch(&[0..8 * MIB]);
     tokio::join!(fixture.check_fetch(&object, &[0..100]), async {
         sleep(LATENCY / 2).await;
-        cache.clear().await;
+        cache.evict_all_objects().await;
     });
     sleep(10 * LATENCY).await;
     assert_eq!(cache.get_metrics(), Default::default());

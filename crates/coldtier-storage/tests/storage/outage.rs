@@ -22,7 +22,7 @@ fn create_buckets() -> (Client, Arc<ModelStore>, [String; 2]) {
 }
 
 async fn read_object(client: &Client, key: &str) -> Result<GetOutcome, StorageError> {
-    client.storage.get(key, None, &client.create_context(RequestClass::Foreground)).await
+    client.storage.get_object(key, None, &client.create_context(RequestClass::Foreground)).await
 }
 
 #[tokio::test(start_paused = true)]

@@ -53,7 +53,7 @@ async fn request_succeeds_after_all_pooled_connections_have_died() {
     fault.send_replace(true);
     let client = Client::new(backend);
     let context = client.create_context(RequestClass::Bulk);
-    assert_eq!(client.storage.get(KEY, None, &context).await, Ok(GetOutcome::NotFound));
+    assert_eq!(client.storage.get_object(KEY, None, &context).await, Ok(GetOutcome::NotFound));
 }
 
 #[tokio::test]
@@ -100,6 +100,6 @@ impl Backend for SlowLink {
 async fn upload_that_makes_progress_does_not_time_out() {
     let client = Client::new(Arc::new(SlowLink(MemoryBackend::new())));
     let context = client.create_context(RequestClass::Bulk);
-    client.storage.put(KEY, generate_bytes(0, MIB), &context).await.unwrap();
+    client.storage.put_object(KEY, generate_bytes(0, MIB), &context).await.unwrap();
     assert_eq!(context.counters.get_request_count(), 1);
 }

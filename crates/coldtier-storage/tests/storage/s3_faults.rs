@@ -23,7 +23,7 @@ async fn swap_is_resent_only_after_a_definite_failure() {
         admin.set_faults(&[Fault { remaining_count: Some(1), ..Fault::new(kind) }]).await.unwrap();
         admin.reset_counters().await.unwrap();
         let context = client.create_context(RequestClass::Foreground);
-        let outcome = client.storage.swap(&key, "head".into(), None, &context).await;
+        let outcome = client.storage.swap_object(&key, "head".into(), None, &context).await;
         (outcome, admin.get_counters().await.unwrap().total.request_count)
     };
     for kind in [FaultKind::Outage, FaultKind::DropResponse, FaultKind::Error { status: 500 }] {
@@ -45,10 +45,10 @@ async fn truncated_body_is_read_again() {
     let client = Client::new(create_s3_backend(&store.get_endpoint(), "bucket", "secret"));
     let (contents, context) =
         (generate_bytes(0, 100_000), client.create_context(RequestClass::Foreground));
-    client.storage.put(KEY, contents.clone(), &context).await.unwrap();
+    client.storage.put_object(KEY, contents.clone(), &context).await.unwrap();
     let fault = Fault { remaining_count: Some(2), ..Fault::new(FaultKind::TruncateBody) };
     store.create_admin_client().unwrap().set_faults(&[fault]).await.unwrap();
-    let outcome = client.storage.get(KEY, None, &context).await.unwrap();
+    let outcome = client.storage.get_object(KEY, None, &context).await.unwrap();
     assert!(matches!(outcome, GetOutcome::Found { bytes, .. } if bytes == contents));
 }
 
@@ -60,7 +60,7 @@ async fn refused_connection_is_a_definite_failure() {
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
     let client = Client::new(create_s3_backend(&endpoint, "bucket", "secret"));
     let context = client.create_context(RequestClass::Foreground);
-    let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+    let outcome = client.storage.swap_object(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::NotApplied(_)), "{outcome:?}");
 }
 
@@ -100,7 +100,7 @@ async fn listing_continues_after_empty_truncated_pages() {
     let client = Client::new(Arc::new(backend));
     let entries = client
         .storage
-        .list("x0/", None, 10, &client.create_context(RequestClass::Foreground))
+        .list_objects("x0/", None, 10, &client.create_context(RequestClass::Foreground))
         .await;
     let modified_at_ms = Some(1_577_836_800_000);
     assert_eq!(entries, Ok(vec![ObjectEntry { key: "x0/a".into(), length: 0, modified_at_ms }]));

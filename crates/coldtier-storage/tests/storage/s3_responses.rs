@@ -85,7 +85,7 @@ async fn failure_of_a_swap_is_not_definite_after_a_throttled_attempt() {
         store.set_script(move |_| Behavior::Fail(first_error.take().unwrap_or(error.clone())));
         let client = Client::new(store);
         let context = client.create_context(RequestClass::Foreground);
-        let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+        let outcome = client.storage.swap_object(KEY, "head".into(), None, &context).await;
         assert!(matches!(outcome, SwapOutcome::Unknown(_)), "{outcome:?}");
     }
 }

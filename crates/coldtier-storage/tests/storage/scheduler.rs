@@ -26,7 +26,7 @@ async fn time_get(
 ) -> (Result<GetOutcome, StorageError>, Duration) {
     let (start, context) =
         (Instant::now(), RequestContext::new(class, tenant, client.runtime.now() + TIMEOUT));
-    (client.storage.get(key, None, &context).await, start.elapsed())
+    (client.storage.get_object(key, None, &context).await, start.elapsed())
 }
 
 #[tokio::test(start_paused = true)]
@@ -38,7 +38,7 @@ async fn hung_store_fails_by_the_deadline() {
     assert!(matches!(result, Err(StorageError::Unavailable { .. })) && duration <= TIMEOUT);
     store.take_requests();
     let context = client.create_context(RequestClass::Foreground);
-    let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+    let outcome = client.storage.swap_object(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::Unknown(_)));
     assert!(
         client.runtime.now() + TIMEOUT / 2 < context.deadline,
@@ -54,7 +54,7 @@ async fn swap_is_not_sent_after_its_deadline() {
     let client = Client::new(store.clone());
     let context = client.create_context(RequestClass::Foreground);
     tokio::time::sleep(TIMEOUT).await;
-    let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+    let outcome = client.storage.swap_object(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::NotApplied(_)));
     assert!(store.take_requests().is_empty());
 }
@@ -70,7 +70,7 @@ async fn swap_stops_at_the_first_attempt_that_could_apply() {
     let client = Client::new(store.clone());
     let outcome = client
         .storage
-        .swap(KEY, "head".into(), None, &client.create_context(RequestClass::Foreground))
+        .swap_object(KEY, "head".into(), None, &client.create_context(RequestClass::Foreground))
         .await;
     assert!(matches!(outcome, SwapOutcome::Unknown(_)));
     let metrics = client.storage.get_metrics();
@@ -115,7 +115,7 @@ async fn caller_can_disable_hedging() {
     let client = Client::new(store);
     let mut context = client.create_context(RequestClass::Lease);
     context.is_hedged = false;
-    client.storage.get(KEY, None, &context).await.unwrap();
+    client.storage.get_object(KEY, None, &context).await.unwrap();
     assert_eq!(context.counters.get_request_count(), 1);
 }
 
@@ -153,7 +153,7 @@ async fn throttling_does_not_extend_the_timeout_of_a_swap() {
     store.set_behaviors(Vec::from_iter(throttled.into_iter().chain([Behavior::HANG])));
     let client = Client::new(store);
     let context = client.create_context(RequestClass::Foreground);
-    let outcome = client.storage.swap(KEY, "head".into(), None, &context).await;
+    let outcome = client.storage.swap_object(KEY, "head".into(), None, &context).await;
     assert!(matches!(outcome, SwapOutcome::Unknown(_)));
     assert!(client.runtime.now() + TIMEOUT / 2 < context.deadline);
 }
@@ -183,7 +183,11 @@ async fn one_tenant_backlog_is_refused_and_does_not_block_others() {
             let (start, context) =
                 (Instant::now(), client.create_context(RequestClass::Foreground));
             (
-                client.storage.put("0000/namespace/head", "head".into(), &context).await.unwrap(),
+                client
+                    .storage
+                    .put_object("0000/namespace/head", "head".into(), &context)
+                    .await
+                    .unwrap(),
                 start.elapsed(),
             )
         },
@@ -199,13 +203,13 @@ async fn one_tenant_backlog_is_refused_and_does_not_block_others() {
 async fn full_queue_refuses_only_callers_that_have_cost_nothing() {
     let client = create_limited_client(&ModelStore::new(), 2);
     let admitted = client.create_context(RequestClass::Foreground);
-    client.storage.get(KEY, None, &admitted).await.unwrap();
+    client.storage.get_object(KEY, None, &admitted).await.unwrap();
     let backlog = join_all((0..26).map(|_| time_get(&client, KEY, RequestClass::Foreground, 0)));
     let (_, refused, later_round) = tokio::join!(
         biased;
         backlog,
         time_get(&client, KEY, RequestClass::Foreground, 0),
-        join_all((0..8).map(|_| client.storage.get(KEY, None, &admitted))),
+        join_all((0..8).map(|_| client.storage.get_object(KEY, None, &admitted))),
     );
     assert_eq!(refused, (Err(StorageError::Overloaded { key: KEY.into() }), Duration::ZERO));
     assert!(later_round.iter().all(Result::is_ok));

@@ -34,13 +34,13 @@ impl StripedStore {
     async fn upload_object(&self, key: &str, length: u64) -> Result<(), StorageError> {
         let source = UploadSource::Bytes(generate_bytes(0, length));
         let context = self.client.create_context(RequestClass::Foreground);
-        self.client.create_cache(0, None).upload(key, source, &context).await
+        self.client.create_cache(0, None).upload_object(key, source, &context).await
     }
 
     async fn check_contents(&self, key: &str, length: u64) {
         let contents = generate_bytes(0, length);
         for (class, start) in [(RequestClass::Bulk, 0), (RequestClass::Foreground, length / 3)] {
-            let object = self.client.create_cache(0, None).open(key, length);
+            let object = self.client.create_cache(0, None).open_object(key, length);
             let result =
                 object.fetch_ranges(&[start..length], &self.client.create_context(class)).await;
             assert!(result.unwrap() == [contents.slice(start as usize..)], "{key}, {length} bytes");
@@ -84,7 +84,7 @@ async fn striped_object_of_any_length_is_spread_read_and_deleted() {
         assert_eq!((partitions.len(), buckets.len()), (member_count, member_count.min(6)));
 
         let context = store.client.create_context(RequestClass::Bulk);
-        store.client.storage.delete(&key, &context).await.unwrap();
+        store.client.storage.delete_object(&key, &context).await.unwrap();
         assert_eq!(store.list_member_keys(), [""; 0]);
     }
 }
@@ -98,7 +98,7 @@ async fn piped_upload_is_striped() {
     });
     let context = store.client.create_context(RequestClass::Bulk);
     let cache = store.client.create_cache(0, None);
-    cache.upload(&key, UploadSource::Pipe(reader), &context).await.unwrap();
+    cache.upload_object(&key, UploadSource::Pipe(reader), &context).await.unwrap();
     store.check_contents(&key, length).await;
 }
 
@@ -161,7 +161,7 @@ async fn member_with_the_contents_of_another_is_corrupt() {
     let [first, second] = [0, 1].map(|index| keys::get_member_key(&key, index));
     let objects = &store.buckets[0].memory;
     objects.put_object(&second, objects.get_object(&first).unwrap());
-    let object = store.client.create_cache(0, None).open(&key, 65_536);
+    let object = store.client.create_cache(0, None).open_object(&key, 65_536);
     let context = store.client.create_context(RequestClass::Bulk);
     let result = object.fetch_ranges(&[0..8192], &context).await;
     assert_eq!(result, Err(StorageError::Corrupt { key: second, offset: 4096 }));
@@ -176,7 +176,7 @@ async fn popular_object_costs_about_one_get_for_each_member_under_throttling() {
     store.client.saturate_partition(&store.buckets[0], &keys::get_member_key(&key, 5)).await;
 
     let cache = store.client.create_cache(128 * MIB, Some((directory.path(), 128 * MIB)));
-    let object = cache.open(&key, length);
+    let object = cache.open_object(&key, length);
     let check_query = async |query_index: u64| {
         let starts = (0..8).map(|index| (query_index * 8 + index) * 5_611_953 % (length - 9000));
         let ranges = Vec::from_iter(starts.map(|start| start..start + 9000));
@@ -200,7 +200,7 @@ async fn load_reads_four_stripes_with_each_get_and_each_byte_once() {
     store.upload_object(&key, length).await.unwrap();
     let directory = tempfile::tempdir().unwrap();
     let cache = store.client.create_cache(0, Some((directory.path(), 256 * MIB)));
-    let (object, index_start) = (cache.open(&key, length), 63 * MIB + 8192);
+    let (object, index_start) = (cache.open_object(&key, length), 63 * MIB + 8192);
     object.prefetch(&[index_start..length, 0..index_start]);
     wait_for_prefetch(&object).await;
     let context = store.client.create_context(RequestClass::Foreground);

@@ -80,7 +80,7 @@ impl Client {
                 loop {
                     let deadline = runtime.now() + TIMEOUT;
                     let context = RequestContext::new(RequestClass::Foreground, tenant, deadline);
-                    storage.get("f000/namespace/head", None, &context).await.unwrap();
+                    storage.get_object("f000/namespace/head", None, &context).await.unwrap();
                 }
             });
         }
@@ -126,13 +126,13 @@ impl Fixture {
             UploadSource::Bytes(contents.clone()),
             client.create_context(RequestClass::Foreground),
         );
-        client.create_cache(0, None).upload(KEY, source, &context).await.unwrap();
+        client.create_cache(0, None).upload_object(KEY, source, &context).await.unwrap();
         store.take_requests();
         Self { store, client, contents }
     }
 
     pub(crate) fn open_object(&self, cache: &BlockCache) -> CachedObject {
-        cache.open(KEY, self.contents.len() as u64)
+        cache.open_object(KEY, self.contents.len() as u64)
     }
 
     /// Stores and opens copy number `index` of the object. The first 16 are in distinct partitions.
@@ -142,7 +142,7 @@ impl Fixture {
         let request =
             Request { key: key.clone(), operation, class: RequestClass::Bulk, sink: None };
         self.store.memory.apply_request(request).unwrap();
-        cache.open(&key, self.contents.len() as u64)
+        cache.open_object(&key, self.contents.len() as u64)
     }
 
     /// Returns eight rows that are too far apart to share a GET, and that depend on `query_index`.

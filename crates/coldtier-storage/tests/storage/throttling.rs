@@ -27,7 +27,7 @@ async fn time_query(
     let deadline = client.runtime.now() + Duration::from_secs(30);
     let context = RequestContext::new(RequestClass::Foreground, tenant.reverse_bits(), deadline);
     for request_count in ROUND_REQUEST_COUNTS {
-        let reads = (0..request_count).map(|_| client.storage.get(&key, None, &context));
+        let reads = (0..request_count).map(|_| client.storage.get_object(&key, None, &context));
         if let Err(error) = try_join_all(reads).await {
             return (Err(error), start.elapsed());
         }
@@ -40,7 +40,7 @@ async fn renew_lease(client: &Client) -> Duration {
     let (start, mut renewed_at, mut max_age) = (Instant::now(), Instant::now(), Duration::ZERO);
     while start.elapsed().as_secs() < OVERLOAD_SECONDS.into() {
         let (sent_at, context) = (Instant::now(), client.create_context(RequestClass::Lease));
-        client.storage.get(MAP_KEY, None, &context).await.unwrap();
+        client.storage.get_object(MAP_KEY, None, &context).await.unwrap();
         max_age = max_age.max(std::mem::replace(&mut renewed_at, sent_at).elapsed());
         tokio::time::sleep_until(sent_at + Duration::from_millis(500)).await;
     }
@@ -85,7 +85,7 @@ async fn open_striped_copies(fixture: &Fixture, copy_count: u64) -> Vec<CachedOb
     let (source_key, length) = (format!("{KEY}.s{MIB}"), fixture.contents.len() as u64);
     let context = fixture.client.create_context(RequestClass::Foreground);
     let source = UploadSource::Bytes(fixture.contents.clone());
-    cache.upload(&source_key, source, &context).await.unwrap();
+    cache.upload_object(&source_key, source, &context).await.unwrap();
     let open_copy = |index| {
         let copy_key = format!("{index:02x}00/copy/object.s{MIB}");
         let [source_keys, keys] = [&source_key, &copy_key].map(|key| list_stored_keys(key, length));
@@ -94,7 +94,7 @@ async fn open_striped_copies(fixture: &Fixture, copy_count: u64) -> Vec<CachedOb
             let request = Request { key, operation, class: RequestClass::Bulk, sink: None };
             fixture.store.memory.apply_request(request).unwrap();
         }
-        cache.open(&copy_key, length)
+        cache.open_object(&copy_key, length)
     };
     (0..copy_count).map(open_copy).collect()
 }
@@ -219,21 +219,24 @@ async fn assert_admission_after_throttling(request_count: usize) {
     let store = ModelStore::new();
     let client = Client::new(store.clone());
     let context = client.create_context(RequestClass::Foreground);
-    client.storage.get(KEY, None, &context).await.unwrap();
+    client.storage.get_object(KEY, None, &context).await.unwrap();
     let start = Instant::now();
     store.set_script(move |_| match start.elapsed().as_secs() < 6 {
         true => Behavior::Fail(BackendError::Throttled),
         false => Behavior::NORMAL,
     });
     let keys = Vec::from_iter((0..request_count).map(|index| format!("{:x}/object", index % 16)));
-    let backlog = join_all(keys.iter().map(|key| client.storage.get(key, None, &context)));
+    let backlog = join_all(keys.iter().map(|key| client.storage.get_object(key, None, &context)));
     let lease_context = client.create_context(RequestClass::Lease);
     let later_query = async {
         sleep(Duration::from_secs(7)).await;
         time_query(&client, context.tenant.reverse_bits(), 16).await.0
     };
-    let (_, _, result) =
-        tokio::join!(backlog, client.storage.get(MAP_KEY, None, &lease_context), later_query);
+    let (_, _, result) = tokio::join!(
+        backlog,
+        client.storage.get_object(MAP_KEY, None, &lease_context),
+        later_query
+    );
     let is_refused = matches!(result, Err(StorageError::Overloaded { .. }));
     assert!(!is_refused, "a query was refused after the throttling of {request_count} requests");
 }

@@ -24,9 +24,9 @@ async fn piped_upload_fills_both_tiers_despite_a_lost_completion() {
     spawn_blocking(move || writer.write_all(&source).and_then(|()| writer.finish()));
     let cache = client.create_cache(64 * MIB, Some((directory.path(), 64 * MIB)));
     let context = client.create_context(RequestClass::Bulk);
-    cache.upload(KEY, UploadSource::Pipe(reader), &context).await.unwrap();
+    cache.upload_object(KEY, UploadSource::Pipe(reader), &context).await.unwrap();
     run_background_tasks().await;
-    assert!(cache.open(KEY, LENGTH).get_range(0..LENGTH).unwrap() == contents);
+    assert!(cache.open_object(KEY, LENGTH).get_range(0..LENGTH).unwrap() == contents);
     assert_eq!(cache.get_metrics().disk_bytes, store.memory.get_object(KEY).unwrap().len() as u64);
 }
 
@@ -40,7 +40,10 @@ async fn unanswered_completion_is_repeated_before_the_deadline() {
     let client = Client::new(store.clone());
     let (cache, context) =
         (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
-    cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await.unwrap();
+    cache
+        .upload_object(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context)
+        .await
+        .unwrap();
     assert_eq!(store.memory.list_keys(), [KEY]);
 }
 
@@ -54,8 +57,9 @@ async fn upload_that_was_deleted_is_a_transient_failure() {
         });
         let client = Client::new(store);
         let (cache, context) = (client.create_cache(0, None), client.create_context(class));
-        let result =
-            cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
+        let result = cache
+            .upload_object(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context)
+            .await;
         assert!(matches!(result, Err(StorageError::Unavailable { .. })), "{class:?}: {result:?}");
     }
 }
@@ -72,13 +76,14 @@ async fn failed_upload_is_aborted_and_uncached() {
     let client = Client::new(store.clone());
     let (cache, context) =
         (client.create_cache(64 * MIB, None), client.create_context(RequestClass::Foreground));
-    let result = cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
+    let result =
+        cache.upload_object(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await;
     assert!(matches!(result, Err(StorageError::Unavailable { .. })));
     assert!(matches!(
         store.take_requests().pop().unwrap().operation,
         Operation::AbortUpload { .. }
     ));
-    assert_eq!(cache.open(KEY, LENGTH).get_range(0..1), None);
+    assert_eq!(cache.open_object(KEY, LENGTH).get_range(0..1), None);
     assert!(store.memory.list_keys().is_empty());
 }
 
@@ -92,7 +97,10 @@ async fn upload_is_aborted_after_its_deadline() {
     let client = Client::new(store.clone());
     let (cache, context) =
         (client.create_cache(0, None), client.create_context(RequestClass::Foreground));
-    cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await.unwrap_err();
+    cache
+        .upload_object(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context)
+        .await
+        .unwrap_err();
     assert!(client.runtime.now() >= context.deadline);
     let last_operation = store.take_requests().pop().unwrap().operation;
     assert!(matches!(last_operation, Operation::AbortUpload { .. }));
@@ -106,11 +114,11 @@ async fn upload_is_aborted_if_its_writer_does_not_finish() {
         (client.create_cache(64 * MIB, None), client.create_context(RequestClass::Bulk));
     let (mut writer, reader) = create_upload_pipe(LENGTH);
     spawn_blocking(move || writer.write_all(&generate_bytes(0, LENGTH)));
-    let result = cache.upload(KEY, UploadSource::Pipe(reader), &context).await;
+    let result = cache.upload_object(KEY, UploadSource::Pipe(reader), &context).await;
     assert_eq!(result, Err(StorageError::IncompleteSource { key: KEY.into() }));
     let last_operation = store.take_requests().pop().unwrap().operation;
     assert!(matches!(last_operation, Operation::AbortUpload { .. }));
-    assert_eq!(cache.open(KEY, LENGTH).get_range(0..1), None);
+    assert_eq!(cache.open_object(KEY, LENGTH).get_range(0..1), None);
     assert!(store.memory.list_keys().is_empty());
 }
 
@@ -119,8 +127,8 @@ async fn object_of_another_length_is_corrupt() {
     let client = Client::new(ModelStore::new());
     let context = client.create_context(RequestClass::Foreground);
     let source = UploadSource::Bytes(generate_bytes(0, LENGTH));
-    client.create_cache(MIB, None).upload(KEY, source, &context).await.unwrap();
-    let object = client.create_cache(MIB, None).open(KEY, LENGTH - 1);
+    client.create_cache(MIB, None).upload_object(KEY, source, &context).await.unwrap();
+    let object = client.create_cache(MIB, None).open_object(KEY, LENGTH - 1);
     let result = object.fetch_ranges(&[0..1, 1..2], &context).await;
     assert_eq!(result, Err(StorageError::Corrupt { key: KEY.into(), offset: 0 }));
 }
@@ -137,7 +145,7 @@ async fn cancelled_upload_is_aborted() {
     let (cache, context) =
         (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
     tokio::select! {
-        _ = cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context) => panic!(),
+        _ = cache.upload_object(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context) => panic!(),
         _ = part_requests.recv() => {}
     }
     run_background_tasks().await;
@@ -160,7 +168,10 @@ async fn failed_upload_is_aborted_after_an_outage_of_a_day() {
     let client = Client::new(store);
     let (cache, context) =
         (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
-    cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context).await.unwrap_err();
+    cache
+        .upload_object(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context)
+        .await
+        .unwrap_err();
     tokio::time::sleep(Duration::from_hours(25)).await;
     assert_eq!((aborts.try_recv(), aborts.len()), (Ok(()), 0));
 }
@@ -176,7 +187,8 @@ async fn stopping_aborts_a_running_upload_and_refuses_a_later_one() {
     let client = Client::new(store.clone());
     let (cache, context) =
         (client.create_cache(0, None), client.create_context(RequestClass::Bulk));
-    let upload = || cache.upload(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context);
+    let upload =
+        || cache.upload_object(KEY, UploadSource::Bytes(generate_bytes(0, LENGTH)), &context);
     let mut running_upload = Box::pin(upload());
     tokio::select! {
         _ = &mut running_upload => panic!(),

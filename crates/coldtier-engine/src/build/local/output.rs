@@ -141,7 +141,7 @@ impl LocalBuildRunner {
         let cleanup = scopeguard::guard(token, |token| {
             self.cleaner.start_cleanup(&name.namespace, vec![key.clone()], LATE_UPLOAD_DELAY, token)
         });
-        self.block_cache.upload(&key, source, context).await?;
+        self.block_cache.upload_object(&key, source, context).await?;
         scopeguard::ScopeGuard::into_inner(cleanup);
         Ok(())
     }

@@ -71,7 +71,7 @@ impl RowOperations {
         if filters.into_iter().flatten().any(|filter| is_filter_expensive(filter, row_count))
             || (self.has_partial_patch() && is_large)
         {
-            return Some(BlockingClass::Throttled);
+            return Some(BlockingClass::WriteScan);
         }
         (self.list_ids().nth(INLINE_ID_COUNT_MAX).is_some() || self.get_patch_filter().is_some())
             .then_some(BlockingClass::Foreground)
@@ -89,7 +89,7 @@ impl RowOperations {
         if targets.reported_id_bytes > 0
             || conditions.any(|filter| is_filter_expensive(filter, work_count))
         {
-            return Some(BlockingClass::Throttled);
+            return Some(BlockingClass::WriteScan);
         }
         let has_many_ids = targets.addresses.len() > INLINE_OPERATION_COUNT_MAX;
         (has_condition || has_many_ids || targets.document_bytes > 0)

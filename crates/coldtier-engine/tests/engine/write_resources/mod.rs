@@ -58,7 +58,7 @@ impl Platform for PooledPlatform {
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
         let threads = match class {
             BlockingClass::Foreground => self.foreground_threads.clone(),
-            BlockingClass::Throttled | BlockingClass::ThrottledWrite => {
+            BlockingClass::WriteScan | BlockingClass::ThrottledWrite => {
                 self.throttled_threads.clone()
             }
             _ => Arc::new(Semaphore::new(1)),

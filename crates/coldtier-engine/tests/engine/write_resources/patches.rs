@@ -327,7 +327,7 @@ async fn repeats_of_a_partial_patch_continue_a_slow_search_for_changed_rows() {
     for has_remaining in [true, true, true, false] {
         let mut is_first = true;
         fixture.select_slow_functions(move |class| {
-            class == BlockingClass::Throttled && std::mem::take(&mut is_first)
+            class == BlockingClass::WriteScan && std::mem::take(&mut is_first)
         });
         let mut options = node.create_options();
         options.deadline = options.deadline + SLOW_FUNCTION_DURATION;

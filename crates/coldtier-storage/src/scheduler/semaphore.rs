@@ -5,18 +5,18 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::fair_queue::{Caller, FairQueue, Ticket};
+use super::fair_queue::{Caller, FairQueue, QueueKey};
 
 /// Clones share all state.
 #[derive(Clone)]
-pub(super) struct Gate(Arc<Mutex<State>>);
+pub(super) struct FairSemaphore(Arc<Mutex<State>>);
 
 struct State {
     usage: Usage,
     queue: FairQueue<Waiter>,
 }
 
-/// The limit of a gate and the total weight of its permits.
+/// The limit of a semaphore and the total weight of its permits.
 #[derive(Clone, Copy)]
 pub(super) struct Usage {
     pub(super) limit: u64,
@@ -30,19 +30,19 @@ struct Waiter {
 
 /// A position in the queue, and then a share of the limit.
 pub(crate) struct Permit {
-    gate: Gate,
+    semaphore: FairSemaphore,
     weight: u64,
-    ticket: Option<Ticket>,
+    queue_key: Option<QueueKey>,
 }
 
 impl Usage {
-    /// An unused gate grants any weight, so that every request makes progress.
+    /// An unused semaphore grants any weight, so that every request makes progress.
     fn has_capacity(self, weight: u64) -> bool {
         self.used == 0 || self.used + weight <= self.limit
     }
 }
 
-impl Gate {
+impl FairSemaphore {
     pub(super) fn new(limit: u64) -> Self {
         let state = State { usage: Usage { limit, used: 0 }, queue: FairQueue::new() };
         Self(Arc::new(state.into()))
@@ -53,7 +53,7 @@ impl Gate {
         let mut state = self.0.lock();
         (state.queue.len() == 0 && state.usage.has_capacity(weight)).then(|| {
             state.usage.used += weight;
-            Permit { gate: self.clone(), weight, ticket: None }
+            Permit { semaphore: self.clone(), weight, queue_key: None }
         })
     }
 
@@ -64,9 +64,9 @@ impl Gate {
         let (grant, granted) = oneshot::channel();
         let permit = {
             let (mut state, waiter) = (self.0.lock(), Waiter { weight, grant });
-            let ticket = Some(state.queue.push(caller, waiter));
+            let queue_key = Some(state.queue.push(caller, waiter));
             state.dispatch_waiters();
-            Permit { gate: self.clone(), weight, ticket }
+            Permit { semaphore: self.clone(), weight, queue_key }
         };
         granted.await.expect("only a grant or the drop of `permit` removes the waiter");
         permit
@@ -104,17 +104,18 @@ impl State {
 }
 
 impl Permit {
-    /// Returns the weight of the gate's permits divided by its limit, which may have fallen.
+    /// Returns the weight of the semaphore's permits divided by its limit, which may have fallen.
     pub(crate) fn get_utilization(&self) -> f64 {
-        let Usage { limit, used } = self.gate.get_usage();
+        let Usage { limit, used } = self.semaphore.get_usage();
         used as f64 / limit as f64
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let mut state = self.gate.0.lock();
-        let was_granted = self.ticket.and_then(|ticket| state.queue.remove(ticket)).is_none();
+        let mut state = self.semaphore.0.lock();
+        let was_granted =
+            self.queue_key.and_then(|queue_key| state.queue.remove(queue_key)).is_none();
         if was_granted {
             state.usage.used -= self.weight;
         }
