@@ -9,6 +9,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The baseline](baseline.md)
 - [Branches that share segments](branches.md)
 - [The cost of building a segment](build-cost.md)
+- [Build jobs and segment descriptors](build-jobs.md)
 - [Bulk ingest](bulk-ingest.md)
 - [Surviving a cache loss](cache-loss.md)
 - [The block cache](cache.md)
@@ -18,10 +19,13 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The heaviest cold queries, and large namespaces](cold-tail.md)
 - [The commit log is one swapped object](commit-log.md)
 - [Congestion control](congestion-control.md)
+- [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
+- [Components of the engine](engine-components.md)
 - [Erasure](erasure.md)
 - [Exporting one snapshot](export.md)
 - [Losing a node at peak load](failover.md)
 - [Fairness between namespaces](fairness.md)
+- [Figures until 0.3.0](figures-until-0.3.0.md)
 - [Filtered vector search from the root](filtered-vector-search.md)
 - [Filters, orderings and aggregates](filters.md)
 - [Measuring the real shape: the fleet corpus, unattended runs and overload](fleet-benchmark.md)
@@ -31,18 +35,23 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Stored bytes after churn](garbage-collection.md)
 - [Progress and refusals of the group commit](group-commit.md)
 - [Handover: a deploy without cold queries](handover.md)
+- [How `import` chooses types](import-types.md)
 - [Types that the first write cannot determine](inferred-types.md)
 - [Rows and postings in format version 2](keyword-layout.md)
 - [Keyword search](keyword-search.md)
 - [Leases: strong reads without a storage request](lease.md)
 - [Load shedding](load-shedding.md)
+- [Recognizing a retry without wall clocks](logical-time-of-retries.md)
 - [Membership and placement](membership.md)
 - [Bounding a node's memory](memory.md)
+- [Rows without a vector, and namespaces without a segment](missing-vectors-and-segments.md)
 - [The slowest operators](operators.md)
 - [Past figures](past-figures.md)
 - [Regular expressions, globs and substrings](pattern-search.md)
 - [Checking the promises from recorded histories](promise-check.md)
 - [Four fixes narrowed another promise](promises-that-fixes-narrowed.md)
+- [Proxies in front of the nodes](proxies.md)
+- [Three query phases](query-phases.md)
 - [The read path: two classes, one loader, one client a bucket](read-path.md)
 - [The read planner](read-planner.md)
 - [Real clients, real files and a first user](real-clients.md)
@@ -58,13 +67,16 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Connections and credentials of the S3 client](storage-client.md)
 - [Storage outages and failing cache disks](storage-outage.md)
 - [Striping large segments](striping.md)
+- [The outcome of a swap](swap-outcomes.md)
 - [The synthetic corpus](synthetic-corpus.md)
+- [Invisible and equivalent characters](text-normalization.md)
 - [Membership at 1,000 nodes](thousand-nodes.md)
 - [Throttling: when to trade bytes for requests](throttling.md)
 - [Token sequences of common words](token-pairs.md)
 - [Two rounds instead of three at 50,000 rows](two-rounds.md)
 - [Upgrading a running cluster to format version 2](upgrade.md)
 - [Usage by namespace and key](usage-accounting.md)
+- [Write filters that are true for no reason](vacuous-write-filters.md)
 - [The vector index](vector-index.md)
 - [Pages and ties of approximate vector search](vector-pages-and-ties.md)
 - [Verifying a vector search](verified-vector-search.md)

@@ -9,7 +9,7 @@ instead of the cache, and so more queries missed. A regex query also ran for 15 
 
 ## Design
 
-One type, `FairQueue`, now guards every resource, and a request reaches them through its `Ticket`. [The manual](../docs/cluster.md#overload) has the rules.
+One type, `FairQueue`, now guards every resource, and a request reaches them through its `Ticket`. [The manual](../docs/operations.md) has the rules.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -193,7 +193,7 @@ The first run also found a bug. Heads were dropped before the disk cache, so a r
 
 ## Connections
 
-An accepted connection used two descriptors, one of them only to see whether the client had left. It now uses one, and [all kinds are bounded](../docs/cluster.md#connections).
+An accepted connection used two descriptors, one of them only to see whether the client had left. It now uses one, and [all kinds are bounded](../docs/operations.md).
 A fixed share for each peer would be 8 connections at 300 nodes. Instead a peer may hold as many as are still free, as in a switch's dynamic buffer thresholds. The benchmark's client uses the same budget.
 
 With a limit of 2,048 descriptors and 1,400 queries a second, no node ran out, and the run ended with a verdict and no violation. It failed 1,196 queries through live nodes, and the

@@ -66,7 +66,7 @@ Those are single runs. These are the others' p99 in ms, on pinned cores of a bus
 ## A tenant among 300 namespaces
 
 One earlier run on a busy machine had raised the others' p99 from 6 to 32 ms. **That did not recur**, with or without the [changes to replicas](failover.md#keeping-queries-away-from-the-owner), so its cause is unknown.
-These are runs of [the manual's command](../docs/performance.md#faults-and-overload), alternating on a quiet machine. The load generator's send delay had a p99 of at most 0.6 ms.
+These are runs of [the manual's command](figures-until-0.3.0.md#faults-and-overload), alternating on a quiet machine. The load generator's send delay had a p99 of at most 0.6 ms.
 
 | Cores a node | Commit | Others' p99 ms: idle | With the tenant | Ratio | Their p99.9 ms |
 |--:|---|---|---|---|---|

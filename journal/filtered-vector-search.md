@@ -7,7 +7,7 @@ At 1M rows a 0.1% filter read 32 MB, because its matches are spread over most cl
 
 ## Design
 
-[docs/format.md](../docs/format.md#ordered-copies) has the structures. A filter is evaluated on the root's cells in three-valued logic, so `And`, `Or`, `Not`, lists, ranges, prefixes and operands on other attributes need no cases of their own.
+[docs/format.md](../docs/format.md) has the structures. A filter is evaluated on the root's cells in three-valued logic, so `And`, `Or`, `Not`, lists, ranges, prefixes and operands on other attributes need no cases of their own.
 The exact filter is read in the same round, and alone decides what matches. The root only chooses among:
 
 | Plan | When |

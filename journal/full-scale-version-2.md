@@ -1,7 +1,7 @@
 # Full scale with the new read path and format
 
 200M rows in 2M namespaces on 300 machines of 3 cores, with 64 stores of 4 cores and 24 load generators on 12 machines of 8.
-[performance.md](../docs/performance.md#300-nodes) has the figures. [The earlier runs](full-scale.md) gave first queries a p99 of 7.9 s, and this one 315 to 320 ms.
+[performance.md](figures-until-0.3.0.md#300-nodes) has the figures. [The earlier runs](full-scale.md) gave first queries a p99 of 7.9 s, and this one 315 to 320 ms.
 The target of 300 ms without a failure is still missed.
 
 ## Rehearsals
@@ -31,7 +31,7 @@ They found four faults.
 | Event | Cause | Fix |
 |---|---|---|
 | Nodes exited at their first start | They initialized 64 buckets one after another, within a limit of 15 s | Concurrently, in 7 round trips |
-| The loader's deletions overloaded one store | Each lists one of 16 marker prefixes, and that bucket had two. 37,000 were in flight | `--skip-delete`; the limit is in [capacity.md](../docs/capacity.md#what-breaks-first) |
+| The loader's deletions overloaded one store | Each lists one of 16 marker prefixes, and that bucket had two. 37,000 were in flight | `--skip-delete`; the limit is in [capacity.md](../docs/performance.md#capacity) |
 | **That store stayed down after the load had stopped** | 300 nodes kept reopening 20 spare connections each, with hedged connects and no backoff. It received 50,000 SYNs a second, which kept its round trip above the connect timeout | At most 3 pending connects a bucket; later, [spares that back off](thousand-nodes.md#syn-floods) |
 
 Blocking the route to that store for 10 s did not end the flood, since the network had queued more SYNs than that. It ended one to two minutes after the nodes

@@ -62,7 +62,7 @@ The workload now measures again at its end. The offered load and the headline st
 | 1,844 | 1,077 | 87%, 30%, 18% | 149%, 51%, 31% | 3 s, none, none |
 | 1,735 | 762 | 79%, 58%, 21% | 180%, 133%, 48% | 5 s, 4 s, none |
 
-In the runs without a recovery, the load after the overload was 86% and 114% of the final capacity. [The manual](../docs/performance.md#faults-and-overload) has the runs on a quiet machine.
+In the runs without a recovery, the load after the overload was 86% and 114% of the final capacity. [The manual](figures-until-0.3.0.md#faults-and-overload) has the runs on a quiet machine.
 
 ## File saves on saturated nodes
 

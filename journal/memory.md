@@ -180,7 +180,7 @@ its peak load is worse than a slower one.
 ## What is still unbounded
 
 Encoded responses that clients or forwarders have not read, and client connections, have no budget; the caches yield to them. With a cache of 64 MiB there is nothing
-to yield: a node whose queries loaded 650 MB in shared reads reached 721 MiB. [The manual](../docs/performance.md#memory) lists the cases.
+to yield: a node whose queries loaded 650 MB in shared reads reached 721 MiB. [The manual](figures-until-0.3.0.md#memory) lists the cases.
 
 Under constant eviction of small disk reads, a default cache held only 200 to 260 MiB, with about 810 MiB resident. The likely cause is again the pages of many threads and size classes.
 A slab allocator for blocks would return that memory to the cache, but ranges would no longer be contiguous.

@@ -375,7 +375,7 @@ It follows the overloads, so a failure to recover would lower it and raise the s
 ## Commit `05b7116` on seven machines
 
 A reviewer who wrote none of the code ran this once: five nodes of 3 cores with default options, the store (`brief`) and the client. The store's objects and the
-caches were on the disks that lose unsynced writes. [Guarantees](../docs/guarantees.md#figures) has the command. 91 faults were drawn at random, lasted 1 to 4.5 s and
+caches were on the disks that lose unsynced writes. [Guarantees](../docs/guarantees.md) has the command. 91 faults were drawn at random, lasted 1 to 4.5 s and
 were about 1 s apart. One machine was absent for 37 s. The last 14 faults had a fixed schedule with overlaps, and ended with a power loss of all nodes and the store together.
 
 | Fault | Count |

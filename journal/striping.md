@@ -13,7 +13,7 @@ The first wants long stripes and the second short ones.
 
 ## Design
 
-A segment of 64 MiB or more is cut into stripes of 1 MiB, which go in turn to eight *member* objects; [format.md](../docs/format.md#stripes) has the keys.
+A segment of 64 MiB or more is cut into stripes of 1 MiB, which go in turn to eight *member* objects; [format.md](../docs/format.md) has the keys.
 The index, the caches and the head still see one object. The alternatives were rejected on paper:
 
 | Question | Choice | Rejected |

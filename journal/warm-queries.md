@@ -4,7 +4,7 @@
 
 A node should answer 3,000 vector or 2,000 mixed queries a second per core over HTTP, at 50,000 rows and recall 0.95,
 returning text. That is 330 and 500 microseconds of CPU time from socket to socket. The p99 should be 10 ms from memory
-and 25 ms from disk. Current figures are in [performance.md](../docs/performance.md#warm-queries).
+and 25 ms from disk. Current figures are in [performance.md](figures-until-0.3.0.md#warm-queries).
 
 The machine was a 32-thread virtual AMD EPYC (Zen 5) without performance counters, at a load average of 30 to 160. The
 same binary varied by a factor of two between runs. So comparisons are between processes that ran at the same time,

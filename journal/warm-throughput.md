@@ -3,7 +3,7 @@
 ## Problem
 
 The target is 2,000 queries a second per core, or 500 microseconds of CPU time a query, with writes and through a random node of three. Commit `9f956fd` answered 770 to 940.
-[warm-queries.md](warm-queries.md) has the earlier work, and [the manual](../docs/performance.md#warm-queries) the result. **The target is still missed.**
+[warm-queries.md](warm-queries.md) has the earlier work, and [the manual](figures-until-0.3.0.md#warm-queries) the result. **The target is still missed.**
 
 ```sh
 coldtier bench run steady --namespaces 4 --warmup 2s --node-arg=--memory-cache-size=3GiB \

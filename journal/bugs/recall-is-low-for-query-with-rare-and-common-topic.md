@@ -72,7 +72,7 @@ Each of these layouts ran with rare topics of three kinds, on 3 to 12 rows, at t
 | Synthetic, 1M rows; prose | 0.991 → 0.996 | 103 → 64 | 26 → 102 | 13% → 0% |
 
 The last row was measured with a scan of the nearest 64 MB. Its reads covered the gaps, and so nearly all codes. That is why a scan is whole up to twice that length.
-In process, a warm search of 1M rows then took 8 ms instead of 3, on a busy machine. [Performance](../../docs/performance.md#against-020) has the throughput of a node.
+In process, a warm search of 1M rows then took 8 ms instead of 3, on a busy machine. [Performance](../figures-until-0.3.0.md#against-020) has the throughput of a node.
 
 On a node, 110 MB of codes exceeded the 96 MiB of a round, and cold hybrid queries at 1M rows took up to five rounds and 684 ms. One read now counts as at most 64 MiB, so that the keyword's reads share that round.
 `one_read_does_not_fill_a_round` tests this. They then took three rounds and at most 395 ms, though in a release build and at a lower load.

@@ -1,4 +1,4 @@
-"""Expected failures for the README's known issues. Each is a script of this directory, on real processes."""
+"""Expected failures for docs/known-issues.md. Each is a script of this directory, on real processes."""
 
 import os
 import queue

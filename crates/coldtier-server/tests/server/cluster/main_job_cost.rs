@@ -47,7 +47,7 @@ async fn mix_on_10_000_rows_is_within_its_budget() {
         cold_gets: 9.7,
         cold_megabytes: 1.35,
         scanned_codes: 8600.0,
-        warm_storage_requests: 0.035,
+        warm_storage_requests: 0.0,
         save_puts: 1.2,
         save_put_megabytes: 0.7,
     };
@@ -61,7 +61,7 @@ async fn mix_on_50_000_rows_is_within_its_budget() {
         cold_gets: 18.3,
         cold_megabytes: 4.9,
         scanned_codes: 42500.0,
-        warm_storage_requests: 0.035,
+        warm_storage_requests: 0.0,
         save_puts: 1.2,
         save_put_megabytes: 0.65,
     };
@@ -122,7 +122,10 @@ async fn measure_cost(row_count: usize) -> Cost {
     for query in &queries {
         send_query(&client, query).await;
     }
-    cost.warm_storage_requests = weight * cluster.take_requested_keys().len() as f64;
+    // The sweep's requests do not depend on the queries.
+    let mut keys = cluster.take_requested_keys();
+    keys.retain(|key| key.contains(NAMESPACE));
+    cost.warm_storage_requests = weight * keys.len() as f64;
 
     let (initial_put_count, initial_put_bytes) = read_put_totals(&cluster).await;
     let mut random = Random::new(0, 2);
