@@ -1,5 +1,7 @@
 # Branches that share segments
 
+Format version 4 replaces the references of this entry by [checkpoints](checkpoints.md).
+
 ## Problem
 
 A branch was a copy: 115 MB for each teammate, a cold cache, and a failure above 10 s or 5 GB. Sharing is easy, but

@@ -18,7 +18,10 @@ BRANCH_COUNT, CLIENT_COUNT = 10_000, 128
 
 def summarize_times(seconds: list[float]) -> list[int]:
     """Returns the median and the 99th percentile in milliseconds."""
-    return [round(1000 * statistics.quantiles(seconds, n=100, method="inclusive")[index]) for index in (49, 98)]
+    return [
+        round(1000 * statistics.quantiles(seconds, n=100, method="inclusive")[index])
+        for index in (49, 98)
+    ]
 
 
 def measure_branches(cluster: Cluster, _: bool) -> None:
@@ -30,7 +33,9 @@ def measure_branches(cluster: Cluster, _: bool) -> None:
 
     def create_branch(index: int) -> float:
         started_at = time.monotonic()
-        status, body = nodes[index % 3].send_write(f"fork-{index}", {"branch_from_namespace": "source"})
+        status, body = nodes[index % 3].send_write(
+            f"fork-{index}", {"branch_from_namespace": "source"}
+        )
         if status != 200:
             failures.append((status, body))
         return time.monotonic() - started_at
@@ -48,7 +53,9 @@ def measure_branches(cluster: Cluster, _: bool) -> None:
     save_seconds.clear()
     started_at = time.monotonic()
     with ThreadPoolExecutor(CLIENT_COUNT) as pool:
-        result["loaded_ms"] = summarize_times(list(pool.map(create_branch, range(60, BRANCH_COUNT))))
+        result["loaded_ms"] = summarize_times(
+            list(pool.map(create_branch, range(60, BRANCH_COUNT)))
+        )
     result["branches_per_second"] = round((BRANCH_COUNT - 60) / (time.monotonic() - started_at))
     is_stopped.set()
     writer.join()
@@ -58,7 +65,10 @@ def measure_branches(cluster: Cluster, _: bool) -> None:
         assert nodes[0].send_request("DELETE", "/v2/namespaces/source")[0] == 200
         started_at = time.monotonic()
         status, body = nodes[0].send_request("POST", "/v2/namespaces/source/purge", timeout=900)
-        assert status == 200 and len(body["retaining_branches"]) >= BRANCH_COUNT - len(failures), (status, body)
+        assert status == 200 and len(body["retaining_branches"]) >= BRANCH_COUNT - len(failures), (
+            status,
+            body,
+        )
         result["purge_seconds"] = round(time.monotonic() - started_at)
     print(json.dumps(result), failures[:1])
 

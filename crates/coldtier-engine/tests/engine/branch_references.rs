@@ -134,6 +134,28 @@ async fn import_of_an_intact_recorded_index_starts_no_scan() {
     assert!(source.store.take_requests().len() < 100);
 }
 
+#[tokio::test(start_paused = true)]
+async fn branch_reads_its_source_after_its_reference_is_stored() {
+    let source = start_with_version(FormatVersion::V3).await;
+    let (objects, head_key) = (&source.store.objects, keys::get_head_key(source.name.as_str()));
+    let earlier_head = objects.get_object(&head_key).unwrap();
+    source.write_rows(create_upsert(0..400)).await.unwrap();
+    sleep_seconds(200).await;
+    let mut later_head = objects.get_object(&head_key);
+    objects.put_object(&head_key, earlier_head);
+    // The first segment is replaced and collected just before the first record of the branch.
+    source.store.set_handler(move |objects, request| {
+        let is_put = matches!(request.operation, Operation::Put { .. });
+        if let Some(head) = later_head.take_if(|_| is_put && is_branch_record(&request.key)) {
+            objects.put_object(&head_key, head);
+        }
+        objects.apply_request(request)
+    });
+    let source = source.fail_over().await;
+    source.set_write_version(FormatVersion::V3);
+    assert_stored_ids(&create_branch(&source, "fork").await, 0..400).await;
+}
+
 /// The node has not seen the upgrade, and stores its reference after the import.
 #[tokio::test(start_paused = true)]
 async fn reference_that_the_import_has_missed_creates_no_branch() {

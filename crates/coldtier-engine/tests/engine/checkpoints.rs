@@ -247,8 +247,12 @@ async fn sweep_deletes_the_page_of_a_paused_spill_only_after_fencing_it() {
 /// read of the head.
 #[tokio::test(start_paused = true)]
 async fn sweep_uses_the_checkpoints_of_the_head_that_has_fenced_an_orphan() {
-    let sweeper = TestNode::start_owner().await;
+    let sweeper = start_with_source().await;
+    // The import of references, which reads a newer head, is done in this purge.
+    sweeper.delete_namespace().await.unwrap();
+    sweeper.engine.purge_namespace(&sweeper.name).await.unwrap();
     sweeper.write_rows(create_upsert(0..1)).await.unwrap();
+    sleep_seconds(1).await;
     let config = EngineConfig { garbage_grace_period: Duration::ZERO, ..create_config() };
     let source = sweeper.start_peer(config).activate().await;
     source.write_rows(create_upsert(0..1)).await.unwrap();
