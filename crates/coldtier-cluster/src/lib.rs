@@ -8,42 +8,49 @@
 //! - **Membership** decides how the map changes. It depends on peer messages and timeouts, and a
 //!   wrong decision costs time but never correctness.
 //!
-//! [`Cluster`] is one node's view of both.
+//! [`Cluster`] is the facade of one node's components. Each module imports only earlier ones:
+//!
+//! | Module | Responsibility |
+//! |---|---|
+//! | `timing`, `wire`, `periodic` | The protocol's durations, its encoding, and periodic tasks |
+//! | `placement` | The algorithm that balances slots over nodes |
+//! | `map` | The routing map, its edits and its stored format |
+//! | `lease` | The rules for ownership terms and for pauses |
+//! | `view` | This node's latest map, leases and phase, and waiting for their changes |
+//! | `peer` | Messages, their authentication and their transport |
+//! | `health` | One state for each peer and each bucket, and the checks that drive it |
+//! | `map_sync` | Reads and swaps of the stored map, and the release of terms |
+//! | `membership` | Joins, failure reports, evictions and takeovers |
+//! | `forwarded_writes` | The confirmation that a forwarded write's client still waits |
+//! | `cluster` | The facade, which connects the components and runs their tasks |
 
-mod authentication;
 mod cluster;
-mod connection_check;
-mod context;
 mod forwarded_writes;
+mod health;
 mod lease;
-mod links;
 mod map;
-mod map_access;
+mod map_sync;
+mod membership;
 mod peer;
-mod readiness;
-mod signature;
-mod slot_pin;
-mod state;
-mod store_proof;
-mod successor;
-mod tasks;
+mod periodic;
+mod placement;
 mod timing;
-mod transport;
+mod view;
 mod wire;
 
-pub use authentication::{ControlToken, PeerRejection, PeerRequest, REJECTION_HEADER};
 pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor};
 pub use forwarded_writes::WriteRegistration;
+pub use health::ReadinessError;
 pub use map::{
     Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, OutdatedCluster, RoutingMap, Slot,
     SlotTransfer,
 };
-pub use peer::CONTROL_PATH;
-pub use readiness::ReadinessError;
-pub use signature::SIGNATURE_HEADER;
-pub use state::WriteRefusal;
+pub use peer::{
+    CONTROL_PATH, ControlOptions, ControlToken, PeerRejection, PeerRequest, PeerTransport,
+    REJECTION_HEADER, SIGNATURE_HEADER, TransportError, sign_request,
+};
 pub use timing::LEASE_DURATION;
-pub use transport::{ControlOptions, PeerTransport, TransportError};
+pub use view::WriteRefusal;
 pub use wire::{
     PROTOCOL_VERSION, UnknownMessage, create_peer_request, decode_message, encode_message,
     extract_reply,

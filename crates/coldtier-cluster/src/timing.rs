@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-/// A map read sent at time t gives a lease on the tenures that it shows until t plus this duration.
+/// A map read sent at time t gives a lease on its ownership terms until t plus this duration.
 pub const LEASE_DURATION: Duration = Duration::from_secs(2);
 
-/// The delay from first seeing a tenure to activating it. At 1.25 lease durations, every earlier
+/// The delay from first seeing a term to activating it. At 1.25 lease durations, every earlier
 /// lease has expired if clock rates differ by less than 10%.
 pub(crate) const ACTIVATION_DELAY: Duration = Duration::from_millis(2500);
 
@@ -139,5 +139,5 @@ pub(crate) const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The minimum interval between the new connections of such a check.
 pub(crate) const CONNECTION_TEST_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The interval between the test writes to a failing bucket, unless a verdict is changing.
+/// The interval between the test writes to a failing bucket, unless its state is changing.
 pub(crate) const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(2);

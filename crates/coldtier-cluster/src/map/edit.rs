@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::edit_log::Edit;
-use super::placement::compute_moves;
 use super::{Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone, is_join_expired};
 
 /// One change of the map. Applying a change twice has the effect of applying it once.
@@ -45,9 +44,7 @@ impl RoutingMap {
         }
         let mut next = self.clone();
         next.edit_members(&edit);
-        edit.moves = (compute_moves(&next, is_movable).into_iter())
-            .filter_map(|(slot_index, owner)| Some((slot_index, next.find_member_index(owner)?)))
-            .collect();
+        edit.moves = next.compute_moves(is_movable);
         next.complete_edit(&edit)?;
         let is_unchanged = next.members == self.members
             && next.takeover == self.takeover
@@ -130,7 +127,7 @@ impl RoutingMap {
 
 impl Slot {
     fn assign(&mut self, owner: Incarnation, epoch: u64) {
-        // An assignment that the same edit overwrites was never a tenure.
+        // An assignment that the same edit overwrites was never a term.
         if self.epoch != epoch {
             self.previous_epoch = self.epoch;
         }

@@ -4,7 +4,7 @@ mod codec;
 mod compat;
 mod edit;
 mod edit_log;
-mod placement;
+mod rebalance;
 #[cfg(test)]
 mod stored_format_tests;
 #[cfg(test)]
@@ -23,6 +23,7 @@ pub(crate) use edit::Change;
 use edit_log::EditLog;
 pub(crate) use edit_log::{InsufficientPrefix, POLL_BYTES};
 pub use transfer::SlotTransfer;
+pub(crate) use transfer::SuccessorCache;
 
 /// The number of members that send heartbeats to each member.
 const OBSERVER_COUNT: usize = 4;
@@ -88,14 +89,14 @@ pub(crate) struct Tombstone {
     created_epoch: u64,
 }
 
-/// The assignment of one slot. Within a slot, an epoch identifies a tenure.
+/// The assignment of one slot. Within a slot, an epoch identifies an ownership term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Slot {
     /// The owner, or `None` if the slot is vacant.
     pub owner: Option<Incarnation>,
-    /// The epoch at which the latest tenure began, or 0 if the slot never had one.
+    /// The epoch at which the latest term began, or 0 if the slot never had one.
     pub epoch: u64,
-    /// The epoch of the tenure before it, or 0 if there was none.
+    /// The epoch of the term before it, or 0 if there was none.
     pub previous_epoch: u64,
 }
 

@@ -75,7 +75,7 @@ fn removal_moves_only_the_slots_of_the_removed_member() {
 }
 
 #[test]
-fn restart_keeps_the_slots_under_new_tenures() {
+fn restart_keeps_the_slots_under_new_terms() {
     let (old_map, successor) = (create_map(64, 3), create_member(1, 1));
     let map = apply_changes(&old_map, &[Change::Join(successor.clone())]);
     let slot_indexes = list_slots(&map, &successor);

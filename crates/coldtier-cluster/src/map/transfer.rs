@@ -65,3 +65,28 @@ impl RoutingMap {
         indexes_by_peer.into_iter().filter_map(create_transfer).collect()
     }
 }
+
+/// The next owners of failed members' slots, in one version of the map. A prediction visits every
+/// slot, which is too slow for each read.
+#[derive(Default)]
+pub(crate) struct SuccessorCache {
+    epoch: u64,
+    transfers: BTreeMap<Incarnation, Vec<SlotTransfer>>,
+}
+
+impl SuccessorCache {
+    pub(crate) fn predict_successor(
+        &mut self,
+        map: &RoutingMap,
+        key_slot: u16,
+    ) -> Option<Incarnation> {
+        if self.epoch != map.epoch {
+            *self = Self { epoch: map.epoch, ..Self::default() };
+        }
+        let (owner, slot_index) = (map.get_slot(key_slot).owner?, map.get_slot_index(key_slot));
+        let transfers = self.transfers.entry(owner).or_insert_with(|| map.predict_drain(owner));
+        let transfer =
+            transfers.iter().find(|transfer| transfer.slot_indexes.contains(&slot_index));
+        Some(transfer?.peer.incarnation)
+    }
+}

@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use coldtier_bench::LocalCluster;
-use coldtier_cluster::{CONTROL_PATH, RoutingMap, SIGNATURE_HEADER};
+use coldtier_cluster::{CONTROL_PATH, RoutingMap, SIGNATURE_HEADER, sign_request};
 use coldtier_simstore::{Fault, FaultKind};
 use coldtier_storage::keys::{MAP_KEY, parse_object_key};
 use serde_json::{Value, json};
@@ -51,7 +51,7 @@ async fn sign_forwarded_scan(cluster: &SecureCluster, node_index: usize, route: 
     let (mut parts, _) =
         axum::http::Request::<reqwest::Body>::try_from(request).unwrap().into_parts();
     let body = build_scan().to_string();
-    map.sign_request((incarnation, 0), incarnation, None, &mut parts, body.as_bytes()).await;
+    sign_request(&map, (incarnation, 0), incarnation, None, &mut parts, body.as_bytes()).await;
     parts.headers[SIGNATURE_HEADER].to_str().unwrap().to_owned()
 }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use coldtier_cluster::SIGNATURE_HEADER;
+use coldtier_cluster::{SIGNATURE_HEADER, sign_request};
 use coldtier_runtime::{SystemPlatform, VirtualPlatform};
 use coldtier_storage::MemoryBackend;
 use sha2::{Digest, Sha256};
@@ -162,7 +162,7 @@ async fn silent_tls_connections_without_a_token_do_not_exhaust_the_connections()
 async fn create_heartbeat(node: &Node, connection: &str) -> Vec<u8> {
     let (map, incarnation) = (node.get_cluster().get_map(), node.get_cluster().get_incarnation());
     let mut parts = Request::post(CONTROL_PATH).body(()).unwrap().into_parts().0;
-    map.sign_request((incarnation, 0), incarnation, None, &mut parts, &[0]).await;
+    sign_request(&map, (incarnation, 0), incarnation, None, &mut parts, &[0]).await;
     let signature = parts.headers[SIGNATURE_HEADER].to_str().unwrap();
     let headers = format!("{SIGNATURE_HEADER}: {signature}\r\nconnection: {connection}");
     format!("POST {CONTROL_PATH} HTTP/1.1\r\n{headers}\r\ncontent-length: 1\r\n\r\n\0").into_bytes()

@@ -1,0 +1,32 @@
+//! The health of each peer, of each bucket and of this node.
+//!
+//! Each peer has one [`PeerHealth`](peer_state::PeerHealth) and each bucket one
+//! [`BucketHealth`](bucket_state::BucketHealth). Both are state machines without I/O. The checks
+//! perform the I/O and record their results there:
+//!
+//! | Check | Trigger | Result |
+//! |---|---|---|
+//! | `links` | A late reply | The route to the peer, or that it is unreachable |
+//! | `connection_check` | A failed request that may need a new connection | Whether the peer refuses connections |
+//! | `peer_client` | A caller that needs the peer's status | A probe that callers share |
+//! | `bucket_check` | A failed storage request | Whether this node alone cannot write to the bucket |
+//!
+//! [`NodeHealth`] derives this node's status and readiness from them. Membership acts on the statuses.
+
+mod bucket_check;
+mod bucket_state;
+mod connection_check;
+mod links;
+mod node;
+mod peer_client;
+mod peer_state;
+mod peer_table;
+mod readiness;
+
+pub(crate) use bucket_check::{BucketMonitor, find_test_prefix};
+pub(crate) use connection_check::ConnectionChecker;
+pub(crate) use links::Links;
+pub(crate) use node::NodeHealth;
+pub(crate) use peer_client::{FAN_OUT_BATCH_SIZE, PeerClient};
+pub(crate) use peer_table::PeerTable;
+pub use readiness::ReadinessError;

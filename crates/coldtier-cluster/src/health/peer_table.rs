@@ -1,0 +1,128 @@
+//! The [`PeerHealth`] of every peer, and the conclusions that concern several peers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coldtier_runtime::Instant;
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+use super::peer_state::PeerHealth;
+use crate::map::Incarnation;
+use crate::timing::SUSPICION_TIMEOUT;
+
+#[derive(Default)]
+pub(crate) struct PeerTable {
+    peers: RwLock<BTreeMap<Incarnation, PeerHealth>>,
+    /// Since when at least half of this node's successors have been healthy.
+    successors_healthy_since: RwLock<Option<Instant>>,
+    pub(super) connection_check_requested: Notify,
+}
+
+impl PeerTable {
+    /// Returns the default value if `peer` has no entry.
+    pub(super) fn read_peer<T: Default>(
+        &self,
+        peer: Incarnation,
+        read: impl FnOnce(&PeerHealth) -> T,
+    ) -> T {
+        self.peers.read().get(&peer).map(read).unwrap_or_default()
+    }
+
+    /// `update` must not use this table or the view.
+    pub(super) fn update_peer<T>(
+        &self,
+        peer: Incarnation,
+        update: impl FnOnce(&mut PeerHealth) -> T,
+    ) -> T {
+        update(self.peers.write().entry(peer).or_default())
+    }
+
+    pub(crate) fn remove_expired_results(&self, now: Instant) {
+        self.peers.write().retain(|_, health| health.expire_results(now));
+    }
+
+    /// Removes every entry, which cancels the probes that no caller awaits.
+    pub(super) fn remove_all_peers(&self) {
+        self.peers.write().clear();
+    }
+
+    /// Returns the relays of the current routes.
+    pub(super) fn list_relays(&self) -> BTreeSet<Incarnation> {
+        self.peers.read().values().filter_map(|health| health.get_route().relay).collect()
+    }
+
+    /// Returns the peers that refused new connections, and have not answered directly since.
+    pub(crate) fn list_refusing_peers(&self) -> Vec<Incarnation> {
+        let peers = self.peers.read();
+        peers.iter().filter(|(_, health)| health.is_refusing()).map(|(&peer, _)| peer).collect()
+    }
+
+    pub(crate) fn request_connection_check(&self, peer: Incarnation) {
+        if self.update_peer(peer, PeerHealth::request_connection_check) {
+            self.connection_check_requested.notify_one();
+        }
+    }
+
+    /// Consumes all requests for connection checks. Returns up to `count_max` peers whose check starts.
+    pub(super) fn start_connection_checks(
+        &self,
+        count_max: usize,
+        now: Instant,
+    ) -> Vec<Incarnation> {
+        let mut started = Vec::new();
+        for (&peer, health) in self.peers.write().iter_mut() {
+            if health.try_start_connection_check(started.len() < count_max, now) {
+                started.push(peer);
+            }
+        }
+        started
+    }
+
+    pub(crate) fn record_healthy_reply(&self, peer: Incarnation, now: Instant) {
+        self.update_peer(peer, |health| health.record_healthy_reply(now));
+    }
+
+    /// Records that `peer`, which cannot reach this node, has connected to its own address.
+    pub(crate) fn record_loopback_connection(&self, peer: Incarnation, now: Instant) {
+        self.update_peer(peer, |health| health.record_loopback_connection(now));
+    }
+
+    pub(crate) fn has_loopback_connection(&self, peer: Incarnation, now: Instant) -> bool {
+        self.read_peer(peer, |health| health.has_loopback_connection(now))
+    }
+
+    /// Observes exactly the peers in `observed`, and returns those without a recent healthy reply. The
+    /// first `successor_count` are a random sample of the members.
+    pub(crate) fn find_suspects(
+        &self,
+        observed: &[Incarnation],
+        successor_count: usize,
+        now: Instant,
+    ) -> Vec<Incarnation> {
+        let mut peers = self.peers.write();
+        let unobserved = peers.iter_mut().filter(|(peer, _)| !observed.contains(peer));
+        unobserved.for_each(|(_, health)| health.end_observation());
+        let suspects: Vec<_> = (observed.iter().copied())
+            .filter(|&peer| {
+                peers.entry(peer).or_default().continue_observation(now) >= SUSPICION_TIMEOUT
+            })
+            .collect();
+        drop(peers);
+        let failed_count =
+            observed[..successor_count].iter().filter(|peer| suspects.contains(peer)).count();
+        let are_successors_healthy = successor_count > 0 && failed_count * 2 <= successor_count;
+        let mut healthy_since = self.successors_healthy_since.write();
+        *healthy_since = are_successors_healthy.then(|| healthy_since.unwrap_or(now));
+        suspects
+    }
+
+    pub(super) fn get_successors_healthy_since(&self) -> Option<Instant> {
+        *self.successors_healthy_since.read()
+    }
+
+    /// Returns whether this node reaches neither most of its successors nor a peer that reaches it.
+    pub(super) fn is_partitioned(&self, now: Instant) -> bool {
+        self.get_successors_healthy_since().is_none()
+            && self.peers.read().values().any(|health| health.has_one_way_link(now))
+    }
+}

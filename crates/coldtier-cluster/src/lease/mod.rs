@@ -1,0 +1,7 @@
+//! The rules that decide when this node may commit and answer from memory. Callers supply the time.
+
+mod pause;
+mod table;
+
+pub(crate) use pause::PauseDetector;
+pub(crate) use table::{LeaseTable, OwnershipTerm};

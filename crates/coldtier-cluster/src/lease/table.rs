@@ -1,0 +1,251 @@
+//! The ownership terms of one node: activation, expiry and release.
+
+use std::collections::BTreeMap;
+
+use coldtier_runtime::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::map::{Incarnation, RoutingMap};
+use crate::timing::ACTIVATION_DELAY;
+
+/// One owner's period on one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct OwnershipTerm {
+    pub(crate) slot_index: usize,
+    pub(crate) epoch: u64,
+}
+
+struct CurrentTerm {
+    activates_at: Instant,
+    permit_count: usize,
+}
+
+/// An active term that the map no longer shows. It only finishes its commits.
+struct OutgoingTerm {
+    lease_expires_at: Instant,
+    permit_count: usize,
+}
+
+/// The terms that this node holds.
+#[derive(Default)]
+pub(crate) struct LeaseTable {
+    current: BTreeMap<OwnershipTerm, CurrentTerm>,
+    outgoing: BTreeMap<OwnershipTerm, OutgoingTerm>,
+    /// By slot index: the epoch and the activation of the last active term that has ended.
+    ended: BTreeMap<usize, (u64, Instant)>,
+    /// The end of the lease on all current terms.
+    expires_at: Instant,
+    /// The latest activation of a current term.
+    fully_active_at: Instant,
+}
+
+impl LeaseTable {
+    /// Adopts the terms of `owner` in a newer `map`. Call it before [`Self::renew`], so that the
+    /// read which showed `map` does not extend the lease of a term that has ended.
+    pub(crate) fn apply_map(&mut self, map: &RoutingMap, owner: Incarnation, received_at: Instant) {
+        let mut previous = std::mem::take(&mut self.current);
+        self.current = (map.slots.iter().enumerate())
+            .filter(|(_, slot)| slot.owner == Some(owner))
+            .map(|(slot_index, slot)| {
+                let term = OwnershipTerm { slot_index, epoch: slot.epoch };
+                let is_first = slot.previous_epoch == 0;
+                let activates_at =
+                    if is_first { received_at } else { received_at + ACTIVATION_DELAY };
+                let state = previous.remove(&term);
+                (term, state.unwrap_or(CurrentTerm { activates_at, permit_count: 0 }))
+            })
+            .collect();
+        for (term, CurrentTerm { activates_at, permit_count }) in previous {
+            if activates_at <= received_at {
+                let state = OutgoingTerm { lease_expires_at: self.expires_at, permit_count };
+                self.outgoing.insert(term, state);
+                self.ended.insert(term.slot_index, (term.epoch, activates_at));
+            }
+        }
+        self.update_fully_active_at();
+    }
+
+    /// Extends the lease on all current terms to `expires_at`.
+    pub(crate) fn renew(&mut self, expires_at: Instant) {
+        self.expires_at = self.expires_at.max(expires_at);
+    }
+
+    /// Activates each current term whose recorded previous term is among `released`.
+    pub(crate) fn apply_release(
+        &mut self,
+        map: &RoutingMap,
+        released: &[OwnershipTerm],
+        now: Instant,
+    ) {
+        for &OwnershipTerm { slot_index, epoch } in released {
+            if let Some(slot) = map.slots.get(slot_index)
+                && slot.previous_epoch == epoch
+                && let Some(state) =
+                    self.current.get_mut(&OwnershipTerm { slot_index, epoch: slot.epoch })
+            {
+                state.activates_at = state.activates_at.min(now);
+            }
+        }
+        self.update_fully_active_at();
+    }
+
+    fn update_fully_active_at(&mut self) {
+        let activations = self.current.values().map(|state| state.activates_at);
+        self.fully_active_at = activations.max().unwrap_or_default();
+    }
+
+    /// Returns whether the map was confirmed within the last lease duration.
+    pub(crate) fn is_valid(&self, now: Instant) -> bool {
+        now < self.expires_at
+    }
+
+    pub(crate) fn is_fully_active(&self, now: Instant) -> bool {
+        self.fully_active_at <= now
+    }
+
+    /// Returns whether this node holds no term, current or outgoing.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.current.is_empty() && self.outgoing.is_empty()
+    }
+
+    /// Returns when `term` activates, or `None` if it is not a current term of this node.
+    pub(crate) fn get_activation(&self, term: OwnershipTerm) -> Option<Instant> {
+        self.current.get(&term).map(|state| state.activates_at)
+    }
+
+    /// Returns when this node activated `term`, whether or not it has ended since.
+    pub(crate) fn get_past_activation(&self, term: OwnershipTerm, now: Instant) -> Option<Instant> {
+        match self.ended.get(&term.slot_index) {
+            Some(&(epoch, activated_at)) if epoch == term.epoch => Some(activated_at),
+            _ => self.get_activation(term).filter(|&instant| instant <= now),
+        }
+    }
+
+    /// Returns whether `term` is current, active and leased.
+    pub(crate) fn is_leased(&self, term: OwnershipTerm, now: Instant) -> bool {
+        self.is_valid(now) && self.get_activation(term).is_some_and(|instant| instant <= now)
+    }
+
+    /// If `term` is leased, blocks its release until [`Self::return_permit`] and returns true.
+    pub(crate) fn acquire_permit(&mut self, term: OwnershipTerm, now: Instant) -> bool {
+        let is_leased = self.is_leased(term, now);
+        self.current.entry(term).and_modify(|state| state.permit_count += usize::from(is_leased));
+        is_leased
+    }
+
+    /// Returns whether `term` has become releasable.
+    pub(crate) fn return_permit(&mut self, term: OwnershipTerm) -> bool {
+        if let Some(state) = self.current.get_mut(&term) {
+            state.permit_count -= 1;
+        }
+        self.outgoing.get_mut(&term).is_some_and(|state| {
+            state.permit_count -= 1;
+            state.permit_count == 0
+        })
+    }
+
+    /// Returns whether the holder of a permit may acknowledge, or `None` if a renewal could still
+    /// allow it.
+    pub(crate) fn may_acknowledge(&self, term: OwnershipTerm, now: Instant) -> Option<bool> {
+        match self.outgoing.get(&term) {
+            Some(state) => Some(now < state.lease_expires_at),
+            None => self.is_leased(term, now).then_some(true),
+        }
+    }
+
+    /// Removes and returns the outgoing terms whose commits have finished.
+    pub(crate) fn take_releasable(&mut self) -> Vec<OwnershipTerm> {
+        let releasable = self.outgoing.extract_if(.., |_, state| state.permit_count == 0);
+        releasable.map(|(term, _)| term).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::map::Change;
+    use crate::map::tests::{apply_changes, create_map, create_member};
+
+    fn create_instant(milliseconds: u64) -> Instant {
+        Instant::from_origin(Duration::from_millis(milliseconds))
+    }
+
+    /// Returns a map in which the process `start_count` of member 0 holds the only slot.
+    fn create_restarted_map(start_count: usize) -> (RoutingMap, OwnershipTerm) {
+        let map = (1..=start_count).fold(create_map(1, 1), |map, start_count| {
+            apply_changes(&map, &[Change::Join(create_member(0, start_count))])
+        });
+        let term = OwnershipTerm { slot_index: 0, epoch: map.epoch };
+        (map, term)
+    }
+
+    /// Returns the table of process `start_count`, which saw its term at time 0.
+    fn create_table(
+        start_count: usize,
+        expires_at_ms: u64,
+    ) -> (LeaseTable, RoutingMap, OwnershipTerm) {
+        let (map, term) = create_restarted_map(start_count);
+        let mut table = LeaseTable::default();
+        table.apply_map(&map, create_member(0, start_count).incarnation, create_instant(0));
+        table.renew(create_instant(expires_at_ms));
+        (table, map, term)
+    }
+
+    #[test]
+    fn first_term_is_leased_at_once_until_expiry() {
+        let (table, _, term) = create_table(0, 2000);
+        assert!(table.is_leased(term, create_instant(0)));
+        assert!(table.is_leased(term, create_instant(1999)));
+        assert!(!table.is_leased(term, create_instant(2000)));
+    }
+
+    #[test]
+    fn later_term_waits_for_the_activation_delay() {
+        let (mut table, _, term) = create_table(1, 9000);
+        assert!(!table.acquire_permit(term, create_instant(2499)));
+        assert!(table.acquire_permit(term, create_instant(2500)));
+    }
+
+    #[test]
+    fn only_the_release_of_the_previous_term_activates() {
+        let (mut table, map, term) = create_table(2, 9000);
+        table.apply_release(&map, &[create_restarted_map(0).1], create_instant(10));
+        assert!(!table.is_leased(term, create_instant(10)));
+        table.apply_release(&map, &[create_restarted_map(1).1], create_instant(20));
+        assert_eq!(table.get_activation(term), Some(create_instant(20)));
+    }
+
+    #[test]
+    fn inactive_term_is_never_released() {
+        let (mut table, ..) = create_table(1, 9000);
+        let owner = create_member(0, 1).incarnation;
+        table.apply_map(&create_restarted_map(2).0, owner, create_instant(2499));
+        assert!(table.is_empty());
+    }
+
+    #[test]
+    fn outgoing_term_finishes_its_commits_within_its_last_lease() {
+        let (mut table, _, term) = create_table(0, 2000);
+        assert!(table.acquire_permit(term, create_instant(100)));
+        let owner = create_member(0, 0).incarnation;
+        table.apply_map(&create_restarted_map(1).0, owner, create_instant(500));
+        table.renew(create_instant(2400));
+
+        assert!(!table.acquire_permit(term, create_instant(500)));
+        assert_eq!(table.may_acknowledge(term, create_instant(1999)), Some(true));
+        assert_eq!(table.may_acknowledge(term, create_instant(2000)), Some(false));
+        assert_eq!(table.take_releasable(), []);
+        assert!(table.return_permit(term));
+        assert_eq!(table.take_releasable(), [term]);
+    }
+
+    #[test]
+    fn acknowledgement_waits_for_the_renewal_of_a_current_term() {
+        let (mut table, _, term) = create_table(0, 2000);
+        assert_eq!(table.may_acknowledge(term, create_instant(3000)), None);
+        table.renew(create_instant(4900));
+        assert_eq!(table.may_acknowledge(term, create_instant(3000)), Some(true));
+    }
+}

@@ -1,0 +1,73 @@
+//! Sends heartbeats to a fixed number of members and reports those that fail.
+//!
+//! The cost per node does not depend on the size of the cluster.
+
+use std::sync::Arc;
+
+use coldtier_runtime::Runtime;
+use futures::future::{join, join_all};
+
+use super::inbox::Inbox;
+use crate::health::{BucketMonitor, Links, PeerClient, PeerTable};
+use crate::map::{Member, RoutingMap};
+use crate::peer::Message;
+use crate::periodic::run_periodically;
+use crate::timing::{HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT};
+use crate::view::View;
+
+pub(crate) struct FailureDetector {
+    pub(crate) runtime: Runtime,
+    pub(crate) view: Arc<View>,
+    pub(crate) peer_table: Arc<PeerTable>,
+    pub(crate) links: Arc<Links>,
+    pub(crate) peers: Arc<PeerClient>,
+    pub(crate) buckets: Arc<BucketMonitor>,
+    pub(crate) inbox: Arc<Inbox>,
+}
+
+impl FailureDetector {
+    pub(crate) async fn detect_failures(self) {
+        run_periodically(&self.runtime, HEARTBEAT_INTERVAL, || self.run_tick()).await;
+    }
+
+    async fn run_tick(&self) {
+        let now = self.runtime.now();
+        self.view.write_state().record_tick(now);
+        self.peer_table.remove_expired_results(now);
+        let (map, observer) = (self.view.get_map(), self.view.get_incarnation());
+        let mut observed: Vec<_> = map.get_observed_members(observer).collect();
+        let successor_count = observed.len();
+        // Their other observers may not need a new connection.
+        for peer in self.peer_table.list_refusing_peers() {
+            let member = map.find_member(peer).filter(|_| map.has_member(observer));
+            observed.extend(member.filter(|member| !observed.contains(member)));
+        }
+        let incarnations = Vec::from_iter(observed.iter().map(|member| member.incarnation));
+        let suspects = self.peer_table.find_suspects(&incarnations, successor_count, now);
+        let may_report = now >= self.view.read_state().suspicion_resumes_at;
+        let heartbeats = join_all(observed.iter().map(|member| self.send_heartbeat(&map, member)));
+        let report = async {
+            if may_report && !suspects.is_empty() {
+                self.inbox.submit_report(observer, &suspects).await;
+            }
+        };
+        join(heartbeats, report).await;
+    }
+
+    async fn send_heartbeat(&self, map: &Arc<RoutingMap>, member: &Member) {
+        let reply = self.peers.send(map, member, &Message::Heartbeat, SUSPICION_TIMEOUT);
+        let Some(status) = reply.await else { return };
+        let now = self.runtime.now();
+        if status.is_operational() {
+            self.peer_table.record_healthy_reply(member.incarnation, now);
+        } else if !status.write_failure_duration.is_zero() {
+            self.buckets.request_tests(now);
+        } else if status.is_partitioned && map.members.len() == 2 {
+            let test =
+                self.links.exchange_message(map, Some(member), member, &Message::TestConnection);
+            if self.runtime.run_until(now + SUSPICION_TIMEOUT, test).await == Ok(true) {
+                self.peer_table.record_loopback_connection(member.incarnation, self.runtime.now());
+            }
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! This node's latest map, leases and phase. Callers supply the time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+use coldtier_storage::ETag;
+use serde::{Deserialize, Serialize};
+
+use super::proven_peers::ProvenPeers;
+use crate::lease::{LeaseTable, OwnershipTerm, PauseDetector};
+use crate::map::{Change, Incarnation, Member, RoutingMap};
+use crate::placement::SlotPin;
+use crate::timing::{EDIT_DELAY_MAX, LEASE_DURATION, TAKEOVER_BACKOFF};
+
+/// The reason why a node refuses a new write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteRefusal {
+    /// No read of the map has succeeded for a lease duration.
+    #[error("object storage is unreachable: the routing map was last read {0:.1?} ago")]
+    StorageUnreachable(Duration),
+    /// The write may have waited in a socket buffer for any length of time.
+    #[error("the node has just resumed from a pause, so the age of the request is unknown")]
+    RecentlyPaused,
+}
+
+/// The membership that the node aims for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// The node reads the map, but does not join yet. An eviction leads back here.
+    Starting,
+    Serving,
+    Draining,
+    Leaving,
+}
+
+/// Orders the processes that share a name.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(crate) struct ProcessStart {
+    /// The epoch of the first map that the process saw.
+    pub(crate) epoch: u64,
+    /// The wall-clock time at which it saw that map.
+    pub(crate) unix_time_ms: i64,
+}
+
+pub(crate) struct ViewState {
+    /// This node. The incarnation changes on eviction.
+    pub(crate) identity: Member,
+    pub(crate) phase: Phase,
+    /// The newest version that this node has seen.
+    pub(crate) map: Arc<RoutingMap>,
+    /// The version that `map` replaced on this node.
+    pub(crate) previous_map: Option<Arc<RoutingMap>>,
+    pub(crate) etag: Option<ETag>,
+    pub(crate) leases: LeaseTable,
+    pub(crate) slot_pin: SlotPin,
+    /// A peer has reported this epoch, so the map is read without waiting for the next poll.
+    pub(crate) requested_epoch: u64,
+    /// When the last successful map read was sent; before the first one, when the node started.
+    pub(crate) confirmed_at: Instant,
+    /// The failure of the latest map read.
+    pub(crate) read_error: Option<String>,
+    /// The failure of the latest write of this node's proof.
+    pub(crate) proof_error: Option<String>,
+    /// The duration of the latest write of this node's proof.
+    pub(crate) proof_latency: Duration,
+    pub(crate) proven_peers: ProvenPeers,
+    pub(crate) process_start: Option<ProcessStart>,
+    /// When this node last found that it had missed a poll of the map.
+    pub(crate) poll_missed_at: Option<Instant>,
+    /// When this node last saw a sign of a storage fault that is not confined to one other member.
+    pub(crate) shared_fault_seen_at: Option<Instant>,
+    /// The latest attempt to join found no member that answers.
+    pub(crate) is_isolated: bool,
+    pub(crate) was_evicted: bool,
+    /// The current incarnation has had all its terms active at some time.
+    was_fully_active: bool,
+    pub(crate) pauses: PauseDetector,
+    /// After an own pause or storage failure, this node suspects nobody until this instant.
+    pub(crate) suspicion_resumes_at: Instant,
+    /// Since when this node has seen the map's takeover request without interruption.
+    pub(crate) takeover_seen_at: Instant,
+    pub(crate) takeover_allowed_at: Instant,
+    /// When all members are expected to have read the edits so far.
+    pub(crate) propagated_at: Instant,
+}
+
+impl ViewState {
+    pub(crate) fn new(identity: Member, map: RoutingMap, now: Instant) -> Self {
+        Self {
+            identity,
+            phase: Phase::Starting,
+            map: Arc::new(map),
+            previous_map: None,
+            etag: None,
+            leases: LeaseTable::default(),
+            slot_pin: SlotPin::default(),
+            requested_epoch: 0,
+            confirmed_at: now,
+            read_error: None,
+            process_start: None,
+            poll_missed_at: None,
+            proof_error: None,
+            proof_latency: Duration::ZERO,
+            proven_peers: ProvenPeers::default(),
+            shared_fault_seen_at: None,
+            is_isolated: false,
+            was_evicted: false,
+            was_fully_active: false,
+            pauses: PauseDetector::new(now),
+            suspicion_resumes_at: now,
+            takeover_seen_at: now,
+            takeover_allowed_at: now,
+            propagated_at: now,
+        }
+    }
+
+    /// Replaces the map by the newer `map`. If it retires this node's incarnation, the node
+    /// continues as `spare_incarnation`.
+    pub(crate) fn install_map(
+        &mut self,
+        map: RoutingMap,
+        spare_incarnation: Incarnation,
+        now: Instant,
+    ) {
+        self.was_fully_active |= self.is_member() && self.leases.is_fully_active(now);
+        let is_retired = map.is_retired(&self.identity);
+        if is_retired && (self.is_member() || map.has_tombstone(&self.identity)) {
+            if self.phase != Phase::Leaving {
+                tracing::warn!(epoch = map.epoch, "this node was evicted");
+            }
+            if self.phase == Phase::Serving {
+                self.phase = Phase::Starting;
+            }
+            self.was_evicted = true;
+            self.is_isolated = false;
+            self.was_fully_active = false;
+        }
+        if is_retired {
+            self.identity.incarnation = spare_incarnation;
+            self.identity.created_epoch = map.epoch;
+        }
+        if map.format_version != self.map.format_version || self.map.epoch == 0 {
+            tracing::info!(
+                format_version = map.format_version,
+                "the cluster writes this format version"
+            );
+        }
+        if map.takeover != self.map.takeover {
+            self.takeover_seen_at = now;
+            if map.takeover.is_none() {
+                self.takeover_allowed_at = now + TAKEOVER_BACKOFF;
+            }
+        }
+        // A removed node that cannot read the map keeps sending under its incarnation.
+        for member in self.map.members.iter().filter(|member| !map.has_member(member.incarnation)) {
+            self.proven_peers.add_incarnation(member.incarnation);
+        }
+        let duration = map.estimate_propagation_duration(self.map.epoch).min(EDIT_DELAY_MAX);
+        self.propagated_at = self.propagated_at.max(now + duration);
+        self.leases.apply_map(&map, self.identity.incarnation, now);
+        self.previous_map = Some(std::mem::replace(&mut self.map, Arc::new(map)));
+    }
+
+    /// Records that a request sent at `sent_at` showed the installed map.
+    pub(crate) fn confirm_map(&mut self, sent_at: Instant) {
+        self.confirmed_at = self.confirmed_at.max(sent_at);
+        self.read_error = None;
+        self.leases.renew(sent_at + LEASE_DURATION);
+    }
+
+    /// Detects this node's own pauses and storage failures, which distort what it observes.
+    pub(crate) fn record_tick(&mut self, now: Instant) {
+        let was_paused = self.pauses.record_tick(now);
+        if self.read_error.is_some() && !self.leases.is_valid(now) && !was_paused {
+            self.shared_fault_seen_at = Some(now);
+        }
+        if now - self.confirmed_at > LEASE_DURATION / 2 && !was_paused {
+            self.poll_missed_at = Some(now);
+        }
+        if was_paused || now - self.confirmed_at >= LEASE_DURATION {
+            self.suspicion_resumes_at = now + LEASE_DURATION;
+            self.takeover_seen_at = now;
+        }
+    }
+
+    pub(crate) fn admit_write(&self, now: Instant) -> Result<Incarnation, WriteRefusal> {
+        if self.pauses.is_recently_paused(now) {
+            return Err(WriteRefusal::RecentlyPaused);
+        }
+        match now - self.confirmed_at {
+            age if age >= LEASE_DURATION => Err(WriteRefusal::StorageUnreachable(age)),
+            _ => Ok(self.identity.incarnation),
+        }
+    }
+
+    /// Returns whether another process has taken this node's name. Only the newer one may replace
+    /// the other, or the two would evict each other in turn.
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.was_evicted && self.map.find_member_by_name(&self.identity.name).is_some()
+    }
+
+    pub(crate) fn is_member(&self) -> bool {
+        self.map.has_member(self.identity.incarnation)
+    }
+
+    pub(crate) fn is_proven_peer(&self, peer: Incarnation) -> bool {
+        self.map.has_member(peer) || self.proven_peers.has_incarnation(peer)
+    }
+
+    /// Returns whether this node is outside a cluster that it is going to join.
+    pub(crate) fn requires_proof(&self) -> bool {
+        matches!(self.phase, Phase::Starting | Phase::Serving)
+            && !self.is_member()
+            && !self.map.members.is_empty()
+    }
+
+    /// Returns whether this node is a serving member that has activated its initial terms.
+    pub(crate) fn is_established(&self, now: Instant) -> bool {
+        self.phase == Phase::Serving
+            && self.is_member()
+            && (self.was_fully_active || self.leases.is_fully_active(now))
+    }
+
+    /// Returns the latest term of the slot of `key_slot`, whoever owns it.
+    pub(crate) fn get_term(&self, key_slot: u16) -> OwnershipTerm {
+        let slot_index = self.map.get_slot_index(key_slot);
+        OwnershipTerm { slot_index, epoch: self.map.slots[slot_index].epoch }
+    }
+
+    /// Returns the change that makes the map agree with this node's phase.
+    pub(crate) fn get_required_change(&self) -> Option<Change> {
+        let incarnation = self.identity.incarnation;
+        match (self.phase, self.map.find_member(incarnation)) {
+            (Phase::Serving, None) => Some(Change::Join(self.identity.clone())),
+            (Phase::Draining, Some(member)) if !member.is_draining => {
+                Some(Change::Drain(incarnation))
+            }
+            (Phase::Leaving, Some(_)) => Some(Change::Remove(incarnation)),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::JOIN_EPOCH_COUNT;
+    use crate::map::tests::{apply_changes, create_map, create_member};
+    use crate::timing::{PAUSE_QUARANTINE, PAUSE_THRESHOLD, STALL_THRESHOLD};
+
+    fn install_map(state: &mut ViewState, map: RoutingMap) {
+        let spare_incarnation = Incarnation::from_bits(map.epoch);
+        state.install_map(map, spare_incarnation, Instant::default());
+    }
+
+    #[test]
+    fn node_that_skips_versions_notices_its_eviction() {
+        for has_seen_admission in [true, false] {
+            let node = create_member(2, 0);
+            let join = [Change::Join(node.clone())];
+            let mut state = ViewState::new(node.clone(), create_map(8, 2), Instant::default());
+            let admitted = apply_changes(&state.map, &join);
+            if has_seen_admission {
+                install_map(&mut state, admitted.clone());
+            }
+            let evicted = apply_changes(&admitted, &[Change::Remove(node.incarnation)]);
+            // A coordinator repeats an edit whose outcome it does not know.
+            install_map(&mut state, apply_changes(&evicted, &join));
+            assert!(!state.map.has_member(node.incarnation));
+            assert_ne!(state.identity.incarnation, node.incarnation);
+            assert!(state.was_evicted);
+        }
+    }
+
+    #[test]
+    fn new_node_can_join_at_every_epoch() {
+        let (node, mut map) = (create_member(2, 0), create_map(8, 2));
+        for epoch in map.epoch..JOIN_EPOCH_COUNT * 3 {
+            let mut state = ViewState::new(node.clone(), map.clone(), Instant::default());
+            map.skip_to_epoch(epoch);
+            let is_refused = apply_changes(&map, &[Change::Join(node.clone())]) == map;
+            assert_eq!(is_refused, epoch >= JOIN_EPOCH_COUNT);
+            install_map(&mut state, map.clone());
+            assert!(!state.was_evicted);
+            let joined = apply_changes(&map, &[Change::Join(state.identity.clone())]);
+            assert!(joined.has_member(state.identity.incarnation), "epoch {epoch}");
+        }
+    }
+
+    #[test]
+    fn stall_of_the_request_threads_refuses_buffered_writes() {
+        let mut now = Instant::default();
+        let mut state = ViewState::new(create_member(0, 0), create_map(1, 1), now);
+        while now - Instant::default() < STALL_THRESHOLD {
+            assert!(state.admit_write(now).is_ok());
+            now = now + PAUSE_THRESHOLD / 4;
+            state.confirm_map(now);
+            state.record_tick(now);
+        }
+        assert_eq!(state.admit_write(now), Err(WriteRefusal::RecentlyPaused));
+        state.pauses.record_request_tick(now);
+        assert_eq!(state.admit_write(now), Err(WriteRefusal::RecentlyPaused));
+        assert!(state.admit_write(now + PAUSE_QUARANTINE).is_ok());
+    }
+}
