@@ -240,7 +240,7 @@ proptest! {
             let map = apply_changes(&old_map, &changes);
             prop_assert_eq!(&RoutingMap::decode(&map.encode()).unwrap(), &map);
             let replayed = old_map.apply_prefix(&encode_prefix(&map)).ok();
-            prop_assert_eq!(replayed.as_ref(), (map.epoch > 0).then_some(&map));
+            prop_assert_eq!(replayed.as_ref(), Some(&map));
             let slot_counts: Vec<_> = (map.members.iter().filter(|member| !member.is_draining))
                 .map(|member| list_slots(&map, member).len())
                 .collect();
