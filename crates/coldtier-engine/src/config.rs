@@ -32,8 +32,8 @@ pub struct EngineConfig {
     pub segment_count_max: usize,
     /// Scales the compactions that may run at once, within their memory budgets.
     pub compaction_concurrency: usize,
-    /// The time without writes after which a namespace is compacted to its settled form.
-    pub settle_delay: Duration,
+    /// The time without writes after which a namespace is merged into at most two objects.
+    pub idle_compaction_delay: Duration,
     /// The time for which a replaced segment stays readable: longer than the eventual bound plus
     /// `query_timeout`. A shorter time makes readers reload the head, never answer wrongly.
     pub garbage_grace_period: Duration,
@@ -88,7 +88,7 @@ impl Default for EngineConfig {
             striped_segment_bytes_min: 64 * MIB,
             segment_count_max: 12,
             compaction_concurrency: 2,
-            settle_delay: Duration::from_secs(5),
+            idle_compaction_delay: Duration::from_secs(5),
             garbage_grace_period: Duration::from_secs(120),
             swap_id_count_max: 128,
             receipt_count_max: 4096,

@@ -97,19 +97,19 @@ impl MaintenanceScheduler {
 
         let idle_inputs = policy::select_idle_inputs(contents, &self.config);
         if !idle_inputs.is_empty() {
-            let settle_delay = self.config.settle_delay;
+            let idle_compaction_delay = self.config.idle_compaction_delay;
             let merged_bytes = policy::count_live_bytes(&idle_inputs);
             let (short_delay, is_idle) = {
                 let activity = namespace.write_activity.lock();
-                (activity.shorten_delay(settle_delay, merged_bytes), activity.is_idle())
+                (activity.shorten_delay(idle_compaction_delay, merged_bytes), activity.is_idle())
             };
-            let get_remaining_time =
+            let get_remaining_delay =
                 |delay| compute_remaining_time(&self.runtime, contents.updated_at_ms, delay);
             // A write that waits for a merge does not end the load.
             let short_time =
-                short_delay.map(get_remaining_time).filter(|time| is_idle || !time.is_zero());
+                short_delay.map(get_remaining_delay).filter(|time| is_idle || !time.is_zero());
             if namespace.compacting_ids.lock().is_empty() {
-                match short_time.unwrap_or_else(|| get_remaining_time(settle_delay)) {
+                match short_time.unwrap_or_else(|| get_remaining_delay(idle_compaction_delay)) {
                     Duration::ZERO => {
                         self.compactor.start_compaction(namespace, &contents.schema, idle_inputs)
                     }
@@ -259,7 +259,7 @@ impl MaintenanceObserver for MaintenanceScheduler {
         match event {
             MaintenanceEvent::HeadCommitted(namespace) => self.start_maintenance(namespace),
             MaintenanceEvent::HeadLoaded(namespace, head) => {
-                if policy::is_unsettled(head, &self.config)
+                if policy::needs_idle_compaction(head, &self.config)
                     && self.ownership.get_confirmed_period(namespace.slot).is_some()
                     && *namespace.swap_state.lock() == SwapState::NotSent
                 {

@@ -201,7 +201,7 @@ pub struct NamespaceMetadata {
     pub updated_at_ms: i64,
     /// Whether writes are refused.
     pub read_only: bool,
-    /// The live rows that compaction has yet to rewrite; 0 in a settled namespace.
+    /// The live rows that compaction has yet to rewrite; 0 after idle compaction.
     pub unsettled_row_count: u64,
     /// The approximate stored size of those rows.
     pub unsettled_bytes: u64,

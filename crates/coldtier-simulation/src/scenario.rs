@@ -88,7 +88,7 @@ impl Scenario {
                 striped_segment_bytes_min: random.choose_item(&[0, 4097]),
                 segment_count_max: random.choose_item(&[2, 4, 12]),
                 compaction_concurrency: random.sample_range(1..=2),
-                settle_delay: random.sample_duration(20.0..=2000.0),
+                idle_compaction_delay: random.sample_duration(20.0..=2000.0),
                 garbage_grace_period: random.sample_duration(1.0..=3000.0),
                 swap_id_count_max: random.choose_item(&[1, 3, 128]),
                 receipt_count_max: random.choose_item(&[2, 8, 4096, 4096]),

@@ -123,9 +123,9 @@ impl Merge {
             .any(|index| !missing_before.contains(&index))
     }
 
-    /// Substitutes the outputs for the inputs, and deletes from them the rows that died meanwhile.
+    /// Substitutes the outputs for the inputs, and deletes from them the rows deleted meanwhile.
     pub(crate) fn replace_inputs(&self, head: &mut Head, now_ms: i64) -> CommitResult<()> {
-        let mut dead_ranks = Vec::new();
+        let mut deleted_ranks = Vec::new();
         let mut input_offset = 0;
         for input in &self.inputs {
             // Segment ids are never reused, so this also detects a new incarnation.
@@ -133,7 +133,7 @@ impl Merge {
             let old_deleted = &*input.live.deleted;
             for ordinal in &*current.ok_or(CommitError::Stale)?.live.deleted - old_deleted {
                 let live_rank = u64::from(ordinal) - old_deleted.rank(ordinal);
-                dead_ranks.push((input_offset + live_rank) as usize);
+                deleted_ranks.push((input_offset + live_rank) as usize);
             }
             input_offset += input.count_live_rows();
         }
@@ -141,7 +141,7 @@ impl Merge {
         let mut output_offset = 0;
         for NewSegment { mut segment, ordinals } in self.outputs.iter().cloned() {
             let find_ordinal = |rank: &usize| ordinals.get(rank.checked_sub(output_offset)?);
-            segment.delete_rows(&dead_ranks.iter().filter_map(find_ordinal).collect());
+            segment.delete_rows(&deleted_ranks.iter().filter_map(find_ordinal).collect());
             output_offset += ordinals.len();
             head.contents.as_mut().ok_or(CommitError::Stale)?.segments.push(segment);
         }

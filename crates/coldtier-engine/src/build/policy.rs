@@ -39,7 +39,7 @@ const FLUSH_SIZE_FACTOR_MAX: u64 = 4;
 const LONG_MERGE_SIZE_FACTOR: u64 = 512;
 
 /// The share of deleted bytes that causes a rewrite during writes, and when idle. The second one
-/// bounds the stored bytes of a settled namespace.
+/// bounds the stored bytes of an idle namespace.
 const ACTIVE_DELETED_RATIO_MAX: f64 = 0.3;
 const IDLE_DELETED_RATIO_MAX: f64 = 0.08;
 
@@ -165,13 +165,13 @@ pub(crate) fn select_idle_inputs<'a>(
         return if needs_tail_merge { inputs } else { Vec::new() };
     };
     inputs.extend(small_objects);
-    let is_base_outgrown = !small_objects.is_empty()
+    let exceeds_small_share = !small_objects.is_empty()
         && count_live_bytes(&inputs) as f64
             > SMALL_TO_BASE_RATIO_MAX * base.estimate_live_bytes() as f64;
     let is_outdated = |segments: &[&HeadSegment]| {
         needs_rewrite(segments, &contents.schema, IDLE_DELETED_RATIO_MAX)
     };
-    if is_base_outgrown || is_outdated(&[base]) {
+    if exceeds_small_share || is_outdated(&[base]) {
         inputs.push(base);
     } else if !needs_tail_merge && small_objects.len() <= 1 && !is_outdated(small_objects) {
         inputs.clear();
@@ -180,7 +180,7 @@ pub(crate) fn select_idle_inputs<'a>(
 }
 
 /// Reports whether `head` needs a merge even if no write follows.
-pub(crate) fn is_unsettled(head: &Head, config: &EngineConfig) -> bool {
+pub(crate) fn needs_idle_compaction(head: &Head, config: &EngineConfig) -> bool {
     head.contents.as_ref().is_some_and(|contents| !select_idle_inputs(contents, config).is_empty())
 }
 

@@ -230,7 +230,7 @@ async fn run_with_ticket<F: Future>(ticket: Option<&Arc<Ticket>>, work: F) -> F:
 }
 
 /// Applies `pending`. A client's mutation runs under its ticket, and ends at its deadline, when its
-/// client leaves and when the namespace moves. Returns `None` if it was interrupted so that the
+/// client disconnects and when the namespace moves. Returns `None` if it was interrupted so that the
 /// group can swap before `earliest_deadline`, that of the mutations which precede it.
 async fn apply_within_limits(
     scope: &CommitScope<'_>,

@@ -93,7 +93,7 @@ impl Committer {
 
     /// Commits `mutation`. Dropping the future withdraws it, unless its group is being applied. A
     /// client's mutation ends by its deadline, or [`OUTCOME_TIMEOUT`] later if a swap may carry it.
-    pub(crate) async fn commit(
+    pub(crate) async fn commit_mutation(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         mutation: Arc<dyn Mutation>,

@@ -48,8 +48,9 @@ impl Committer {
         let time = self.read_receipt_time(namespace.slot);
         let result = if receipt::find_receipt(&stored.head.log, options, time).is_some() {
             options.position.iter().for_each(|p| p.set_write_set(WriteSet::default()));
-            let result =
-                self.commit(namespace, Arc::new(receipt::Repeat), Some(options.clone())).await;
+            let result = self
+                .commit_mutation(namespace, Arc::new(receipt::Repeat), Some(options.clone()))
+                .await;
             // If the receipt has expired meanwhile, the write may touch any row.
             options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
             result
@@ -81,7 +82,8 @@ impl Committer {
         let options = &mut options.clone();
         loop {
             let head_changed = namespace.head_changed.notified();
-            let result = self.commit(namespace, mutation.clone(), Some(options.clone())).await;
+            let result =
+                self.commit_mutation(namespace, mutation.clone(), Some(options.clone())).await;
             if matches!(result, Err(CommitError::Unprepared)) {
                 let (name, initial_options) = (&namespace.name, &options.clone());
                 let preparation = mutation.continue_preparation(namespace, options);

@@ -63,7 +63,7 @@ impl Committer {
     /// After a move, the next owner fences it.
     async fn fence_swap(self: Arc<Self>, namespace: Arc<Namespace>, sequence: u64) {
         while namespace.get_cached_head().stored.head.log.sequence < sequence {
-            let delay = match self.commit(&namespace, Arc::new(HeadRewrite), None).await {
+            let delay = match self.commit_mutation(&namespace, Arc::new(HeadRewrite), None).await {
                 Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => break,
                 Err(CommitError::Failed(error)) if is_damaged_head(&error) => {
                     DAMAGED_HEAD_RETRY_DELAY

@@ -55,7 +55,7 @@ impl Compaction {
             self.release_inputs();
             return compactor
                 .committer
-                .commit(namespace, Arc::new(HeadRewrite), None)
+                .commit_mutation(namespace, Arc::new(HeadRewrite), None)
                 .await
                 .map(drop);
         }
@@ -169,7 +169,10 @@ impl Compaction {
             }
             drop(commit_guard);
         };
-        join(compactor.committer.commit(namespace, merge, None), requeue_writes).await.0.map(drop)
+        join(compactor.committer.commit_mutation(namespace, merge, None), requeue_writes)
+            .await
+            .0
+            .map(drop)
     }
 
     /// Adds the objects that a bulk load has written while this merge waited for its permit, which

@@ -1,6 +1,6 @@
 //! The last compaction of a small namespace, once its writes have stopped for minutes.
 //!
-//! Settling keeps up to 8% of deleted rows, a fragmented tail and the receipts of recent writes,
+//! Idle compaction keeps up to 8% of deleted rows, a fragmented tail and the receipts of recent writes,
 //! because a save a few seconds later would undo more thorough work. In a small namespace these
 //! exceed the storage budget together. See `journal/garbage-collection.md`.
 
@@ -15,7 +15,7 @@ use crate::error::CommitResult;
 use crate::head::{Contents, Head, HeadSegment};
 use crate::namespace::Namespace;
 
-/// Above this size, indexes take a smaller share, which leaves room for what settling keeps.
+/// Above this size, indexes take a smaller share, which leaves room for what idle compaction keeps.
 const NAMESPACE_BYTES_MAX: u64 = 32 << 20;
 
 /// A trim must save both this share of the namespace and this many bytes.
@@ -92,6 +92,6 @@ impl Compactor {
                 return Ok(());
             }
         }
-        self.committer.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop)
+        self.committer.commit_mutation(namespace, Arc::new(HeadRewrite), None).await.map(drop)
     }
 }

@@ -213,7 +213,11 @@ impl Compactor {
         drop(commit_guard);
         match merge {
             Some(receiver) => receiver.await.unwrap_or(Err(CommitError::Stale)),
-            None => self.committer.commit(namespace, Arc::new(HeadRewrite), None).await.map(drop),
+            None => self
+                .committer
+                .commit_mutation(namespace, Arc::new(HeadRewrite), None)
+                .await
+                .map(drop),
         }
     }
 }

@@ -66,7 +66,7 @@ impl Collector {
         self.retention.snapshot_pins.remove_pins(name);
         let is_shared = |garbage: &Garbage| matches!(garbage.object, ObjectName::Shared(..));
         if namespace.get_cached_head().stored.head.log.garbage.iter().any(is_shared) {
-            self.committer.commit(namespace, Arc::new(GarbageExpiry), None).await?;
+            self.committer.commit_mutation(namespace, Arc::new(GarbageExpiry), None).await?;
         }
         let limits = CollectionLimits::create_unbounded(Duration::ZERO);
         let stored = namespace.get_cached_head().stored;
@@ -170,7 +170,7 @@ impl Collector {
             }
             drop(commit_guard);
             if has_empty_input {
-                self.committer.commit(namespace, Arc::new(HeadRewrite), None).await?;
+                self.committer.commit_mutation(namespace, Arc::new(HeadRewrite), None).await?;
             }
             let _ = self.runtime.run_until(self.runtime.now() + RETRY_DELAY, head_changed).await;
         }

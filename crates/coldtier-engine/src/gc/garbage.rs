@@ -103,7 +103,7 @@ impl Collector {
         if errors.is_empty() || !collected.is_empty() || !pinned.is_empty() {
             let ignores_renewals = limits.grace_period.is_zero();
             let removal = GarbageRemoval { collected, pinned, ignores_renewals };
-            self.committer.commit(namespace, Arc::new(removal), None).await?;
+            self.committer.commit_mutation(namespace, Arc::new(removal), None).await?;
         }
         errors.pop().map_or(Ok(()), Err)
     }

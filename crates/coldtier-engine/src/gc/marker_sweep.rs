@@ -23,7 +23,7 @@ const HEAD_CHECK_CONCURRENCY: usize = 32;
 const PAGE_ERROR_COUNT_MAX: usize = 32;
 
 /// A listed marker that is unconfirmed, or in another bucket than its head.
-struct UnsettledMarker {
+struct MarkerCandidate {
     name: NamespaceName,
     incarnation: u64,
     foreign_key: Option<String>,
@@ -49,7 +49,7 @@ impl Collector {
                 .storage
                 .list_objects(prefix, start_after.as_deref(), LIST_PAGE_SIZE, &context)
                 .await?;
-            let markers = entries.iter().filter_map(|entry| self.parse_unsettled_marker(entry));
+            let markers = entries.iter().filter_map(|entry| self.parse_marker_candidate(entry));
             is_complete &= self.sweep_markers(markers.collect()).await?;
             if entries.len() < LIST_PAGE_SIZE {
                 return Ok(is_complete);
@@ -59,18 +59,18 @@ impl Collector {
         Ok(false)
     }
 
-    fn parse_unsettled_marker(&self, entry: &ObjectEntry) -> Option<UnsettledMarker> {
+    fn parse_marker_candidate(&self, entry: &ObjectEntry) -> Option<MarkerCandidate> {
         let (name, incarnation) = keys::parse_marker_key(&entry.key)?;
         let (name, incarnation) = (NamespaceName::parse(name).ok()?, incarnation.parse().ok()?);
         let is_foreign = (self.catalog.get_marker_prefixes(&name).foreign)
             .is_some_and(|prefix| entry.key.starts_with(&prefix));
         let foreign_key = is_foreign.then(|| entry.key.clone());
         (is_foreign || MarkerState::from_length(entry.length) != MarkerState::Confirmed)
-            .then_some(UnsettledMarker { name, incarnation, foreign_key })
+            .then_some(MarkerCandidate { name, incarnation, foreign_key })
     }
 
     /// Returns whether it has swept each of `markers` whose head is intact.
-    async fn sweep_markers(&self, markers: Vec<UnsettledMarker>) -> Result<bool> {
+    async fn sweep_markers(&self, markers: Vec<MarkerCandidate>) -> Result<bool> {
         let sweeps = stream::iter(markers).map(|marker| self.sweep_marker(marker));
         let mut results = sweeps.buffer_unordered(HEAD_CHECK_CONCURRENCY);
         let (mut replaced_keys, mut error_count) = (Vec::new(), 0);
@@ -106,8 +106,8 @@ impl Collector {
     }
 
     /// Returns the foreign key of `marker`, if a marker in the bucket of its head has replaced it.
-    async fn sweep_marker(&self, marker: UnsettledMarker) -> Result<Option<String>> {
-        let UnsettledMarker { name, incarnation, foreign_key } = marker;
+    async fn sweep_marker(&self, marker: MarkerCandidate) -> Result<Option<String>> {
+        let MarkerCandidate { name, incarnation, foreign_key } = marker;
         let (name, context) = (&name, &create_sweep_context(&self.runtime));
         let stored = self.catalog.read_uncached_head(name, context).await?;
         if stored.head.is_live(incarnation) {

@@ -127,9 +127,7 @@ impl Collector {
         if head.get_segments().is_empty() && self.copy_destinations.lock().contains(name) {
             return Ok(());
         }
-        let is_unsettled = (head.contents.iter())
-            .any(|contents| !policy::select_idle_inputs(contents, &self.config).is_empty());
-        if is_unsettled
+        if policy::needs_idle_compaction(head, &self.config)
             || !head.log.garbage.is_empty()
             || self.compactor.get_trim_delay(name, head).is_some()
         {
@@ -223,7 +221,8 @@ impl Collector {
             return Ok((candidates, None));
         }
         let namespace = self.registry.open_namespace(name);
-        let head = self.committer.commit(&namespace, Arc::new(OrphanFence), None).await?.head;
+        let head =
+            self.committer.commit_mutation(&namespace, Arc::new(OrphanFence), None).await?.head;
         candidates
             .retain(|object| is_fenced(&head, object) && !head.references_object(name, object));
         Ok((candidates, Some(head)))

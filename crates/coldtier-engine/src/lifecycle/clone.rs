@@ -38,7 +38,7 @@ impl Lifecycle {
         options.guard =
             Arc::new(CallerGuard { inner: options.guard, caller: Arc::downgrade(&caller) });
         let (lifecycle, source, destination) = (self.clone(), source.clone(), destination.clone());
-        // A task of its own, so that it also cleans up after a caller that has left.
+        // A task of its own, so that it also cleans up after a cancelled caller.
         self.runtime.spawn(async move {
             let _ = reply
                 .send(lifecycle.run_clone(&source, &destination, mode, options, head_memory).await);
@@ -114,7 +114,7 @@ pub(super) fn check_empty(name: &NamespaceName, head: &Head) -> Result<()> {
     }
 }
 
-/// Returns `source` with `segments` in the place of its own. Deleted rows keep their erasure deadline.
+/// Returns `source` with `segments` instead of its own. Deleted rows keep their erasure deadline.
 pub(super) fn replace_segments(source: &Contents, segments: Vec<HeadSegment>) -> Contents {
     let deletion_times_ms = (source.segments.iter().zip(&segments))
         .filter_map(|(old, new)| Some((new.id, *source.deletion_times_ms.get(&old.id)?)))

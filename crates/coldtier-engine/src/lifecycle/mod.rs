@@ -92,7 +92,7 @@ impl Lifecycle {
         context: &RequestContext,
     ) {
         if head.log.sequence == 0 {
-            let commit = self.committer.commit(namespace, Arc::new(HeadRewrite), None);
+            let commit = self.committer.commit_mutation(namespace, Arc::new(HeadRewrite), None);
             let _ = self.runtime.run_until(context.deadline, commit).await;
         }
     }

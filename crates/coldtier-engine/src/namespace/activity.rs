@@ -1,4 +1,4 @@
-//! Recognizes the end of a bulk load, so that its namespace settles early.
+//! Recognizes the end of a bulk load, so that its idle compaction starts early.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 /// A client that has sent this many writes without a pause is unlikely to pause before its last.
 const CONTINUOUS_WRITE_COUNT_MIN: u64 = 8;
 
-/// A pause is a time without writes in flight, of at least the settle delay divided by this.
+/// A pause is a time without writes in flight, of at least the idle compaction delay divided by this.
 const PAUSE_DIVISOR: u32 = 10;
 
 /// A premature merge holds up the rest of a load. The delay is at least a tenth of its duration.
@@ -26,7 +26,7 @@ pub(crate) enum WriteKind {
     Unthrottled,
 }
 
-/// The writes to a namespace since it was last idle for the settle delay.
+/// The writes to a namespace since it was last idle for the idle compaction delay.
 #[derive(Default)]
 pub(crate) struct WriteActivity {
     pub(crate) latest_kind: WriteKind,
@@ -47,17 +47,19 @@ impl WriteActivity {
         self.in_flight_count == 0
     }
 
-    /// Returns a shorter `settle_delay` if the writes are a bulk load without pauses.
+    /// Returns a shorter `idle_compaction_delay` if the writes are a bulk load without pauses.
     pub(crate) fn shorten_delay(
         &self,
-        settle_delay: Duration,
+        idle_compaction_delay: Duration,
         merged_bytes: u64,
     ) -> Option<Duration> {
         let is_continuous = self.latest_kind != WriteKind::Edit
             && self.write_count >= CONTINUOUS_WRITE_COUNT_MIN
             && !self.has_paused;
         let delay = Duration::from_secs_f64(merged_bytes as f64 / MERGED_BYTES_PER_SECOND_OF_DELAY);
-        is_continuous.then(|| delay.clamp(2 * (settle_delay / PAUSE_DIVISOR), settle_delay))
+        is_continuous.then(|| {
+            delay.clamp(2 * (idle_compaction_delay / PAUSE_DIVISOR), idle_compaction_delay)
+        })
     }
 }
 
@@ -65,13 +67,13 @@ impl<'a> ActiveWrite<'a> {
     pub(crate) fn start(
         activity: &'a Mutex<WriteActivity>,
         runtime: &'a Runtime,
-        settle_delay: Duration,
+        idle_compaction_delay: Duration,
     ) -> Self {
         let mut state = activity.lock();
         let idle_since = state.last_ended_at.filter(|_| state.is_idle());
         let idle_time = idle_since.map_or(Duration::ZERO, |time| runtime.now() - time);
-        state.has_paused |= idle_time >= settle_delay / PAUSE_DIVISOR;
-        if idle_time >= settle_delay {
+        state.has_paused |= idle_time >= idle_compaction_delay / PAUSE_DIVISOR;
+        if idle_time >= idle_compaction_delay {
             (state.write_count, state.has_paused) = (0, false);
         }
         state.write_count += 1;

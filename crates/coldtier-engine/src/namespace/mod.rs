@@ -32,7 +32,7 @@ const OBJECT_HANDLE_BYTES: u64 = 1536;
 const ATTRIBUTE_OVERHEAD_BYTES: u64 = 768;
 
 /// A namespace that this node has touched. Holding a reference pins it in the registry, so a slow
-/// response can never install an old head in the place of an evicted newer one.
+/// response can never install an old head over an evicted newer one.
 pub(crate) struct Namespace {
     pub(crate) name: NamespaceName,
     pub(crate) slot: u16,

@@ -30,9 +30,9 @@ impl QueryService {
         missing_indexes: &[usize],
     ) -> Result<NamespaceMetadata> {
         let (log, contents) = (&stored.head.log, stored.head.get_contents(name)?);
-        let unsettled = policy::select_idle_inputs(contents, &self.config);
-        if !unsettled.is_empty() {
-            // The client may be waiting for a compaction that died with an earlier owner.
+        let idle_inputs = policy::select_idle_inputs(contents, &self.config);
+        if !idle_inputs.is_empty() {
+            // The client may be waiting for a compaction that an earlier owner did not finish.
             self.maintenance.send_event(MaintenanceEvent::WorkPending(name));
         }
         Ok(NamespaceMetadata {
@@ -45,8 +45,8 @@ impl QueryService {
             created_at_ms: contents.created_at_ms,
             updated_at_ms: contents.updated_at_ms,
             read_only: contents.read_only,
-            unsettled_row_count: unsettled.iter().map(|s| s.count_live_rows()).sum(),
-            unsettled_bytes: unsettled.iter().map(|s| s.estimate_live_bytes()).sum(),
+            unsettled_row_count: idle_inputs.iter().map(|s| s.count_live_rows()).sum(),
+            unsettled_bytes: idle_inputs.iter().map(|s| s.estimate_live_bytes()).sum(),
             segments: (contents.segments.iter().enumerate())
                 .map(|(index, segment)| describe_segment(segment, missing_indexes.contains(&index)))
                 .collect(),

@@ -1,6 +1,6 @@
 //! Passes heads between nodes, which saves the receiver a storage round trip.
 //!
-//! The sender vouches that its head includes every write that was acknowledged before the request
+//! The sender guarantees that its head includes every write that was acknowledged before the request
 //! was sent. Segments are immutable, so they need no such guarantee. An update holds only the
 //! segments and deletions that the receiver lacks.
 
@@ -66,7 +66,7 @@ impl HeadUpdate {
 /// One request for a [`HeadUpdate`]. Create it before the request is sent.
 pub struct HeadRequest<'a> {
     replicator: &'a Replicator,
-    /// Pinned, so that the reply cannot take the place of an evicted newer head.
+    /// Pinned, so that the reply cannot replace an evicted newer head.
     namespace: Arc<Namespace>,
     known: Arc<StoredHead>,
     created_at: Instant,

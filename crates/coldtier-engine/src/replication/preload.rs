@@ -35,7 +35,7 @@ impl Replicator {
                 let query_rate = namespace.query_rate.lock().get_rate(now);
                 let head = &namespace.get_cached_head().stored.head;
                 let is_listed = query_rate >= ACTIVE_QUERY_RATE_MIN && head.contents.is_some()
-                    || policy::is_unsettled(head, &self.config);
+                    || policy::needs_idle_compaction(head, &self.config);
                 is_listed.then(|| ActiveNamespace { name: namespace.name.clone(), query_rate })
             })
             .collect()

@@ -147,7 +147,7 @@ impl Retention {
     ) -> CommitResult<Contents> {
         let (holder, contents) = (Holder::Branch(attempt), Mutex::default());
         let creation = Arc::new(CheckpointCreation { id, holder, contents });
-        let committed = self.committer.commit(namespace, creation.clone(), None).await?;
+        let committed = self.committer.commit_mutation(namespace, creation.clone(), None).await?;
         self.start_spill(namespace, &committed.head.log);
         creation.contents.lock().take().ok_or(CommitError::Stale)
     }

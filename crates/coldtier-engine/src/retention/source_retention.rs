@@ -58,7 +58,7 @@ impl Retention {
             let Ok(stored) = retention.head_cache.load_current_head(&namespace, &context).await else { return };
             let log = &stored.head.log;
             if log.garbage.iter().any(|garbage| renewal.covers_garbage(log.incarnation, garbage))
-                && let Err(error) = retention.committer.commit(&namespace, Arc::new(renewal), None).await
+                && let Err(error) = retention.committer.commit_mutation(&namespace, Arc::new(renewal), None).await
             {
                 tracing::debug!(namespace = %namespace.name, %error, "cannot retain copied objects");
             }

@@ -41,7 +41,11 @@ impl Retention {
         change: impl Fn(&mut Log, i64) -> CommitResult<()> + Send + Sync + 'static,
     ) -> CommitResult<Arc<Head>> {
         let namespace = self.registry.open_namespace(name);
-        Ok(self.committer.commit(&namespace, Arc::new(TableChange(change)), None).await?.head)
+        Ok(self
+            .committer
+            .commit_mutation(&namespace, Arc::new(TableChange(change)), None)
+            .await?
+            .head)
     }
 
     /// Returns the checkpoints of namespace `name`, whose head has `log`, or `None` instead of reading

@@ -25,7 +25,7 @@ pub(crate) enum SwapResult {
 }
 
 impl HeadCache {
-    /// Records a new swap in `head`, and stores that in the place of the object with `base_etag`.
+    /// Records a new swap in `head`, and stores that over the object with `base_etag`.
     /// Any error but [`EngineError::UnknownOutcome`] means that no request was sent.
     pub(crate) async fn swap_head(
         &self,

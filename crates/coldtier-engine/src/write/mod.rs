@@ -146,8 +146,11 @@ impl Writer {
         reservation: impl Send + 'static,
     ) -> Result<Option<WriteOutcome>> {
         let namespace = self.registry.open_namespace(name);
-        let _active_write =
-            ActiveWrite::start(&namespace.write_activity, &self.runtime, self.config.settle_delay);
+        let _active_write = ActiveWrite::start(
+            &namespace.write_activity,
+            &self.runtime,
+            self.config.idle_compaction_delay,
+        );
         let context = create_context(name, RequestClass::Foreground, options.deadline);
         let (namespace, context, input) = (&namespace, &context, WriteInput::new(request, options));
         if preparation == Preparation::Serial {

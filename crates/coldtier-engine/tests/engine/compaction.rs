@@ -150,7 +150,7 @@ async fn bulk_load_keeps_every_row_when_all_merges_are_long() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_load_without_pauses_settles_before_the_settle_delay() {
+async fn only_a_load_without_pauses_is_merged_before_the_idle_compaction_delay() {
     for pause_seconds in [0, 2] {
         let node = TestNode::start_owner().await;
         for start in (0..2700).step_by(300) {
