@@ -47,7 +47,7 @@ pub use map::{
 };
 pub use peer::{
     CONTROL_PATH, ControlOptions, ControlToken, PeerRejection, PeerRequest, PeerTransport,
-    REJECTION_HEADER, SIGNATURE_HEADER, TransportError, sign_request,
+    REJECTION_HEADER, SIGNATURE_HEADER, TransportError, compute_control_token, sign_request,
 };
 pub use timing::LEASE_DURATION;
 pub use view::WriteRefusal;

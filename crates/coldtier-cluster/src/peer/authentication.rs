@@ -77,7 +77,8 @@ pub async fn sign_request(
     sign_message(map.secret, &subject, claims, &mut request.headers, body).await
 }
 
-pub(crate) fn compute_control_token(map: &RoutingMap) -> ControlToken {
+/// Returns the token that the members of `map` present in a TLS hello.
+pub fn compute_control_token(map: &RoutingMap) -> ControlToken {
     let tag = compute_tag(map.secret, b"control token");
     ControlToken(u128::from_le_bytes(*tag.first_chunk().expect("a tag has 32 bytes")))
 }

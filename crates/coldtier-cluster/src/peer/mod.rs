@@ -7,9 +7,8 @@ mod signature;
 mod store_proof;
 mod transport;
 
-pub(crate) use authentication::compute_control_token;
 pub use authentication::{
-    ControlToken, PeerRejection, PeerRequest, REJECTION_HEADER, sign_request,
+    ControlToken, PeerRejection, PeerRequest, REJECTION_HEADER, compute_control_token, sign_request,
 };
 pub(crate) use client::SigningClient;
 pub use message::CONTROL_PATH;

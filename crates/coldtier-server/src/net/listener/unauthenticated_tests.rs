@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use coldtier_cluster::{SIGNATURE_HEADER, sign_request};
+use coldtier_cluster::{SIGNATURE_HEADER, compute_control_token, sign_request};
 use coldtier_runtime::{SystemPlatform, VirtualPlatform};
 use coldtier_storage::MemoryBackend;
 use sha2::{Digest, Sha256};
@@ -11,7 +11,7 @@ use tokio_rustls::TlsConnector;
 
 use super::*;
 use crate::api::ApiKeyArgs;
-use crate::net::tls::CONTROL_PROTOCOL;
+use crate::net::tls::{CONTROL_PROTOCOL, encode_token_protocol};
 use crate::net::transport::HttpTransport;
 use crate::routing::build_control_router;
 use crate::{Node, NodeConfig, TlsArgs};
@@ -132,24 +132,26 @@ async fn silent_tls_connections_without_a_token_do_not_exhaust_the_connections()
     };
     let runtime = Runtime::new(VirtualPlatform::new(0));
     let tls = args.load_config("127.0.0.1:80", &runtime).unwrap().unwrap();
-    let mut config = tls.client.clone();
-    config.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
-    let connector = TlsConnector::from(Arc::new(config));
     run_with_tls_node(Some(tls.server.clone()), async |address, node| {
         node.get_cluster().wait_for_newer_map(0).await;
-        let connect = async || {
+        let connect = async |token: Option<ControlToken>| {
+            let mut config = tls.client.clone();
+            config.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
+            config.alpn_protocols.extend(token.map(encode_token_protocol));
+            let connector = TlsConnector::from(Arc::new(config));
             let stream = TcpStream::connect(address).await.unwrap();
             let handshake = connector.connect(address.ip().into(), stream);
             timeout(RESPONSE_TIMEOUT, handshake).await.expect("the node accepts no connection")
         };
-        let mut peer_stream = connect().await.unwrap();
+        let token = compute_control_token(&node.get_cluster().get_map());
+        let mut peer_stream = connect(Some(token)).await.unwrap();
         let heartbeat = create_heartbeat(node, "keep-alive").await;
         peer_stream.write_all(&heartbeat).await.unwrap();
         assert_eq!(peer_stream.read_u8().await.unwrap(), b'H');
 
         let mut streams = Vec::new();
         for _ in 0..2 * CONNECTION_LIMIT {
-            streams.extend(connect().await);
+            streams.extend(connect(None).await);
         }
         assert_eq!(read_until_closed(streams.remove(0)).await, "");
         peer_stream.write_all(&create_heartbeat(node, "close").await).await.unwrap();
