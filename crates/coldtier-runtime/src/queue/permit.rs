@@ -24,6 +24,11 @@ pub struct Permit {
 }
 
 impl Permit {
+    /// Returns the queue that has issued the permit.
+    pub fn get_queue(&self) -> &Arc<FairQueue> {
+        &self.queue
+    }
+
     /// Releases what the permit holds beyond `amount`.
     pub fn shrink_to(&mut self, amount: u64) {
         let excess = self.amount.saturating_sub(amount);

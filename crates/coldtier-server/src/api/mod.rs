@@ -35,7 +35,7 @@ pub(crate) use error::{ApiError, ErrorKind, forbid_retry, is_retry_forbidden};
 pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
-pub(crate) use request_layer::{Forwarded, process_request};
+pub(crate) use request_layer::{BodyBudget, Forwarded, process_request};
 pub(crate) use retry::{WriteAttempt, estimate_operation_start};
 pub(crate) use route::{NamespaceOperation, Route};
 pub use wire::replace_lone_surrogates;

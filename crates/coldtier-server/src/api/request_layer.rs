@@ -9,7 +9,7 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::{EngineError, NamespaceName};
-use coldtier_runtime::{BodyStage, Holder, RequestKind, Ticket, catch_panic};
+use coldtier_runtime::{BodyStage, FairQueue, Holder, RequestKind, Ticket, catch_panic};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
 use xxhash_rust::xxh3::xxh3_64;
@@ -31,6 +31,10 @@ pub(crate) struct Forwarded {
     /// The time that the sender had left until the deadline of a read.
     pub(crate) read_timeout: Option<Duration>,
 }
+
+/// The request extension with the budget that holds the body of a write.
+#[derive(Clone)]
+pub(crate) struct BodyBudget(pub(crate) Arc<FairQueue>);
 
 /// Assigns the request id, checks the API key, issues the ticket, buffers the body and records
 /// metrics. `next` gets the body, and the [`Route`] and the ticket as extensions.
@@ -69,6 +73,9 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let mut response = match result {
         Ok((body, client_read)) => {
             // An operation holds its body, and with it the reservation, beyond this request.
+            if let Some(permit) = body._reservation.as_ref().filter(|_| !is_read) {
+                parts.extensions.insert(BodyBudget(permit.get_queue().clone()));
+            }
             let bytes = Bytes::from_owner(body);
             let _reservation = bytes.clone();
             let ticket = parts.extensions.get::<Arc<Ticket>>();

@@ -7,8 +7,8 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
-const SEED_COUNT: u64 = 20_000;
-const STEP_COUNT: u64 = 1000;
+const SEED_COUNT: u64 = 10_000;
+const STEP_COUNT: u64 = 1500;
 const CALL_COUNT_MAX: usize = 4;
 
 /// A rule that the model may omit.
@@ -72,17 +72,17 @@ impl Model {
         let first_index = self.calls.len().saturating_sub(CALL_COUNT_MAX);
         let call_index = self.random.random_range(first_index..self.calls.len().max(1));
         let attempt_index = self.random.random_range(0..self.attempts.len().max(1));
-        let owner_index = self.random.random_range(0..2);
-        match self.random.random_range(0..20) {
+        let owner_index = usize::from(self.random.random_bool(0.2));
+        match self.random.random_range(0..60) {
             0 => {
-                let row_id = self.random.random_range(0..2);
+                let row_id = u64::from(self.random.random_bool(0.2));
                 self.calls.push(Call { row_id, sent_at: step, abandoned_at: None });
             }
             _ if self.calls.is_empty() => {}
             1 => _ = self.calls[call_index].abandoned_at.get_or_insert(step),
             2 | 3 => self.deliver_request(call_index, owner_index),
             4 => self.owners[owner_index].cached_version = self.commits.len() as u64,
-            5..8 => self.finish_swap(owner_index),
+            5..8 | 20..30 => self.finish_swap(owner_index),
             8 => {
                 let swap = self.late_swaps.pop();
                 swap.inspect(|swap| _ = self.apply_swap(swap));
@@ -95,7 +95,7 @@ impl Model {
                 }
             }
             _ if self.attempts.is_empty() => {}
-            10..16 => self.advance_confirmation(attempt_index, step),
+            10..20 | 30..50 => self.advance_confirmation(attempt_index, step),
             _ => self.start_swap(attempt_index),
         }
     }

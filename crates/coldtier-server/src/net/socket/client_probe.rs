@@ -31,7 +31,7 @@ static CONNECTION_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// No event reports an acknowledgement, so its wait polls at intervals that grow between these.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(1);
-const POLL_INTERVAL_MAX: Duration = Duration::from_millis(20);
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(100);
 
 /// A stream that omits from the next response what a [`ClientProbe`] has sent of it.
 pub(crate) struct ProbedStream<S> {

@@ -273,3 +273,25 @@ async fn starting_node_reads_the_format_version_before_it_answers() {
     fixture.start_write(3, build_upsert(1)).await;
     assert_eq!(fixture.create_client(2).read_value().await, Ok(0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn unpolled_body_yields_its_memory_only_to_waiting_writes() {
+    // Each body takes the budget of its namespace on the entry node, and all of it on the other one.
+    let build_write = |id| json!({"deletes": [id]}).to_string() + &" ".repeat(100 << 20);
+    for (entry_index, is_contended) in [(0, true), (1, true), (1, false)] {
+        let fixture = Fixture::start().await;
+        let path = format!("/v2/namespaces/{}", fixture.namespace);
+        let request = Request::post(&path).header("prefer", "respond-async");
+        let response =
+            fixture.send_request(entry_index, request.body(build_write(1).into()).unwrap());
+        let poll_path = resolve_location(&path, &response.await.unwrap());
+        sleep(Duration::from_secs(if is_contended { 11 } else { 60 })).await;
+        if is_contended {
+            let request = Request::post(&path).body(build_write(2).into()).unwrap();
+            let response =
+                timeout(Duration::from_secs(2), fixture.send_request(entry_index, request));
+            assert_eq!(response.await.unwrap().unwrap().status(), StatusCode::OK);
+        }
+        assert_eq!(fixture.poll_result(2, &poll_path).await.is_ok(), !is_contended);
+    }
+}

@@ -200,20 +200,20 @@ impl Routing {
         OperationTask::start(self, id, request, OperationHistory::Backup);
     }
 
-    /// Sends the body of an operation that this node owns to another one, and returns that. Without
-    /// one, the write goes on: only a failure of this node before the poll would fail its call.
+    /// Sends the body of an operation that this node owns to another one, and returns that, since it
+    /// may hold the body even after a timeout. Without a copy, the write goes on: only a failure of
+    /// this node before the poll would fail its call.
     pub(super) async fn store_backup(
         &self,
         id: u128,
         request: &NamespaceRequest,
     ) -> Option<Incarnation> {
-        let store = async {
-            let peer = self.cluster.find_backup_member(request.key_slot).await?;
-            let response = self.ask_peer(request, &peer, Some(OperationRole::BackupNode(id))).await;
-            response?.status().is_success().then_some(peer.incarnation)
-        };
-        let timeout = BACKUP_TIMEOUT + compute_staging_time(&request.body) / 10;
-        self.runtime.run_until(self.runtime.now() + timeout, store).await.ok()?
+        let peer = self.cluster.find_backup_member(request.key_slot).await?;
+        let deadline =
+            self.runtime.now() + BACKUP_TIMEOUT + compute_staging_time(&request.body) / 10;
+        let store = self.ask_peer(request, &peer, Some(OperationRole::BackupNode(id)));
+        drop(self.runtime.run_until(deadline, store).await);
+        Some(peer.incarnation)
     }
 
     /// Replaces the held body of a forwarded operation by `response`, if that is final.

@@ -20,8 +20,9 @@ use super::table::{OperationEvent, OperationKey, OperationResult, Waiter};
 use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
 use crate::api::{
-    ApiError, ErrorKind, FORWARDED_REQUEST_HEADERS, OPERATION_AGE_HEADER, RETRY_COUNT_HEADER,
-    Route, WriteAttempt, estimate_operation_start, forbid_retry, is_retry_forbidden,
+    ApiError, BodyBudget, ErrorKind, FORWARDED_REQUEST_HEADERS, OPERATION_AGE_HEADER,
+    RETRY_COUNT_HEADER, Route, WriteAttempt, estimate_operation_start, forbid_retry,
+    is_retry_forbidden,
 };
 use crate::routing::forward::ResponseFormat;
 use crate::routing::write::owner_requests::{Challenge, ChallengeSender};
@@ -34,6 +35,11 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// The same after a failed or closed poll, plus its `Retry-After`. The SDKs wait for up to 8 s.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// While other requests wait for its memory, a body without a request of its client is held only for
+/// this time, plus any `Retry-After`.
+const CONTENDED_TIMEOUT: Duration = Duration::from_secs(10);
+const CONTENTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Each 202 renews an SDK's retries, so an error after this many is final. They make five attempts.
 const RETRIED_DEPTH_MAX: u8 = 5;
@@ -57,8 +63,31 @@ pub(super) enum OperationHistory {
 
 enum AttemptEnd {
     Finished(OperationResult),
-    /// The client may poll again within this time.
-    Interrupted(Duration),
+    /// The client may poll again.
+    Interrupted(IdleDeadlines),
+}
+
+/// When a body without a request of its client is dropped.
+#[derive(Clone, Copy)]
+struct IdleDeadlines {
+    contended: Instant,
+    uncontended: Instant,
+}
+
+impl IdleDeadlines {
+    fn new(idle_since: Instant, timeout: Duration) -> Self {
+        Self { contended: idle_since + CONTENDED_TIMEOUT, uncontended: idle_since + timeout }
+    }
+
+    async fn wait_for_expiry(self, routing: &Routing, request: &NamespaceRequest) {
+        let (runtime, budget) = (&routing.runtime, request.parts.extensions.get::<BodyBudget>());
+        runtime.sleep_until(self.contended).await;
+        while runtime.now() < self.uncontended
+            && !budget.is_some_and(|budget| budget.0.has_waiters())
+        {
+            runtime.sleep(CONTENTION_CHECK_INTERVAL).await;
+        }
+    }
 }
 
 pub(super) struct OperationTask {
@@ -169,17 +198,20 @@ impl OperationTask {
 
     /// Returns `None` if the operation ends without a result.
     async fn serve_polls(&mut self) -> Option<OperationResult> {
-        let mut deadline = self.routing.runtime.now() + POLL_TIMEOUT;
+        let mut deadlines = IdleDeadlines::new(self.routing.runtime.now(), POLL_TIMEOUT);
         loop {
-            match self.routing.runtime.run_until(deadline, self.events.recv()).await.ok()?? {
+            let event = tokio::select! {
+                biased;
+                event = self.events.recv() => event?,
+                () = deadlines.wait_for_expiry(&self.routing, &self.request) => return None,
+            };
+            match event {
                 OperationEvent::Poll(waiter) => match self.run_attempt(waiter).boxed().await {
                     AttemptEnd::Finished(result) => return Some(result),
                     AttemptEnd::Interrupted(_) if self.history == OperationHistory::New => {
                         return None;
                     }
-                    AttemptEnd::Interrupted(timeout) => {
-                        deadline = self.routing.runtime.now() + timeout;
-                    }
+                    AttemptEnd::Interrupted(next_deadlines) => deadlines = next_deadlines,
                 },
                 OperationEvent::Finish(result) => return Some(result),
                 OperationEvent::Release if self.history == OperationHistory::Backup => return None,
@@ -204,7 +236,10 @@ impl OperationTask {
         let mut attempt = pin!(catch_panic(routing.route_write(request, self.key.0)));
         // The owner that has issued the latest challenge sees a final result itself.
         let mut remote_owner = None;
+        // They apply while the attempt has no waiter, which is from a 202 until its poll.
+        let mut deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
         let response = loop {
+            let is_idle = clients.waiter.is_none();
             tokio::select! {
                 biased;
                 result = &mut attempt => {
@@ -227,12 +262,18 @@ impl OperationTask {
                     if self.history != OperationHistory::New {
                         self.history = OperationHistory::MayHaveApplied;
                     }
-                    return AttemptEnd::Interrupted(RETRY_TIMEOUT);
+                    return AttemptEnd::Interrupted(IdleDeadlines::new(routing.runtime.now(), RETRY_TIMEOUT));
+                }
+                () = deadlines.wait_for_expiry(&routing, &self.request), if is_idle => {
+                    self.history = OperationHistory::MayHaveApplied;
+                    let now = routing.runtime.now();
+                    return AttemptEnd::Interrupted(IdleDeadlines { contended: now, uncontended: now });
                 }
             }
+            deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
             clients.relay_challenge();
         };
-        self.end_attempt(buffer_response(response).await, clients, remote_owner)
+        self.end_attempt(buffer_response(response).await, clients, remote_owner, deadlines)
     }
 
     /// The client may not know of an earlier attempt, so no error may claim that none has applied.
@@ -297,6 +338,7 @@ impl OperationTask {
         mut result: OperationResult,
         mut clients: AttemptClients,
         remote_owner: Option<Incarnation>,
+        unpolled_deadlines: IdleDeadlines,
     ) -> AttemptEnd {
         let waiter = clients.waiter.as_ref();
         if is_final(&result) {
@@ -306,7 +348,7 @@ impl OperationTask {
         {
             forbid_retry(result.headers_mut());
         }
-        let timeout = if waiter.is_some() { RETRY_TIMEOUT } else { POLL_TIMEOUT };
+        let has_waiter = waiter.is_some();
         clients.send_result(&result);
         if is_final(&result) {
             return AttemptEnd::Finished(result);
@@ -316,7 +358,11 @@ impl OperationTask {
         }
         let retry_after = result.headers().get(header::RETRY_AFTER);
         let seconds = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
-        AttemptEnd::Interrupted(timeout + Duration::from_secs(seconds.unwrap_or(0)))
+        let retry_at = self.routing.runtime.now() + Duration::from_secs(seconds.unwrap_or(0));
+        AttemptEnd::Interrupted(match has_waiter {
+            true => IdleDeadlines::new(retry_at, RETRY_TIMEOUT),
+            false => unpolled_deadlines,
+        })
     }
 }
 
@@ -331,5 +377,10 @@ fn copy_request(request: &NamespaceRequest) -> NamespaceRequest {
         }
     }
     request.parts.extensions.get::<Route>().map(|route| parts.extensions.insert(route.clone()));
+    request
+        .parts
+        .extensions
+        .get::<BodyBudget>()
+        .map(|budget| parts.extensions.insert(budget.clone()));
     NamespaceRequest { parts, body: request.body.clone(), name: request.name.clone(), ..*request }
 }
