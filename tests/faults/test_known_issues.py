@@ -69,6 +69,7 @@ FIXED_SCRIPTS = [
     "pipelined_writes_overtake_each_other.py",
     "backlog_of_recreations_reaches_deadline.py",
     "waiting_uploads_exceed_memory_bound.py",
+    "mixed_overload_exceeds_memory_bound.py",
     "concurrent_results_exceed_memory_bound.py --forwarded",
     "concurrent_results_exceed_memory_bound.py --uneven",
     "concurrent_results_exceed_memory_bound.py --groups",

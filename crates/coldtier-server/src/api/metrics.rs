@@ -229,6 +229,11 @@ fn list_cache_metrics(api: &Api) -> Vec<Metric> {
             "Memory that queries have reserved",
             api.admission.get_reserved_bytes(),
         ),
+        (
+            "reserved_memory_bytes",
+            "Memory that is reserved in all budgets",
+            api.admission.get_memory_budgets().sum_reserved_bytes(),
+        ),
         ("compaction_backlog", "Compactions that run or wait", engine.compaction_backlog),
     ];
     create_samples(&counters, &gauges)
