@@ -396,8 +396,11 @@ async fn check_beside_blocked_queries(
 
 #[tokio::test]
 async fn slow_queries_of_many_tenants_take_no_thread_of_writes_or_of_another_key() {
-    for core_count in [1, 2, 3] {
+    for (core_count, is_heavy) in [(1, false), (1, true), (2, true), (3, false)] {
         let admission = start_system_node(core_count);
+        for tenant in (1..30).filter(|_| is_heavy) {
+            admission.charge_time(RequestKind::Read, tenant, Duration::from_secs(1 << 60));
+        }
         let run_function = async |holder: Holder, kind, class| {
             let ticket = admission.issue_ticket(holder, kind, Duration::ZERO);
             let handler = admission.runtime.run_blocking(class, || std::thread::sleep(MILLISECOND));
@@ -409,9 +412,12 @@ async fn slow_queries_of_many_tenants_take_no_thread_of_writes_or_of_another_key
                     (100..120).map(|id| run_function(id.into(), RequestKind::Write, class));
                 join_all(writes).await;
             }
-            let holder = Holder { tenant: 100, api_key: 1 };
-            run_function(holder, RequestKind::Read, BlockingClass::Foreground).await;
         };
+        // The last tenants have their own keys, and take the reserve.
+        let holders = (1..30).map(|tenant| Holder { tenant, api_key: tenant.saturating_sub(20) });
+        check_beside_blocked_queries(&admission, holders, check).await;
+        let holder = Holder { tenant: 100, api_key: 1 };
+        let check = run_function(holder, RequestKind::Read, BlockingClass::Foreground);
         check_beside_blocked_queries(&admission, (1..20).map(Holder::from), check).await;
     }
 }
