@@ -43,3 +43,6 @@ latency to one that takes 223 ms anyway.
 A wrong guess: the branch's test, switched to copies, passed on the unfixed code. With the usual latency a copy takes
 longer than the owner ignores its swap. With an instant store and the write sent first, 46 of 120 copies showed the
 row early, and none after the fix.
+
+The simulation has a fault for this kind: a conditional PUT applies, and gets a 403, 409 or 412. Seeds 0 to 2,999 pass
+with it.

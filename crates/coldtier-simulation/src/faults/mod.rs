@@ -15,7 +15,7 @@ use crate::environment::executor::PauseScope;
 use crate::world::World;
 use crate::world::store::{FaultRule, RequestScope, StorageFault};
 
-const STORAGE_FAULTS: [StorageFault; 11] = {
+const STORAGE_FAULTS: [StorageFault; 12] = {
     use StorageFault::*;
     [
         RefuseConnection,
@@ -23,6 +23,7 @@ const STORAGE_FAULTS: [StorageFault; 11] = {
         FailRequest,
         Throttle,
         Conflict,
+        RepeatSwap,
         LoseResponse,
         ResetConnection,
         DelayRequest,

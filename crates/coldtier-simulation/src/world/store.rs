@@ -26,6 +26,8 @@ pub(crate) enum StorageFault {
     Throttle,
     /// Status 409 for a conditional PUT.
     Conflict,
+    /// A conditional PUT applies, and gets the 403, 409 or 412 of a proxy's repeat.
+    RepeatSwap,
     /// The request applies, and its sender times out.
     LoseResponse,
     /// The request applies, and its connection breaks.
@@ -157,6 +159,11 @@ async fn serve_request(
     match (fault, outcome) {
         (Some(LoseResponse), _) => None,
         (Some(Throttle), _) => Some(Err(BackendError::Throttled)),
+        (Some(RepeatSwap), _) if is_swap => Some(Err(match world.random.sample_range(0..=2) {
+            0 => BackendError::Refused("status 403".into()),
+            1 => BackendError::Conflict,
+            _ => BackendError::PreconditionFailed,
+        })),
         (Some(ResetConnection), _) => Some(Err(create_reset_error())),
         (Some(CorruptBody), Ok(Response::Object { bytes, etag, object_length })) => {
             let mut bytes = bytes.to_vec();
