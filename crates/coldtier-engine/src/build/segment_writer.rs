@@ -49,7 +49,7 @@ impl SegmentWriter {
         NewSegment::open(namespace, self.runner.run_job(job, pool, context).await?)
     }
 
-    /// Stores the documents that [`LocalBuildRunner::stage_documents`] has staged.
+    /// Stores the documents that `LocalBuildRunner::stage_documents` has staged.
     pub(crate) async fn store_documents(
         &self,
         namespace: &Namespace,

@@ -27,7 +27,7 @@ impl Committer {
         }
     }
 
-    /// Runs [`WriteOrder::wait_for_backlog`] until namespace `name` moves.
+    /// Runs `WriteOrder::wait_for_backlog` until namespace `name` moves.
     pub(crate) async fn wait_for_backlog(
         &self,
         name: &NamespaceName,

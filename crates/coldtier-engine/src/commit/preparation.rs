@@ -33,7 +33,7 @@ impl Committer {
 
     /// Prepares a client's mutation once and commits it. Returns `None` if it was not applied
     /// because the result of `prepare` has become stale. An error of `prepare` is returned as it
-    /// is, so a refusal that depends on the head must come from [`Mutation::apply`].
+    /// is, so a refusal that depends on the head must come from `Mutation::apply`.
     pub(crate) async fn attempt_mutation<M: PreparedMutation, F: Future<Output = Result<M>>>(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,

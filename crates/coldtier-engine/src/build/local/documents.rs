@@ -41,7 +41,7 @@ pub(crate) enum StagedDocuments {
 }
 
 impl LocalBuildRunner {
-    /// Does the part of a build that needs `documents`. Call it within [`run_cancellable`].
+    /// Does the part of a build that needs `documents`. Call it within `run_cancellable`.
     pub(crate) fn stage_documents(
         &self,
         schema: &Arc<Schema>,

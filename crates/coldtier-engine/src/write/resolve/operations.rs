@@ -59,7 +59,7 @@ impl RowOperations {
         }
     }
 
-    /// Returns the pool of [`find_targets`] in a namespace of `row_count` rows and `stored_bytes`, if
+    /// Returns the pool of `find_targets` in a namespace of `row_count` rows and `stored_bytes`, if
     /// it needs one. On a busy node, each handoff to a pool delays the group by several queries.
     pub(in crate::write) fn select_lookup_pool(
         &self,
@@ -77,7 +77,7 @@ impl RowOperations {
             .then_some(BlockingClass::Foreground)
     }
 
-    /// Likewise for [`resolve_write`], if the documents of `targets` are small.
+    /// Likewise for `resolve_write`, if the documents of `targets` are small.
     pub(in crate::write) fn select_resolution_pool(
         &self,
         targets: &Targets,
