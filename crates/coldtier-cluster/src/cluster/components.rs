@@ -164,7 +164,6 @@ impl Components {
             detector.detect_failures().boxed(),
             driver.maintain_membership().boxed(),
             coordinator.coordinate_edits().boxed(),
-            buckets.clone().check_writes().boxed(),
             connections.clone().check_connections().boxed(),
             buckets.clone().check_buckets().boxed(),
             proofs.clone().maintain_proof().boxed(),

@@ -108,31 +108,24 @@ impl BucketMonitor {
         self.test_bucket(bucket_index).await.is_ok() && !self.has_fault(self.map_bucket_index)
     }
 
-    pub(crate) async fn check_writes(self: Arc<Self>) {
+    pub(crate) async fn check_buckets(self: Arc<Self>) {
+        join_all((0..self.buckets.len()).map(|index| self.monitor_bucket(index))).await;
+    }
+
+    /// The metrics do not tell the buckets apart, so any failed request starts a check of each.
+    async fn monitor_bucket(&self, bucket_index: usize) {
         let mut totals = StorageMetrics::default();
         loop {
             self.runtime.sleep(POLL_INTERVAL).await;
             let old_totals = replace(&mut totals, self.storage.get_metrics());
-            self.check_map_bucket(has_new_failure(&old_totals.put, &totals.put)).await;
-        }
-    }
-
-    pub(crate) async fn check_buckets(self: Arc<Self>) {
-        let this = &self;
-        let check_bucket = |bucket_index| async move {
-            let mut totals = StorageMetrics::default();
-            loop {
-                this.runtime.sleep(POLL_INTERVAL).await;
-                let old_totals = replace(&mut totals, this.storage.get_metrics());
+            let has_put_failed = has_new_failure(&old_totals.put, &totals.put);
+            if bucket_index == self.map_bucket_index {
+                self.check_map_bucket(has_put_failed).await;
+            } else if has_put_failed || has_new_failure(&old_totals.get, &totals.get) {
                 // A write does not get to its PUT if the read of its head fails.
-                let has_failed = has_new_failure(&old_totals.put, &totals.put)
-                    || has_new_failure(&old_totals.get, &totals.get);
-                if has_failed && bucket_index != this.map_bucket_index {
-                    this.check_data_bucket(bucket_index).await;
-                }
+                self.check_data_bucket(bucket_index).await;
             }
-        };
-        join_all((0..self.buckets.len()).map(check_bucket)).await;
+        }
     }
 
     /// Runs one test if a write `has_failed`, if the latest test has, or on request. The test stores
