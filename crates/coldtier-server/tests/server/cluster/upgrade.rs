@@ -101,6 +101,6 @@ async fn unknown_message_gets_an_explicit_reply() {
         let response = node.send_request(&map.get_members()[0], request).await.unwrap();
         let body: serde_json::Value = serde_json::from_slice(response.body()).unwrap();
         assert_eq!(response.status(), StatusCode::NOT_IMPLEMENTED);
-        assert_eq!(body["error"], "unknown message of protocol version 3; this node has version 3");
+        assert_eq!(body["error"], "unknown message of protocol version 4; this node has version 4");
     }
 }
