@@ -13,6 +13,8 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Bulk ingest](bulk-ingest.md)
 - [Surviving a cache loss](cache-loss.md)
 - [The block cache](cache.md)
+- [Checkpoints](checkpoints.md)
+- [Components and health states of the cluster crate](cluster-components.md)
 - [The second revision of the code tokenizer](code-tokenizer.md)
 - [Code width and noise shaping](code-width.md)
 - [Cold queries in large and edited namespaces](cold-queries.md)
