@@ -33,7 +33,7 @@ impl NamespaceName {
 
     /// Returns the key under which the namespace shares a node's resources with others.
     pub fn compute_tenant(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.0.as_bytes())
+        twox_hash::XxHash3_64::oneshot(self.0.as_bytes())
     }
 
     /// Returns the slot that determines the namespace's key prefix and owner.

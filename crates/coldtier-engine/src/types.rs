@@ -56,8 +56,11 @@ pub struct Idempotency {
 impl Idempotency {
     /// Identifies the write with `key` and the decompressed `request_body`.
     pub fn new(key: &[u8], request_body: &[u8]) -> Self {
-        use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
-        Self { key_hash: xxh3_128(key), request_hash: xxh3_64(request_body) }
+        use twox_hash::{XxHash3_64, XxHash3_128};
+        Self {
+            key_hash: XxHash3_128::oneshot(key),
+            request_hash: XxHash3_64::oneshot(request_body),
+        }
     }
 }
 
@@ -75,7 +78,7 @@ pub struct RequestAttempt {
 impl RequestAttempt {
     /// Describes the attempt with the decompressed `request_body` that follows `retry_count` others.
     pub fn new(request_body: &[u8], retry_count: Option<u32>) -> Self {
-        let request_hash = xxhash_rust::xxh3::xxh3_64(request_body);
+        let request_hash = twox_hash::XxHash3_64::oneshot(request_body);
         Self {
             request_hash,
             retry_count,

@@ -126,7 +126,7 @@ impl Load {
 
     /// Spreads the keys over 256 throttle partitions and over the whole index.
     fn build_path(&self, object_index: u64) -> String {
-        let hash = xxhash_rust::xxh3::xxh3_64(&object_index.to_le_bytes());
+        let hash = twox_hash::XxHash3_64::oneshot(&object_index.to_le_bytes());
         format!("/ceiling-{}/{hash:016x}", self.args.object_length)
     }
 }

@@ -16,7 +16,7 @@
 //! The store throttles by the first two characters of a key, and the first path component selects
 //! the bucket, except for a member or a marker that names one. Namespace names contain neither `/` nor `!`.
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use twox_hash::{XxHash3_64, XxHash3_128};
 
 /// The number of routing slots.
 pub const SLOT_COUNT: usize = 16_384;
@@ -37,7 +37,7 @@ const SEPARATOR: char = '!';
 
 /// Returns the routing slot of `namespace`. The hash is part of the stored format.
 pub fn compute_slot(namespace: &str) -> u16 {
-    (xxh3_64(namespace.as_bytes()) % SLOT_COUNT as u64) as u16
+    (XxHash3_64::oneshot(namespace.as_bytes()) % SLOT_COUNT as u64) as u16
 }
 
 /// Returns the prefix of all keys in `slot`, with its trailing slash. The low byte comes first, so
@@ -97,7 +97,8 @@ pub fn get_branch_index_key(namespace: &str) -> String {
 
 /// Returns a key in the slot of `namespace`, but outside its prefix.
 fn get_permanent_key(namespace: &str, kind: &str) -> String {
-    let (prefix, hash) = (get_slot_prefix(compute_slot(namespace)), xxh3_128(namespace.as_bytes()));
+    let (prefix, hash) =
+        (get_slot_prefix(compute_slot(namespace)), XxHash3_128::oneshot(namespace.as_bytes()));
     format!("{prefix}{SEPARATOR}{kind}-{hash:032x}")
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 use super::lifecycle::RoundEntry;
 use crate::model::{Query, ResultRow};
@@ -145,7 +145,7 @@ impl Answer {
 
 /// Returns a 64-bit hash of a row's attributes.
 pub fn hash_attributes(path: &str, text: &str) -> u64 {
-    xxh3_64_with_seed(text.as_bytes(), xxh3_64(path.as_bytes()))
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(path.as_bytes()), text.as_bytes())
 }
 
 /// The write log of one namespace in the final read-back.

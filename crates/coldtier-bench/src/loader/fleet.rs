@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use coldtier_storage::keys::{compute_slot, get_slot_prefix};
 use futures::future::try_join_all;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{
     LoaderArgs, for_each_namespace, run_concurrently, wait_for_compaction, write_namespaces,
@@ -147,5 +147,5 @@ fn get_source_name(
 /// The bucket of a slot is part of the stored format.
 fn select_bucket(slot: u16, bucket_count: usize) -> usize {
     let prefix = get_slot_prefix(slot);
-    (xxh3_64(prefix.trim_end_matches('/').as_bytes()) % bucket_count as u64) as usize
+    (XxHash3_64::oneshot(prefix.trim_end_matches('/').as_bytes()) % bucket_count as u64) as usize
 }

@@ -7,7 +7,7 @@ use half::f16;
 use half::slice::HalfFloatSliceExt;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::PARALLEL_ROWS_MIN;
 use super::tokenizer::tokenize_code;
@@ -84,7 +84,7 @@ fn compute_dot_product(left: &[f32], right: &[f32]) -> f64 {
 /// Returns the sorted 64-bit hashes of the tokens of `text`, with repeats.
 pub(super) fn hash_tokens(text: &str) -> Vec<u64> {
     let mut hashes: Vec<_> =
-        tokenize_code(text).iter().map(|token| xxh3_64(token.as_bytes())).collect();
+        tokenize_code(text).iter().map(|token| XxHash3_64::oneshot(token.as_bytes())).collect();
     hashes.sort_unstable();
     hashes
 }

@@ -32,7 +32,7 @@ fn row_depends_only_on_seed_index_and_revision() {
 #[test]
 fn generator_output_is_stable() {
     let document = SyntheticSource::new(1, 50_000).generate_document(12_345, 0);
-    let text_hash = xxhash_rust::xxh3::xxh3_64(document.text.as_bytes());
+    let text_hash = twox_hash::XxHash3_64::oneshot(document.text.as_bytes());
     let fingerprint = format!("{} {text_hash:x} {:.3?}", document.path, &document.vector[..3]);
     assert_eq!(
         fingerprint,

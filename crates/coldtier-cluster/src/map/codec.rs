@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::edit_log::{EditLog, LogHeader};
 use super::{FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
@@ -65,11 +65,12 @@ impl RoutingMap {
     pub fn encode(&self) -> Bytes {
         let (mut bytes, state) = (vec![self.format_version], self.encode_state());
         if self.has_edit_log() {
-            let header = LogHeader { epoch: self.epoch, state_checksum: xxh3_64(&state) };
+            let header =
+                LogHeader { epoch: self.epoch, state_checksum: XxHash3_64::oneshot(&state) };
             bytes.extend_from_slice(&encode_message(&(header, &self.edit_log)));
         }
         bytes.extend_from_slice(&state);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes.into()
     }
 
@@ -99,7 +100,7 @@ impl RoutingMap {
     /// Verifies and parses the output of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, MapDecodeError> {
         let (content, checksum) = bytes.split_last_chunk().ok_or(MapDecodeError::Checksum)?;
-        if xxh3_64(content) != u64::from_le_bytes(*checksum) {
+        if XxHash3_64::oneshot(content) != u64::from_le_bytes(*checksum) {
             return Err(MapDecodeError::Checksum);
         }
         let (edit_log, format_version, state) = match *content {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Change, FIRST_FORMAT_VERSION, Incarnation, RoutingMap};
 use crate::wire::encode_message;
@@ -120,7 +120,7 @@ impl RoutingMap {
             rest = remainder;
         }
         let is_exact = |map: &Self| {
-            xxh3_64(&map.encode_state()) == header.state_checksum
+            XxHash3_64::oneshot(&map.encode_state()) == header.state_checksum
                 && map.format_version == format_version
         };
         self.replay_edits(&edits).filter(is_exact).ok_or_else(InsufficientPrefix::default)

@@ -1,7 +1,7 @@
 use std::num::NonZeroU16;
 
 use proptest::prelude::*;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::*;
 
@@ -11,7 +11,7 @@ pub(crate) fn create_member(name_index: usize, start_count: usize) -> Member {
     Member {
         name: format!("10.0.{}.{}:8080", name_index / 256, name_index % 256),
         address: format!("10.0.{}.{}:8080", name_index / 256, name_index % 256),
-        incarnation: Incarnation::from_bits(xxh3_64(
+        incarnation: Incarnation::from_bits(XxHash3_64::oneshot(
             format!("{name_index}/{start_count}").as_bytes(),
         )),
         created_epoch: 0,
@@ -267,7 +267,7 @@ proptest! {
         bytes.truncate(bytes.len() - 8);
         let index = index % bytes.len();
         bytes[index] = byte;
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         let _ = RoutingMap::decode(&bytes);
     }
 }

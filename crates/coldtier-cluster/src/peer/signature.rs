@@ -7,7 +7,7 @@ use aws_lc_rs::hmac;
 use http::{HeaderMap, HeaderName, HeaderValue, header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::wire::encode_message;
 
@@ -42,7 +42,7 @@ pub(crate) async fn compute_checksum(body: &[u8]) -> u64 {
         if index > 0 {
             tokio::task::yield_now().await;
         }
-        checksum = xxh3_64_with_seed(chunk, checksum);
+        checksum = XxHash3_64::oneshot_with_seed(checksum, chunk);
     }
     checksum
 }

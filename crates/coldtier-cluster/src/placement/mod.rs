@@ -8,7 +8,7 @@ mod slot_pin;
 
 use std::collections::BinaryHeap;
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use self::quotas::Quotas;
 
@@ -98,11 +98,11 @@ impl Placement {
 }
 
 pub(crate) fn hash_name(name: &str) -> u64 {
-    xxh3_64(name.as_bytes())
+    XxHash3_64::oneshot(name.as_bytes())
 }
 
 /// Returns the rendezvous score of a node for a slot.
 pub(crate) fn compute_affinity(name_hash: u64, slot_index: usize) -> i64 {
     let input = u128::from(name_hash) << 64 | slot_index as u128;
-    (xxh3_64(&input.to_le_bytes()) >> 1) as i64
+    (XxHash3_64::oneshot(&input.to_le_bytes()) >> 1) as i64
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coldtier_storage::{ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::Catalog;
 use super::lost_head::HeadEvidence;
@@ -95,7 +95,9 @@ impl Catalog {
         context: &RequestContext,
     ) -> Result<bool> {
         let parts = bytes.split_last_chunk();
-        if parts.is_some_and(|(checked, checksum)| xxh3_64(checked).to_le_bytes() == *checksum) {
+        if parts.is_some_and(|(checked, checksum)| {
+            XxHash3_64::oneshot(checked).to_le_bytes() == *checksum
+        }) {
             return Ok(false);
         }
         let offset = bytes.len() / 3;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use coldtier_storage::{RequestClass, RequestContext, StorageError, keys};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::Catalog;
 use super::lost_head::HeadEvidence;
@@ -39,8 +39,11 @@ impl Catalog {
             return Ok(NamespacePage { names: Vec::new(), next_cursor: None });
         }
         let deadline = self.runtime.now() + self.config.query_timeout;
-        let context =
-            RequestContext::new(RequestClass::Foreground, xxh3_64(prefix.as_bytes()), deadline);
+        let context = RequestContext::new(
+            RequestClass::Foreground,
+            XxHash3_64::oneshot(prefix.as_bytes()),
+            deadline,
+        );
         let start_shard = |shard_prefix| Shard {
             last_key: cursor.map(|name| format!("{shard_prefix}{name}!{SUFFIX_AFTER_MARKERS}")),
             key_prefix: format!("{shard_prefix}{prefix}"),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use coldtier_runtime::catch_panic;
 use coldtier_storage::keys;
 use futures::stream::{self, StreamExt};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::Collector;
 
@@ -64,7 +64,8 @@ fn start_bucket_sweep(collector: &Arc<Collector>, bucket_index: usize) {
             }));
             // In a fixed order, periodic restarts would always cut off the same late turns.
             due.sort_by_cached_key(|&(step, slot)| {
-                (step < current - 1).then(|| xxh3_64_with_seed(&slot.to_le_bytes(), now_ms as u64))
+                (step < current - 1)
+                    .then(|| XxHash3_64::oneshot_with_seed(now_ms as u64, &slot.to_le_bytes()))
             });
             let collector = &collector;
             let sweep = |(step, slot)| async move {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Head, IndexRecord, Log, ObjectName};
 use crate::NamespaceName;
@@ -110,7 +110,7 @@ impl CheckpointPage {
     pub(crate) fn encode(name: SegmentName, checkpoints: &BTreeSet<Checkpoint>) -> Bytes {
         let bytes = postcard::to_extend(&(name, checkpoints), PAGE_HEADER.to_vec());
         let mut bytes = bytes.expect("a Vec accepts any record");
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes.into()
     }
 
@@ -118,7 +118,8 @@ impl CheckpointPage {
     pub(crate) fn decode(bytes: &[u8]) -> Option<(SegmentName, BTreeSet<Checkpoint>)> {
         let (checked, checksum) = bytes.split_last_chunk()?;
         let record = checked.strip_prefix(PAGE_HEADER)?;
-        (xxh3_64(checked).to_le_bytes() == *checksum).then(|| postcard::from_bytes(record).ok())?
+        (XxHash3_64::oneshot(checked).to_le_bytes() == *checksum)
+            .then(|| postcard::from_bytes(record).ok())?
     }
 }
 

@@ -11,7 +11,7 @@ use coldtier_index::model::limits::SCORE_PARAMETER_MAX;
 use coldtier_index::model::{InferenceState, Schema};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::descriptor::{DecodeResult, SegmentRecord, decode_segment, encode_segment};
 use super::{
@@ -61,7 +61,7 @@ struct LogExtensionRecord {
 pub(crate) struct MisplacedHead;
 
 fn hash_name(name: &NamespaceName) -> [u8; 8] {
-    xxh3_64(name.as_str().as_bytes()).to_le_bytes()
+    XxHash3_64::oneshot(name.as_str().as_bytes()).to_le_bytes()
 }
 
 impl Head {
@@ -86,7 +86,7 @@ impl Head {
         header.reserve_exact(record_size + extension.len() + size_of::<u64>());
         let mut bytes = postcard::to_extend(&record, header).expect("a Vec accepts any record");
         bytes.extend(extension);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes.into()
     }
 
@@ -133,7 +133,7 @@ impl Head {
         known_segments: &[HeadSegment],
     ) -> DecodeResult<Self> {
         let (checked, checksum) = bytes.split_last_chunk().ok_or("the object is truncated")?;
-        if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
+        if XxHash3_64::oneshot(checked) != u64::from_le_bytes(*checksum) {
             return Err("the checksum does not match".into());
         }
         let (version, body) = checked

@@ -7,7 +7,7 @@ use coldtier_index::model::{
     WriteConditions, WriteRequest,
 };
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 /// The prefix of a string that its hash covers.
 const HASHED_BYTES_MAX: usize = 256;
@@ -217,7 +217,7 @@ fn list_required_values(filter: &Filter) -> Option<Vec<u64>> {
 }
 
 fn hash_name(name: &str) -> u64 {
-    xxh3_64(name.as_bytes())
+    XxHash3_64::oneshot(name.as_bytes())
 }
 
 fn hash_id(id: &Id) -> u64 {
@@ -244,11 +244,11 @@ fn hash_value(seed: u64, value: &Value) -> Option<u64> {
 }
 
 fn hash_integer(seed: u64, number: i128) -> u64 {
-    xxh3_64_with_seed(&number.to_le_bytes(), seed)
+    XxHash3_64::oneshot_with_seed(seed, &number.to_le_bytes())
 }
 
 fn hash_text(seed: u64, text: &str) -> u64 {
-    xxh3_64_with_seed(&text.as_bytes()[..text.len().min(HASHED_BYTES_MAX)], seed)
+    XxHash3_64::oneshot_with_seed(seed, &text.as_bytes()[..text.len().min(HASHED_BYTES_MAX)])
 }
 
 fn sort_hashes(mut hashes: Vec<u64>) -> Vec<u64> {

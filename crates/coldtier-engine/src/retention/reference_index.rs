@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use coldtier_storage::{ETag, GetOutcome, RequestContext, SwapOutcome, keys};
 use futures::future::{try_join, try_join_all};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::Retention;
 use crate::context::create_sweep_context;
@@ -36,11 +36,12 @@ pub(super) struct IndexObject {
 impl IndexObject {
     fn decode(object_key: &str, bytes: &[u8]) -> Option<Self> {
         let (lines, checksum) = bytes.split_last_chunk()?;
-        let text =
-            str::from_utf8(lines).ok().filter(|_| xxh3_64(lines).to_le_bytes() == *checksum)?;
+        let text = str::from_utf8(lines)
+            .ok()
+            .filter(|_| XxHash3_64::oneshot(lines).to_le_bytes() == *checksum)?;
         let (text, id) = match text.split_once(ID_PREFIX) {
             Some((text, id)) => (text, u64::from_str_radix(id.trim_end(), 16).ok()?),
-            None => (text, xxh3_64(object_key.as_bytes())),
+            None => (text, XxHash3_64::oneshot(object_key.as_bytes())),
         };
         let keys = text.trim_start_matches(SHARDED_LINE).lines().map(String::from).collect();
         Some(Self {
@@ -55,7 +56,7 @@ impl IndexObject {
         let mut text = String::from(if self.has_shards { SHARDED_LINE } else { "" });
         text.extend(self.keys.iter().map(|key| format!("{key}\n")));
         let mut bytes = format!("{text}{ID_PREFIX}{id:016x}\n").into_bytes();
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes
     }
 }

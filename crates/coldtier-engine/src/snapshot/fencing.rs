@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::{RequestClass, SwapOutcome};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::HeadCache;
 use crate::context::create_context;
@@ -39,7 +39,10 @@ impl SwapIdGenerator {
     }
 
     fn compute_first_id(&self, activated_at: Instant) -> u64 {
-        xxh3_64_with_seed(&(activated_at - Instant::default()).as_nanos().to_le_bytes(), self.seed)
+        XxHash3_64::oneshot_with_seed(
+            self.seed,
+            &(activated_at - Instant::default()).as_nanos().to_le_bytes(),
+        )
     }
 }
 

@@ -7,7 +7,7 @@ use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::keys;
 use futures::future::{join, join_all};
 use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::branches::*;
 use crate::harness::*;
@@ -31,7 +31,7 @@ fn record_index(source: &TestNode) {
     let mut head = objects.get_object(&keys::get_head_key(name)).unwrap().to_vec();
     head.truncate(head.len() - 8);
     head = postcard::to_extend(&(vec![id], 0u8, 0i64), head).unwrap();
-    head.extend(xxh3_64(&head).to_le_bytes());
+    head.extend(XxHash3_64::oneshot(&head).to_le_bytes());
     objects.put_object(&keys::get_head_key(name), head.into());
 }
 

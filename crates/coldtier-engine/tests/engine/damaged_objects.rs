@@ -5,7 +5,7 @@ use coldtier_engine::{CloneMode, Consistency, EngineError, Idempotency, WriteOpt
 use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::{RequestClass, StorageError, keys};
 use futures::future::join;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::harness::*;
 
@@ -222,7 +222,7 @@ async fn deletion_keeps_a_head_that_is_damaged_in_transit_or_has_a_newer_format(
         if is_newer {
             head[4] = 200;
             head.truncate(head.len() - 8);
-            head.extend(xxh3_64(&head).to_le_bytes());
+            head.extend(XxHash3_64::oneshot(&head).to_le_bytes());
             node.store.objects.put_object(&get_head_key(&node), head.clone().into());
         } else {
             damage_head_reads(&node, usize::MAX);

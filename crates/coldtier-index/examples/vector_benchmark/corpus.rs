@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use half::f16;
 use rayon::prelude::*;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 /// Unit vectors under the cosine distance. Even queries are prose and odd queries are code.
 pub(crate) struct Corpus {
@@ -52,7 +52,7 @@ pub(crate) fn get_language(path: &str) -> &str {
 
 /// Returns a value in `0..1` that depends only on `row`.
 pub(crate) fn get_random_value(row: usize) -> f64 {
-    xxh3_64(&row.to_le_bytes()) as f64 / u64::MAX as f64
+    XxHash3_64::oneshot(&row.to_le_bytes()) as f64 / u64::MAX as f64
 }
 
 /// Rounds `vector` to `f16`, as it is stored. Where thousands of rows are almost

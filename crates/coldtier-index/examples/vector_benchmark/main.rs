@@ -16,7 +16,7 @@ use coldtier_index::model::*;
 use coldtier_index::plan::EmptyCache;
 use rayon::prelude::*;
 use regex::Regex;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::classes::{Class, list_classes};
 use crate::corpus::Corpus;
@@ -73,7 +73,7 @@ fn main() -> Result<()> {
     );
     namespace.delete_rows(|row| {
         let directory = corpus.paths[row].rsplit_once('/').unwrap_or_default().0;
-        xxh3_64(directory.as_bytes()) % 100 < arguments.deleted_percent
+        XxHash3_64::oneshot(directory.as_bytes()) % 100 < arguments.deleted_percent
     });
     let run_search = |query: &Vec<f32>| namespace.run_search(query, arguments.top_k);
     let search_microseconds = time_calls(&corpus.queries, arguments.pass_count, run_search)?;

@@ -1,7 +1,7 @@
 //! Writes the pattern indexes, in a pass of their own over the rows.
 
 use rustc_hash::FxHashSet;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::SegmentBuilder;
 use super::fields::write_field;
@@ -30,7 +30,7 @@ pub(super) struct DistinctValues {
 impl DistinctValues {
     pub(super) fn add_value(&mut self, value: &Value) {
         let hash = value.get_elements().iter().fold(0, |hash, element| match element {
-            Value::String(text) => xxh3_64_with_seed(text.as_bytes(), hash),
+            Value::String(text) => XxHash3_64::oneshot_with_seed(hash, text.as_bytes()),
             _ => hash,
         });
         self.sampled_hashes.extend(hash.is_multiple_of(SAMPLING_INTERVAL).then_some(hash));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::encoding::{Decoder, create_corruption_error};
 use super::field::FieldLayout;
@@ -112,7 +112,7 @@ impl Root {
 
     pub(crate) fn encode_root(&self) -> Bytes {
         let body = self.encode_body().expect("a Vec accepts any root");
-        let checksum = xxh3_64(&body).to_le_bytes();
+        let checksum = XxHash3_64::oneshot(&body).to_le_bytes();
         [&[self.version.get_number()][..], &checksum, &body].concat().into()
     }
 
@@ -138,7 +138,7 @@ impl Root {
         let version = version.ok_or_else(|| {
             create_corruption_error(format!("format version is {number}, expected 1 to {latest}"))
         })?;
-        if u64::from_le_bytes(decoder.read_array()?) != xxh3_64(decoder.remaining) {
+        if u64::from_le_bytes(decoder.read_array()?) != XxHash3_64::oneshot(decoder.remaining) {
             return Err(create_corruption_error("the root does not match its checksum"));
         }
         let root = Self::decode_body(version, decoder.remaining)

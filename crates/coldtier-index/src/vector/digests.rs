@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::IndexOutput;
 use crate::model::Result;
@@ -19,7 +19,7 @@ const ENTRY_LENGTH: u64 = 8;
 
 /// Returns the digest of a vector that is `stored` as little-endian elements.
 pub(crate) fn compute_digest(stored: &[u8]) -> u32 {
-    xxh3_64(stored) as u32
+    XxHash3_64::oneshot(stored) as u32
 }
 
 /// The tables of the vectors that have a code.

@@ -12,7 +12,7 @@ use coldtier_engine::{EngineError, NamespaceName};
 use coldtier_runtime::{BodyStage, FairQueue, Holder, RequestKind, Ticket, catch_panic};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, StatusCode};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::auth::Grant;
 use super::body::{BufferedBody, is_large_body};
@@ -144,7 +144,10 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
 
 fn get_holder(tenant: u64, parts: &Parts) -> Holder {
     let grant = parts.extensions.get::<Arc<Grant>>();
-    Holder { tenant, api_key: grant.map_or(0, |grant| xxh3_64(grant.key_name.as_bytes())) }
+    Holder {
+        tenant,
+        api_key: grant.map_or(0, |grant| XxHash3_64::oneshot(grant.key_name.as_bytes())),
+    }
 }
 
 /// Keeps the request's id if it is safe to log, and otherwise generates one.

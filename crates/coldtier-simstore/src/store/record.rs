@@ -43,5 +43,5 @@ impl Record {
 
 /// Returns 32 hexadecimal digits, like the MD5 that S3 uses, at a small fraction of its cost.
 pub(super) fn compute_digest(content: &[u8]) -> String {
-    format!("{:032x}", xxhash_rust::xxh3::xxh3_128(content))
+    format!("{:032x}", twox_hash::XxHash3_128::oneshot(content))
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use coldtier_cluster::{Incarnation, RoutingMap};
-use xxhash_rust::xxh3::xxh3_128;
+use twox_hash::XxHash3_128;
 
 use super::Checker;
 use crate::environment::executor::Time;
@@ -133,7 +133,7 @@ impl Checker {
     ) -> AttemptId {
         let mut write_index = self.writes.len();
         if let Some(key) = idempotency_key {
-            let key_hash = xxh3_128(key.as_bytes()) as u64;
+            let key_hash = XxHash3_128::oneshot(key.as_bytes()) as u64;
             write_index = *self.write_indexes.entry(key_hash).or_insert(write_index);
         }
         if write_index == self.writes.len() {

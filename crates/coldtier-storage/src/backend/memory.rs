@@ -6,7 +6,7 @@ use std::ops::{Bound, Range};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Backend, BackendError, ETag, ObjectEntry, Operation, PutCondition, Request, Response};
 
@@ -81,7 +81,8 @@ impl MemoryBackend {
                 }
                 let bodies: Vec<Bytes> = uploaded.into_values().collect();
                 let bytes = Bytes::from(bodies.concat());
-                let etag = ETag::new(format!("\"{:016x}-{}\"", xxh3_64(&bytes), bodies.len()));
+                let etag =
+                    ETag::new(format!("\"{:016x}-{}\"", XxHash3_64::oneshot(&bytes), bodies.len()));
                 state.objects.insert(key, (bytes, etag));
             }
             Operation::AbortUpload { upload_id } => drop(state.uploads.remove(&upload_id)),
@@ -160,5 +161,5 @@ impl State {
 }
 
 fn compute_etag(bytes: &Bytes) -> ETag {
-    ETag::new(format!("\"{:016x}\"", xxh3_64(bytes)))
+    ETag::new(format!("\"{:016x}\"", XxHash3_64::oneshot(bytes)))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Backend, BackendError, Operation, Request, Response};
 use crate::keys::{parse_marker_bucket, parse_member_key};
@@ -48,7 +48,8 @@ impl Backend for BucketRouter {
         }
         let (key, member_index) = parse_member_key(key).unwrap_or((key, 0));
         let component = key.split_once('/').map_or(key, |(component, _)| component);
-        let home_index = (xxh3_64(component.as_bytes()) % self.buckets.len() as u64) as usize;
+        let home_index =
+            (XxHash3_64::oneshot(component.as_bytes()) % self.buckets.len() as u64) as usize;
         (home_index + member_index) % self.buckets.len()
     }
 }

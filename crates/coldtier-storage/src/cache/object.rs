@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use twox_hash::{XxHash3_64, XxHash3_128};
 
 use super::extent_map::ExtentMap;
 use super::loader::Demand;
@@ -84,8 +84,8 @@ const DIRECTORY_HASH_BITS: u32 = 40;
 
 pub(super) fn compute_object_id(key: &str) -> u128 {
     let directory = key.rsplit_once('/').unwrap_or_default().0;
-    (u128::from(xxh3_64(directory.as_bytes())) << (u128::BITS - DIRECTORY_HASH_BITS))
-        | (xxh3_128(key.as_bytes()) >> DIRECTORY_HASH_BITS)
+    (u128::from(XxHash3_64::oneshot(directory.as_bytes())) << (u128::BITS - DIRECTORY_HASH_BITS))
+        | (XxHash3_128::oneshot(key.as_bytes()) >> DIRECTORY_HASH_BITS)
 }
 
 pub(super) fn get_directory_hash(object_id: u128) -> u64 {

@@ -96,7 +96,6 @@ impl PageCodec {
     }
 
     fn compute_checksum(self, page: &[u8], offset: u64) -> [u8; CHECKSUM_SIZE as usize] {
-        // Unlike `xxhash_rust`, this implementation selects AVX2 at run time.
         XxHash3_64::oneshot_with_seed(self.seed ^ offset, page).to_le_bytes()
     }
 }

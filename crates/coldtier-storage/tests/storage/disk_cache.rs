@@ -192,7 +192,7 @@ async fn slot_of_an_earlier_release_empties_the_cache() {
     let path = directory.path().join("blocks.index");
     let mut slots = fs::read(&path).unwrap();
     let data_size = 64 * MIB - 2048 * 56;
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&slots[..48], data_size);
+    let checksum = twox_hash::XxHash3_64::oneshot_with_seed(data_size, &slots[..48]);
     slots[48..56].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, slots).unwrap();
     assert_eq!(start_cache(&fixture, directory.path(), 64 * MIB).get_metrics().disk_bytes, 0);

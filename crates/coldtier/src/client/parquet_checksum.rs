@@ -2,6 +2,7 @@
 //! [`PLACEHOLDER`] as that value, in hexadecimal.
 
 use std::fs::File;
+use std::hash::Hasher;
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 
@@ -9,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use memchr::memmem::rfind;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
-use xxhash_rust::xxh3::Xxh3;
+use twox_hash::XxHash3_64;
 
 pub(super) const CHECKSUM_METADATA_KEY: &str = "coldtier.checksum";
 /// The start of `created_by` in a file whose checksum is its own.
@@ -18,13 +19,13 @@ pub(super) const PLACEHOLDER: &str = "0123456789abcdef";
 
 pub(super) struct ChecksumWriter<W> {
     output: W,
-    hasher: Xxh3,
+    hasher: XxHash3_64,
     footer: Option<Vec<u8>>,
 }
 
 impl<W: Write> ChecksumWriter<W> {
     pub(super) fn new(output: W) -> Self {
-        Self { output, hasher: Xxh3::new(), footer: None }
+        Self { output, hasher: XxHash3_64::new(), footer: None }
     }
 
     /// Holds back all later bytes, which must contain the placeholder.
@@ -40,7 +41,7 @@ impl<W: Write> ChecksumWriter<W> {
     }
 
     fn format_checksum(&self) -> String {
-        format!("{:016x}", self.hasher.digest())
+        format!("{:016x}", self.hasher.finish())
     }
 }
 
@@ -50,7 +51,7 @@ impl<W: Write> Write for ChecksumWriter<W> {
             Some(footer) => footer.write(bytes)?,
             None => self.output.write(bytes)?,
         };
-        self.hasher.update(&bytes[..length]);
+        self.hasher.write(&bytes[..length]);
         Ok(length)
     }
 

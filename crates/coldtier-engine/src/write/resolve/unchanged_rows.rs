@@ -13,7 +13,7 @@ use coldtier_index::segment::Snapshot;
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use xxhash_rust::xxh3::xxh3_128;
+use twox_hash::XxHash3_128;
 
 use super::apply_patch;
 use crate::NamespaceName;
@@ -77,7 +77,7 @@ impl ChangeSearch {
             }
         }
         let (cache, matches) = (&self.cache, rows.clone());
-        let key = xxh3_128(format!("{} {patch:?}", self.name).as_bytes());
+        let key = XxHash3_128::oneshot(format!("{} {patch:?}", self.name).as_bytes());
         let mut cached_rows = cache.get_rows(key);
         for (id, rows) in self.segment_ids.iter().zip(rows.iter_mut()) {
             *rows -= cached_rows.remove(id).unwrap_or_default();

@@ -17,7 +17,7 @@ use coldtier_runtime::{
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::harness::*;
 
@@ -104,7 +104,7 @@ impl Fixture {
     }
 
     async fn write_rows(&self, node: &TestNode, request: WriteRequest) -> Result<WriteOutcome> {
-        let tenant = xxh3_64(node.name.as_str().as_bytes());
+        let tenant = XxHash3_64::oneshot(node.name.as_str().as_bytes());
         let ticket =
             self.admission.issue_ticket(tenant, RequestKind::Write, Duration::from_secs(55));
         ticket.run_handler(node.write_rows(request)).await?

@@ -1,6 +1,6 @@
 //! Corrupt bytes give an error or a result within bounds, never a panic.
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::*;
 use crate::format::KeyRange;
@@ -78,7 +78,7 @@ fn survives_a_corrupt_root_with_a_valid_checksum() {
     let mut error_count = 0;
     for _ in 0..5000 {
         let body = corrupt_bytes(&mut rng, body, 1);
-        let root = [&header[..1], &xxh3_64(&body).to_le_bytes(), &body].concat();
+        let root = [&header[..1], &XxHash3_64::oneshot(&body).to_le_bytes(), &body].concat();
         error_count += count_read_errors(&fixture, root.into(), fixture.data.clone());
     }
     assert!(error_count > 0);

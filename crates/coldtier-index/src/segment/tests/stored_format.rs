@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::*;
 use crate::fixture_file::{read_fixtures, store_fixture};
@@ -35,7 +35,7 @@ fn create_indexed_schema() -> Schema {
 
 /// Uses a hash because `rand` may change its output.
 fn hash_pair(first: u64, second: u64) -> u64 {
-    xxh3_64(format!("{first} {second}").as_bytes())
+    XxHash3_64::oneshot(format!("{first} {second}").as_bytes())
 }
 
 fn generate_vector(id: u64) -> impl Iterator<Item = i8> {

@@ -1,6 +1,6 @@
 //! The format version of a segment.
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::*;
 
@@ -10,7 +10,7 @@ fn build_fixture() -> Fixture {
     let schema = create_schema_with(&[("text", string_type), ("path", string_type)]);
     let create_document = |id: u64| {
         let create_word = |index| {
-            let hash = xxh3_64(format!("{id} {index}").as_bytes());
+            let hash = XxHash3_64::oneshot(format!("{id} {index}").as_bytes());
             format!("word{}", (hash >> 50) >> (hash % 14))
         };
         let words = Vec::from_iter((0..2 + id % 60).map(create_word));
@@ -27,7 +27,8 @@ fn segment_has_the_bytes_of_release_0_3() {
     assert_eq!(fixture.segment.get_format_version(), FormatVersion::V3);
     round_trip::assert_round_trip(&fixture);
     fields::assert_text_field(&fixture);
-    let checksums = [&fixture.segment.encode_root(), &fixture.data].map(|bytes| xxh3_64(bytes));
+    let checksums =
+        [&fixture.segment.encode_root(), &fixture.data].map(|bytes| XxHash3_64::oneshot(bytes));
     assert_eq!(checksums, [5783471298422998497, 2354579017849079679]);
 }
 

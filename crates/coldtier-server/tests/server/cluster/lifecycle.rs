@@ -8,7 +8,7 @@ use coldtier_storage::keys::get_head_key;
 use futures::future::{join, join_all};
 use http::{Request, StatusCode};
 use serde_json::json;
-use xxhash_rust::xxh3::xxh3_128;
+use twox_hash::XxHash3_128;
 
 use crate::cluster::environment::{ProcessState, StorageFault};
 use crate::cluster::harness::{Client, TestCluster, format_address};
@@ -17,7 +17,8 @@ use crate::cluster::harness::{Client, TestCluster, format_address};
 async fn forwarded_copy_outlasts_the_timeouts_of_a_write() {
     let cluster = TestCluster::start(2).await;
     let generate_row = |id: u64| {
-        let words = (0..200_000).map(|index| xxh3_128(&(id << 32 | index).to_le_bytes()));
+        let words =
+            (0..200_000).map(|index| XxHash3_128::oneshot(&(id << 32 | index).to_le_bytes()));
         json!({"id": id, "blob": String::from_iter(words.map(|word| format!("{word:032x}")))})
     };
     let rows = Vec::from_iter((0..8).map(generate_row));

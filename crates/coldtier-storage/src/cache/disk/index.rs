@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::cache::extent_map::ExtentMap;
 use crate::object::pages::{Block, compute_encoded_length};
@@ -57,7 +57,7 @@ impl Geometry {
         slot.put_u64_le(record.range.start);
         slot.put_u64_le(record.range.end);
         slot.put_u64_le(record.position);
-        slot.put_u64_le(xxh3_64_with_seed(&slot, self.data_size ^ SLOT_SEED_MASK));
+        slot.put_u64_le(XxHash3_64::oneshot_with_seed(self.data_size ^ SLOT_SEED_MASK, &slot));
         slot
     }
 

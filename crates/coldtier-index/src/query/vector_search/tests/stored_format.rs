@@ -1,7 +1,7 @@
 //! The structures of large segments stay readable. The fixtures have projected codes, which no
 //! current code writes.
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::*;
 use crate::fixture_file::read_fixtures;
@@ -14,7 +14,7 @@ const VECTOR_TYPE: VectorType =
 
 /// Uses a hash because `rand` may change its output. The repeated elements compress well.
 fn generate_vector(row: usize) -> Vec<f32> {
-    let hash_key = |key: String| (xxh3_64(key.as_bytes()) % 63) as f32 - 31.0;
+    let hash_key = |key: String| (XxHash3_64::oneshot(key.as_bytes()) % 63) as f32 - 31.0;
     let generate_element = |axis| {
         2.0 * hash_key(format!("topic {} {axis}", row % TOPIC_COUNT))
             + hash_key(format!("row {row} {axis}"))

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::monitor::run_monitored;
 use super::{list_queries, list_writes, mutate_bytes, select_cases};
@@ -19,7 +19,7 @@ const CHECKSUM_BYTES: usize = 8;
 
 fn repair_trailing_checksum(object: &mut [u8]) {
     let (contents, checksum) = object.split_last_chunk_mut().unwrap();
-    *checksum = xxh3_64(contents).to_le_bytes();
+    *checksum = XxHash3_64::oneshot(contents).to_le_bytes();
 }
 
 /// Returns the checksummed part of each segment root in `head`. It follows a variable-length size
@@ -32,7 +32,7 @@ fn find_roots(head: &[u8]) -> Vec<Range<usize>> {
             .map(|size| start + 1 + CHECKSUM_BYTES..start + size)
             .into_iter();
         bodies.find(|body| {
-            head.get(body.clone()).is_some_and(|b| xxh3_64(b).to_le_bytes() == checksum)
+            head.get(body.clone()).is_some_and(|b| XxHash3_64::oneshot(b).to_le_bytes() == checksum)
         })
     };
     (2..head.len()).filter_map(find_root).collect()
@@ -55,7 +55,7 @@ async fn fuzz_head(added_row_count: u64, default_case_count: u64) {
     let head = create_head(added_row_count).await;
     let roots = find_roots(&head);
     assert!(!roots.is_empty());
-    let name_hash = xxh3_64(b"documents").to_le_bytes();
+    let name_hash = XxHash3_64::oneshot(b"documents").to_le_bytes();
     let name_offset = head.windows(8).rposition(|bytes| bytes == name_hash).unwrap();
     let node = TestNode::start().await;
     let (queries, writes) = (list_queries(), list_writes());
@@ -63,12 +63,13 @@ async fn fuzz_head(added_row_count: u64, default_case_count: u64) {
     for case_index in select_cases(default_case_count) {
         let (rng, mut mutated) = (&mut StdRng::seed_from_u64(case_index), head.clone());
         let name = format!("case-{case_index}");
-        mutated[name_offset..][..8].copy_from_slice(&xxh3_64(name.as_bytes()).to_le_bytes());
+        mutated[name_offset..][..8]
+            .copy_from_slice(&XxHash3_64::oneshot(name.as_bytes()).to_le_bytes());
         let target =
             if rng.random_bool(0.4) { roots.choose(rng).unwrap().clone() } else { 0..head.len() };
         mutate_bytes(rng, &mut mutated[target]);
         for root in &roots {
-            let checksum = xxh3_64(&mutated[root.clone()]).to_le_bytes();
+            let checksum = XxHash3_64::oneshot(&mutated[root.clone()]).to_le_bytes();
             mutated[root.start - CHECKSUM_BYTES..root.start].copy_from_slice(&checksum);
         }
         repair_trailing_checksum(&mut mutated);

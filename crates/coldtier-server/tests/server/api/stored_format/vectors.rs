@@ -1,7 +1,7 @@
 //! A vector index with clusters, noise-shaped codes and a zero vector, under the cosine distance.
 
 use serde_json::{Value, json};
-use xxhash_rust::xxh3::xxh3_128;
+use twox_hash::XxHash3_128;
 
 use crate::api::client::{TestNode, collect_ids};
 
@@ -9,7 +9,7 @@ use crate::api::client::{TestNode, collect_ids};
 const ROW_COUNT: u64 = 8200;
 
 fn create_vector(id: u64) -> [i8; 16] {
-    let bits = if id == 0 { 0 } else { xxh3_128(&id.to_le_bytes()) };
+    let bits = if id == 0 { 0 } else { XxHash3_128::oneshot(&id.to_le_bytes()) };
     bits.to_le_bytes().map(u8::cast_signed)
 }
 
