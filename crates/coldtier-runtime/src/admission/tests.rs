@@ -438,6 +438,19 @@ async fn tenant_is_slow_after_a_function_of_100_ms() {
     assert_eq!([1, 2].map(is_slow), [false, true]);
 }
 
+/// A known issue: a tenant counts as slow only once a slow function of it has ended.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a query of another tenant got no thread")]
+async fn first_slow_queries_of_many_tenants_leave_a_thread_to_the_others_of_their_key() {
+    let admission = start_virtual_node();
+    let start_query =
+        |id| issue_ticket(&admission, id).enqueue_started(&admission.read_functions, 1);
+    let _permits = Vec::from_iter((0..16).map(start_query));
+    sleep(Duration::from_secs(1)).await;
+    let result = issue_ticket(&admission, 100).reserve_thread().await;
+    result.expect("a query of another tenant got no thread");
+}
+
 #[tokio::test(start_paused = true)]
 async fn slow_tenants_leave_every_resource_to_the_others_of_their_key() {
     let admission = start_virtual_node();
