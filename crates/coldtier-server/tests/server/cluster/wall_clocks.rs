@@ -226,6 +226,30 @@ async fn wrong_clock_of_one_of_two_nodes_does_not_change_the_window_of_a_retry()
     }
 }
 
+/// Returns whether a repeat with a key, but without a retry count, applied after a join.
+async fn is_uncounted_repeat_applied(offsets: [Duration; 2]) -> bool {
+    let (mut cluster, clients) = start_only_node(offsets[0]).await;
+    add_node(&mut cluster, 1, offsets[1]).await;
+    let repeat_write = async |client: &Client| {
+        let body = json!({"upsert_rows": [{"id": 1, "value": 1}]});
+        client.send_keyed_write("key", body).await.unwrap();
+        !client.list_ids().await.is_empty()
+    };
+    join_all(clients.iter().map(repeat_write)).await.contains(&true)
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_outlasts_a_move_to_a_node_whose_clock_trails() {
+    assert!(!is_uncounted_repeat_applied([STEP, Duration::ZERO]).await);
+}
+
+/// Outside the assumptions: the new owner's wall clock expires the receipt.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a call applied twice")]
+async fn key_outlasts_a_move_to_a_node_whose_clock_leads() {
+    assert!(!is_uncounted_repeat_applied([Duration::ZERO, STEP]).await, "a call applied twice");
+}
+
 #[tokio::test(start_paused = true)]
 async fn retry_is_recognized_after_a_restart_beside_a_node_with_a_wrong_clock() {
     let (mut cluster, _) = start_only_node(Duration::ZERO).await;
