@@ -41,6 +41,11 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "abandoned_writes_under_random_faults.py",
+    "sdk_call_loses_its_response.py",
+    "sdk_call_loses_its_response.py --unconfirmed",
+    "sdk_call_loses_its_response.py --rename",
+    "sdk_call_loses_its_response.py --rename --unconfirmed",
     "branch_shows_write_before_its_source.py",
     "branch_shows_write_before_its_source.py --copy",
     "refused_swap_has_no_definite_error.py",
