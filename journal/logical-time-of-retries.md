@@ -32,13 +32,15 @@ one day ahead cannot tell that from a day of downtime. So the receipt of a key u
 A keyed call that also counts its retries, as the SDKs and `coldtier import` do, is not exposed: its fingerprint outlasts the receipt and makes the retry ambiguous.
 
 Keeping the receipt for such a retry was rejected. A key that is reused a day later, just after a deploy, would get the old result if its first attempt had met a 429.
+So was an error for every keyed write whose fingerprint is still there, unless the process has started its cluster. It never applies twice, but for 10 minutes after each deploy it
+refuses a key that expired long ago. Without a second clock, the new owner cannot tell that from a lead of its own.
 
 ## Gaps and late first attempts
 
 An unkeyed retry is ambiguous while any fingerprint of the last 10 minutes is missing. That deleted the guess and three forwarded headers.
 
 By itself this refuses every retry after the failover of a namespace with over 218 writes a second (131,072 in 600 s), where the guess allowed about 1,000. The
-[confirmation](write-ordering.md) removes that cost for current SDKs: no attempt applies before its operation, so the history needs to be complete only since then, plus 60 s for transit.
+[confirmation](../docs/api.md#retries-and-order) removes that cost for current SDKs: no attempt applies before its operation, so the history needs to be complete only since then, plus 60 s for transit.
 The head records the last counted attempt that applied without a confirmation, as during an upgrade, and the strict rule holds for 10 minutes after it.
 
 Version 4 keeps the fingerprints that a retry has committed in a second list. A first attempt that matches one is ambiguous, unless its client confirms it.

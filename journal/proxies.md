@@ -10,7 +10,7 @@ The manual asked a load balancer to pass on a client's close, never to repeat a 
 | HAProxy hides a client's close | A write that had timed out overwrote a newer one |
 | HAProxy waits for three failed checks, 2 s apart | A deploy failed requests, since the port closed after about 1.5 s |
 
-The [confirmation](write-ordering.md) protects the SDKs from the first two. Other clients need the configurations in `deploy/`.
+The [confirmation](../docs/api.md#retries-and-order) protects the SDKs from the first two. Other clients need the configurations in `deploy/`.
 
 ## nginx
 
