@@ -1,4 +1,22 @@
 //! Checks a history, after its timed phase, for stale and wrong answers.
+//!
+//! After the timed phase:
+//!
+//! - Every query must have the `snapshot_version` of all writes acknowledged before it was sent, or
+//!   a later one. Every write must have a later one.
+//! - A sample of responses (all in `cold`; otherwise `--check-count`) is compared with the oracle
+//!   at the response's version. Filters, attributes, row counts, keyword rankings, scores,
+//!   distances (within 2e-5) and tie order must be exact. Recall is the share of returned rows that
+//!   are as good as the exact k-th row. A hybrid row's score must follow from its exact keyword
+//!   rank.
+//! - Every edited file is read back, and must have the ids and texts of its last acknowledged
+//!   write.
+//!
+//! After a write with an unknown outcome, that namespace's later samples are counted as
+//! `undecidable_count` and are not compared. Namespaces with the same source share one oracle. It
+//! holds a namespace of up to 250,000 rows in memory, at about 3 KB a row. It streams a larger one
+//! twice, and keeps only the rows that were edited, returned or ranked near the top. 10M rows take
+//! about 8 CPU minutes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

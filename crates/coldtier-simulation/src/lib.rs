@@ -1,8 +1,77 @@
 //! Deterministic simulation of a cluster under faults.
 //!
 //! Real nodes run on one thread in virtual time. One seed selects their configuration, the traffic,
-//! the faults and the order of tasks, so a failure replays exactly. `docs/simulation.md` lists the
-//! faults and the checks.
+//! the faults and the order of tasks, so a failure replays exactly.
+//!
+//! # A run
+//!
+//! One to five nodes serve one to four namespaces of up to 24 rows. The tail, the caches and the
+//! grace period are tiny and sweeps and purges are frequent, so maintenance races with every
+//! request. In most runs, a head also holds only a few swap ids or receipts. In half of them, some
+//! processes permit only format version 3, so the cluster upgrades under faults. A third write
+//! striped segments.
+//!
+//! Clients send upserts, patches, deletes, conditional and by-filter writes, changes of an index,
+//! namespace deletions, copies and branches through random nodes. They time out, with or without
+//! closing the connection, and retry with or without an `Idempotency-Key`. Queries are scans,
+//! filters, BM25 and vector searches: strong, eventual and with `min_snapshot_version`.
+//!
+//! | Target | Faults |
+//! |---|---|
+//! | Process | Crash or pause at any await point; stalled request threads; drain; restart of all nodes; permanent loss; dropped caches |
+//! | Clock | Rates 10% apart; wall clocks up to 5 s apart, with steps of up to 30 s; blocking work of random length |
+//! | Disk | Intact, empty, old or corrupt at a restart |
+//! | Network | One-way and two-way partitions, which hold packets until they end; delays; resets |
+//! | Storage | Outage; refused, lost, failed, throttled, conflicting and slow requests; a lost response to a write that applied; a write that applies up to 30 s late; corrupt bodies |
+//! | Handover | An owner that loses the map just as it is replaced; two failovers in a row; a write stuck in a paused node |
+//! | Routing map | Its epoch jumps to the expiry of a join; its ETag changes without an edit |
+//!
+//! # Checks
+//!
+//! | When | Check | Violation |
+//! |---|---|---|
+//! | A head is stored | Its rows equal a naive model's after the writes in its receipts; its counters do not fall | `InvalidHead` |
+//! | A head is stored, an object is deleted | Every object that the head references exists | `MissingObject` |
+//! | A write commits | It has not committed before, unless it has a key, and as many writes as the log holds have since displaced its receipt | `DuplicateWrite` |
+//! | | No response said that it was not applied | `RefusedWriteApplied` |
+//! | | It does not follow a newer write | `ReplayedWrite` |
+//! | A write is acknowledged | It is in the store at that `snapshot_version` | `LostWrite` |
+//! | A query is answered | Its version includes the writes that its consistency level requires; a 404 too | `StaleRead` |
+//! | | If it is strong, its version is at least that of every strong query that was answered before it began | `NonMonotonicRead` |
+//! | | Its rows and scores are exact for that version | `WrongResult` |
+//! | | The store has not been down for longer than a lease plus the requested staleness | `AnswerDuringOutage` |
+//! | A request fails | An injected fault explains the error code | `UnexpectedError` |
+//! | A map or a head is stored | Every member permits its format version, which never falls | `IncompatibleFormat` |
+//! | A converged cluster has had one isolated node, or a fault of the map's bucket | No other node was evicted | `UnjustifiedEviction` |
+//! | Faults have stopped | Within 40 s membership converges and writes succeed; within 90 s sweeps leave no unused object; every node answers its first read; within 30 s more, every index is rebuilt | `NoRecovery` |
+//!
+//! # Abandoned writes
+//!
+//! Half of the writers confirm by polls, through a proxy that picks any node, hides closes, and
+//! delays or repeats a tenth of the requests. Such a write never commits after an overlapping one
+//! that was sent after its call ended. The following rules apply to the other writers, since TCP
+//! probes are not simulated.
+//!
+//! A write that was answered with `unknown_outcome` never commits after a write that was sent later
+//! than that answer. The same holds for a write whose client timed out, from the first of these
+//! moments:
+//!
+//! - every node that holds the request can see that its connection is closed;
+//! - 2.1 s after the node that received it was evicted;
+//! - 30 s after it was sent, which is half of the SDKs' timeout.
+//!
+//! If the two writes overlap, it also holds with an open connection, from 420 ms after a node read
+//! the request, plus a tenth of its age for the clock rates. Before that, the abandoned request and
+//! a later one are concurrent writes.
+//!
+//! # Limits
+//!
+//! - Sockets and the S3 client do not run. The multi-process tests cover them.
+//! - Tasks interleave only at await points, so races between threads inside one poll are not
+//!   explored.
+//! - Namespaces are too small to measure recall or latency. Attributes do not change their types.
+//!
+//! `tests/mutations` disables one protocol rule at a time, to show that the checks notice.
 
 mod checker;
 mod clients;

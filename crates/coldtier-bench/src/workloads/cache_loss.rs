@@ -1,4 +1,22 @@
 //! The `cache-loss` workload: every cache is emptied under the mix.
+//!
+//! Runs the traffic of `steady` and loses all caches at the end of `--warmup`. With `--method
+//! drop`, an admin call empties them while traffic continues. With `--method restart`, traffic
+//! stops, all nodes are killed and restarted with empty disks, and traffic resumes when they are
+//! ready.
+//!
+//! A *first query* is a namespace's first request after the loss, if that is a query; all other
+//! queries are *later* ones. The headline is the worse p99 of the two groups in the next
+//! `--duration`. There is at most one first query per namespace, so use a corpus with many.
+//!
+//! | Field of `results` | Contents |
+//! |---|---|
+//! | `first_queries`, `later_queries` | Percentiles and failures: in total, in the `initial_5_seconds`, `by_class`, `by_size` and `by_round_trips`. `slowest` lists 40 queries with their class, rows, round trips, GETs and bytes. |
+//! | `writes`, `errors` | The latency of file saves and of branch switches, and the most frequent errors. |
+//! | `store_usage`, `node_usage` | The store's own counts, and the nodes' CPU time and highest resident memory, read every second. |
+//! | `per_query` | Node CPU time, store requests and MB, everything counted, divided by the queries. |
+//! | `unresponsive_stores`, `unresponsive_nodes` | The indexes of the processes that missed a reading. |
+//! | `time_series` | Latency and usage for each second. |
 
 use std::ops::Range;
 use std::time::Duration;

@@ -1,4 +1,10 @@
 //! The `deploy` workload: every node is replaced in turn under the mix.
+//!
+//! Runs the traffic of `steady` on a local cluster. After `--warmup`, each node in turn gets
+//! SIGTERM and is started again when it has exited; the next follows 1 s after it is ready. This is
+//! done once for each of `--disks` (`empty,kept`). Like a load balancer, the client checks
+//! `/readyz` every 250 ms and avoids a node that fails it. The headline is the p99 of all queries
+//! in the worse deploy.
 
 use std::num::NonZeroUsize;
 use std::ops::Range;

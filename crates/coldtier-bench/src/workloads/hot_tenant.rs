@@ -1,4 +1,17 @@
 //! The `hot-tenant` workload: the mix on all namespaces but one, while that one misbehaves.
+//!
+//! Sends the traffic of `steady` to all namespaces but the first, while the tenant goes through
+//! `--phases`. The headline is the others' worst p99 over their p99 in `idle`. Use
+//! `--cores-per-node`: otherwise the tenant finds spare cores that a real node lacks. The nodes get
+//! the first cores of the affinity mask, and the store and the load generator the rest.
+//!
+//! | Phase | The tenant |
+//! |---|---|
+//! | `idle` | Sends nothing. |
+//! | `half` | Sends as many queries and writes as all the others. |
+//! | `saturate` | Keeps `--connections` (32) queries in flight per node, with one write per 500 queries. |
+//! | `expensive` | Keeps as many queries in flight, each with 16 exhaustive searches for 10,000 rows, half of them with text. It retries 50 ms after a 429. |
+//! | `bulk` | Loads a new namespace as `ingest` does. |
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,4 +1,9 @@
 //! The `ingest` workload: bulk loading until compaction has settled.
+//!
+//! Loads the corpus in writes of `--batch-rows` and waits until compaction has settled. The
+//! headline is rows per second over that whole time, which includes the idle delay before a
+//! namespace's last compaction. The report adds the time until the last acknowledgement, rows per
+//! CPU second and the store's writes.
 
 use std::time::Instant;
 

@@ -1,4 +1,38 @@
 //! The `node-loss` workload: the mix and a recorded history while nodes and the store fail.
+//!
+//! Runs the traffic of `steady` and, beside it, records `--record-rate` (1,000) events a second on
+//! 64 namespaces of its own: queries of every consistency level, and concurrent writes to the same
+//! ids through different nodes, retried with and without `Idempotency-Key`. `--lifecycle-groups`
+//! (8) groups of 6 more namespaces get conditional writes, schema changes, copies, branches,
+//! purges, deletions, pins and listings. After `--warmup`, a local cluster gets these faults:
+//!
+//! 1. One node is killed for 10 s, and 10 s after its restart another is paused for 10 s.
+//! 2. For `--duration`, random combinations of a kill, a pause and a store fault: an outage, a
+//!    kill, the isolation of one node, or errors, lost responses, late writes and corrupt bodies.
+//!    `--traffic-seed` selects them.
+//!
+//! With `--upgrade-from OLD_BINARY`, the nodes start as that release. Half are upgraded before step
+//! 1 and the rest after it, within `--duration`. The option also makes the first deploy of `deploy`
+//! an upgrade.
+//!
+//! With `--url`, the operator injects the faults during `--warmup` plus `--duration`, and the
+//! workload detects kills and pauses by probes.
+//!
+//! `--single-owner` names the corpus's namespaces so that they share a slot. One node then owns all
+//! of them, before and after any failover, which is the worst case for `--namespaces 2` at a high
+//! `--rate`. The workload prints that node's index, and it is the one that a local run kills first.
+//!
+//! The traffic continues for `--recovery` (30 s). The run fails if, in the last third of that, the
+//! share of acknowledged corpus writes is more than one percentage point below that of `--warmup`.
+//!
+//! Then every namespace must accept a write, all caches are dropped, and every row is read back.
+//! The workload writes the record to `--record` (about 700 bytes an operation) and verifies all of
+//! it; `coldtier bench check FILE` repeats that.
+//!
+//! The last lines describe the first kill and the first pause, as seen through the other nodes
+//! until 9 s after the node's return: the failed queries, the slowest query (the headline), and the
+//! time until the slowest namespace acknowledged a new write. `time_series` in the report has the
+//! latency of each second.
 
 use std::ops::Range;
 use std::path::PathBuf;

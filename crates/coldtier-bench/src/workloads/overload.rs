@@ -1,4 +1,26 @@
 //! The `overload` workload: multiples of the cluster's capacity, from clients that retry.
+//!
+//! Measures the capacity, in a closed loop for `--warmup`, unless `--rate` gives it. Then it sends
+//! the traffic of `steady` at half of the capacity for `--warmup`, as the baseline. For each of
+//! `--factors` (2, 4 and 8) it offers that multiple of the capacity for `--duration`, and half of
+//! it for `--recovery` (20 s). Requests are retried as the SDKs do: up to 4 times, after
+//! `Retry-After` or a backoff from 0.25 s, subject to `x-should-retry`.
+//!
+//! The first measurement precedes most merges, so it can exceed the sustainable rate. The run ends
+//! with a second one, the *final capacity*, which is only reported. Pass `--rate` with a high
+//! `--write-ratio`, since the closed loop does not wait for writes, and `--connections 128` for
+//! cold queries.
+//!
+//! | Figure | Meaning |
+//! |---|---|
+//! | Goodput | Answers per second whose attempt took at most 2 s. The headline is the lowest, as a share of the capacity. |
+//! | % of final | The goodput as a share of the final capacity. A failure to recover inflates it, so no target uses it. |
+//! | Refusals | The attempts that got 429 or 503, with their own latency. |
+//! | Recovery | The seconds until 5 consecutive normal ones. In a normal second no query or file save fails, and 90% of each take at most twice the baseline's p99, or 50 ms. |
+//! | Peak memory | The highest resident size of a node, read every second. |
+//!
+//! The load generator needs several times the cores of the nodes, so pass `--cores-per-node`, and
+//! check that the send delay is small. `scripts/plot_overload.py` plots one or more reports.
 
 use std::ops::Range;
 use std::sync::Arc;

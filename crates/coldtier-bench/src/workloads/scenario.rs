@@ -1,4 +1,28 @@
 //! The `scenario` workload: the mix runs without a pause through a list of phases.
+//!
+//! Runs the traffic of `steady` without a pause through the phases of `--phases-file`, and reports
+//! each phase with a time series. `docs/results/full-scale-phases.json` is an example. Each phase
+//! has the report of `cache-loss`, with first queries counted from the latest `drop_caches`. The
+//! headline is the worst phase's p99: after `drop_caches` the worse of first and later queries,
+//! otherwise that of the queries through live nodes.
+//!
+//! As soon as a phase's requests have finished, the phase is printed and the report is rewritten.
+//! `check` and recall are `null` until the run ends. A change that fails on some process is
+//! reported as `setup_error`, and the run continues.
+//!
+//! | Field of a phase | Meaning |
+//! |---|---|
+//! | `name`, `seconds` | Required. |
+//! | `rate_percent` | The phase's share of `--rate`; 100 if absent. |
+//! | `drop_caches` | If true, every cache is emptied at the start. |
+//! | `profile`, `store_faults` | The store's profile and list of faults from then on. |
+//! | `nodes` | For a local cluster: `{"action": "kill", "count": 30}`, `{"action": "restart", "disk": "empty"}` for the killed nodes, or `{"action": "deploy", "batch_size": 15, "disk": "kept"}`. |
+//!
+//! With `--url`, the operator kills, partitions or replaces nodes at times counted from the printed
+//! start time plus `--warmup`. The client checks `/readyz` every second and avoids a node that
+//! fails it. A *live* node passed every check of the phase. `--check-count` applies to each phase.
+//! With more local nodes than cores, pass `--shared-cores`: otherwise the nodes starve the store
+//! and lose their leases.
 
 use std::collections::BTreeSet;
 use std::num::{NonZeroU32, NonZeroUsize};

@@ -1,4 +1,21 @@
 //! The `steady` workload: the mix on cached namespaces.
+//!
+//! Sends Poisson arrivals at `--rate` (67 queries a second per node) for `--duration` (60 s), after
+//! a prefetch and `--warmup` (10 s). The headline is the p99 of the queries to active namespaces.
+//!
+//! - Queries are 40% vector, 20% keyword, 20% filtered and 20% hybrid; half prose, half code.
+//! - There is one write per 20 queries. 99% are file saves: a delete by path and up to 20 upserts.
+//!   1% are branch switches of 2,000 rows. Half are followed by 6 parallel queries.
+//! - Namespaces have Zipf popularity with `--zipf-exponent` (1). In the scaled corpus 2% are
+//!   active, those above 10,000 rows get 30% of the traffic, and 1% goes to namespaces never used
+//!   before, which are reported by size.
+//!
+//! The fleet corpus is not prefetched. Its report and headline are those of `cache-loss`, with
+//! first queries counted from the start of the run.
+//!
+//! `--saturate` instead keeps `--connections` queries in flight. Its headline is queries per second
+//! of CPU time, summed over the node processes. If `send_delay` in the report is not small, the
+//! load generator is overloaded and the latencies include its queue.
 
 use std::ops::Range;
 use std::time::Duration;

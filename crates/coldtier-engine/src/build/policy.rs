@@ -1,4 +1,15 @@
 //! Chooses the segments to merge. Every function is pure, and an empty result means no merge.
+//!
+//! | Trigger | Action |
+//! |---|---|
+//! | More than 4 segments in the tail | The commit merges the smallest |
+//! | Tail above 512 KiB | A background task flushes it to an object; above 1 MiB the commit does |
+//! | 4 objects of similar size, or 30% of an object deleted | A background task merges them |
+//! | The latest write added an object | Merges wait for more inputs: 45% of the limit that larger objects leave |
+//! | A merge above 256 MiB | It takes only the largest objects, and the others keep merging |
+//! | The object limit: 12 up to 50,000 rows, 20 at 1M, 31 at 10M; four times that with `disable_backpressure` | Writers that would add one wait, then get 429 |
+//! | 5 s without writes; after a bulk load without pauses, 1 s up to 2 GB | Settle to one base object and at most one small one, with at most 8% deleted |
+//! | 120 s without writes, in a namespace under 32 MiB | Merge everything and drop expired receipts, if that saves 3% |
 
 use std::borrow::Borrow;
 use std::collections::BTreeSet;

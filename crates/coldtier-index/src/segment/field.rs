@@ -1,4 +1,49 @@
 //! Fields: the index of the ids, of an attribute's values or of an attribute's tokens.
+//!
+//! A field is a sorted dictionary in term blocks, followed by a column. From version 2, a text
+//! field has its column first. Keys compare as bytes in the order of their values.
+//!
+//! | Type | Key |
+//! |---|---|
+//! | string, token | UTF-8 bytes |
+//! | bool | one byte |
+//! | uint, UUID | big-endian |
+//! | int, datetime | big-endian, sign bit inverted |
+//! | float | big-endian; every bit inverted if negative, otherwise the sign bit set |
+//!
+//! ```text
+//! term block = u32 offset of every 16th entry, then the entries
+//! entry      = varint shared prefix length (0 in every 16th), slice(key suffix), varint row count, slice(postings)
+//! ```
+//!
+//! The block size is `sqrt(16 x dictionary size)`, or half of that in a text field of version 2,
+//! and at least 4 KiB. A longer posting list has a block to itself. For each block, the root has
+//! its offset, the **rank** of its first term (the number of smaller keys) and the shortest key
+//! that separates it from the previous block.
+//!
+//! The column is a packed array with an element for each row. An element is 0 if the row lacks the
+//! attribute, and otherwise 1 plus:
+//!
+//! | Field | Value |
+//! |---|---|
+//! | id, scalar attribute | the rank of the row's value |
+//! | array attribute | 0 |
+//! | text | the exact number of tokens |
+//!
+//! From version 2, a segment of at least 2,048 rows has two additions:
+//!
+//! | Addition | Content |
+//! |---|---|
+//! | Token pairs | The root lists up to 128 common tokens of each text field, in ascending order. The term `0xFF, i, j` has the rows in which common token `j` directly follows common token `i`, counting only words and parts of identifiers. If the list starts with an additional empty string, the pairs are exact. Otherwise a pair may span a token above `max_token_length`, and queries verify its rows |
+//! | Optional value fields | A scalar attribute without an index setting has a value field if it is not a float, its mean size is at most 128 bytes, and all such fields fit in 2% of the rows' size |
+//!
+//! From version 3, every text field also has these terms, which do not count as tokens:
+//!
+//! | Term | Rows |
+//! |---|---|
+//! | `0xFE`, a word | With stemming: those that have this word, in its converted case and folding, with a different stem |
+//! | `0xFC`, a word | With `turkish_v1`: those with a word that is overlong or a stop word only because of its capitals. The terms are its `turkish_v2` token and its unstemmed form |
+//! | `0xFD`, a part | With `code` and `remove_stopwords`: those in which a stop word gives this part. Further terms include the leading or the trailing symbol of its identifier |
 
 use std::collections::BTreeSet;
 use std::ops::Range;

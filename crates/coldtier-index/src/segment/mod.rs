@@ -1,14 +1,36 @@
-//! Segments: immutable rows with their indexes. `docs/format.md` specifies the bytes.
+//! Segments: immutable rows with their indexes.
 //!
-//! A segment is a small *root*, which is kept in the namespace's head, and its *data*:
+//! A segment is an immutable set of rows with their indexes. It has a small **root**, kept in the
+//! namespace's head, and **data**, which is one object or, for the newest writes, inline in the
+//! head. A row's position is its **ordinal**. Rows are in the cluster order of the first vector
+//! column; rows without that vector follow. The same schema, format version and sequence of
+//! documents always give the same bytes.
 //!
-//! ```text
-//! row blocks | row index (large segments) | id field | text fields | value fields | vector codes
-//! ```
+//! Each version is its predecessor plus optional sections and encodings, and a namespace may have
+//! segments of all. The sweep upgrades those of versions 1 and 2.
 //!
-//! The root locates every term block, column value and row block, so each is one read away.
-//! [`SegmentBuilder`](crate::build::SegmentBuilder) writes a segment and [`Segment`] reads it: rows as [`Row`]s, and the indexes
-//! of ids, attribute values and tokens as [`Field`]s.
+//! Fixed-width integers are little-endian, except in keys. A *varint* is LEB128. A *slice* is a
+//! varint length and that many bytes. A *packed array* holds integers of one bit width (0 to 56),
+//! least significant bit first. Offsets are logical: the storage layer adds and verifies the data's
+//! checksums.
+//!
+//! | Section of the data, in order | Holds |
+//! |---|---|
+//! | row blocks | ids, vectors and attributes |
+//! | row index | the offsets of the row blocks; only above 2,000,000 rows, or 250,000 in version 1 |
+//! | pattern indexes | from version 2, one for each `glob` or `regex` attribute with long strings |
+//! | optional value fields | from version 2, for some small attributes without an index setting |
+//! | id field | ids to ordinals, and ordinals to id ranks |
+//! | text fields | one for each full-text attribute; before the id field in version 1 |
+//! | value fields | one for each attribute that is `filterable`, `glob` or `regex` |
+//! | vector indexes | one for each vector column |
+//!
+//! With the root in memory, any term's postings, any id, any column value and any row is one read
+//! away. In a segment with a row index, a row takes a second read unless that index was requested
+//! in an earlier round.
+//!
+//! [`Segment`] reads rows as [`Row`]s, and the indexes of ids, attribute values and tokens as
+//! [`Field`]s.
 
 pub(crate) mod column;
 pub(crate) mod compression;

@@ -1,5 +1,17 @@
 //! The index of an attribute with long strings, for globs and regular expressions: trigrams that
 //! select candidate rows, and a copy of the strings that is smaller to scan than the rows.
+//!
+//! From version 2, a `glob` or `regex` attribute has a pattern index if its distinct values in the
+//! segment have an estimated 256 KiB or more, and 128 bytes for each row. Unless it is
+//! `filterable`, it then has no value field.
+//!
+//! | Part | Content |
+//! |---|---|
+//! | string copy | Row blocks with only this attribute and the id 0. Their offsets are relative to the copy's start |
+//! | trigram field | A field whose terms are all runs of three bytes in a string, with frequency 1. U+017F and U+212A are first replaced by `s` and `k` |
+//!
+//! A trigram's key is its three bytes in ASCII lowercase, then a byte whose bits 2, 1 and 0 tell
+//! which were uppercase.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,18 @@
 //! The root: everything that is needed to locate bytes in the data.
+//!
+//! | Bytes | Content |
+//! |---|---|
+//! | 1 | format version, 1 to 3 |
+//! | 8 | XXH3-64 of the remainder |
+//! | any | `Root`, in postcard encoding |
+//! | any | from version 2, the `AttributeExtensions` of each attribute that `Root` lists |
+//! | any | from version 2, the id and type of each attribute whose value field has integer keys. The schema's type may since have widened |
+//!
+//! It holds the row block offsets, the string symbol table, the root part of each vector index, and
+//! for each field its block index, column location, row count and token count. It lists only the
+//! attributes that some row has, with the tokenizer settings of their text fields. A query that
+//! needs an index which a listed attribute lacks fails with 409 until compaction rebuilds the
+//! segment.
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,37 @@
 //! Row blocks and their index.
 //!
-//! A block is the end offset of each of its rows, followed by the rows. All blocks but the last
-//! have the same number of rows, and the first starts at offset 0 of the section.
+//! ```text
+//! block     = u32 end offset of each row, then the rows
+//! row       = slice(id value), then the attributes, vectors first
+//! attribute = varint attribute id, slice(value)
+//! value     = tag byte, payload
+//! ```
+//!
+//! Every block of a segment but the last has the same number of rows, at most 32. The root has the
+//! offset of each block and of the end.
+//!
+//! | Version | Block size before compression | Offsets in the root |
+//! |---|---|---|
+//! | 1 | 32 KiB, and at least 4 rows | a packed array |
+//! | 2 | `sqrt(size of all rows / 7)`, from 4 to 32 KiB | interpolated, in groups of 32 |
+//!
+//! Interpolated offset `i` of a group is `a + floor((b - a) x i / 32)` plus an error, where `a` and
+//! `b` are the first offsets of this group and the next. The root stores those anchors, the running
+//! sum of the groups' bit widths, and each group's zigzag errors, all as packed arrays.
+//!
+//! | Tag | Type | Payload |
+//! |---|---|---|
+//! | 0 | null | none |
+//! | 1, 3 | bool, uint | varint |
+//! | 2, 8 | int, datetime | zigzag varint |
+//! | 4, 7 | float, UUID | 8 or 16 bytes |
+//! | 5, 9 | string, bytes | the bytes |
+//! | 6 | compressed string | varint decompressed length, FSST codes |
+//! | 10 | array | slice(value) for each element |
+//! | 11, 12, 13 | f32, f16, i8 vector | the elements |
+//!
+//! An FSST code below 255 stands for a symbol of 1 to 8 bytes from the root's table, and 255
+//! precedes a literal byte. A segment with less than about 8 KiB of strings has no table.
 
 use std::ops::Range;
 

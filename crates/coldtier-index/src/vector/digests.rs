@@ -1,10 +1,9 @@
 //! Finds the positions of equal vectors by a digest of their bytes, since version 3.
 //!
-//! ```text
-//! table = (digest: u32, position: u32) in ascending order
-//! ```
-//!
-//! Digests are uniform, so a digest predicts the index of its entries.
+//! From version 3, two tables list each vector with a code as `(digest u32, position u32)`, in
+//! ascending order. The digest is the low half of the XXH3-64 of its stored elements. The first
+//! table has the digests that repeat in the segment, and the second the others. An entry's index is
+//! within the table's deviation of `digest x entries / 2^32`.
 
 use std::ops::Range;
 

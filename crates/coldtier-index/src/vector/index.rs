@@ -1,10 +1,40 @@
 //! The stored form of a vector index.
 //!
+//! A vector's position is its index in the column's cluster order. Positions with a code come
+//! first, then those that are always scored exactly (all of a tiny column, and vectors with a norm
+//! above 1e15), then zero vectors of a cosine column. `width` is the dimension count rounded up to
+//! a multiple of 64, and `bits` is the length of a code. Numbers are little-endian.
+//!
 //! ```text
-//! root = header, its extensions (from version 2 on), directory if it is small
-//! data = clusters, ordinal of each position (u32) if it differs, directory if it is large,
-//!        ordered copies, digest tables
+//! root part = header (type, counts, bits, probe depths, neighbor model, center, error sample),
+//!             in version 2 its extensions (packed axes, replica blocks, their temperature, copy layout),
+//!             in version 3 the offset, entry count and greatest deviation of each digest table, directory if at most 448 KiB
+//! data      = clusters, ordinal of each position (u32; further columns only), directory if larger, ordered copies, digest tables
+//! directory = (first position u32, first block u32) x (clusters + 1), blocks of centroid codes, projection,
+//!             first replica block u32 x (clusters + 1) if there are replicas
+//! cluster   = centroid step f32, centroid i8 x width, blocks of row codes, replica blocks
+//! replica block = position u32 x 16, block
+//! block     = offset f32 x 16, scale f32 x 16, then each code byte for all 16 rows in turn
 //! ```
+//!
+//! A code holds the signs of the rotated vector's residual from its centroid. In a column of at
+//! least 8,192 vectors with at most 1,536 dimensions, some signs are inverted to lower the error
+//! for typical queries, and the header has the quantization errors of 32 rows at one byte per
+//! element, from which a query derives its error bounds.
+//!
+//! In a large column of at least 768 dimensions whose variance is concentrated, `bits` is two
+//! thirds of `width`. Each bit is then the sign of one axis, and the projection is `(step f32,
+//! axis) x bits`. Otherwise `bits` is `width` and the projection is empty.
+//!
+//! | Version | Unprojected codes would have | An axis is |
+//! |---|---|---|
+//! | 1 | 32 MiB | `i8 x width` |
+//! | 2 | `20 x width^2` bytes: 122,880 rows of 768 dimensions | packed: byte `i` has elements `i` (low half) and `i + width / 2`, each plus 7.5 |
+//!
+//! In version 2, a column with 1 MiB of codes gives about 40% of its vectors, or 70% from 100,000
+//! rows, a *replica*: a code of their residual from a second centroid, in that cluster. The padding
+//! of a replica block or copy block has position 2^32 - 1. In version 3, a new column has no
+//! replicas and no projection.
 
 use std::ops::Range;
 

@@ -1,13 +1,31 @@
 //! Copies of the codes in the order of an attribute, so that a filter on it selects its codes from
 //! the root alone. See `journal/filtered-vector-search.md`.
 //!
-//! A *bucket* is a range of one attribute's keys, a *cell* is the rows that have the same buckets,
-//! and a *group* is a run of cells. The root counts the rows of each cluster in each group.
+//! In version 2, a column with 256 KiB of codes repeats them in the order of up to two filterable
+//! scalar attributes, so that a filter on those selects its codes from the root. The builder
+//! chooses the attributes from a sample of each segment's values:
+//!
+//! | Attribute | Candidates | Preferred, in order | Its copy holds |
+//! |---|---|---|---|
+//! | Category | up to 64 values | several values; strings; evenly spread values | the values with at most 30% of the rows |
+//! | Key | more values | no full-text index; `glob`; strings that several rows share; datetimes; long common prefixes | all rows |
+//!
+//! A *bucket* is a range of one attribute's keys: about 32 for the category, and the square root of
+//! the row count, up to 1,024, for the key. Bucket 0 holds missing values, and a frequent value has
+//! a bucket of its own. A *cell* is the rows with the same two buckets. Consecutive cells form up
+//! to 64 *groups*.
 //!
 //! ```text
-//! copy       = copy blocks, with the rows in the order of their cells
-//! copy block = position: u32 * 16, cluster index: u32 * 16, block of codes
+//! copy layout = for each attribute: id, the least key of each bucket from 2 on, the bucket of each cell;
+//!               rows of each cell, cells of each copy, cells of each group, counts (all in postcard encoding)
+//! counts      = 32 bytes for each cluster: group i in the low half of byte i, and group i + 32 in its high half
+//! copy        = copy blocks, with the rows in the order of the copy's cells
+//! copy block  = position u32 x 16, cluster u32 x 16, block
 //! ```
+//!
+//! A count `c` stands for `c + floor(c^3 / 32)` units of `ceil(rows / clusters / 160)` rows, and is
+//! 0 only for no row. The counts are empty if the directory is not in the root or has over 4,096
+//! clusters.
 
 use std::ops::Range;
 

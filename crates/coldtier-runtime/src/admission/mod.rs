@@ -2,6 +2,24 @@
 //!
 //! A request gets a [`Ticket`] before it costs anything, and acquires threads and memory through
 //! it. Each resource has a [`FairQueue`], which refuses a new request that waits too long.
+//!
+//! A share shrinks as other namespaces take theirs, so busy ones always leave room for a new one.
+//! All queues follow the same rules:
+//!
+//! - The API key that holds the least goes first. A reserve of an eighth beyond the capacity admits
+//!   keys that hold little at once.
+//! - Within a key, requests that have started go first, and are never refused. New ones take turns
+//!   by namespace.
+//! - A new request is refused if it would wait over 750 ms in the queues. The queue is then
+//!   *standing* until it is empty: it serves the newest request first, and refuses at once what it
+//!   cannot serve within 25 ms. Every 4 s it tries the longer wait again.
+//! - A query that misses the cache waits up to 3 s for memory while none has been refused, so that
+//!   a cache loss fails no query. It keeps none for what other queries have cached meanwhile.
+//! - A write waits as long for the memory of its head, and then up to 7 s for that of its rows.
+//!   Once a patch of over 8 MiB of rows has that, it waits for more until its deadline.
+//! - A body above 512 KiB waits up to 45 s, which paces a bulk load by its decompressed size. Its
+//!   work yields to queries. If it would wait longer, it gets a 429 at once, with `Retry-After:
+//!   30`.
 
 mod loads;
 mod read_limit;

@@ -1,5 +1,16 @@
 //! What an overloaded node refuses on arrival: excess reads, their tenants' writes, and retries. See
 //! `journal/load-shedding.md`.
+//!
+//! A node that refuses queries for lack of CPU time also sheds load where it arrives:
+//!
+//! - It limits its clients' queries in flight, fairly between namespaces, and refuses the excess
+//!   before routing. The limit adapts, and ends 250 ms after the last refusal.
+//! - Namespaces whose queries are refused get no bulk writes, and together up to 40 small writes a
+//!   second for each core.
+//!
+//! Beyond 500 refusals a second for each thread, a 429 has `x-should-retry: false`, which the SDKs
+//! obey. Bulk writes are exempt, unless their namespace causes the overload. Any node that gets a
+//! 429 from a namespace's server refuses that namespace's excess itself, instead of forwarding it.
 
 use std::time::Duration;
 

@@ -3,6 +3,31 @@
 //! The owner ([`leader`]) adds replicas to a [`set`] as the load requires, and lists the loaded ones
 //! in its responses. Other nodes keep that list in their [`directory`]. All of this is only a hint:
 //! an answer's freshness depends on [`follower`] alone.
+//!
+//! | A namespace that | Gets |
+//! |---|---|
+//! | Has a load above a sixth of `--threads` | Its turn after the other requests. Its slow queries run at a low operating-system priority, on at most `--threads` threads. |
+//! | Has a load above a fifteenth of `--threads` | Read replicas: one for each third, a spare above a sixth, and at most 32. They answer strong queries exactly, and go away 30 s after the load. |
+//! | Sends more than its nodes can answer | A 429 for the excess. A forwarding node first tries another replica and the owner. |
+//!
+//! - A replica takes queries once it has loaded the namespace, and keeps them while it lacks at
+//!   most 32 MiB of newer objects.
+//! - At most two nodes load a namespace at once. Meanwhile its queries wait up to 3 s for a thread
+//!   of the owner, so only a namespace that takes longer to load gets 429s for a sudden load.
+//! - After a cache loss, two replicas keep their queries and load the namespace again.
+//! - A query that waits 150 ms for the owner to confirm a replica's head also reads it from
+//!   storage.
+//! - A query goes to the replica with the fewest unanswered ones.
+//! - The least loaded of four candidates becomes the next replica, unless its reads keep half of
+//!   its cores busy, or its process two thirds.
+//! - A commit that adds an object first waits for the replicas to load it: about 150 ms for each 8
+//!   MiB. File saves add none.
+//! - Writes always go to the owner. If it is busy or the load is above a sixth, it leaves the
+//!   queries to the replicas while those suffice and have no backlog. A busy or new owner takes
+//!   queries only after 0.5 s of backlog.
+//! - Replicas stay through a failover or a deploy of the owner, and take the queries until the next
+//!   owner has loaded the namespace.
+//! - A join does not take the slot of a node's busiest replicated namespace.
 
 mod bursts;
 mod directory;

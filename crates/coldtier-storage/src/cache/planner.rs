@@ -2,6 +2,14 @@
 //!
 //! A round lasts as long as its longest GET, so that length is bounded. Within the bound, the plan
 //! minimizes `bytes + request_cost * requests`. See `journal/read-planner.md`.
+//!
+//! The planner merges the ranges of a round into GETs. It reads up to 100 KB of unneeded bytes to
+//! save one request, and more in a round above 3.2 MB. The longest GET grows with the round: 1 MB
+//! of up to 3 MB, and 4 MB of 50 MB. Concurrent queries share their GETs.
+//!
+//! At about 300 queries a second, a cold segment of up to 345 MB is cheaper to read whole. Its
+//! queries then read and share aligned units of 1.35 MB, and any part of its load that is in
+//! flight. Otherwise a query waits for a load only under throttling.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,8 +1,15 @@
 //! The checksummed page format, used in the store and in the disk cache.
 //!
-//! Each page is up to [`PAGE_SIZE`] logical bytes followed by their XXH3 hash, little-endian. The
-//! hash is seeded with the page's offset, and with the object's seed if it has one, so a valid page
-//! at the wrong position or in the wrong object is detected too.
+//! A segment object is a sequence of pages: 4,096 bytes of data, or fewer in the last, and their
+//! 8-byte XXH3-64. Logical offset `x` is therefore stored at `x + 8 * floor(x / 4096)`, and any
+//! range can be verified by itself. The seed of a page's hash is its logical offset XOR the XXH3-64
+//! of the format version (one byte, 1) and of the segment's seed digits, if it has any. So a page
+//! at the wrong position or in another segment is detected, and an object stays valid when the
+//! store copies it. A read also checks the object's length.
+//!
+//! Since version 3, the 128 bits in a segment's name are the 13 hex digits `5eed5eed5eed0`, 8
+//! random seed digits that a copy inherits, 5 bits with the base-2 logarithm of the stripe length
+//! or 0, and 39 random bits. Earlier segments have no seed.
 
 use std::ops::Range;
 

@@ -1,5 +1,14 @@
 //! Maps the bytes of a striped object to its members: stripe `i` is in member `i % MEMBER_COUNT`,
 //! after that member's earlier stripes. See `journal/striping.md`.
+//!
+//! A segment without a seed is striped if the high 64 of the 128 bits in its name are a power of
+//! two from 4,096 to 2^30, which is its stripe length. A striped segment's data is cut into stripes
+//! of that many logical bytes. A member without a stripe does not exist, and nothing is stored
+//! under the segment's own key. A page's hash has the same seed as without stripes.
+//!
+//! `<partition>` is the slot's low byte plus 31 times the member's `<index>`, modulo 256, in two
+//! hex digits. The member's bucket is that of the segment's key plus `<index>`, modulo the bucket
+//! count.
 
 use std::ops::Range;
 

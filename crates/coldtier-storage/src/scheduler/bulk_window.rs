@@ -3,6 +3,15 @@
 //! Each bucket has a window, and the node's link has one. A read of any class that is later than its
 //! bucket's baseline allows halves the bucket's window, and late reads from two buckets halve the
 //! node's. Windows grow linearly in time, so nodes that share a bottleneck converge on equal shares.
+//!
+//! A window limits the bytes of bulk reads in flight, for each bucket and for the node: from 4 to
+//! 128 MiB. It grows by 16 MB a second, and halves when a read of any class is *late*. On a busy
+//! node it starts at 16 MiB.
+//!
+//! A read is late when it exceeds the bucket's usual time to the first byte by 25 ms, or its body
+//! arrives at under 25 MB/s. The node learns that time and its spread, so a store with a long
+//! latency tail does not count as congested. All nodes of a congested bucket see late reads, and so
+//! back off together.
 
 use std::collections::VecDeque;
 use std::time::Duration;

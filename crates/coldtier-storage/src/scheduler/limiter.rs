@@ -3,6 +3,32 @@
 //! A store throttles by partitions whose boundaries it does not reveal. So a request passes a window
 //! for the first character of its key and one for the whole bucket, which is a single partition
 //! while it is new. A 503 narrows a window by one request, and a success widens it.
+//!
+//! A 503 narrows the window of concurrent requests of its *partition*: the reads or writes of a
+//! bucket's keys with one first character. Successes widen it, and it is lifted 3 s after the last
+//! 503. If several partitions stay throttled, as in a new bucket, one window limits the whole
+//! bucket. A throttled lease read has up to eight attempts in flight.
+//!
+//! A load ends a segment's demand for requests, so under throttling it starts at the second use.
+//! The further uses that it needs grow with the bytes that the node's queries wait for: at 128 MiB,
+//! one for each 24 MB of the segment, and never more than 16.
+//!
+//! With 20 responses of 503 in about 10 s, a throttled partition is *saturated*. Its reads are no
+//! longer hedged, and the node trades bytes for requests:
+//!
+//! - A request is worth 3 MB, or 4 MiB of a striped segment's member, and rounds in progress are
+//!   planned again.
+//! - A reused segment is read in units of 16 MiB that its queries and its load share. Those queries
+//!   are not refused.
+//!
+//! That takes bandwidth, which the node measures whenever a read is late. It keeps to short reads
+//! if the long ones would take more than 0.5 s longer than the partition's queue.
+//!
+//! When about a second of work is queued, a query or write that the store has not served yet gets a
+//! 429, within a second. All others are completed, and queries that need no storage are unaffected.
+//! In the first 5 s of throttling the queue holds 5 s of work instead, so the burst after a cache
+//! loss is delayed and not refused. Later, a pause of 750 ms in the 503s raises a short queue's
+//! limit to 96 requests, until the window's size sets it at 1 s.
 
 use std::array;
 use std::time::Duration;

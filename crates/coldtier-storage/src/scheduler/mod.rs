@@ -2,6 +2,28 @@
 //!
 //! Each bucket has its own limits, budgets and latency baseline, so a slow or failing bucket takes
 //! nothing from the others. The measurements are in `journal/read-path.md`.
+//!
+//! | Class | Requests | Limit for each bucket |
+//! |---|---|---|
+//! | Lease | The routing map | None |
+//! | Foreground | Whatever a query or a write waits for | 512 reads and 256 MiB in flight, and as much for writes |
+//! | Bulk | Cache loads, compaction, garbage collection | 32 reads and 32 writes, and the bulk window |
+//!
+//! Each class has its own budgets for retries and hedges in each bucket, so a slow bucket takes
+//! nothing from the others. Queues serve the oldest query first, but the backlog of one namespace
+//! yields to the others.
+//!
+//! The lease, large uploads and all other requests have separate connection pools. A request that
+//! ends without a response after 0.9 s or more closes the idle connections of its pool, at most
+//! every 5 s. An upload times out only while it sends nothing. A node keeps 20
+//! `--spare-connections` open to each bucket. It opens them one at a time, and backs off for up to
+//! 16 s after failures. A TCP connect that a data request waits for is repeated after 20 ms, and at
+//! most three are pending for a bucket.
+//!
+//! A read that receives nothing for longer than its bucket's usual latency allows, at least 100 ms,
+//! is *hedged*: a second request asks for the remaining bytes. About 15% of reads can be. A read
+//! that keeps receiving bytes never times out before its deadline. If a bucket answers nothing for
+//! 1.4 s, its foreground reads fail.
 
 mod bandwidth;
 mod budget;

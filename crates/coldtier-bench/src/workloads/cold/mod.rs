@@ -1,7 +1,33 @@
 //! The `cold` workload: first queries to uncached namespaces.
 //!
-//! Each round drops all caches and sends one query to each namespace. When prefetch has ended, it
-//! repeats the queries, which gives the warm figures of the same classes.
+//! Each round drops all caches and sends one query to each namespace, at `--rate`. More
+//! `--namespaces` give more samples per round. When prefetch has ended, the round repeats its
+//! queries, which gives warm latency and recall for the same classes. The headline is the p99 over
+//! all cold queries. With the default of 20 `--samples`, a single class's p99 is its maximum.
+//!
+//! | `--classes`, each with prose and with pasted code | Query |
+//! |---|---|
+//! | `vector`, `keyword`, `hybrid` | No filter. |
+//! | `filtered`, `hybrid-filtered` | A random row's ancestor directory, its language, or both. |
+//! | `filtered-0.01`, `-0.1`, `-1`, `-10`, `-50`, `-99` | Vector search in directories and files with that percentage of the rows, within a factor of 1.25, but at least one file. |
+//! | `opposing-1`, `opposing-10` | The same, in the directory farthest from the query among 16 candidates. |
+//! | `excluding` | Vector search outside the directory nearest to the query among 16 candidates, which has 10% of the rows. |
+//! | `suffix-glob` | Vector search in the paths that end with a random row's extension and up to two characters before it. |
+//! | `line-range` | Vector search in the rows whose `start_line` is at least a random row's. |
+//!
+//! Round trips, GETs and MB come from the store's log, with prefetch reported separately. Round
+//! trips are the longest chain of requests that do not overlap, which overcounts if a starved node
+//! sends a round late. The log also divides the latency of all queries, and of the slowest 2%, into
+//! time to first bytes, transfer, and time between and outside the rounds. Without a log (no
+//! `--store-url`, or the `instant` profile), they come from the response's `performance`. The JSON
+//! has both. `mix_cost` weights the classes as the traffic of `steady` does.
+//!
+//! `--edits N` first sends N edits to each namespace and kills the nodes before compaction settles.
+//! `--directory-deletes` of them, evenly spaced, delete a directory with up to 4% of the rows (at
+//! most 5,000); they are reported with the branch switches. `--write-first` sends a file save
+//! before each cold query, and `--burst N` sends N parallel queries after it; both count reads from
+//! the responses. `--cold-only` neither waits for prefetch nor repeats the queries, which makes
+//! runs on large namespaces much shorter.
 
 mod attribution;
 mod breakdown;

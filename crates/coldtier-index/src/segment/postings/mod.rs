@@ -1,5 +1,18 @@
 //! Posting lists: a skip table, bit-packed blocks of [`BLOCK_LENGTH`] postings, and a final
 //! partial block of varints.
+//!
+//! ```text
+//! postings      = a skip entry for each full block, the full blocks, the partial block if any
+//! skip entry    = u32 last ordinal, u8 packing of the gaps, u8 packing of the frequencies
+//! full block    = 128 ordinal gaps minus 1, then 128 frequencies minus 1, each as packed values
+//! packed values = the low bits of each value in the BitPacker4x layout, then the patches
+//! patch         = u8 index of a value, u8 its next 8 bits
+//! partial block = for each posting: varint(gap x 2 + (frequency != 1)), and varint frequency if it is not 1
+//! ```
+//!
+//! A packing `p` up to 32 is the number of low bits, without patches. From version 2, `p` of 48 or
+//! more means `p mod 16` low bits and `2 x (floor(p / 16) - 2)` patches, of which an unused one is
+//! zero.
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;

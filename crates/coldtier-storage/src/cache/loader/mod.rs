@@ -3,6 +3,24 @@
 //! One task takes chunks from the queued object that saves the most misses per byte, whenever the
 //! bulk windows have room. It skips cached ranges, so a load that failed or was displaced resumes
 //! where it stopped. The measurements are in `journal/read-path.md`.
+//!
+//! One loader reads whole segments, indexes first, in order of recent uses per byte. A use is a
+//! query or a write, and counts for about two minutes. Up to eight parallel queries count as one.
+//!
+//! | Case | The segment is loaded |
+//! |---|---|
+//! | The node is idle | After the first use on its owner |
+//! | The node is *busy*: six or more namespaces read from the store within 0.5 s | After one further use for each 24 MB, and at most 16 |
+//! | `hint_cache_warm`, a handover or a new replica | Always |
+//!
+//! A handover also copies segments from the disk to free memory, for up to 3 s in each pass, so a
+//! restarted node does not serve a hot namespace from its disk.
+//!
+//! Loaded segments may fill seven eighths of the disk cache, and one segment half of it. Other data
+//! does not overwrite them while they are in use. When that space is full, a segment displaces only
+//! those with under half of its uses per byte, or else it is not loaded. So a namespace that was
+//! used once never displaces a busy one. For 60 s after a write to the disk has failed, only what
+//! fits the memory cache is loaded.
 
 mod demand;
 mod residents;

@@ -1,5 +1,5 @@
 //! Regression tests from public bug reports against other search engines and storage engines. Each
-//! test cites the report; `docs/testing.md` lists them all.
+//! test cites the report.
 
 mod consistency;
 mod resources;
