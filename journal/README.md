@@ -4,6 +4,7 @@ One entry for each design decision, with the options that were tried and their m
 the code of its time; the [manual](../README.md#documentation) describes today's. [bugs/](bugs/README.md) has the bug reports.
 `scripts/index_journal.py` writes this index.
 
+- [Randomized trials of abandoned writes, and the cost of a confirmation](abandoned-write-trials.md)
 - [One admission point](admission.md)
 - [NEON kernels](arm.md)
 - [The baseline](baseline.md)
@@ -11,6 +12,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The cost of building a segment](build-cost.md)
 - [Build jobs and segment descriptors](build-jobs.md)
 - [Bulk ingest](bulk-ingest.md)
+- [The disk cache after a power loss](cache-after-power-loss.md)
 - [Surviving a cache loss](cache-loss.md)
 - [The block cache](cache.md)
 - [Checkpoints](checkpoints.md)
@@ -21,6 +23,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The heaviest cold queries, and large namespaces](cold-tail.md)
 - [The commit log is one swapped object](commit-log.md)
 - [Congestion control](congestion-control.md)
+- [Verifying copies without reading each one back](copy-verification.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
 - [Components of the engine](engine-components.md)
 - [Erasure](erasure.md)
@@ -45,6 +48,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Load shedding](load-shedding.md)
 - [Recognizing a retry without wall clocks](logical-time-of-retries.md)
 - [Membership and placement](membership.md)
+- [One tree of memory budgets](memory-budgets.md)
 - [Bounding a node's memory](memory.md)
 - [Rows without a vector, and namespaces without a segment](missing-vectors-and-segments.md)
 - [The slowest operators](operators.md)
@@ -60,12 +64,14 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Read replicas and warm standbys](replicas.md)
 - [Replicas, shorter codes and better clusters](replicated-codes.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
+- [Review of the tests that format version 4 changed](review-of-tests-for-format-version-4.md)
 - [The request scheduler](scheduler.md)
 - [TLS, tenant isolation, limits and fuzzing](security.md)
 - [Segment layout](segment-layout.md)
 - [Reading clusters and rows by their worth](selection-by-value.md)
 - [The simulated store](simulated-store.md)
 - [Deterministic simulation](simulation.md)
+- [Slow queries of many namespaces](slow-tenants.md)
 - [Connections and credentials of the S3 client](storage-client.md)
 - [Storage outages and failing cache disks](storage-outage.md)
 - [Striping large segments](striping.md)

@@ -314,6 +314,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Throttled PUTs of all nodes evicted healthy ones](throttled-writes-evict-healthy-nodes.md)
 - [Light throttling refused first writes](throttled-writes-test-depends-on-seed.md)
 - [Throttling restarted the scan after a lost index](throttling-restarts-branch-scan.md)
+- [A store's throttling with status 400 was not retried](throttling-with-status-400.md)
 - [Capitals changed which words a Turkish index of 0.2.0 dropped](turkish-capitals-changed-dropped-words.md)
 - [A Turkish index of 0.2.0 missed `İti`](turkish-stem-of-one-letter.md)
 - [A Turkish stop word in an identifier in capitals misses rows](turkish-stop-word-in-identifier-misses-rows.md)
