@@ -28,7 +28,7 @@ class Attempt(NamedTuple):
     node: int
     status: int
     is_failure: bool
-    # "write", or the level of a query.
+    # "write", "sdk", "confirmed", or the level of a query.
     category: str
     message: str
 
@@ -46,9 +46,13 @@ def load_lines(directory: Path) -> dict[str, list[bytes]]:
 
 def list_attempts(record: Json) -> Iterator[Attempt]:
     category = "write" if record["kind"] in WRITE_KINDS else record.get("level")
-    if category is None or record["attempts"][0][4] == "sdk":
+    if category is None:
         return
-    for node, start, end, status, code, message in record["attempts"]:
+    attempts = record["attempts"]
+    # Only the result of a call with polls counts. It may have used any node.
+    if record.get("mode") == "sdk" or record.get("poll_count"):
+        category, attempts = record["mode"], [[-1, *attempts[-1][1:]]]
+    for node, start, end, status, code, message in attempts:
         # The timeout of a client may be too short for a large write.
         is_abandoned = code == "abandoned" or (code == "timeout" and record.get("copy_count", 1) > 1)
         if not is_abandoned and "changed nothing" not in message:
@@ -73,12 +77,12 @@ def check_lines(incidents: list[Json], lines: list[bytes]) -> tuple[list[Violati
     records = [orjson.loads(line) for line in lines]
     attempts = [attempt for record in records for attempt in list_attempts(record)]
     violations = [*check_namespace(records), *check_pins(records, incidents)]
-    return violations, attempts, Counter(record["kind"] for record in records)
+    return violations, attempts, Counter(record["kind"] + "_polled" * bool(record.get("poll_count")) for record in records)
 
 
 def check_outage(incident: Json, attempts: list[Attempt]) -> Iterator[str]:
     for attempt in attempts:
-        limit = {"write": 0, "strong": 2, "eventual": 60, "minimum": 60}.get(attempt.category)
+        limit = {"write": 0, "sdk": 0, "confirmed": 0, "strong": 2, "eventual": 60, "minimum": 60}.get(attempt.category)
         age = attempt.start - incident["injected"]
         if limit is not None and attempt.status == 200 and age > limit and attempt.end < incident["end"]:
             yield f"answered {age:.1f} s into a storage outage: {attempt}"
@@ -91,11 +95,13 @@ def report_incident(incident: Json, attempts: list[Attempt]) -> list[Violation]:
     reads = [attempt for attempt in healthy if attempt.category in ("strong", "eventual", "minimum")]
     failed_writes = [attempt for attempt in healthy if attempt.category == "write" and attempt.is_failure]
     failures = [attempt for attempt in attempts if attempt.is_failure]
+    failed_calls = [failure for failure in failures if failure.category == "sdk"]
     print(
         f"{start:9.1f} {'+'.join(incident['names'])} {incident['details']} nodes {incident['victims']} for {end - start:.1f} s,"
         f" also unready: {incident['unready']}, ready after {incident['ready'] - end:.1f} s; other nodes: {sum(read.is_failure for read in reads)} failed reads,"
         f" slowest {max((read.end - read.start for read in reads), default=0):.2f} s; {len(failed_writes)} failed writes,"
         f" last sent at {max((write.start for write in failed_writes), default=start) - start:.1f} s;"
+        f" {len(failed_calls)} failed SDK calls;"
         f" last failure sent {max((failure.start for failure in failures), default=start) - end:+.1f} s from the repair"
     )
     problems = list(incident["problems"])
@@ -111,6 +117,8 @@ def report_incident(incident: Json, attempts: list[Attempt]) -> list[Violation]:
     delayed = []
     if len(incident["names"]) == 1 and incident["names"][0] in FAILOVER_FAULTS:
         problems += [f"a failover has failed {read}" for read in reads if read.is_failure][:3]
+        # The SDK's timeout of 6 s covers all polls of a call, so one request to an unresponsive node may use it up.
+        problems += [f"a failover has failed {call}" for call in failed_calls if "Timeout" not in call.message][:3]
         delayed = [read for read in reads if read.end - read.start > FAILOVER_READ_SECONDS][:1]
         delayed += [write for write in failed_writes if incident["injected"] + FAILOVER_WRITE_SECONDS < write.start < end][:1]
     return [

@@ -48,19 +48,23 @@ class Configuration(NamedTuple):
 
 def may_have_applied(attempt: list[object]) -> bool:
     status, code = attempt[3:5]
-    return status not in range(400, 500) and code not in ("unavailable", "connect")
+    return status != 202 and status not in range(400, 500) and code not in ("unavailable", "connect")
 
 
 def build_write_operations(record: Json) -> Iterator[Operation]:
     attempts = record["attempts"]
     _, start, end, status, _, message = attempts[-1]
     unknown = [attempt for attempt in attempts if attempt[3] != 200 and may_have_applied(attempt)]
+    is_confirmed = record.get("mode") == "confirmed"
+    applies_once = record["is_keyed"] or is_confirmed
     optional = None
-    if unknown and not (status == 200 and record["is_keyed"]):
-        optional = Operation(record, unknown[0][1], unknown[-1][2], is_optional=True, has_acknowledged_retry=status == 200)
+    if unknown and not (status == 200 and applies_once):
+        # A late poll may answer the latest 202 of a confirmed call.
+        unknown_end = end if is_confirmed else unknown[-1][2]
+        optional = Operation(record, unknown[0][1], unknown_end, is_optional=True, has_acknowledged_retry=status == 200)
         yield optional
     if status == 200:
-        start = unknown[0][1] if unknown and record["is_keyed"] else start
+        start = unknown[0][1] if unknown and applies_once else start
         yield Operation(record, start, end, 2 * record["response"]["snapshot_version"], earlier_attempts=optional)
     elif status in (403, 404) or (status == 400 and "already exists" in message):
         yield Operation(record, start, end)
@@ -91,7 +95,8 @@ def check_response(record: Json) -> Iterator[Violation]:
     for _, _, _, status, _, message in record["attempts"]:
         if status in (401, 409, 413, 422, 500) or (status == 400 and "already exists" not in message):
             yield Violation("UnexpectedStatus", f"{status}: {message}", record)
-    if any(attempt[4] == "unavailable" for attempt in record["attempts"][0 if record.get("is_keyed") else 1 :]):
+    retries = [] if record.get("mode") == "confirmed" else record["attempts"][0 if record.get("is_keyed") else 1 :]
+    if any(attempt[4] == "unavailable" for attempt in retries):
         yield Violation("UnexpectedStatus", "a keyed or retried write has the code `unavailable`", record)
     if record["kind"] == "backup_query" and record["attempts"][0][3] == 404:
         yield Violation("Branch", "an acknowledged branch or copy is absent", record)

@@ -9,9 +9,11 @@ import ssl
 import struct
 import time
 from collections import deque
+from contextvars import ContextVar
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, BinaryIO
+from urllib.parse import urljoin
 
 import aiohttp
 import httpx2
@@ -36,6 +38,10 @@ SCHEMA: Json = {
     "text": {"type": "string", "full_text_search": True},
     "padding": {"type": "string", "filterable": False},
 }
+PREFER_HEADER = {"Prefer": "respond-async, return=representation"}
+POLL_FAILURE_COUNT_MAX = 5
+# The methods of the HTTP requests of the current task's SDK call.
+SDK_METHODS: ContextVar[list[str]] = ContextVar("SDK_METHODS")
 
 
 @dataclass
@@ -54,6 +60,23 @@ def encode_vector(elements: list[float]) -> str:
     return base64.b64encode(struct.pack(f"<{len(elements)}f", *elements)).decode()
 
 
+class BalancingTransport(httpx2.AsyncBaseTransport):
+    """Sends each request of the SDK, including each poll, to any node."""
+
+    def __init__(self, recorder: "Recorder", transport: httpx2.AsyncHTTPTransport) -> None:
+        self.recorder, self.transport = recorder, transport
+
+    async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
+        SDK_METHODS.get().append(request.method)
+        node = self.recorder.choose_node()
+        request.url = request.url.copy_with(port=self.recorder.options.ports[node])
+        try:
+            return await self.transport.handle_async_request(request)
+        except httpx2.TransportError:
+            self.recorder.avoided_until[node] = time.monotonic() + 1
+            raise
+
+
 class Recorder:
     def __init__(self, options: WorkloadOptions, worker_index: int, output: BinaryIO) -> None:
         self.options, self.output = options, output
@@ -65,12 +88,14 @@ class Recorder:
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=context))
         # Otherwise aiohttp repeats a DELETE after a lost connection, and the record lacks an attempt.
         self.session._retry_connection = False
-        self.sdk_clients = [
-            turbopuffer.AsyncTurbopuffer(
-                base_url=url, api_key="unused", timeout=6, http_client=httpx2.AsyncClient(verify=context, trust_env=False)
-            )
-            for url in self.urls
-        ]
+        transport = BalancingTransport(self, httpx2.AsyncHTTPTransport(verify=context))
+        self.sdk_client = turbopuffer.AsyncTurbopuffer(
+            base_url=self.urls[0],
+            api_key="unused",
+            timeout=6,
+            http_client=httpx2.AsyncClient(transport=transport, trust_env=False),
+        )
+        self.late_polls: set[asyncio.Task[None]] = set()
         self.avoided_until = [0.0] * len(self.urls)
 
     def choose_node(self) -> int:
@@ -103,25 +128,71 @@ class Recorder:
             await asyncio.sleep(0)  # The transport closes its socket in the next iteration.
             return [node, start, time.monotonic(), 0, code, ""], {}, True
         status = response.status
-        code, message = ("", "") if status == 200 else (content.get("code"), content.get("error", "")[:300])
+        code, message = ("", "") if status in (200, 202) else (content.get("code"), content.get("error", "")[:300])
+        if status == 202:
+            content["location"] = urljoin(path, response.headers["Location"])
         should_retry = (status in (408, 409, 429) or status >= 500) and response.headers.get("x-should-retry") != "false"
         return [node, start, time.monotonic(), status, code, message], content, should_retry
 
-    async def send_sdk_call(self, path: str, body: Json) -> tuple[list[list[Any]], Json]:
-        """Uses the SDK's default retries. Its earlier attempts are recorded as one with an unknown outcome."""
-        node, start = self.choose_node(), time.monotonic()
+    async def send_sdk_call(self, method: str, path: str, body: Json | None) -> tuple[list[list[Any]], Json, int]:
+        """Uses the SDK's default retries, and returns the attempts, the response body and the number of polls.
+
+        Earlier attempts are recorded as one with an unknown outcome. Repeated polls count as such only if the call fails.
+        """
+        start, methods = time.monotonic(), list[str]()
+        SDK_METHODS.set(methods)
+        is_abandoned = self.generator.random() < 0.1
         try:
-            response = await self.sdk_clients[node].post(path, body=body, cast_to=httpx2.Response)
+            async with asyncio.timeout(self.generator.uniform(0.005, 0.25) if is_abandoned else None):
+                response = await getattr(self.sdk_client, method.lower())(path, body=body, cast_to=httpx2.Response)
         except turbopuffer.APIStatusError as error:
             response = error.response
-        except turbopuffer.APIConnectionError:
-            return [[node, start, time.monotonic(), 0, "sdk", ""]], {}
+        except (turbopuffer.APIConnectionError, TimeoutError) as error:
+            await asyncio.sleep(0)
+            code = "abandoned" if isinstance(error, TimeoutError) else "sdk"
+            return [[-1, start, time.monotonic(), 0, code, repr(error)]], {}, methods.count("GET")
         content, end = response.json(), time.monotonic()
-        attempts = [[node, start, end, 0, "sdk", ""]] if response.request.headers["x-stainless-retry-count"] != "0" else []
-        return [
-            *attempts,
-            [node, start, end, response.status_code, content.get("code", ""), content.get("error", "")[:300]],
-        ], content
+        is_retried = methods.count(method) > 1 or (response.is_error and methods.count("GET") > 1)
+        attempts = [[-1, start, end, 0, "sdk", ""]] * is_retried
+        attempts.append([-1, start, end, response.status_code, content.get("code", ""), content.get("error", "")[:300]])
+        return attempts, content, methods.count("GET")
+
+    async def send_late_poll(self, location: str) -> None:
+        """Delivers the poll of a call that has ended, as a proxy may. Nobody follows its response."""
+        await asyncio.sleep(self.generator.choice([0.3, 1, 4, 15]) * self.generator.random())
+        await self.send_attempt("GET", location, None, 4)
+
+    async def send_confirmed_call(self, method: str, path: str, body: bytes | None) -> tuple[list[list[Any]], Json, int]:
+        """Sends the write once and repeats only its polls, so it applies at most once. Returns what `send_sdk_call` does.
+
+        The attempts are the failed requests and the last one, each with the start of the call.
+        """
+        attempt, content, should_retry = await self.send_attempt(method, path, body, 15, PREFER_HEADER)
+        start, attempts, poll_count, location = attempt[1], list[list[Any]](), 0, None
+        while attempt[3] == 202 or (location and should_retry and len(attempts) < POLL_FAILURE_COUNT_MAX):
+            if attempt[3] == 202:
+                location = content["location"]
+            else:
+                attempts.append([attempt[0], start, *attempt[2:]])
+                await asyncio.sleep(self.generator.uniform(0, 0.1 * 2 ** len(attempts)))
+            assert location
+            choice = self.generator.random()
+            if choice < 0.03:
+                return [*attempts, [attempt[0], start, attempt[2], 202, "", ""]], {}, poll_count
+            if choice < 0.15:
+                task = asyncio.create_task(self.send_late_poll(location))
+                self.late_polls.add(task)
+                task.add_done_callback(self.late_polls.discard)
+                if choice < 0.09:
+                    return [*attempts, [attempt[0], start, time.monotonic(), 0, "abandoned", ""]], {}, poll_count
+                # The late poll may start an attempt whose outcome this client does not see.
+                attempts.append([attempt[0], start, time.monotonic(), 0, "abandoned", ""])
+            elif choice < 0.25:
+                await asyncio.sleep(self.generator.expovariate(1 / 0.5))
+            timeout = self.generator.uniform(0.005, 0.25) if self.generator.random() < 0.15 else self.generator.choice([2, 4, 15])
+            attempt, content, should_retry = await self.send_attempt("GET", location, None, timeout)
+            poll_count += 1
+        return [*attempts, [attempt[0], start, *attempt[2:]]], content, poll_count
 
     def write_record(self, record: Json) -> None:
         self.output.write(orjson.dumps(record, option=orjson.OPT_APPEND_NEWLINE))
@@ -206,7 +277,7 @@ class NamespaceWorkload:
         return body
 
     async def send_write(self, body: Json, mode: str, kind: str = "write", **details: Any) -> bool:
-        """`mode` is "single", "abandon", "retry" (as the SDKs), "keyed", "persistent" (keyed, unlimited) or "sdk"."""
+        """`mode` is "single", "abandon", "retry" (as the SDKs), "keyed", "persistent" (keyed, unlimited), "sdk" or "confirmed"."""
         recorder, wire_body = self.recorder, body
         if self.kind == "wide":
             wire_body = self.add_copies(body)
@@ -217,10 +288,13 @@ class NamespaceWorkload:
             kind, ("POST", self.path)
         )
         is_keyed = mode in ("keyed", "persistent")
+        encoded, poll_count = None if kind == "delete" else orjson.dumps(wire_body), 0
         if mode == "sdk":
-            attempts, content = await recorder.send_sdk_call(path, wire_body)
+            attempts, content, poll_count = await recorder.send_sdk_call(method, path, None if kind == "delete" else wire_body)
+        elif mode == "confirmed":
+            attempts, content, poll_count = await recorder.send_confirmed_call(method, path, encoded)
         else:
-            attempts, encoded = [], None if kind == "delete" else orjson.dumps(wire_body)
+            attempts = []
             headers = {"Idempotency-Key": str(next(recorder.stamps))} if is_keyed else {}
             for retry_count in range({"single": 1, "abandon": 1, "persistent": 200}.get(mode, 5)):
                 is_abandoned = mode == "abandon" or (mode in ("retry", "keyed") and self.generator.random() < 0.15)
@@ -239,6 +313,7 @@ class NamespaceWorkload:
             recorded_body["upsert_rows"] = [row | {"vector": None} for row in body["upsert_rows"]]
         content.pop("performance", None)
         record = {"namespace": self.name, "kind": kind, "is_keyed": is_keyed, "attempts": attempts}
+        record |= {"mode": mode, "poll_count": poll_count}
         recorder.write_record(record | {"body": recorded_body, "response": content, "copy_count": self.copy_count} | details)
         if attempts[-1][3] == 200:
             self.latest_version = max(self.latest_version, content["snapshot_version"])
@@ -357,7 +432,7 @@ class NamespaceWorkload:
             await asyncio.sleep(generator.expovariate(1 / 2))
             if self.repeatable_writes and self.kind != "idle":
                 await self.repeat_keyed_write()
-            choice, mode = generator.random(), generator.choice(["keyed", "single", "retry"])
+            choice, mode = generator.random(), generator.choice(["keyed", "single", "retry", "sdk", "confirmed"])
             if choice < 0.2:
                 await self.create_backup()
             elif choice < 0.5 and self.backups:
@@ -385,7 +460,9 @@ class NamespaceWorkload:
             elif len(self.unknown_end_times) >= UNKNOWN_WRITE_COUNT_MAX:
                 await self.send_barrier()
             else:
-                mode = self.generator.choices(["single", "abandon", "retry", "keyed", "sdk"], [35, 5, 25, 25, 10])[0]
+                mode = self.generator.choices(
+                    ["single", "abandon", "retry", "keyed", "sdk", "confirmed"], [15, 5, 15, 15, 25, 25]
+                )[0]
                 await self.send_write(self.build_write(), mode)
 
     async def run_reader(self, pause_seconds: float) -> None:
@@ -442,4 +519,5 @@ async def record_workload(options: WorkloadOptions, worker_index: int) -> None:
             await asyncio.sleep(0.2)
         recorder.is_stopping = True
         await asyncio.wait_for(clients, FINAL_TIMEOUT_SECONDS)
+        await asyncio.gather(*recorder.late_polls)
         await recorder.session.close()
