@@ -15,4 +15,6 @@ from which it builds the filter is empty.
 | **Fold the filter as sent, and refuse `true`** | Chosen. One rule for every nesting, which does not depend on rows or types |
 
 For all rows, `["id", "NotEq", null]` already worked for each type of id, in every SDK and on the previous release. A new field would work in none of them.
+An independent test then deleted every row with an empty prefix: `Glob "*"`, `Regex "^"` and `Regex "^.*$"`. The first rule had exempted globs and anchors.
+Those patterns now fold to `true` too. `NotIn [null]` and `Gt null` stay valid, since they mean `NotEq null`.
 Conditions are not checked, since they apply only to the ids of their write.

@@ -5,6 +5,8 @@
 //! and `And`, `Or` and `Not` are folded. The write is refused if the result is `true`. A filter in which
 //! another operand still decides is accepted, such as one repository's rows that are not in an empty list.
 
+use regex_syntax::hir::Look;
+
 use crate::model::{Comparison, Filter, Predicate, Result, Value};
 
 /// The advice in the refusal of a filter that may be meant for all rows.
@@ -48,15 +50,28 @@ fn fold_predicate(predicate: &Predicate) -> Option<bool> {
         // Null sorts lowest.
         Predicate::Compare(Comparison::Gte, Value::Null) => Some(true),
         Predicate::Compare(Comparison::Lt, Value::Null) => Some(false),
-        // It finds the empty string in every value, as after joining no alternatives.
-        Predicate::Regex(pattern) => {
-            let syntax =
-                regex_syntax::ParserBuilder::new().utf8(false).build().parse(pattern).ok()?;
-            let properties = syntax.properties();
-            (properties.minimum_len() == Some(0) && properties.look_set().is_empty())
-                .then_some(true)
+        Predicate::Regex(pattern) => is_vacuous_regex(pattern).then_some(true),
+        // An empty prefix, suffix or substring leaves only wildcards.
+        Predicate::Glob { pattern, .. } => {
+            (!pattern.is_empty() && pattern.bytes().all(|byte| byte == b'*')).then_some(true)
         }
         // Binding refuses an operand without tokens in any position.
         _ => None,
     }
+}
+
+/// Reports whether `pattern` finds the empty string at the start or at the end of every value, as with
+/// an empty prefix or suffix, or after joining no alternatives.
+fn is_vacuous_regex(pattern: &str) -> bool {
+    // This suffix only extends a match to the end of its value.
+    let pattern = pattern.strip_suffix(".*$").unwrap_or(pattern);
+    let syntax = regex_syntax::ParserBuilder::new().utf8(false).build().parse(pattern);
+    syntax.is_ok_and(|syntax| {
+        let properties = syntax.properties();
+        let has_only_anchors =
+            |anchors: [Look; 3]| properties.look_set().iter().all(|look| anchors.contains(&look));
+        properties.minimum_len() == Some(0)
+            && (has_only_anchors([Look::Start, Look::StartLF, Look::StartCRLF])
+                || has_only_anchors([Look::End, Look::EndLF, Look::EndCRLF]))
+    })
 }
