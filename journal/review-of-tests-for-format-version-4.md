@@ -11,7 +11,7 @@ of set-up were compared by their diffs. Except where a run is named, a verdict c
 |---|---|---|
 | Recall on segments of format versions 1 and 2 | Generated segments of up to 125,000 vectors, 12 distributions and both metrics became frozen ones of under 10,000 vectors, with only the cosine distance | `tests/history/test_earlier_recall.py` has 0.3.0 build 24,000 x 384 in both versions and metrics, and requires 0.95 for three query classes and four filters. It passes in 19 s. Projected codes at 125,000 x 768, and the other distributions, stay untested |
 | `wall_clocks.rs` | Its keyed repeat gained a retry count and may get `unknown_outcome`. The end of the window is now shown by either repeat, not by the one without a key. `retry_is_recognized_while_three_neighboring_clocks_trail` passes with this weaker helper | The original request is back in two tests. It passes after a move to a trailing clock. After a move to a clock that leads by 11 minutes **it applies twice, which 0.3.0 prevented**. That is an expected failure and a documented assumption |
-| Simulation: an error after a repeated poll | No error counted as a refusal, although 429 and `unavailable` promise that | With those two codes checked as refusals, seeds 0 to 1,499 show no new failure |
+| Simulation: an error after a repeated poll | No error counted as a refusal, although 429 and `unavailable` promise that | With those two codes checked as refusals, seeds 0 to 7,499 show no new failure |
 | Mutation patches | 33 of 73 no longer applied, against 8 of 68 before | All are regenerated, and compile together. They were not run again |
 | The cache after a second upgrade | CI starts 0.3.0 in place of 0.1.0, whose object ids were the trigger | Left. `COLDTIER_VERSION_1_BINARY` runs the real case, and `slot_of_an_earlier_release_empties_the_cache` keeps the mechanism in CI |
 | Repair of branch references | While a cluster is held at version 3, the sweep no longer restores a lost reference or index from the other | Left. Either record still protects the branch, and version 4 imports it |
@@ -38,6 +38,7 @@ Seed 97562 passes with another schedule, so it proves nothing about the original
 | A 403 for a swap is an unknown outcome; an empty marker without a head is a lost head | The opposite verdicts are the fixes. The cost of the second has an expected failure |
 | Receipts without a history | The refusal lasts 600 s instead of 120 s, and needs no timeout header |
 | Import tests; the disk cache after a power loss; `edits_keep_the_invariants` | They expect earlier refusals, an empty cache and an exact replay |
+| The history check's polled calls | They must apply at most once, and an SDK's call may not fail in a failover except by its timeout of 6 s. SDK calls were exempt before |
 | `.ci/run` | Its jobs cover every test target and earlier step |
 
 `abandoned_writes_under_random_faults.py` is new, and gained 200 ms between thread pauses before its first recorded run. Its author
