@@ -26,7 +26,7 @@ pub fn tokenize_code(text: &str) -> Vec<String> {
     tokens
 }
 
-/// Applies NFKC, removes the invisible characters, and unifies the apostrophes.
+/// Applies NFKC, removes the invisible characters, and unifies the apostrophes and hyphens.
 fn normalize_text(text: &str) -> String {
     if text.is_ascii() {
         return text.into();
@@ -50,7 +50,7 @@ fn normalize_text(text: &str) -> String {
     let ignorable = CodePointSetData::new::<DefaultIgnorableCodePoint>();
     decomposed.retain(|character| character != '\u{0640}' && !ignorable.contains(character));
     ComposingNormalizer::new_nfc()
-        .normalize(&decomposed.replace(['ʻ', 'ʼ', '‘', '’', '‛'], "'"))
+        .normalize(&decomposed.replace(['ʻ', 'ʼ', '‘', '’', '‛'], "'").replace('\u{2010}', "-"))
         .into()
 }
 

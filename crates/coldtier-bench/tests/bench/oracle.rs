@@ -41,7 +41,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(4096))]
     #[test]
     fn tokenizer_equals_that_of_a_new_index(
-        text in "([asAIJ1_ $#+\u{AD}\u{200B}\u{301}\u{30C}\u{3099}ﬃＡ™₂´ʼｶカ漢ผำ]|\\PC){0,16}",
+        text in "([asAIJ1_ $#+\u{AD}\u{200B}\u{2011}\u{301}\u{30C}\u{3099}ﬃＡ™₂´ʼｶカ漢ผำ]|\\PC){0,16}",
     ) {
         let default = FullTextOptions::new(TokenizerKind::CodeV3);
         let tokenizer = Tokenizer::new(&FullTextOptions { unicode_normalization: true, ..default });

@@ -199,7 +199,10 @@ async fn logs_report_slow_queries_and_hold_no_secret() {
     let request = cluster.build_request(0, OWN_QUERY_ROUTE).header("x-request-id", "slow-1");
     request.bearer_auth(TENANT_KEY).json(&query).send().await.unwrap().error_for_status().unwrap();
 
-    let logs: String = (0..NODE_COUNT).map(|node_index| cluster.read_log(node_index)).collect();
+    // A thread of its own writes the log, so an entry can follow the response.
+    let read_logs = || String::from_iter((0..NODE_COUNT).map(|index| cluster.read_log(index)));
+    wait_until("the slow query is logged", async || read_logs().contains("slow_query")).await;
+    let logs = read_logs();
     let entry = logs.lines().find(|line| line.contains("slow_query")).unwrap();
     for field in [
         "slow-1",
