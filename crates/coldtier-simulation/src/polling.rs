@@ -67,7 +67,8 @@ async fn send_poll(world: &Arc<World>, id: AttemptId, poll: Request<Bytes>) -> E
             !(status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
                 || response.headers().contains_key("x-should-retry")
         });
-        if is_final || retry_count == POLL_RETRY_COUNT_MAX {
+        // Each 202 renews the retries, so they could otherwise prolong the load without limit.
+        if is_final || retry_count == POLL_RETRY_COUNT_MAX || !world.is_fault_phase() {
             return result;
         }
         world.count_event("repeated polls");
@@ -92,12 +93,12 @@ async fn send_through_proxy(
             send_request(&world, None, node_index, request).await
         }
     };
-    if world.random.sample_bool(REPEAT_PROBABILITY) {
+    if world.is_fault_phase() && world.random.sample_bool(REPEAT_PROBABILITY) {
         poll_of.inspect(|&id| world.checker.lock().record_repeated_poll(id));
         let repeat = deliver_late(world.sample_node_index(), request.clone());
         world.spawn_task(async move { drop(repeat.await) });
     }
-    if !world.random.sample_bool(DELAY_PROBABILITY) {
+    if !world.is_fault_phase() || !world.random.sample_bool(DELAY_PROBABILITY) {
         return send_request(world, None, node_index, request).await;
     }
     let ((sender, receiver), delivery) = (oneshot::channel(), deliver_late(node_index, request));

@@ -8,6 +8,10 @@ use crate::environment::executor::Time;
 use crate::model::{Contents, Write};
 use crate::violation::{Check, ViolationKind};
 
+/// The least time for which a head keeps the receipt of a write without a key. It counts from the
+/// application, which can precede a delayed swap by seconds.
+const RECEIPT_LIFETIME: Time = Time::from_secs(10);
+
 /// The index of a write, and the counts in its receipt.
 type Receipt = (usize, RowCounts);
 
@@ -64,7 +68,11 @@ impl Checker {
         for &(index, counts) in &order {
             let next = self.list_results((index, counts), &previous).pop().unwrap_or_default();
             let mut old_keys = old_head.receipt_keys.iter();
-            if !old_keys.any(|&key| self.write_indexes.get(&(key as u64)) == Some(&index)) {
+            let may_have_expired =
+                now - self.writes[index].get_first_send_time() >= RECEIPT_LIFETIME;
+            if may_have_expired
+                || !old_keys.any(|&key| self.write_indexes.get(&(key as u64)) == Some(&index))
+            {
                 self.allow_neutral_repeat(index, next == previous);
             }
             previous = next;

@@ -86,7 +86,7 @@ enum Confirmation {
     #[default]
     Connection,
     Poll,
-    /// An error describes only the last of the repeats.
+    /// A refusal for the state of the namespace describes only the last of the repeats.
     RepeatedPoll,
 }
 
@@ -206,8 +206,9 @@ impl Checker {
             Reply::Error(error) if error.code == "unknown_outcome" => Ok(()),
             Reply::Error(error) => {
                 self.check_write_error(id, error)?;
+                let denies_application = matches!(&*error.code, "unavailable" | "overloaded");
                 match self.get_attempt(id).confirmation {
-                    Confirmation::RepeatedPoll => Ok(()),
+                    Confirmation::RepeatedPoll if !denies_application => Ok(()),
                     _ => self.check_refusal(id),
                 }
             }
