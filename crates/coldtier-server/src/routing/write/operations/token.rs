@@ -15,6 +15,13 @@ use crate::routing::forward::ResponseFormat;
 const ASYNC_PREFERENCE: &str = "respond-async";
 const PLAIN_PREFERENCE: &str = "return=representation";
 
+/// The SDKs that follow each 202 and retry a failed poll. Those for Go and Java poll only the first
+/// `Location`, so they would never answer a second challenge.
+const CONFIRMING_SDK_LANGUAGES: [&str; 3] = ["python", "js", "ruby"];
+
+/// The first major and minor version that resolves a `Location` against the URL of its request.
+const CONFIRMING_SDK_VERSION_MIN: (u32, u32) = (2, 3);
+
 /// The last segment of the `Location` of a 202. It grants nothing without the API key.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct OperationToken {
@@ -38,10 +45,22 @@ pub(super) fn parse_preferences(headers: &HeaderMap) -> Option<ResponseFormat> {
         let values = headers.get_all("prefer").into_iter().filter_map(|value| value.to_str().ok());
         values.flat_map(|value| value.split(',')).any(|p| p.trim().eq_ignore_ascii_case(expected))
     };
-    has_preference(ASYNC_PREFERENCE).then(|| match has_preference(PLAIN_PREFERENCE) {
+    let format = match has_preference(PLAIN_PREFERENCE) {
         true => ResponseFormat::Plain,
         false => ResponseFormat::Envelope,
-    })
+    };
+    (has_preference(ASYNC_PREFERENCE) && can_follow_challenges(headers)).then_some(format)
+}
+
+/// Every SDK sends the preference by itself, so it proves nothing about one.
+fn can_follow_challenges(headers: &HeaderMap) -> bool {
+    let get_header = |name| headers.get(name)?.to_str().ok();
+    let Some(language) = get_header("x-stainless-lang") else { return true };
+    let version = get_header("x-stainless-package-version").and_then(|version| {
+        let mut numbers = version.split('.').map(|number| number.parse().ok());
+        numbers.next()?.zip(numbers.next()?)
+    });
+    CONFIRMING_SDK_LANGUAGES.contains(&language) && version >= Some(CONFIRMING_SDK_VERSION_MIN)
 }
 
 /// Returns the URL of the operations, relative to that of `request`. A proxy may have removed a
