@@ -165,6 +165,8 @@ struct PendingWrite {
     protection: Protection,
     /// The number at which a group last admitted it.
     admission_number: u64,
+    /// The number since which it is unresolved. Only a write that was admitted later has passed it.
+    unresolved_since: u64,
     /// The writes that were forgotten before its registration, and those since.
     forgotten_earlier: UnknownWrites,
     forgotten_later: ForgottenWrites,
@@ -236,7 +238,7 @@ impl PendingWrite {
     /// it, and may overlap it.
     fn is_superseded_by(&self, key: OrderKey, later_key: OrderKey, later: &AppliedWrite) -> bool {
         (later.arrived_at - self.arrival.arrived_at > REORDERING_TOLERANCE
-            || (later_key > key && later.admission_number > key.number))
+            || (later_key > key && later.admission_number > self.unresolved_since))
             && self.may_undo_write(&later.write_set)
     }
 }
@@ -266,6 +268,7 @@ impl OrderState {
             wait_policy: WaitPolicy::default(),
             protection: Protection::default(),
             admission_number: 0,
+            unresolved_since: key.number,
             forgotten_earlier: self.forgotten,
             forgotten_later: ForgottenWrites::Listed(Vec::new()),
         };
@@ -550,7 +553,14 @@ impl OrderState {
     }
 
     pub(super) fn set_stage(&mut self, key: OrderKey, stage: WriteStage) {
-        self.update_write(key, |write| write.stage = stage);
+        let last_number = self.last_number;
+        self.update_write(key, |write| {
+            // A refused write is prepared again within a commit.
+            if write.stage == WriteStage::Resolved {
+                write.unresolved_since = last_number;
+            }
+            write.stage = stage;
+        });
     }
 
     pub(super) fn protect_write(&mut self, key: OrderKey) {

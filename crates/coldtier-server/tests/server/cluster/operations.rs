@@ -295,3 +295,49 @@ async fn unpolled_body_yields_its_memory_only_to_waiting_writes() {
         assert_eq!(fixture.poll_result(2, &poll_path).await.is_ok(), !is_contended);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn sdk_that_cannot_follow_every_challenge_gets_a_synchronous_answer() {
+    let fixture = Fixture::start().await;
+    for (language, version, expected_status) in [
+        ("python", "2.3.0", StatusCode::ACCEPTED),
+        ("js", "2.17.1", StatusCode::ACCEPTED),
+        ("ruby", "3.0.0-alpha.1", StatusCode::ACCEPTED),
+        ("python", "2.2.0", StatusCode::OK),
+        ("js", "unknown", StatusCode::OK),
+        ("go", "2.13.0", StatusCode::OK),
+        ("java", "2.13.0", StatusCode::OK),
+    ] {
+        let request = Request::post(format!("/v2/namespaces/{}", fixture.namespace))
+            .header("prefer", "respond-async")
+            .header("x-stainless-lang", language)
+            .header("x-stainless-package-version", version)
+            .body(build_upsert(1).to_string().into());
+        let response = fixture.send_request(1, request.unwrap()).await.unwrap();
+        assert_eq!(response.status(), expected_status, "{language} {version}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_during_a_short_read_only_period_is_applied_or_forbidden() {
+    let fixture = &Fixture::start().await;
+    let send_json = async |method, path: &str, body: Value| {
+        let request = Request::builder().method(method).uri(path.replace("{}", &fixture.namespace));
+        let request = request.body(body.to_string().into()).unwrap();
+        fixture.send_request(0, request).await.unwrap().status()
+    };
+    for delay_ms in (0..200).step_by(5) {
+        let toggle_read_only = async {
+            for is_read_only in [true, false] {
+                let body = json!({"read_only": is_read_only});
+                assert_eq!(send_json("PATCH", "/v1/namespaces/{}/metadata", body).await, 200);
+            }
+        };
+        let write = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            send_json("POST", "/v2/namespaces/{}", build_upsert(delay_ms)).await
+        };
+        let ((), status) = tokio::join!(toggle_read_only, write);
+        assert!([200, 403].contains(&status.as_u16()), "status {status} after {delay_ms} ms");
+    }
+}
