@@ -53,8 +53,9 @@ def list_attempts(record: Json) -> Iterator[Attempt]:
     if record.get("mode") == "sdk" or record.get("poll_count"):
         category, attempts = record["mode"], [[-1, *attempts[-1][1:]]]
     for node, start, end, status, code, message in attempts:
-        # The timeout of a client may be too short for a large write.
-        is_abandoned = code == "abandoned" or (code == "timeout" and record.get("copy_count", 1) > 1)
+        # The timeout of a client may be too short for a large write, or for the wait of 2 s behind each abandoned poll.
+        may_be_slow = record.get("copy_count", 1) > 1 or record.get("abandons_polls")
+        is_abandoned = code == "abandoned" or (code == "timeout" and may_be_slow)
         if not is_abandoned and "changed nothing" not in message:
             is_failure = status in (0, 408, 429) or status >= 500
             yield Attempt(start, end, node, status, is_failure, category, f"{code} {message}" if is_failure else "")

@@ -134,14 +134,16 @@ class Recorder:
         should_retry = (status in (408, 409, 429) or status >= 500) and response.headers.get("x-should-retry") != "false"
         return [node, start, time.monotonic(), status, code, message], content, should_retry
 
-    async def send_sdk_call(self, method: str, path: str, body: Json | None) -> tuple[list[list[Any]], Json, int]:
+    async def send_sdk_call(
+        self, method: str, path: str, body: Json | None, may_abandon: bool
+    ) -> tuple[list[list[Any]], Json, int]:
         """Uses the SDK's default retries, and returns the attempts, the response body and the number of polls.
 
         Earlier attempts are recorded as one with an unknown outcome. Repeated polls count as such only if the call fails.
         """
         start, methods = time.monotonic(), list[str]()
         SDK_METHODS.set(methods)
-        is_abandoned = self.generator.random() < 0.1
+        is_abandoned = may_abandon and self.generator.random() < 0.2
         try:
             async with asyncio.timeout(self.generator.uniform(0.005, 0.25) if is_abandoned else None):
                 response = await getattr(self.sdk_client, method.lower())(path, body=body, cast_to=httpx2.Response)
@@ -162,7 +164,9 @@ class Recorder:
         await asyncio.sleep(self.generator.choice([0.3, 1, 4, 15]) * self.generator.random())
         await self.send_attempt("GET", location, None, 4)
 
-    async def send_confirmed_call(self, method: str, path: str, body: bytes | None) -> tuple[list[list[Any]], Json, int]:
+    async def send_confirmed_call(
+        self, method: str, path: str, body: bytes | None, may_abandon: bool
+    ) -> tuple[list[list[Any]], Json, int]:
         """Sends the write once and repeats only its polls, so it applies at most once. Returns what `send_sdk_call` does.
 
         The attempts are the failed requests and the last one, each with the start of the call.
@@ -176,7 +180,7 @@ class Recorder:
                 attempts.append([attempt[0], start, *attempt[2:]])
                 await asyncio.sleep(self.generator.uniform(0, 0.1 * 2 ** len(attempts)))
             assert location
-            choice = self.generator.random()
+            choice = self.generator.uniform(0, 0.5) if may_abandon else 1
             if choice < 0.03:
                 return [*attempts, [attempt[0], start, attempt[2], 202, "", ""]], {}, poll_count
             if choice < 0.15:
@@ -206,6 +210,7 @@ class NamespaceWorkload:
         self.dimensions = BALLAST_DIMENSIONS if kind == "hot" else self.generator.choice([0, 4])
         # The row with the text `wordK` is at distance K² from the first vector.
         self.vectors = [encode_vector([index] + [0.0] * (self.dimensions - 1)) for index in range(3)]
+        self.abandons_polls = self.generator.random() < 0.5
         self.copy_count = WIDE_COPY_COUNT if kind == "wide" else 1
         self.stops_at = time.monotonic() + (self.generator.uniform(0.5, 6) if kind == "new" else math.inf)
         self.repeatable_writes: deque[tuple[str, str, bytes | None, dict[str, str], Json]] = deque(maxlen=20)
@@ -290,9 +295,11 @@ class NamespaceWorkload:
         is_keyed = mode in ("keyed", "persistent")
         encoded, poll_count = None if kind == "delete" else orjson.dumps(wire_body), 0
         if mode == "sdk":
-            attempts, content, poll_count = await recorder.send_sdk_call(method, path, None if kind == "delete" else wire_body)
+            attempts, content, poll_count = await recorder.send_sdk_call(
+                method, path, None if kind == "delete" else wire_body, self.abandons_polls
+            )
         elif mode == "confirmed":
-            attempts, content, poll_count = await recorder.send_confirmed_call(method, path, encoded)
+            attempts, content, poll_count = await recorder.send_confirmed_call(method, path, encoded, self.abandons_polls)
         else:
             attempts = []
             headers = {"Idempotency-Key": str(next(recorder.stamps))} if is_keyed else {}
@@ -313,7 +320,7 @@ class NamespaceWorkload:
             recorded_body["upsert_rows"] = [row | {"vector": None} for row in body["upsert_rows"]]
         content.pop("performance", None)
         record = {"namespace": self.name, "kind": kind, "is_keyed": is_keyed, "attempts": attempts}
-        record |= {"mode": mode, "poll_count": poll_count}
+        record |= {"mode": mode, "poll_count": poll_count, "abandons_polls": self.abandons_polls}
         recorder.write_record(record | {"body": recorded_body, "response": content, "copy_count": self.copy_count} | details)
         if attempts[-1][3] == 200:
             self.latest_version = max(self.latest_version, content["snapshot_version"])
