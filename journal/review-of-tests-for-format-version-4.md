@@ -11,11 +11,12 @@ of set-up were compared by their diffs. Except where a run is named, a verdict c
 |---|---|---|
 | Recall on segments of format versions 1 and 2 | Generated segments of up to 125,000 vectors, 12 distributions and both metrics became frozen ones of under 10,000 vectors, with only the cosine distance | `tests/history/test_earlier_recall.py` has 0.3.0 build 24,000 x 384 in both versions and metrics, and requires 0.95 for three query classes and four filters. It passes in 19 s. Projected codes at 125,000 x 768, and the other distributions, stay untested |
 | `wall_clocks.rs` | Its keyed repeat gained a retry count and may get `unknown_outcome`. The end of the window is now shown by either repeat, not by the one without a key. `retry_is_recognized_while_three_neighboring_clocks_trail` passes with this weaker helper | The original request is back in two tests. It passes after a move to a trailing clock. After a move to a clock that leads by 11 minutes **it applies twice, which 0.3.0 prevented**. That is an expected failure and a documented assumption |
-| Simulation: an error after a repeated poll | No error counted as a refusal, although 429 and `unavailable` promise that | With those two codes checked as refusals, seeds 0 to 7,499 show no new failure |
+| Simulation: an error after a repeated poll | No error counted as a refusal, although 429 and `unavailable` promise that | Both count as refusals again. With that change alone, seeds 0 to 7,499 showed no new failure |
 | Mutation patches | 33 of 73 no longer applied, against 8 of 68 before | All are regenerated, and compile together. They were not run again |
 | The cache after a second upgrade | CI starts 0.3.0 in place of 0.1.0, whose object ids were the trigger | Left. `COLDTIER_VERSION_1_BINARY` runs the real case, and `slot_of_an_earlier_release_empties_the_cache` keeps the mechanism in CI |
 | Repair of branch references | While a cluster is held at version 3, the sweep no longer restores a lost reference or index from the other | Left. Either record still protects the branch, and version 4 imports it |
 | A branch that every listing omits | Two expected failures were deleted without a fix | Left: the store breaks its contract. The assumption now says that collection can delete the branch's segments. No test shows that loss |
+| The history check, in the half of its namespaces that abandon polls | A write's timeout is no failure there, since each abandoned poll delays overlapping writes for 2 s | Left: that delay is a documented cost. The other half and all safety verdicts keep their rules |
 | A chain of short-lived branches of version 2 | One link instead of 15 | Left: no writer of that version remains. `chain_of_over_256_*` covers chains without paths |
 
 Seed 97562 passes with another schedule, so it proves nothing about the original failure.
@@ -31,7 +32,8 @@ Seed 97562 passes with another schedule, so it proves nothing about the original
 | `sdk_call_loses_its_response.py` | The two original proxies answer a poll with 501, so nothing commits. This one has the same writes, and drops the response that reports the commit. All four modes were run: each fails on 0.2.0 and holds now |
 | `test_retries.py` | The original cases run without `respond-async`, and polled ones are added |
 | Simulation: a polled write has no fence by its connection | Overlapping writes are checked with no tolerance instead. Clients without polls keep every rule |
-| Simulation: a second commit of a polled write | Only if its receipt is gone and the model's contents do not change, which is the documented rule for an ambiguous retry |
+| Simulation: a second commit of a polled write | Only if its receipt is gone or it was sent 10 s ago, and the model's contents do not change. That is the documented rule for an ambiguous retry. The 10 s were added after seed 67 failed |
+| Simulation: the proxy's faults and the repeats of polls end with the fault phase | This followed two seeds that missed the recovery limit. That limit assumes that faults have ended, and is unchanged |
 | Simulation: shards of a branch index, checkpoints and pages | The rule for shards is now the readers'. The others are new checks |
 | Lost branch index, replaced by lost checkpoints | The same assertions on rows, with the loss of the record that now protects them |
 | A purge with a damaged head of an unknown branch | It names that head instead of failing, and the rows survive |
