@@ -7,18 +7,18 @@ use coldtier_runtime::Instant;
 
 use crate::{OwnershipError, Result};
 
-/// This node's tenures. A `slot` is a result of [`crate::NamespaceName::compute_slot`].
+/// This node's ownership terms. A `slot` is a result of [`crate::NamespaceName::compute_slot`].
 #[async_trait]
 pub trait Ownership: Send + Sync {
-    /// Returns when the tenure of `slot` was activated, if it is active and leased at this instant.
+    /// Returns when the ownership term of `slot` was activated, if it is active and leased at this instant.
     fn get_activation_time(&self, slot: u16) -> Option<Instant>;
 
     /// Returns a past period in which only this node could acknowledge writes to `slot`. Unlike
-    /// the lease, it outlasts an outage of storage. It is empty until the tenure is activated, and
-    /// `None` if this node has no tenure of `slot`.
+    /// the lease, it outlasts an outage of storage. It is empty until the ownership term is activated, and
+    /// `None` if this node has no ownership term of `slot`.
     fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>>;
 
-    /// Waits until `deadline` for an active, leased tenure of `slot`. Fails at once if another
+    /// Waits until `deadline` for an active, leased ownership term of `slot`. Fails at once if another
     /// node owns the slot, or if this node's map reads have failed for a whole lease.
     async fn acquire_commit_permit(
         &self,
@@ -27,10 +27,10 @@ pub trait Ownership: Send + Sync {
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
 }
 
-/// The right to commit under one tenure. The tenure is not released while a permit exists.
+/// The right to commit under one ownership term. The ownership term is not released while a permit exists.
 #[async_trait]
 pub trait CommitPermit: Send + Sync {
-    /// Waits until `deadline` for this node to hold the lease of the permit's tenure.
+    /// Waits until `deadline` for this node to hold the lease of the permit's ownership term.
     async fn wait_for_lease(&self, deadline: Instant) -> Result<(), OwnershipError>;
 }
 

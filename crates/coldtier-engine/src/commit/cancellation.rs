@@ -7,7 +7,7 @@ use crate::namespace::Namespace;
 use crate::{NamespaceName, OwnershipError, Result, WriteOptions};
 
 /// A slow write checks at this interval that its namespace has not moved.
-const TENURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const TERM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Committer {
     /// Implements [`crate::Engine::run_until_moved`].
@@ -36,14 +36,14 @@ impl Committer {
         self.run_until_moved(name, options, self.write_order.wait_for_backlog(options)).await?
     }
 
-    /// Completes soon after this node's tenure of `namespace` has ended.
+    /// Completes soon after this node's ownership term of `namespace` has ended.
     pub(crate) async fn wait_until_moved(&self, namespace: &Namespace) {
         self.wait_until_slot_moved(namespace.slot).await;
     }
 
     async fn wait_until_slot_moved(&self, slot: u16) {
         loop {
-            self.runtime.sleep(TENURE_CHECK_INTERVAL).await;
+            self.runtime.sleep(TERM_CHECK_INTERVAL).await;
             if self.ownership.get_confirmed_period(slot).is_none() {
                 return;
             }

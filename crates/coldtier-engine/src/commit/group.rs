@@ -193,7 +193,7 @@ impl Committer {
                 Ok(()) => {}
             }
             head.contents.iter_mut().for_each(|c| c.record_deletion_times(scope.now_ms));
-            // The lease of a tenure that has ended could expire during the swap. A refusal before
+            // The lease of an ownership term that has ended could expire during the swap. A refusal before
             // it lets the next owner commit the group's writes.
             self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
             permit.wait_for_lease(context.deadline).await?;

@@ -1,7 +1,7 @@
 //! The times by which receipts and fingerprints expire. No other node's clock is read.
 //!
 //! Fingerprints use a *logical time*, which only advances while an owner measures it. Each process
-//! dates them on its monotonic clock. A new tenure shifts all of them equally, so that the newest is
+//! dates them on its monotonic clock. A new ownership term shifts all of them equally, so that the newest is
 //! no older than its activation. Every earlier owner had stopped by then, so no fingerprint looks
 //! older than it is, whatever the wall clocks. Time between two owners' writes can count as zero,
 //! which only keeps a fingerprint longer.
@@ -30,7 +30,7 @@ pub(super) struct ReceiptClock {
 pub(crate) struct ReceiptTime {
     pub(super) instant: Instant,
     pub(super) logical_ms: i64,
-    /// The logical time at which this node's tenure was activated.
+    /// The logical time at which this node's ownership term was activated.
     pub(super) activated_ms: i64,
     /// Dates a receipt.
     pub(super) wall_ms: i64,
@@ -45,7 +45,7 @@ impl ReceiptClock {
         Self { runtime, origin, leads_ms: Mutex::default() }
     }
 
-    /// `activated_at` is `None` if this node has no tenure.
+    /// `activated_at` is `None` if this node has no ownership term.
     pub(super) fn read_time(&self, activated_at: Option<Instant>) -> ReceiptTime {
         let (instant, wall_ms) = (self.runtime.now(), self.runtime.get_unix_time_ms());
         let logical_ms = self.origin.1 + (instant - self.origin.0).as_millis() as i64;

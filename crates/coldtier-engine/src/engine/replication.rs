@@ -45,15 +45,15 @@ impl Engine {
     }
 
     /// Returns the update from `known` to a head that includes every write acknowledged so far under
-    /// the tenure that this node activated at `activated_at`, or under an earlier one. Returns `None`
-    /// if a strong read may have shown a later swap of these tenures.
-    pub fn export_tenure_head(
+    /// the ownership term that this node activated at `activated_at`, or under an earlier one. Returns `None`
+    /// if a strong read may have shown a later swap of these ownership terms.
+    pub fn export_term_head(
         &self,
         name: &NamespaceName,
         known: &HeadVersion,
         activated_at: Instant,
     ) -> Option<HeadUpdate> {
-        self.replicator.export_tenure_head(name, known, activated_at)
+        self.replicator.export_term_head(name, known, activated_at)
     }
 
     /// Returns the cached namespaces that were queried recently, or await a merge.

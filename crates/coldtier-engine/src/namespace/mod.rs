@@ -41,7 +41,7 @@ pub(crate) struct Namespace {
     /// The sequence that this node's latest swap with an unknown outcome produces, or 0.
     unknown_sequence: AtomicU64,
     pub(crate) swap_state: Mutex<SwapState>,
-    /// Held by the task that fences earlier tenures.
+    /// Held by the task that fences earlier ownership terms.
     pub(crate) fence_lock: Arc<tokio::sync::Mutex<()>>,
     /// Held by the task that reads the head for eventual queries.
     pub(crate) refresh_lock: Arc<tokio::sync::Mutex<()>>,

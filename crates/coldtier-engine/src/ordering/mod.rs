@@ -36,7 +36,7 @@ const RETENTION_PERIOD: Duration = Duration::from_secs(45);
 /// Later writes wait this long for the answer to a challenge.
 const CONFIRMATION_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The longest wait of a returned write for a swap. The next tenure waits longer for that swap.
+/// The longest wait of a returned write for a swap. The next ownership term waits longer for that swap.
 const SWAP_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -116,7 +116,7 @@ impl WriteOrder {
     }
 
     fn observe_version(&self, order: &NamespaceOrder, snapshot_version: u64) {
-        // The writes of other owners precede this tenure.
+        // The writes of other owners precede this ownership term.
         let activated_at = self.ownership.get_activation_time(order.name.compute_slot());
         let arrival =
             activated_at.unwrap_or_else(|| self.runtime.now()).max(order.inherited_arrival);

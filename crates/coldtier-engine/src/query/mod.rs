@@ -97,9 +97,9 @@ impl QueryService {
         if consistency.pinned_version.is_some()
             && let Some(period) = self.ownership.get_confirmed_period(namespace.slot)
         {
-            // A head from before this tenure may have purged rows, so it must not be pinned.
-            let tenure_age = self.runtime.now() - period.start;
-            consistency.max_staleness = consistency.max_staleness.map(|age| age.min(tenure_age));
+            // A head from before this ownership term may have purged rows, so it must not be pinned.
+            let term_age = self.runtime.now() - period.start;
+            consistency.max_staleness = consistency.max_staleness.map(|age| age.min(term_age));
         }
         let request = Arc::new(request);
         let mut storage_round_trips = 0;

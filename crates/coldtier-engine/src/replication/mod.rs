@@ -123,15 +123,15 @@ impl Replicator {
         Ok(self.head_cache.get_current_head(name).await?.head.log.sequence)
     }
 
-    /// Implements [`crate::Engine::export_tenure_head`].
-    pub(crate) fn export_tenure_head(
+    /// Implements [`crate::Engine::export_term_head`].
+    pub(crate) fn export_term_head(
         &self,
         name: &NamespaceName,
         known: &HeadVersion,
         activated_at: Instant,
     ) -> Option<HeadUpdate> {
         let namespace = self.registry.open_namespace(name);
-        // The record of an unknown outcome may have been evicted since the tenure ended.
+        // The record of an unknown outcome may have been evicted since the ownership term ended.
         let has_swapped = *namespace.swap_state.lock() != SwapState::NotSent;
         let is_in_doubt = !has_swapped || self.head_cache.has_overdue_swap(&namespace);
         let cached = namespace.get_cached_head();
@@ -190,8 +190,8 @@ impl HeadRequest<'_> {
         }
     }
 
-    /// Returns whether [`crate::Engine::export_tenure_head`] on the previous owner is necessary and
-    /// sufficient for a strong read under the tenure that this node activates at `activates_at`.
+    /// Returns whether [`crate::Engine::export_term_head`] on the previous owner is necessary and
+    /// sufficient for a strong read under the ownership term that this node activates at `activates_at`.
     ///
     /// The previous owner does not know this node's writes. There are none until its first swap,
     /// which fences the head.

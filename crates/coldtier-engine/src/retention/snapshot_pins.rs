@@ -31,7 +31,7 @@ pub(crate) struct SnapshotPins(Mutex<VecDeque<SnapshotPin>>);
 struct SnapshotPin {
     name: NamespaceName,
     stored: Arc<StoredHead>,
-    /// The activation of the pin's tenure. Before a later tenure, another owner may have purged.
+    /// The activation of the pin's ownership term. Before a later ownership term, another owner may have purged.
     activated_at: Instant,
     expires_at: Instant,
     /// The latest expiry that the erasure deadline allows, once a newer head has replaced `stored`.
@@ -47,7 +47,7 @@ impl SnapshotPins {
         self.0.lock().retain(|pin| pin.name != *name);
     }
 
-    /// Pins `current` if it has `version`, and otherwise renews the pin of that version from the tenure
+    /// Pins `current` if it has `version`, and otherwise renews the pin of that version from the ownership term
     /// with `activated_at`. Returns the pinned head.
     fn insert_pin(
         &self,
@@ -146,7 +146,7 @@ impl Retention {
     }
 
     /// Fails unless this node is the one that holds the pins of namespace `name`. Returns the
-    /// activation of its tenure.
+    /// activation of its ownership term.
     pub(crate) fn check_pin_ownership(&self, name: &NamespaceName) -> Result<Instant> {
         let message = "the namespace's owner, which holds its pinned snapshots, does not answer";
         match self.ownership.get_confirmed_period(name.compute_slot()) {

@@ -1,6 +1,6 @@
 //! Keeps strong reads monotonic, although a swap can apply before the owner knows of it.
 //!
-//! - A swap of an earlier tenure can apply at any time, until a swap of this tenure *fences* it.
+//! - A swap of an earlier ownership term can apply at any time, until a swap of this ownership term *fences* it.
 //!   Until then, the owner's strong reads use storage.
 //! - The owner's own swap applies before its response arrives. The owner answers from the earlier
 //!   head for a bounded time, and a node without the lease shows a head only after that time.
@@ -26,7 +26,7 @@ pub(super) const PENDING_SWAP_TIMEOUT: Duration = Duration::from_millis(200);
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Gives the swaps of each tenure ids from one range with a random start. So a head shows whether it
+/// Gives the swaps of each ownership term ids from one range with a random start. So a head shows whether it
 /// is fenced, also after its eviction from the cache.
 pub(crate) struct SwapIdGenerator {
     seed: u64,
@@ -56,7 +56,7 @@ impl HeadCache {
         self.swap_ids.compute_first_id(activated_at).wrapping_add(offset)
     }
 
-    /// Reports whether `stored` follows a swap of the tenure that was activated at `activated_at`.
+    /// Reports whether `stored` follows a swap of the ownership term that was activated at `activated_at`.
     pub(crate) fn is_fenced(&self, stored: &StoredHead, activated_at: Instant) -> bool {
         let first_id = self.swap_ids.compute_first_id(activated_at);
         let swap_count = self.swap_ids.swap_count.load(Ordering::Relaxed);

@@ -142,7 +142,7 @@ impl HeadCache {
             })
         };
 
-        // Without a lease, an idle head is as recent as the last confirmation of its tenure. Every
+        // Without a lease, an idle head is as recent as the last confirmation of its ownership term. Every
         // write that was acknowledged until then is installed, so read the period first.
         let confirmed_period = activated_at
             .is_none()

@@ -48,7 +48,7 @@ async fn burst_of_cold_eventual_queries_shares_one_head_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn head_of_an_earlier_tenure_is_not_trusted() {
+async fn head_of_an_earlier_term_is_not_trusted() {
     let first = TestNode::start_owner().await;
     let absent = first.query_ids(Consistency::default()).await;
     assert!(matches!(absent, Err(EngineError::NamespaceNotFound(_))));

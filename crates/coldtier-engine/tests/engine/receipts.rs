@@ -175,7 +175,7 @@ async fn retry_is_recognized_whatever_the_clocks_of_successive_owners() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fingerprint_expires_although_no_tenure_lasts_for_its_window() {
+async fn fingerprint_expires_although_no_term_lasts_for_its_window() {
     let mut node = TestNode::start_owner().await;
     assert!(upsert_without_key(&node, 1, 0).await);
     node.write_rows(create_delete(1..2)).await.unwrap();

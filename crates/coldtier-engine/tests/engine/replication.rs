@@ -44,14 +44,14 @@ async fn delayed_update_does_not_replace_a_newer_head() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn previous_owner_exports_only_a_head_of_its_tenure() {
+async fn previous_owner_exports_only_a_head_of_its_term() {
     let node = TestNode::start_owner().await;
     let activated_at = node.get_activation_time();
     sleep_seconds(1).await;
     node.write_rows(create_upsert(0..1)).await.unwrap();
     let known = HeadVersion::default();
-    assert!(node.engine.export_tenure_head(&node.name, &known, activated_at).is_some());
-    assert!(node.engine.export_tenure_head(&node.name, &known, node.runtime.now()).is_none());
+    assert!(node.engine.export_term_head(&node.name, &known, activated_at).is_some());
+    assert!(node.engine.export_term_head(&node.name, &known, node.runtime.now()).is_none());
 }
 
 #[tokio::test(start_paused = true)]

@@ -73,7 +73,7 @@ async fn pin_of_a_former_owner_serves_no_purged_row() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn eventual_query_does_not_pin_the_head_of_a_former_tenure() {
+async fn eventual_query_does_not_pin_the_head_of_a_former_term() {
     let first = TestNode::start_owner().await;
     first.write_rows(create_upsert(0..2)).await.unwrap();
     let version = first.engine.pin_snapshot(&first.name).await.unwrap().snapshot_version;

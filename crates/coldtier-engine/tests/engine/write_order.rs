@@ -296,16 +296,16 @@ async fn owner_without_a_swap_does_not_vouch_for_the_late_swap_of_its_predecesso
 }
 
 #[tokio::test(start_paused = true)]
-async fn swap_of_an_earlier_tenure_does_not_exclude_a_late_swap() {
+async fn swap_of_an_earlier_term_does_not_exclude_a_late_swap() {
     assert_late_swap_overtakes_a_returned_write(true, false).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn tenure_that_ends_before_its_first_application_does_not_exclude_a_late_swap() {
+async fn term_that_ends_before_its_first_application_does_not_exclude_a_late_swap() {
     assert_late_swap_overtakes_a_returned_write(true, true).await;
 }
 
-/// Ends the tenure of a node after a group has read the head.
+/// Ends the ownership term of a node after a group has read the head.
 struct RevokingGuard(TestNode);
 
 #[async_trait::async_trait]
@@ -319,7 +319,7 @@ impl WriteGuard for RevokingGuard {
     }
 }
 
-async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool, is_revoked: bool) {
+async fn assert_late_swap_overtakes_a_returned_write(has_earlier_term: bool, is_revoked: bool) {
     let node = TestNode::start_owner().await;
     let create_write = |id| create_tagged_upsert(id, Value::Null);
     write_in_order(&node, create_write(0), 0).await.unwrap();
@@ -341,7 +341,7 @@ async fn assert_late_swap_overtakes_a_returned_write(has_earlier_tenure: bool, i
         }
         (node.engine.write_rows(&node.name, create_write(1), options).await, older)
     };
-    let node = if has_earlier_tenure { node.activate().await } else { node.fail_over().await };
+    let node = if has_earlier_term { node.activate().await } else { node.fail_over().await };
     node.store.set_handler(|objects, request| match request.operation {
         Operation::Put { .. } => Err(BackendError::Refused("status 403".into())),
         _ => objects.apply_request(request),

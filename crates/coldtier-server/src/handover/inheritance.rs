@@ -1,6 +1,6 @@
 //! Answers strong reads without storage while a slot changes its owner. See `journal/handover.md`.
 //!
-//! The previous owner's head includes every write of its own tenure and of earlier ones, and the
+//! The previous owner's head includes every write of its own ownership term and of earlier ones, and the
 //! new owner knows its own writes. While the new owner holds a lease, there are no others.
 
 use std::sync::atomic::Ordering;
@@ -39,13 +39,13 @@ impl Handover {
         Some(sequence)
     }
 
-    pub(crate) fn export_tenure_head(
+    pub(crate) fn export_term_head(
         &self,
         name: &NamespaceName,
         known: &HeadVersion,
         epoch: u64,
     ) -> Option<HeadUpdate> {
         let activated_at = self.cluster.get_past_activation(name.compute_slot(), epoch)?;
-        self.engine.export_tenure_head(name, known, activated_at)
+        self.engine.export_term_head(name, known, activated_at)
     }
 }

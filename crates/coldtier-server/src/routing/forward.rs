@@ -25,11 +25,12 @@ const CHECKED_ORDER_HEADER: HeaderName = HeaderName::from_static("x-coldtier-che
 /// What a forwarder tells the owner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ForwardHeader {
-    /// The slot's tenure in the forwarder's map.
-    pub(super) tenure_epoch: u64,
+    /// The slot's ownership term in the forwarder's map.
+    #[serde(rename = "tenure_epoch")]
+    pub(super) term_epoch: u64,
     /// The request is a read that was forwarded before, so the receiver answers it.
     pub(super) is_relayed: bool,
-    /// The request is a read for which the owner under `tenure_epoch` has failed.
+    /// The request is a read for which the owner under `term_epoch` has failed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_fallback: bool,
     /// The time that was left until a read's deadline.

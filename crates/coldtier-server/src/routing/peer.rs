@@ -52,7 +52,7 @@ async fn answer_message(
             encode_message(&())
         }
         PeerMessage::InheritHead { name, known, epoch } => {
-            encode_message(&routing.handover.export_tenure_head(&name, &known, epoch))
+            encode_message(&routing.handover.export_term_head(&name, &known, epoch))
         }
         PeerMessage::AskEntryNode { commit_id, request } => {
             encode_message(&routing.routed_writes.answer_request(commit_id, request).await)

@@ -158,7 +158,7 @@ impl Routing {
             }
         }
         if let Some(header) = received {
-            self.cluster.request_epoch(header.tenure_epoch);
+            self.cluster.request_epoch(header.term_epoch);
         }
         let mut read = Read {
             routing: self,
@@ -225,7 +225,7 @@ impl<'a> Read<'a> {
             });
         };
         let slot = self.map.get_slot(self.request.key_slot);
-        let is_sender_behind = header.tenure_epoch < slot.epoch;
+        let is_sender_behind = header.term_epoch < slot.epoch;
         if !header.is_relayed && self.is_cold_successor(header) {
             self.excluded_nodes.extend(slot.owner.filter(|_| !is_sender_behind));
             return Some(&[ListedServer, LocalReplica, Owner]);
@@ -294,7 +294,7 @@ impl<'a> Read<'a> {
         self.excluded_nodes.push(peer.incarnation);
         let header = ForwardHeader {
             operation: None,
-            tenure_epoch: self.map.get_slot(request.key_slot).epoch,
+            term_epoch: self.map.get_slot(request.key_slot).epoch,
             is_relayed: self.received.is_some(),
             is_fallback,
             read_timeout: Some(request.get_ticket().get_deadline() - routing.runtime.now()),
@@ -399,12 +399,12 @@ impl<'a> Read<'a> {
         (is_listed && routing.engine.has_cached_head(&request.name, sequence)).then_some(sequence)
     }
 
-    /// Answers as the owner or in its place, once this node has seen the sender's tenure.
+    /// Answers as the owner or in its place, once this node has seen the sender's ownership term.
     async fn answer_as_owner(&mut self) -> Response {
         let Self { routing, request, received, .. } = *self;
         if let Some(header) = received {
             let deadline = routing.runtime.now() + REFRESH_TIMEOUT;
-            routing.cluster.refresh_map(header.tenure_epoch, deadline).await;
+            routing.cluster.refresh_map(header.term_epoch, deadline).await;
         }
         self.run_handler(routing.handover.inherit_head(&request.name, request.key_slot).await).await
     }

@@ -40,7 +40,7 @@ const STAGING_TIME_MAX: Duration = Duration::from_secs(30);
 /// The end of that time is for the result of a swap in flight, to which the owner gives 400 ms.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
-/// A former owner that returns a write of this age delays the next tenure by [`REROUTING_TIME`], so
+/// A former owner that returns a write of this age delays the next ownership term by [`REROUTING_TIME`], so
 /// that the write arrives there before newer ones commit. A younger one may follow them.
 const REROUTED_AGE_MIN: Duration = Duration::from_millis(200);
 const REROUTING_TIME: Duration = Duration::from_millis(400);
@@ -180,11 +180,8 @@ impl Routing {
             is_polled: request.is_polled(),
             requires_confirmation: true,
         };
-        let header = ForwardHeader {
-            tenure_epoch: slot.epoch,
-            write: Some(forwarded),
-            ..Default::default()
-        };
+        let header =
+            ForwardHeader { term_epoch: slot.epoch, write: Some(forwarded), ..Default::default() };
         let (guard, runtime) = (options.guard.clone(), self.runtime.clone());
         let has_extended_deadline = request.has_extended_deadline();
         // The owner's deadline is later by the time that the request has spent in transit.
@@ -280,14 +277,14 @@ impl Routing {
         let response = if request.is_operation(NamespaceOperation::Purge) {
             Box::pin(self.run_purge(request, forwarded.map(|write| write.forwarder), handler)).await
         } else {
-            let hold_tenure = async {
+            let hold_term = async {
                 permit = self.cluster.acquire_permit(request.key_slot, deadline).await.ok();
                 std::future::pending().await
             };
             tokio::select! {
                 biased;
                 response = handler => response,
-                response = hold_tenure, if !request.has_extended_deadline() => response,
+                response = hold_term, if !request.has_extended_deadline() => response,
             }
         };
         if response.extensions().get().map(ApiError::get_kind) != Some(ErrorKind::NotOwner) {
@@ -361,7 +358,7 @@ impl Routing {
         let deadline = self.runtime.now() + write.timeout;
         self.cluster.refresh_map(write.map_epoch, deadline).await;
         let slot = self.cluster.get_map().get_slot(request.key_slot);
-        if slot.epoch != header.tenure_epoch || slot.owner != Some(self.cluster.get_incarnation()) {
+        if slot.epoch != header.term_epoch || slot.owner != Some(self.cluster.get_incarnation()) {
             return Err(OwnershipError::NotOwner);
         }
         let (commit_id, guard) = (write.commit_id, Arc::new(guard));

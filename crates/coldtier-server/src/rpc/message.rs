@@ -15,7 +15,7 @@ pub(crate) enum PeerMessage {
     /// Announces that `namespaces` move to the receiver within `timeout`. The reply is `()`, and is sent
     /// when they are cached.
     Preload { namespaces: Vec<ActiveNamespace>, timeout: Duration },
-    /// Asks for the head as of the receiver's tenure `epoch`. The reply is an `Option<HeadUpdate>`.
+    /// Asks for the head as of the receiver's ownership term `epoch`. The reply is an `Option<HeadUpdate>`.
     InheritHead { name: NamespaceName, known: HeadVersion, epoch: u64 },
     /// Asks for the cores that the receiver expects to keep busy. The reply is an `f64`.
     GetLoad,

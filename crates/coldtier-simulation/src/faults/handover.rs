@@ -14,7 +14,7 @@ use crate::world::store::{FaultRule, RequestScope, StorageFault};
 /// Covers a takeover.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Covers the activation of a tenure.
+/// Covers the activation of an ownership term.
 const HANDOVER_DURATION: Duration = Duration::from_secs(3);
 
 impl Incident<'_> {
@@ -68,7 +68,7 @@ impl Incident<'_> {
     }
 
     /// Pauses the owner, isolates its successor, and resumes the first owner when there is a third.
-    /// It then releases a tenure that is two changes old.
+    /// It then releases an ownership term that is two changes old.
     pub(super) async fn resume_after_two_failovers(self) {
         let host = &self.world.hosts[self.node_index];
         let (Ok(_guard), Some(node)) = (host.process_lock.try_lock(), host.get_node()) else {

@@ -57,7 +57,7 @@ async fn new_owner_sees_the_late_creation_of_a_namespace() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_reused_namespace_is_fenced_and_only_once_in_a_tenure() {
+async fn only_a_reused_namespace_is_fenced_and_only_once_in_a_term() {
     let first = TestNode::start_owner().await;
     first.write_rows(create_upsert(0..1)).await.unwrap();
     let second = first.fail_over().await;
@@ -149,7 +149,7 @@ async fn corrupt_reads_do_not_end_the_doubt_after_an_unknown_outcome() {
 async fn previous_owner_exports_no_head_that_a_late_swap_may_replace() {
     let first = TestNode::start_owner().await;
     let can_export = |node: &TestNode, activated_at| {
-        node.engine.export_tenure_head(&node.name, &HeadVersion::default(), activated_at).is_some()
+        node.engine.export_term_head(&node.name, &HeadVersion::default(), activated_at).is_some()
     };
     let activated_at = first.get_activation_time();
     first.write_rows(create_upsert(0..1)).await.unwrap();

@@ -96,7 +96,7 @@ impl TestNode {
         }
     }
 
-    /// Starts a new tenure.
+    /// Starts a new ownership term.
     pub(crate) async fn activate(self) -> Self {
         tokio::time::sleep(Duration::from_millis(1)).await;
         *self.ownership.activated_at.lock() = Some(self.runtime.now());

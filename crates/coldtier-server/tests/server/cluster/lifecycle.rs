@@ -408,7 +408,7 @@ async fn write_waits_for_a_queued_copy_and_for_a_slow_branch() {
     }
 }
 
-/// A known issue: the lease of a tenure ends within 2 s of a handover.
+/// A known issue: the lease of an ownership term ends within 2 s of a handover.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the deploy failed the write: \"unknown_outcome\"")]
 async fn deploy_does_not_fail_a_write_with_a_slow_swap() {

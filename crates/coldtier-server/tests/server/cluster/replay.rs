@@ -124,7 +124,7 @@ async fn write_whose_forwarder_is_evicted_while_the_owner_holds_it() {
     let mut cluster = TestCluster::start(3).await;
     let namespace = cluster.find_namespace(1);
     let [entry, other] = [0, 2].map(|index| cluster.create_client(index, &namespace));
-    // The restarted owner holds the write until its tenure activates.
+    // The restarted owner holds the write until its ownership term activates.
     cluster.kill_node(1);
     cluster.start_nodes(1..2);
     let incarnation = cluster.get_cluster(1).get_incarnation();

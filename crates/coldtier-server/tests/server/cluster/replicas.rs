@@ -383,11 +383,11 @@ async fn hot_slot_stays_with_its_new_owner_when_the_previous_one_returns() {
     make_hot(&clients).await;
     cluster.set_state(0, ProcessState::Paused);
     cluster.wait_until_converged().await;
-    let expected_tenure = cluster.read_map().get_slot(slot);
+    let expected_term = cluster.read_map().get_slot(slot);
     cluster.set_state(0, ProcessState::Running);
     cluster.wait_for_members(Vec::from_iter(0..NODE_COUNT)).await;
     assert!(cluster.read_map().is_balanced());
-    assert_eq!(cluster.read_map().get_slot(slot), expected_tenure);
+    assert_eq!(cluster.read_map().get_slot(slot), expected_term);
 }
 
 #[tokio::test(start_paused = true)]

@@ -85,7 +85,7 @@ async fn warm_queries_and_idle_namespaces_send_no_storage_request() {
         let (mut cluster, client) = layout.start_cluster().await;
         client.send_write(build_upsert([1])).await.unwrap();
         layout.prepare_queries(&mut cluster).await;
-        // The second query of a tenure fences the head.
+        // The second query of an ownership term fences the head.
         for _ in 0..2 {
             assert_eq!(client.list_ids().await, [1]);
         }
@@ -101,7 +101,7 @@ async fn warm_queries_and_idle_namespaces_send_no_storage_request() {
     }
 }
 
-/// A known issue: strong queries read the head until a swap of the current tenure has fenced it.
+/// A known issue: strong queries read the head until a swap of the current ownership term has fenced it.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a warm query sent storage requests")]
 async fn second_query_after_a_restart_sends_no_storage_request() {
