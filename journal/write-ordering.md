@@ -74,6 +74,7 @@ A distant client pays one more round trip. Bodies of 256 MiB, and probes of peer
 - A body that was never polled kept its memory for 75 s, which blocked the large writes of its namespace. It now yields after 10 s if others wait.
 - The simulated proxy first kept delaying and repeating requests after the fault phase. Two of the seeds from 10,000 on then missed the recovery limit.
 - The checker first counted a receipt's 10 s from the arrival of its swap. They count from the application, and a later attempt is an ambiguous retry, which may commit only if it changes nothing.
+- Only the receipt kept an entry node from applying a write that its backup node had already committed. The simulation displaced that receipt, and the write applied twice. A repeated attempt now also records its commit id among the fingerprints.
 - The first model rarely had two attempts in flight, and needed 18,885 seeds to expose two of its weaknesses.
 
 ## Remaining cost

@@ -102,6 +102,12 @@ pub(super) fn is_ambiguous_attempt(log: &Log, options: &WriteOptions, time: Rece
         return false;
     };
     let (call_hash, calls) = (identify_call(options, attempt), &log.extension.calls);
+    // The entry node of an operation does not know that its backup node has taken it over.
+    if attempt.operation_started_at.is_some()
+        && calls.retries.contains_request(options.commit_id as u64)
+    {
+        return true;
+    }
     let window_start_ms = time.logical_ms - IDEMPOTENCY_WINDOW_MS;
     let (history, since_ms) = match (attempt.retry_count, attempt.operation_started_at) {
         (None, _) | (Some(0), Some(_)) => return false,
@@ -143,6 +149,9 @@ impl Committer {
             log.request_history.get_or_insert_default().add_request(call_hash, time.logical_ms);
             if attempt.retry_count > Some(0) {
                 calls.retries.add_request(call_hash, time.logical_ms);
+                if attempt.operation_started_at.is_some() {
+                    calls.retries.add_request(options.commit_id as u64, time.logical_ms);
+                }
             }
             if attempt.retry_count.is_some() && attempt.operation_started_at.is_none() {
                 calls.unconfirmed_until_ms = Some(time.logical_ms);

@@ -217,6 +217,24 @@ async fn first_attempt_does_not_apply_after_its_retry() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn confirmed_first_attempt_does_not_apply_after_a_takeover_of_its_operation() {
+    let node = TestNode::start_owner().await;
+    let started_at = Some(node.runtime.now());
+    let write = async |commit_id, retry_count| {
+        let attempt = Some(create_attempt(1, retry_count).with_confirmation(started_at));
+        let options = WriteOptions { commit_id, attempt, ..node.create_options() };
+        node.engine.write_rows(&node.name, create_upsert(1..2), options).await
+    };
+    write(7, 1).await.unwrap();
+    // The receipt expires.
+    sleep_seconds(30).await;
+    node.write_rows(create_delete(1..2)).await.unwrap();
+    assert!(matches!(write(7, 0).await, Err(EngineError::AmbiguousRetry)));
+    node.assert_ids([]).await;
+    write(8, 0).await.unwrap();
+}
+
 /// Commits `first_attempt`, an upsert of row 1, and deletes that row. The next owner lacks its
 /// fingerprint, because more writes follow than a head stores.
 async fn truncate_history(first_attempt: RequestAttempt) -> TestNode {
