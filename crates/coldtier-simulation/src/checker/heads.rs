@@ -65,12 +65,16 @@ impl Checker {
 
         self.record_displaced_receipts(&old_head, &head);
         let mut previous = old_contents;
+        // An earlier write of a group can displace the receipt of a later one.
+        let may_displace =
+            order.len() > 1 && old_head.receipt_keys.len() + order.len() > self.receipt_count_max;
         for &(index, counts) in &order {
             let next = self.list_results((index, counts), &previous).pop().unwrap_or_default();
             let mut old_keys = old_head.receipt_keys.iter();
             let may_have_expired =
                 now - self.writes[index].get_first_send_time() >= RECEIPT_LIFETIME;
             if may_have_expired
+                || may_displace
                 || !old_keys.any(|&key| self.write_indexes.get(&(key as u64)) == Some(&index))
             {
                 self.allow_neutral_repeat(index, next == previous);
