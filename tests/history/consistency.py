@@ -16,6 +16,8 @@ from model import Json, State, apply_write, convert_rows, find_refusal, has_cond
 
 WRITE_KINDS = ("write", "delete", "read_only", "restore")
 MARKER_SECONDS_MAX = 120
+# After this time, a repeated poll finds no receipt, and is an ambiguous retry.
+RECEIPT_SECONDS = 10
 
 
 class Violation(NamedTuple):
@@ -56,7 +58,7 @@ def build_write_operations(record: Json) -> Iterator[Operation]:
     _, start, end, status, _, message = attempts[-1]
     unknown = [attempt for attempt in attempts if attempt[3] != 200 and may_have_applied(attempt)]
     is_confirmed = record.get("mode") == "confirmed"
-    applies_once = record["is_keyed"] or is_confirmed
+    applies_once = record["is_keyed"] or (is_confirmed and end - start < RECEIPT_SECONDS)
     optional = None
     if unknown and not (status == 200 and applies_once):
         # A late poll may answer the latest 202 of a confirmed call.

@@ -20,7 +20,7 @@ import httpx2
 import orjson
 import turbopuffer
 
-from consistency import may_have_applied
+from consistency import RECEIPT_SECONDS, may_have_applied
 from model import Json
 
 ROW_IDS = list(range(6))
@@ -139,7 +139,8 @@ class Recorder:
     ) -> tuple[list[list[Any]], Json, int]:
         """Uses the SDK's default retries, and returns the attempts, the response body and the number of polls.
 
-        Earlier attempts are recorded as one with an unknown outcome. Repeated polls count as such only if the call fails.
+        Earlier attempts are recorded as one with an unknown outcome. Repeated polls count as such only if the call fails
+        or outlasts its receipt.
         """
         start, methods = time.monotonic(), list[str]()
         SDK_METHODS.set(methods)
@@ -154,7 +155,8 @@ class Recorder:
             code = "abandoned" if isinstance(error, TimeoutError) else "sdk"
             return [[-1, start, time.monotonic(), 0, code, repr(error)]], {}, methods.count("GET")
         content, end = response.json(), time.monotonic()
-        is_retried = methods.count(method) > 1 or (response.is_error and methods.count("GET") > 1)
+        may_lack_receipt = response.is_error or end - start >= RECEIPT_SECONDS
+        is_retried = methods.count(method) > 1 or (may_lack_receipt and methods.count("GET") > 1)
         attempts = [[-1, start, end, 0, "sdk", ""]] * is_retried
         attempts.append([-1, start, end, response.status_code, content.get("code", ""), content.get("error", "")[:300]])
         return attempts, content, methods.count("GET")
