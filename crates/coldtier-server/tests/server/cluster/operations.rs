@@ -341,3 +341,17 @@ async fn write_during_a_short_read_only_period_is_applied_or_forbidden() {
         assert!([200, 403].contains(&status.as_u16()), "status {status} after {delay_ms} ms");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unpolled_write_with_a_long_deadline_delays_a_shutdown_by_ten_seconds() {
+    let fixture = Fixture::start().await;
+    // Each megabyte extends the deadline by a second.
+    let request = Request::post(format!("/v2/namespaces/{}", fixture.namespace))
+        .header("prefer", "respond-async")
+        .body(format!("{}{}", build_upsert(1), " ".repeat(20_000_000)).into());
+    assert_eq!(fixture.send_request(1, request.unwrap()).await.unwrap().status(), 202);
+    let (node, started_at) = (fixture.cluster.get_node(1), Instant::now());
+    node.drain().await;
+    node.close_operations().await;
+    assert!(started_at.elapsed() < Duration::from_secs(11), "{:?}", started_at.elapsed());
+}

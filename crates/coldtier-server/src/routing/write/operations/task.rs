@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::body::to_bytes;
@@ -36,8 +37,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(75);
 /// The same after a failed or closed poll, plus its `Retry-After`. The SDKs wait for up to 8 s.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
 
-/// While other requests wait for its memory, a body without a request of its client is held only for
-/// this time, plus any `Retry-After`.
+/// While other requests wait for its memory or the node shuts down, a body without a request of its
+/// client is held only for this time, plus any `Retry-After`.
 const CONTENDED_TIMEOUT: Duration = Duration::from_secs(10);
 const CONTENTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -84,6 +85,7 @@ impl IdleDeadlines {
         runtime.sleep_until(self.contended).await;
         while runtime.now() < self.uncontended
             && !budget.is_some_and(|budget| budget.0.has_waiters())
+            && !routing.operations.is_closing.load(Ordering::Relaxed)
         {
             runtime.sleep(CONTENTION_CHECK_INTERVAL).await;
         }
@@ -270,7 +272,9 @@ impl OperationTask {
                     return AttemptEnd::Interrupted(IdleDeadlines { contended: now, uncontended: now });
                 }
             }
-            deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
+            if clients.waiter.is_some() {
+                deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
+            }
             clients.relay_challenge();
         };
         self.end_attempt(buffer_response(response).await, clients, remote_owner, deadlines)
