@@ -137,7 +137,8 @@ impl StoreProofs {
                 let result = self.store_proof(&identity).await;
                 let interval = if result.is_ok() { PROOF_RENEWAL_INTERVAL } else { POLL_INTERVAL };
                 self.view.update_state(|state, now| {
-                    if result.is_ok() {
+                    // The node may have joined under a newer incarnation during the request.
+                    if result.is_ok() && state.identity.incarnation == incarnation {
                         state.proof_latency = now - started_at;
                         *self.client.proven_incarnation.write() = Some(incarnation);
                     }

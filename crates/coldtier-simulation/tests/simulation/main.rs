@@ -42,10 +42,15 @@ fn quick_seeds_keep_every_guarantee() {
     }
 }
 
-/// In release 0.3.0, its branches made collection outlast the timeout.
 #[test]
-fn regression_seed_keeps_every_guarantee() {
-    assert_eq!(run_seed(97_562).violation, None);
+fn regression_seeds_keep_every_guarantee() {
+    for (seed, fault) in [
+        (44_164, "a late proof replaces the incarnation that a member signs with"),
+        (49_707, "another node's refusal answers an attempt that has applied"),
+        (97_562, "branches make collection outlast its timeout"),
+    ] {
+        assert_eq!(run_seed(seed).violation, None, "seed {seed}: {fault}");
+    }
 }
 
 #[test]
