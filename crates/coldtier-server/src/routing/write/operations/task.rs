@@ -250,11 +250,12 @@ impl OperationTask {
                 }
                 Some(event) = self.events.recv() => match event {
                     OperationEvent::Poll(waiter) => drop(clients.replace_waiter(Some(waiter))),
-                    OperationEvent::Finish(result) => {
+                    OperationEvent::Finish(result) if result.status().is_success() => {
                         clients.send_result(&result);
                         return AttemptEnd::Finished(result);
                     }
-                    OperationEvent::Release => {}
+                    // The refusal of another node's attempt does not show that this one cannot apply.
+                    OperationEvent::Finish(_) | OperationEvent::Release => {}
                 },
                 Some(challenge) = challenges.recv() => {
                     remote_owner = challenge.remote_owner;
