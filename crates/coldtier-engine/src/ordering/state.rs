@@ -155,7 +155,10 @@ enum ForgottenWrites {
 }
 
 struct PendingWrite {
+    /// Its proof lowers the time to a lower bound, by which it is compared with newer writes.
     arrival: WriteArrival,
+    /// An upper bound, by which older writes are compared with it.
+    latest_arrival: Instant,
     framing: WriteFraming,
     /// `None` until the write is bound to a schema.
     write_set: Option<Arc<WriteSet>>,
@@ -261,6 +264,7 @@ impl OrderState {
         };
         let write = PendingWrite {
             arrival,
+            latest_arrival: arrival.arrived_at,
             framing,
             write_set: None,
             stage: WriteStage::default(),
@@ -362,7 +366,7 @@ impl OrderState {
         }
         let applied = AppliedWrite {
             write_set: write_set.clone(),
-            arrived_at: write.map_or(key.time, |write| write.arrival.arrived_at),
+            arrived_at: write.map_or(key.time, |write| write.latest_arrival),
             admission_number: write.map_or(self.last_number, |write| write.admission_number),
             snapshot_version,
         };

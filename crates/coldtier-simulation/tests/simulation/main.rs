@@ -47,6 +47,7 @@ fn regression_seeds_keep_every_guarantee() {
     for (seed, fault) in [
         (44_164, "a late proof replaces the incarnation that a member signs with"),
         (49_707, "another node's refusal answers an attempt that has applied"),
+        (94_784, "a delayed challenge makes the newer write look older"),
         (97_562, "branches make collection outlast its timeout"),
     ] {
         assert_eq!(run_seed(seed).violation, None, "seed {seed}: {fault}");
