@@ -39,6 +39,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [What broke at full scale](full-scale.md)
 - [Stored bytes after churn](garbage-collection.md)
 - [Progress and refusals of the group commit](group-commit.md)
+- [Guarding the main job's cost in CI](guard-of-the-main-job.md)
 - [Handover: a deploy without cold queries](handover.md)
 - [How `import` chooses types](import-types.md)
 - [Types that the first write cannot determine](inferred-types.md)
@@ -91,4 +92,5 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Warm queries](warm-queries.md)
 - [The mix with writes on three nodes](warm-throughput.md)
 - [Parsing requests](wire-parsing.md)
+- [The order of abandoned writes](write-ordering.md)
 - [Retried writes](write-retries.md)

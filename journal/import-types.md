@@ -42,7 +42,7 @@ The old client is a release build. The new one has `opt-level = 3` without LTO, 
 | JSON Lines, 334 MB | 2.4 to 2.9 | 4.5 to 5.4 | 1.9 to 2.4 |
 | Parquet, 78 MB | 2.0 to 2.1 | 3.6 to 4.2 | 1.5 to 1.9 |
 
-The first pass has one thread, and overlaps no write. Its results can be merged, so a pass by line ranges or row groups would divide that time by the cores. That is not built.
+In those runs each pass had one thread. Both now parse vectors and convert rows on all cores, while one thread reads the next rows.
 
 ## A row that exceeds one write
 

@@ -52,3 +52,12 @@ measured the same losses on 0.3.0 with and without that. Without it, 30% of the 
   Such a node can no longer share a cluster with this release, which two tests and `test_rolling_upgrade.py` check.
 - Tests of the writers of versions 1 and 2, and of the schema downgrade in `import`.
 - Unit tests of peer clock estimates, and of when a probe may be skipped. Both mechanisms are deleted; the cluster tests of clock steps remain.
+
+## Later changes of the checkers
+
+Both were reviewed from their diffs, by someone other than their author.
+
+| Change | Verdict |
+|---|---|
+| The simulation permits a polled write's repeat if its own group may have displaced its receipt | Acceptable. The repeat must still change no row, and a log of two receipts makes that case reachable |
+| The history check treats a confirmed call of 10 s or more like an SDK's retry | Weaker than before, but equal to the documented rule: such a repeat changes no row, and may report its own version and counts |

@@ -60,6 +60,7 @@ Each entry has a bug's trigger, cause and fix.
 - [One Greek word panicked the stemmer](crash-9-greek-stemmer-panic.md)
 - [Write faults of two nodes in different buckets left no ready node](crossed-bucket-faults-leave-no-ready-node.md)
 - [One damaged segment stalled the sweep, and made a purge a 429](damaged-segment-stalls-sweep.md)
+- [A delayed challenge backdated the newer write](delayed-challenge-backdates-newer-write.md)
 - [An abandoned write recreated a deleted namespace](delayed-write-recreates-namespace.md)
 - [Deleting thousands of branches made purges of other namespaces fail](deleted-branches-saturate-storage.md)
 - [`DELETE` ignored its body and parameters](deletion-ignores-its-body.md)
@@ -147,6 +148,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Schema updates with a million entries exhausted a node's memory](large-schema-exhausts-memory.md)
 - [The cold-query test counted a late hedge as a round trip](late-hedge-in-cold-query-test.md)
 - [A late acknowledgement let an abandoned write overwrite a newer one](late-probe-acknowledgement.md)
+- [A late proof replaced the incarnation that a member signs with](late-proof-replaces-signing-incarnation.md)
 - [A source's head recorded its branch index seconds after the acknowledgement](late-record-of-branch-index.md)
 - [An owner vouched for a write before it had fenced its predecessor](late-swap-hidden-by-second-owner.md)
 - [A cache loss on a throttling store exceeds 600 ms](latency-1-cache-loss-on-throttled-store.md)
@@ -281,6 +283,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A row with over 8.5M array elements failed an export](row-of-many-elements-fails-export.md)
 - [Concurrent schema changes to one row committed one per swap](schema-changes-commit-one-per-swap.md)
 - [Scores rounded integers above 2^53](scores-rounded-large-integers.md)
+- [Some SDKs could not complete a confirmed write](sdk-cannot-follow-challenge.md)
 - [A client without a key got a healthy node evicted](security-1-keyless-control-requests.md)
 - [Partial requests without a key held every connection](security-2-keyless-partial-requests.md)
 - [After a refused internal request, its connection answered 404](security-3-refused-internal-request.md)
@@ -289,6 +292,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The store's error bodies reached tenants](security-6-store-error-body.md)
 - [`code-search` uploaded files from outside the checkout](security-7-code-search-sync.md)
 - [A token sequence matched across an overlong token](sequence-across-overlong-token.md)
+- [Another node's refusal answered an attempt that had applied](shared-refusal-answers-applied-attempt.md)
 - [A chain of short-lived branches restored no lost reference](short-lived-branches-after-lost-index.md)
 - [A slow condition on few rows refused all writes](slow-condition-on-few-rows.md)
 - [Slow downloads blocked other namespaces' queries](slow-downloads-block-queries.md)
