@@ -95,8 +95,110 @@ still unreferenced object before the repeat. Nothing was lost, so that is now a 
 
 ## Weakened rules
 
-`tests/mutations` has 56 patches and the table of results. The simulation catches 49, and
+`tests/mutations` first had 56 patches. The simulation caught 49, and
 45 of those within 300 seeds. Five of the rest protect no promise. Two are real gaps of the fault
 schedule, missed in 2,000 seeds each: an activation delay without slack for clock drift, and the
 omission of the guards' last check before a swap. Both first appeared to be caught, as a replay, by the
 checker that miscounted evictions; every `ReplayedWrite` result was measured again after its correction.
+
+### All patches in one binary
+
+A build for each patch took up to several minutes on a loaded machine. So at commit `47f0ed0`, a one-off script copied each patched
+function body into a branch that an environment variable selects. That covers 79 of the 85 patches. `run.sh` ran the six that
+change a constant or a struct, and two of the 79, which gave the same first seed and violation by both methods.
+[The results](../tests/mutations/README.md#results): 58 are caught, in searches of only 300 to 1,000 seeds.
+
+- **A patch can apply, compile and disable nothing.** `inherit-unconfirmed-head` and `replica-check-without-lease` left the newer
+  check `is_fenced` in force, which enforces the same rules. Both were rewritten.
+- **Run the seeds without a patch first.** Three unrelated patches were "caught" at seed 208 of commit `6ff2218`. That was a real
+  duplicate write, which `47f0ed0` fixes; `fingerprint-ignores-takeover` now reproduces it.
+- **9 patches of the table below were not caught again.** Some had needed more seeds than these searches ran. But
+  `release-before-swaps-finish` had needed 17, and now passes 400. Whether newer rules overlap these, or the fault schedule
+  reaches them less often, was not determined.
+
+### Earlier results
+
+The results with a † are from commit `b19eca2`, or for `commit-stale-resolution` from `995359a`. The `branch-*` and `checkpoint-*` patches and results follow commit `aa10685`. The others are from release 0.2.0 or earlier.
+
+The number of seeds, from seed 0 to the first failure, is a single sample. The rows come from several
+revisions of the product and of the fault schedule, and every code change draws new samples. The
+`replay-*` rows precede the confirmation of forwarded writes, which now overlaps those guards.
+[The entry on handovers](handover.md) has the results of the `inherit-*` patches.
+
+| Patch | Seeds | Violation |
+|---|---|---|
+| `activation-any-release` | 26 | `StaleRead` |
+| `activation-half-lease` | 200 | `StaleRead` |
+| `activation-no-delay` | 148 | `StaleRead` |
+| `branch-collector-no-fence` | 940 | `MissingObject` |
+| `branch-commit-ignores-fence` | 141 | `MissingObject` |
+| `branch-ignores-cycle` | 134 | `MissingObject` |
+| `branch-no-checkpoint` | 14 | `MissingObject` |
+| `branch-no-reference` | 36 | `NoRecovery` |
+| `branch-only-direct` | 44 | `MissingObject` |
+| `checkpoint-ignores-pages` | 16 | `NoRecovery` |
+| `cache-evicts-pinned-head` | 6 | `StaleRead` |
+| `cache-older-head-replaces` | 97 † | `StaleRead` |
+| `collection-no-reload` | 3 | `UnexpectedError` |
+| `commit-absence-beyond-swap-ids` | 545 | `MissingObject` |
+| `commit-absence-with-current-etag` | 69 | `MissingObject` |
+| `commit-client-retries-swap` | 101 † | `MissingObject` |
+| `commit-deletes-after-unknown` | 45 | `RefusedWriteApplied` |
+| `commit-ignores-own-swap-id` | 49 | `MissingObject` |
+| `commit-ignores-receipts` | 2 † | `DuplicateWrite` |
+| `commit-no-op-skips-swap` | 1 † | `LostWrite` |
+| `commit-stale-resolution` | 1 † | `WrongResult` |
+| `commit-unconditional-swap` | 2 | `InvalidHead` |
+| `commit-unknown-is-committed` | 2 | `LostWrite` |
+| `compaction-keeps-dead-rows` | 3 † | `InvalidHead` |
+| `compaction-stale-inputs` | 46 | `InvalidHead` |
+| `copy-shares-objects` | 145 † | `MissingObject` |
+| `deletion-resets-generation` | 4 † | `InvalidHead` |
+| `eventual-age-from-reply` | 170 † | `StaleRead` |
+| `eventual-no-bound` | 96 | `AnswerDuringOutage` |
+| `forward-resends-unknown` | 45 | `RefusedWriteApplied` |
+| `head-no-checksum` | 53 | `WrongResult` |
+| `head-sequence-not-raised` | 1 † | `InvalidHead` |
+| `head-update-omits-deletions` | 11 | `WrongResult` |
+| `lease-from-reply-time` | 22 | `StaleRead` |
+| `lease-never-expires` | 13 | `AnswerDuringOutage` |
+| `membership-no-takeover` | 58 | `NoRecovery` |
+| `read-head-before-activation` | 381 † | `StaleRead` |
+| `read-ignores-min-version` | 10 | `StaleRead` |
+| `read-not-found-without-lease` | 2 | `StaleRead` |
+| `read-shares-earlier-request` | 116 | `StaleRead` |
+| `release-before-swaps-finish` | 17 | `StaleRead` |
+| `release-inactive-tenure` | 283 | `StaleRead` |
+| `replay-ignores-connection` | 63 | `ReplayedWrite` |
+| `replay-ignores-forwarder` | 1,113 | `ReplayedWrite` |
+| `replay-ignores-own-eviction` | 60 | `ReplayedWrite` |
+| `replay-no-deadline` | 45 | `ReplayedWrite` |
+| `replay-no-quarantine` | 574 | `ReplayedWrite` |
+| `replica-check-without-lease` | 11 | `StaleRead` |
+| `replica-joins-check-in-flight` | 32 | `StaleRead` |
+| `segment-no-checksum` | 18 | `WrongResult` |
+| `sweep-commit-adds-old-generation` | 1 | `MissingObject` |
+| `sweep-commit-ignores-incarnation` | 30 | `MissingObject` |
+| `sweep-ignores-pending-garbage` | 108 | `NoRecovery` |
+| `sweep-keeps-orphans` | 3 † | `NoRecovery` |
+| `sweep-no-generation-swap` | 1 | `MissingObject` |
+| `sweep-stale-references` | 1 | `MissingObject` |
+| `write-before-activation` | 6 | `StaleRead` |
+| `write-head-not-installed` | 1 | `StaleRead` |
+| `write-no-lease-after-swap` | 317 | `StaleRead` |
+
+These were not caught:
+
+| Patch | Seeds run | Why |
+|---|---|---|
+| `activation-no-slack` | 2,000 | Possible in principle, but the old owner must read the map within 0.2 s of its replacement, on the slowest clock, while the new owner has the fastest. |
+| `replay-no-check-before-swap` | 2,000 | The other checks cover a group of one write. `abandoned_write_does_not_follow_a_newer_one_of_its_group` tests the rule. |
+| `branch-cached-source` | 1,000 | A segment must be replaced and collected within one round trip. `branch_reads_its_source_after_its_reference_is_stored` tests the rule. |
+| `checkpoint-late-reference` | 1,000 | A node must miss the upgrade until after an import. `reference_that_the_import_has_missed_creates_no_branch` tests the rule. |
+| `checkpoint-page-ignores-fence` | 1,000 | A sweep must run between the upload of a page and its commit. `sweep_deletes_the_page_of_a_paused_spill_only_after_fencing_it` tests the rule. |
+| `checkpoint-stale-table` | 1,000 | A segment must be committed, shared and collected during one sweep. `sweep_uses_the_checkpoints_of_the_head_that_has_fenced_an_orphan` tests the rule. |
+| `collection-no-grace-period` | 600 | Not a safety rule: a reader that meets a 404 reloads the head. |
+| `forward-no-map-refresh` | 600 | Not a safety rule: a receiver with an old map refuses, and the write is resent. |
+| `membership-no-majority` | 600 | Not a safety rule: it prevents flapping during a partition, and only recovery after the faults is checked. |
+| `forward-ignores-tenure` | none | Not a safety rule: a commit needs the lease of an active tenure anyway. |
+| `write-admitted-without-storage` | none | Not a safety rule: such a write only fails later. |
