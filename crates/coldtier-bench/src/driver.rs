@@ -145,8 +145,21 @@ impl Driver {
         scheduled: Duration,
         random: &mut Random,
     ) {
-        let source = self.corpus.get_source(namespace_index);
-        let Some(rows) = self.reserve_rows(namespace_index, &*source, random) else { return };
+        let is_branch_switch = random.sample_bool(BRANCH_SWITCH_PROBABILITY);
+        let row_count = if is_branch_switch { BRANCH_SWITCH_ROWS } else { 1 };
+        self.execute_edit_of_size(namespace_index, row_count, scheduled, random).await;
+    }
+
+    /// Replaces the files of `row_count` adjacent rows, unless those all have a write in flight.
+    /// With one row, this is a file save.
+    pub async fn execute_edit_of_size(
+        &self,
+        namespace_index: usize,
+        row_count: usize,
+        scheduled: Duration,
+        random: &mut Random,
+    ) {
+        let Some(rows) = self.reserve_rows(namespace_index, row_count, random) else { return };
         let revision = self.write_count.fetch_add(1, Ordering::Relaxed) + 1;
         self.execute_write(namespace_index, rows.clone(), revision, scheduled).await;
         let mut rows_in_flight = self.rows_in_flight.lock();
@@ -247,12 +260,12 @@ impl Driver {
     fn reserve_rows(
         &self,
         namespace_index: usize,
-        source: &dyn Source,
+        edited_row_count: usize,
         random: &mut Random,
     ) -> Option<Range<usize>> {
-        let row_count = source.get_row_count();
-        let is_branch_switch = random.sample_bool(BRANCH_SWITCH_PROBABILITY);
-        let span = if is_branch_switch { BRANCH_SWITCH_ROWS.min(row_count) } else { 1 };
+        let source = self.corpus.get_source(namespace_index);
+        let (row_count, is_branch_switch) = (source.get_row_count(), edited_row_count > 1);
+        let span = edited_row_count.min(row_count);
         let mut rows_in_flight = self.rows_in_flight.lock();
         let reserved = rows_in_flight.entry(namespace_index).or_default();
         let sample_rows = |_| {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::checker::CheckReport;
@@ -15,8 +16,11 @@ use crate::history::{WriteOutcome, WriteRecord};
 use crate::loader::for_each_namespace;
 use crate::model::{Filter, Query, Ranking, ResultRow};
 
-/// The API's largest `top_k`, which no merged range of edits reaches.
+/// The API's largest `top_k`.
 const TOP_K_MAX: usize = 10_000;
+/// One query reads the files of about this many rows.
+const QUERY_ROWS_MAX: usize = 4000;
+const QUERY_CONCURRENCY: usize = 8;
 
 /// Checks that every edited file has the rows of its last acknowledged write. A file that also has
 /// a write with an unknown outcome may have that write's rows instead.
@@ -36,7 +40,9 @@ pub(crate) async fn read_back_writes(
         let (source, name, writes) =
             (corpus.get_source(index), corpus.get_name(index), &namespaces[&index]);
         let acknowledged = writes.iter().filter(|write| write.get_version().is_some());
-        for rows in merge_ranges(acknowledged.map(|write| write.rows.clone()).collect()) {
+        let ranges = merge_ranges(acknowledged.map(|write| write.rows.clone()).collect());
+        let ranges = ranges.into_iter().flat_map(|rows| split_range(&*source, rows));
+        let check_rows = async |rows| {
             let files = list_files(&*source, rows, writes);
             let filter =
                 Filter::PathIn(files.iter().map(|file| source.get_path(file.rows.start)).collect());
@@ -55,12 +61,24 @@ pub(crate) async fn read_back_writes(
                     .lock()
                     .add_violation(format!("{name}: {path} lacks its last acknowledged write"));
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        stream::iter(ranges).map(Ok).try_for_each_concurrent(QUERY_CONCURRENCY, &check_rows).await
     };
     let indexes = namespaces.keys().copied().collect();
     for_each_namespace("reading back writes", indexes, check_namespace).await?;
     Ok(report.into_inner())
+}
+
+/// Splits `rows` between files, after about [`QUERY_ROWS_MAX`] rows.
+fn split_range(source: &dyn Source, rows: Range<usize>) -> Vec<Range<usize>> {
+    let (mut ranges, mut start) = (Vec::new(), rows.start);
+    while start < rows.end {
+        let end = source.get_file_rows(rows.end.min(start + QUERY_ROWS_MAX) - 1).end;
+        ranges.push(start..end);
+        start = end;
+    }
+    ranges
 }
 
 /// An edited file, and the revisions that it may have.

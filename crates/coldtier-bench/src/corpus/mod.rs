@@ -36,6 +36,14 @@ pub enum Shape {
     Production,
     /// --namespaces server-side copies of --sources namespaces, log-normal with mean --rows.
     Fleet,
+    /// The fleet with sigma 2.4 instead of 1, and sizes up to --max-rows.
+    SkewedFleet,
+}
+
+impl Shape {
+    fn is_fleet(self) -> bool {
+        matches!(self, Self::Fleet | Self::SkewedFleet)
+    }
 }
 
 /// Selects a corpus. The same values always give the same namespaces.
@@ -54,9 +62,12 @@ pub struct CorpusArgs {
     /// Rows in each namespace of the uniform corpus, or their mean in the fleet corpus [default: 50000].
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rows: Option<u32>,
-    /// Rows in the first namespace of the uniform corpus [default: --rows].
+    /// Rows in the first namespace of the uniform corpus or of a fleet, which is then not a copy.
     #[arg(long, value_parser = value_parser!(u32).range(1..), conflicts_with = "corpus_dir")]
     pub first_rows: Option<u32>,
+    /// Rows in the largest namespaces of the skewed fleet [default: 10000000].
+    #[arg(long, value_parser = value_parser!(u32).range(10..))]
+    pub max_rows: Option<u32>,
     /// Distinct contents, and so sizes, of the fleet corpus [default: 24].
     #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
     pub sources: Option<u16>,
@@ -110,7 +121,8 @@ pub struct Corpus {
     /// Empty without `--single-owner`.
     colocated_names: Vec<String>,
     row_counts: Vec<u32>,
-    /// Namespaces whose indexes are equal modulo this have the same contents.
+    /// For each namespace, the lowest index of a namespace with the same contents.
+    source_indexes: Vec<u32>,
     source_count: usize,
     directory_source: Option<Arc<dyn Source>>,
 }
@@ -120,7 +132,7 @@ impl Corpus {
     /// sets the default size of the fleet corpus.
     pub fn open(arguments: &CorpusArgs, node_count: usize) -> Result<Self> {
         let CorpusArgs { corpus, namespaces, rows, sources, scale, seed, shard, .. } = *arguments;
-        if matches!(corpus, Shape::Uniform | Shape::Fleet) {
+        if corpus == Shape::Uniform || corpus.is_fleet() {
             ensure!(scale.is_none(), "--scale needs --corpus scaled or --corpus production");
         } else {
             ensure!(
@@ -130,27 +142,30 @@ impl Corpus {
         }
         ensure!(sources.is_none() || corpus == Shape::Fleet, "--sources needs --corpus fleet");
         ensure!(
-            arguments.first_rows.is_none() || corpus == Shape::Uniform,
-            "--first-rows needs --corpus uniform"
+            arguments.first_rows.is_none() || corpus == Shape::Uniform || corpus.is_fleet(),
+            "--first-rows needs --corpus uniform, fleet or skewed-fleet"
+        );
+        ensure!(
+            arguments.max_rows.is_none() || corpus == Shape::SkewedFleet,
+            "--max-rows needs --corpus skewed-fleet"
         );
         let default_count =
-            if corpus == Shape::Fleet { FLEET_NAMESPACES_PER_NODE * node_count } else { 8 };
+            if corpus.is_fleet() { FLEET_NAMESPACES_PER_NODE * node_count } else { 8 };
         let namespaces = namespaces.map_or(default_count, |count| count as usize);
         let (rows, sources, scale) =
             (rows.unwrap_or(50_000), sources.unwrap_or(24), scale.unwrap_or(1.0));
         let mut random = Random::new(seed, u64::MAX);
         let mut directory_source: Option<Arc<dyn Source>> = None;
-        let (label, source_sizes) = match (&arguments.corpus_dir, corpus) {
+        let max_rows = arguments.max_rows.unwrap_or(10_000_000);
+        let (mut label, mut source_sizes) = match (&arguments.corpus_dir, corpus) {
             (Some(directory), _) => {
                 let source = directory_source.insert(Arc::new(DirectorySource::open(directory)?));
                 let rows = u32::try_from(source.get_row_count())?;
                 (format!("directory{rows}"), vec![rows])
             }
             (None, Shape::Uniform) => {
-                let mut sizes = vec![rows; namespaces];
-                sizes[0] = arguments.first_rows.unwrap_or(rows);
-                let suffix = arguments.first_rows.map(|count| format!("first{count}"));
-                (format!("uniform{rows}{}", suffix.unwrap_or_default()), sizes)
+                let uniform_count = namespaces - usize::from(arguments.first_rows.is_some());
+                (format!("uniform{rows}"), vec![rows; uniform_count])
             }
             (None, Shape::Scaled) => {
                 (format!("scaled{scale}"), sizes::generate_scaled_sizes(scale, &mut random))
@@ -162,13 +177,32 @@ impl Corpus {
                 format!("fleet{sources}x{rows}"),
                 sizes::generate_stratified_sizes(sources.into(), rows, &mut random),
             ),
+            (None, Shape::SkewedFleet) => {
+                (format!("skewed{rows}max{max_rows}"), sizes::list_skewed_sizes(max_rows))
+            }
         };
+        let first_copied_source = usize::from(arguments.first_rows.is_some());
+        if let Some(first_rows) = arguments.first_rows {
+            label += &format!("first{first_rows}");
+            source_sizes.insert(0, first_rows);
+        }
         let source_count = source_sizes.len();
         let namespace_count = match corpus {
-            Shape::Uniform | Shape::Fleet => namespaces,
+            Shape::Uniform | Shape::Fleet | Shape::SkewedFleet => namespaces,
             Shape::Scaled | Shape::Production => source_count,
         };
-        let row_counts: Vec<_> = source_sizes.into_iter().cycle().take(namespace_count).collect();
+        let copied_sizes = &source_sizes[first_copied_source..];
+        let select_source = |index: usize| match corpus {
+            _ if index < source_count => index,
+            Shape::SkewedFleet => {
+                first_copied_source + sizes::sample_skewed_size(copied_sizes, rows, &mut random)
+            }
+            _ => first_copied_source + (index - first_copied_source) % copied_sizes.len(),
+        };
+        let source_indexes: Vec<_> =
+            (0..namespace_count).map(select_source).map(|index| index as u32).collect();
+        let row_counts: Vec<_> =
+            source_indexes.iter().map(|&index| source_sizes[index as usize]).collect();
         ensure!(
             shard.count <= row_counts.len(),
             "--shard has {} shards but the corpus has only {} namespaces",
@@ -185,6 +219,7 @@ impl Corpus {
             name_prefix,
             colocated_names,
             row_counts,
+            source_indexes,
             source_count: source_count.min(namespace_count),
             directory_source,
         })
@@ -195,9 +230,14 @@ impl Corpus {
         &self.arguments
     }
 
-    /// Reports whether this is the fleet corpus, whose namespaces are copies and exceed all caches.
+    /// Reports whether this is a fleet corpus, whose namespaces are copies and exceed all caches.
     pub fn is_fleet(&self) -> bool {
-        self.arguments.corpus == Shape::Fleet
+        self.arguments.corpus.is_fleet()
+    }
+
+    /// Reports whether a namespace is loaded as a server-side copy, instead of row by row.
+    pub fn is_copy(&self, namespace_index: usize) -> bool {
+        self.is_fleet() && (namespace_index > 0 || self.arguments.first_rows.is_none())
     }
 
     /// Returns the row count of every namespace, in all shards.
@@ -234,7 +274,7 @@ impl Corpus {
 
     /// Returns the lowest index of a namespace with the same contents.
     pub fn get_source_index(&self, namespace_index: usize) -> usize {
-        namespace_index % self.source_count
+        self.source_indexes[namespace_index] as usize
     }
 
     /// Returns the contents of a namespace.

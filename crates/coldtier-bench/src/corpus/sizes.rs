@@ -5,6 +5,8 @@ use crate::statistics::compute_mean;
 
 /// The standard deviation of the logarithm of namespace sizes.
 const SIZE_SIGMA: f64 = 1.0;
+const SKEWED_SIZE_SIGMA: f64 = 2.4;
+const SKEWED_ROWS_MIN: f64 = 10.0;
 const SAMPLES_PER_STRATUM: usize = 10_000;
 
 fn scale_count(count: f64, scale: f64) -> usize {
@@ -35,6 +37,20 @@ pub(super) fn generate_stratified_sizes(count: usize, mean: u32, random: &mut Ra
     sizes.sort_unstable();
     let strata = sizes.rchunks(SAMPLES_PER_STRATUM);
     strata.map(|sizes| compute_mean(sizes.iter().copied().map(f64::from)).round() as u32).collect()
+}
+
+/// Returns the sizes of the skewed fleet's sources: two for each power of ten, from `max_rows` down.
+pub(super) fn list_skewed_sizes(max_rows: u32) -> Vec<u32> {
+    let sizes = (0..).map(|step| (f64::from(max_rows) / 10f64.powf(f64::from(step) / 2.0)).round());
+    sizes.take_while(|&size| size >= SKEWED_ROWS_MIN).map(|size| size as u32).collect()
+}
+
+/// Draws a log-normal size with `mean`, and returns the index of the nearest of `sizes` by ratio.
+pub(super) fn sample_skewed_size(sizes: &[u32], mean: u32, random: &mut Random) -> usize {
+    let logarithm = f64::from(mean).ln()
+        + SKEWED_SIZE_SIGMA * (random.sample_normal() - SKEWED_SIZE_SIGMA / 2.0);
+    let get_distance = |index: usize| (f64::from(sizes[index]).ln() - logarithm).abs();
+    (0..sizes.len()).min_by(|&a, &b| get_distance(a).total_cmp(&get_distance(b))).unwrap_or(0)
 }
 
 /// Returns `count` positive sizes whose sum is `count * mean`, rounded.

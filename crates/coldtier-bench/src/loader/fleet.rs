@@ -42,7 +42,7 @@ pub(super) async fn load_fleet(
     let (bucket_count, start) = (target.count_buckets()?, Instant::now());
     if !arguments.reuse_sources {
         let loader = SourceLoader { client: &target.client, corpus, arguments, bucket_count };
-        loader.write_sources(&Vec::from_iter(0..corpus.get_source_count()), 0).await?;
+        loader.write_sources(&loader.list_sources(), 0).await?;
         eprintln!("the sources are in the first bucket after {:.1?}", start.elapsed());
         // Each step doubles the buckets that have the sources, and reads each of them once.
         for loaded_count in (0..).map(|step| 1 << step).take_while(|&count| count < bucket_count) {
@@ -51,8 +51,16 @@ pub(super) async fn load_fleet(
                 .await?;
         }
         eprintln!("the sources are in all buckets after {:.1?}", start.elapsed());
+        if !corpus.is_copy(0) {
+            let name = corpus.get_name(0);
+            target.client.delete_namespace(&name).await?;
+            write_namespaces(&target.client, &[(name.clone(), corpus.get_source(0))], arguments)
+                .await?;
+            wait_for_compaction(&target.client, &name).await?;
+        }
     }
-    copy_namespaces(target, corpus, corpus.get_shard_namespaces().collect()).await
+    let copies = corpus.get_shard_namespaces().filter(|&index| corpus.is_copy(index));
+    copy_namespaces(target, corpus, copies.collect()).await
 }
 
 /// Replaces namespaces of the fleet corpus with new copies of their sources.
@@ -81,6 +89,10 @@ struct SourceLoader<'a> {
 }
 
 impl SourceLoader<'_> {
+    fn list_sources(&self) -> Vec<usize> {
+        (0..self.corpus.get_source_count()).filter(|&index| self.corpus.is_copy(index)).collect()
+    }
+
     fn get_name(&self, source_index: usize, bucket_index: usize) -> String {
         get_source_name(self.corpus, source_index, bucket_index, self.bucket_count)
     }
@@ -116,7 +128,7 @@ impl SourceLoader<'_> {
             eprintln!("writing the rows of {name}, because its copy failed: {error}");
             self.write_sources(&[index], to_bucket).await
         };
-        let indexes = (0..self.corpus.get_source_count()).collect();
+        let indexes = self.list_sources();
         run_concurrently("copying sources", indexes, SOURCE_COPY_CONCURRENCY, copy_source).await
     }
 }

@@ -1,5 +1,6 @@
 //! The classes of queries, and how to generate one of each.
 
+mod hard;
 mod selectivity;
 
 use std::fmt;
@@ -55,12 +56,20 @@ pub enum Search {
     LineRange,
     /// Nearest neighbors outside the directory nearest to the query, which has 10% of the rows.
     Excluding,
+    /// Hybrid search for one word, with a vector that is spread over several topics.
+    Word,
+    /// Nearest neighbors of the direction that distinguishes one file from another.
+    RareTopic,
+    /// Nearest neighbors of a random direction.
+    Unrelated,
 }
 
 impl Search {
     /// The production mix, in equal shares.
     pub const MIX: [Self; 5] =
         [Self::Vector, Self::Vector, Self::Keyword, Self::Filtered, Self::Hybrid];
+    /// The searches that may read more than the cold budgets allow.
+    pub const HARD: [Self; 3] = [Self::Word, Self::RareTopic, Self::Unrelated];
 }
 
 impl fmt::Display for Search {
@@ -126,10 +135,16 @@ impl QueryArgs {
         random: &mut Random,
     ) -> Query {
         let source = catalog.get_source();
-        let QueryInput { text, vector } = source.generate_query(class.kind, random.sample_u64());
+        let QueryInput { text, vector } = match class.search {
+            Search::Word => hard::generate_word_query(source, class.kind, random),
+            Search::RareTopic => hard::generate_rare_topic_query(source, random),
+            Search::Unrelated => hard::generate_unrelated_query(source, random),
+            _ => source.generate_query(class.kind, random.sample_u64()),
+        };
         let mut select_share = |share, opposed| Some(catalog.select_share(share, opposed, random));
         let filter = match class.search {
             Search::Vector | Search::Keyword | Search::Hybrid => None,
+            Search::Word | Search::RareTopic | Search::Unrelated => None,
             Search::FilteredHundredthPercent => select_share(0.0001, None),
             Search::FilteredTenthPercent => select_share(0.001, None),
             Search::Filtered1Percent => select_share(0.01, None),
@@ -151,7 +166,9 @@ impl QueryArgs {
         };
         let ranking = match class.search {
             Search::Keyword => Ranking::Keyword(text),
-            Search::Hybrid | Search::HybridFiltered => Ranking::Hybrid { vector, text },
+            Search::Hybrid | Search::HybridFiltered | Search::Word => {
+                Ranking::Hybrid { vector, text }
+            }
             _ => Ranking::Vector(vector),
         };
         Query { ranking, filter, top_k: self.top_k.into(), ids_only: self.ids_only }

@@ -1,5 +1,6 @@
 //! The production mix of queries and edits, sent open loop or closed loop.
 
+mod monorepo;
 mod popularity;
 
 use std::collections::VecDeque;
@@ -11,15 +12,17 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use self::monorepo::{MONOREPO_INDEX, MonorepoTraffic, MonorepoTrafficArgs};
 pub use self::popularity::Popularity;
 use crate::arguments::{parse_bounded, parse_future_time, parse_positive, parse_write_ratio};
 use crate::client::Performance;
-use crate::corpus::QueryKind;
+use crate::corpus::{QueryKind, Shape};
 use crate::driver::{Driver, PlannedQuery};
 use crate::loader::for_each_namespace;
 use crate::progress::create_progress_bar;
@@ -31,6 +34,9 @@ const QUERY_RATE_PER_NODE: f64 = 67.0;
 /// This share of the writes starts a working period: a burst of parallel queries follows it.
 const BURST_PROBABILITY: f64 = 0.5;
 const BURST_QUERY_COUNT: usize = 6;
+/// In the skewed fleet, this share of the first requests are bursts of parallel queries.
+const FIRST_BURST_PROBABILITY: f64 = 0.5;
+const FIRST_BURST_QUERY_COUNT: usize = 8;
 
 /// The searches of a workload, each half prose and half code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -46,6 +52,18 @@ pub enum Mix {
     Filtered,
     /// Only hybrid search.
     Hybrid,
+}
+
+impl Mix {
+    fn sample_search(self, random: &mut Random) -> Search {
+        match self {
+            Self::Mixed => *random.choose_item(&Search::MIX),
+            Self::Vector => Search::Vector,
+            Self::Keyword => Search::Keyword,
+            Self::Filtered => Search::Filtered,
+            Self::Hybrid => Search::Hybrid,
+        }
+    }
 }
 
 /// Options of the traffic.
@@ -89,10 +107,11 @@ pub struct TrafficArgs {
     pub queries: QueryArgs,
 }
 
-/// A query, or a write that a burst of queries may follow.
+/// Parallel queries, or a write that a burst of queries may follow.
 struct Event {
     namespace_index: usize,
     is_write: bool,
+    query_count: usize,
     random: Random,
 }
 
@@ -104,6 +123,8 @@ pub struct Traffic {
     /// Events come from one stream, so that a seed fixes their sequence.
     event_stream: Mutex<(Popularity, Random)>,
     active_namespaces: Vec<usize>,
+    /// In the skewed fleet, the namespaces that have had an event since the last cache loss.
+    used_namespaces: Option<Mutex<FxHashSet<usize>>>,
     shard_query_rate: f64,
     /// The future changes of the open loop's rate, in order: a window and its share of the rate.
     phases: Mutex<VecDeque<(Range<Duration>, f64)>>,
@@ -146,6 +167,8 @@ impl Traffic {
         let traffic = Self {
             arguments: arguments.clone(),
             active_namespaces: popularity.get_active_namespaces().to_vec(),
+            used_namespaces: (driver.corpus.get_arguments().corpus == Shape::SkewedFleet)
+                .then(Mutex::default),
             shard_query_rate: arguments.rate.unwrap_or(default_rate) * popularity.get_shard_share(),
             event_stream: Mutex::new((popularity, random)),
             driver,
@@ -190,6 +213,11 @@ impl Traffic {
     /// `--check-count` new samples in it. Phases must be added in order.
     pub fn add_phase(&self, window: Range<Duration>, factor: f64) {
         self.phases.lock().push_back((window, factor));
+    }
+
+    /// Makes the next event of each namespace a first request.
+    pub fn record_cache_loss(&self) {
+        self.used_namespaces.iter().for_each(|namespaces| namespaces.lock().clear());
     }
 
     /// Makes [`Self::run_open_loop`] send no further events.
@@ -250,6 +278,8 @@ impl Traffic {
             create_progress_bar("traffic, seconds", (window.end - window.start).as_secs());
         let (tasks, runtime) = (TaskTracker::new(), Handle::current());
         let (mut scheduled, mut query_rate) = (window.start, self.shard_query_rate);
+        // A burst of first queries takes the time of as many events, which keeps the mean rate.
+        let mut gap_count = 1;
         loop {
             while let Some((phase, factor)) = self.take_started_phase(scheduled) {
                 query_rate = self.shard_query_rate * factor;
@@ -257,7 +287,8 @@ impl Traffic {
                 self.plan_samples(query_rate, phase.end - phase.start);
             }
             let event_rate = query_rate * self.get_event_ratio();
-            let gap_seconds = self.event_stream.lock().1.sample_exponential() / event_rate;
+            let sample_gap = |_| self.event_stream.lock().1.sample_exponential() / event_rate;
+            let gap_seconds: f64 = (0..gap_count).map(sample_gap).sum();
             let gap = Duration::try_from_secs_f64(gap_seconds).unwrap_or(Duration::MAX);
             scheduled = scheduled.saturating_add(gap);
             if scheduled >= window.end || cancellation.is_cancelled() {
@@ -265,6 +296,7 @@ impl Traffic {
                 return tasks;
             }
             let Some(event) = self.sample_event() else { continue };
+            gap_count = event.query_count;
             std::thread::sleep(scheduled.saturating_sub(self.driver.get_time()));
             tasks.spawn_on(Arc::clone(&self).execute_event(event, scheduled), &runtime);
             progress.set_position((scheduled - window.start).as_secs());
@@ -273,38 +305,50 @@ impl Traffic {
 
     fn sample_event(&self) -> Option<Event> {
         let (popularity, random) = &mut *self.event_stream.lock();
+        let namespace_index = popularity.sample_namespace(random)?;
+        let used_namespaces = self.used_namespaces.as_ref();
+        let is_first = used_namespaces.is_some_and(|used| used.lock().insert(namespace_index));
+        let is_burst = is_first && random.sample_bool(FIRST_BURST_PROBABILITY);
+        let query_count = if is_burst { FIRST_BURST_QUERY_COUNT } else { 1 };
+        let write_probability = self.arguments.write_ratio / self.get_event_ratio();
         Some(Event {
-            namespace_index: popularity.sample_namespace(random)?,
-            is_write: random.sample_bool(self.arguments.write_ratio / self.get_event_ratio()),
+            namespace_index,
+            is_write: random.sample_bool(write_probability) && !is_burst,
+            query_count,
             random: Random::new(random.sample_u64(), 0),
         })
     }
 
     async fn execute_event(self: Arc<Self>, event: Event, scheduled: Duration) {
-        let Event { namespace_index, is_write, mut random } = event;
+        let Event { namespace_index, is_write, query_count, mut random } = event;
+        if query_count > 1 {
+            return self
+                .execute_burst(namespace_index, query_count, scheduled, random.sample_u64())
+                .await;
+        }
         if !is_write {
             return self.execute_query(namespace_index, scheduled, random).await;
         }
         let burst_count = if random.sample_bool(BURST_PROBABILITY) { BURST_QUERY_COUNT } else { 0 };
         let burst_seed = random.sample_u64();
         self.driver.execute_edit(namespace_index, scheduled, &mut random).await;
-        let acknowledged = self.driver.get_time();
-        let generators = (0..burst_count).map(|index| Random::new(burst_seed, index as u64));
-        join_all(
-            generators.map(|random| self.execute_query(namespace_index, acknowledged, random)),
-        )
-        .await;
+        self.execute_burst(namespace_index, burst_count, self.driver.get_time(), burst_seed).await;
+    }
+
+    async fn execute_burst(
+        &self,
+        namespace_index: usize,
+        query_count: usize,
+        scheduled: Duration,
+        seed: u64,
+    ) {
+        let generators = (0..query_count).map(|index| Random::new(seed, index as u64));
+        join_all(generators.map(|random| self.execute_query(namespace_index, scheduled, random)))
+            .await;
     }
 
     async fn execute_query(&self, namespace_index: usize, scheduled: Duration, mut random: Random) {
-        use Search::{Filtered, Hybrid, Keyword, Vector};
-        let search = match self.arguments.mix {
-            Mix::Mixed => *random.choose_item(&Search::MIX),
-            Mix::Vector => Vector,
-            Mix::Keyword => Keyword,
-            Mix::Filtered => Filtered,
-            Mix::Hybrid => Hybrid,
-        };
+        let search = self.arguments.mix.sample_search(&mut random);
         let class = QueryClass { search, kind: *random.choose_item(&QueryKind::ALL) };
         let catalog = PathCatalog::new(self.driver.corpus.get_source(namespace_index));
         let query = self.arguments.queries.generate_query(class, &catalog, &mut random);

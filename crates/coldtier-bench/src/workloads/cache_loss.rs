@@ -68,6 +68,7 @@ pub(super) async fn measure_cache_loss(
             let after = before.end..before.end + duration;
             let record_usage = async {
                 let series = UsageSeries::record_usage(run, before).await;
+                traffic.record_cache_loss();
                 (series, UsageSeries::record_usage(run, after.clone()).await)
             };
             let ((), series, dropped) = tokio::join!(
@@ -84,6 +85,7 @@ pub(super) async fn measure_cache_loss(
             };
             let series = run_phase(run, before).await;
             run.target.restart_with_empty_disks().await?;
+            traffic.record_cache_loss();
             let ready_time = run.driver.get_time();
             (series, run_phase(run, ready_time..ready_time + duration).await)
         }

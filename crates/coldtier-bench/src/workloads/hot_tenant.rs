@@ -169,6 +169,7 @@ async fn load_until(run: &Run, arguments: &CommonArgs, end: Duration) -> Result<
             single_owner: false,
             rows: Some(BULK_ROW_COUNT),
             first_rows: None,
+            max_rows: None,
             scale: None,
             seed: arguments.corpus.seed.wrapping_add(1),
             shard: arguments.corpus.shard,

@@ -6,6 +6,7 @@ mod coordination;
 mod deploy;
 mod hot_tenant;
 mod ingest;
+mod monorepo;
 mod node_loss;
 mod overload;
 mod scenario;
@@ -56,6 +57,8 @@ pub(crate) enum Workload {
     Overload(overload::OverloadArgs),
     /// Bulk loading, including compaction.
     Ingest(ingest::IngestArgs),
+    /// Bursts of queries, saves and branch switches on one large namespace, among the mix.
+    Monorepo(monorepo::MonorepoArgs),
     /// The mix through a list of phases: cache losses, store faults and changes of rate.
     Scenario(scenario::ScenarioArgs),
 }
@@ -172,10 +175,14 @@ impl Run {
 
     /// Undoes the run's writes. A new copy also has the segments of the original.
     async fn restore_corpus(&self) -> Result<()> {
-        if !self.corpus.is_fleet() {
-            return self.driver.restore_corpus(&self.history.writes).await;
+        let writes = self.history.writes.iter().cloned();
+        let (copy_writes, other_writes): (Vec<_>, Vec<_>) =
+            writes.partition(|write| self.corpus.is_copy(write.namespace_index));
+        self.driver.restore_corpus(&other_writes).await?;
+        if copy_writes.is_empty() {
+            return Ok(());
         }
-        let edited: BTreeSet<_> = self.history.writes.iter().map(|w| w.namespace_index).collect();
+        let edited: BTreeSet<_> = copy_writes.iter().map(|write| write.namespace_index).collect();
         copy_namespaces(&self.target, &self.corpus, Vec::from_iter(edited)).await
     }
 
@@ -203,6 +210,7 @@ impl Workload {
             Self::HotTenant(arguments) => ("hot-tenant", &arguments.common),
             Self::Overload(arguments) => ("overload", &arguments.common),
             Self::Ingest(arguments) => ("ingest", &arguments.common),
+            Self::Monorepo(arguments) => ("monorepo", &arguments.common),
             Self::Scenario(arguments) => ("scenario", &arguments.common),
         }
     }
@@ -245,6 +253,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
         }
         Workload::Overload(arguments) => overload::measure_overload(&mut run, arguments).await?,
         Workload::Ingest(arguments) => ingest::measure_ingest(&mut run, arguments).await?,
+        Workload::Monorepo(arguments) => monorepo::measure_monorepo(&mut run, arguments).await?,
         Workload::Scenario(arguments) => scenario::measure_scenario(&mut run, arguments).await?,
     };
 

@@ -234,6 +234,9 @@ fn run_phases(
             let set_up_phase = async {
                 let is_elected =
                     wait_for_election(run, arguments, &format!("phase-{index}"), start).await;
+                if phase.drop_caches {
+                    traffic.record_cache_loss();
+                }
                 if !is_elected {
                     return PhaseSetup::default();
                 }

@@ -136,6 +136,27 @@ fn filters_have_their_selectivity_and_opposing_ones_are_far() {
 }
 
 #[test]
+fn skewed_fleet_has_sigma_2_4_and_sizes_up_to_10_million_rows() {
+    let corpus = open_corpus("--corpus skewed-fleet --namespaces 200000");
+    assert_eq!(corpus.get_row_counts().iter().max(), Some(&10_000_000));
+    let sizes = corpus.get_row_counts().iter().copied().map(f64::from);
+    assert!((compute_mean(sizes.clone()) - 50_000.0).abs() < 5000.0);
+    let log_mean = compute_mean(sizes.clone().map(f64::ln));
+    let sigma = compute_mean(sizes.map(|size| (size.ln() - log_mean).powi(2))).sqrt();
+    assert!((sigma - 2.4).abs() < 0.05, "sigma is {sigma}");
+}
+
+#[test]
+fn first_namespace_of_a_fleet_has_no_copies_with_first_rows() {
+    for shape in ["fleet", "skewed-fleet"] {
+        let corpus = open_corpus(&format!("--corpus {shape} --first-rows 20000000"));
+        assert_eq!(corpus.get_row_counts()[0], 20_000_000);
+        assert!(!corpus.is_copy(0) && corpus.is_copy(1));
+        assert!((1..corpus.get_row_counts().len()).all(|index| corpus.get_source_index(index) > 0));
+    }
+}
+
+#[test]
 fn fleet_corpus_repeats_log_normal_sources() {
     let corpus = open_corpus("--corpus fleet");
     let sizes = corpus.get_row_counts().iter().copied().map(f64::from);

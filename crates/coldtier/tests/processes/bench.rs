@@ -60,6 +60,26 @@ async fn workloads_leave_the_corpus_as_loaded() {
 }
 
 #[tokio::test]
+async fn monorepo_workload_checks_hard_queries_and_a_branch_switch() {
+    let _reservation = reserve_cluster_cores().await;
+    let report = run_workload(
+        "monorepo --corpus skewed-fleet --max-rows 1000 --rows 100 --namespaces 20 --first-rows 6000 \
+         --nodes 1 --store-arg=--profile=instant --warmup 1s --duration 2s --monorepo-rate 80 \
+         --hard-share 0.3 --branch-switch-rows 4500 --fault cache-loss --fault-duration 1s",
+    )
+    .await;
+    let [warm, _, _] = &report["results"]["phases"].as_array().unwrap()[..] else {
+        panic!("expected 3 phases: {report}");
+    };
+    for group in ["ordinary_queries", "hard_queries", "neighbor_queries"] {
+        assert!(warm[group]["sample_count"].as_u64() > Some(0), "{group} has no checked answer");
+    }
+    let count_queries = |group| warm[group]["count"].as_u64().unwrap();
+    assert_eq!((count_queries("ordinary_queries") + count_queries("hard_queries")) % 8, 0);
+    assert_eq!(warm["writes"]["branch_switches"]["count"], 1);
+}
+
+#[tokio::test]
 async fn fleet_corpus_is_stored_once_in_each_bucket_and_restored_after_a_run() {
     let _reservation = reserve_cluster_cores().await;
     let directory = tempfile::tempdir().unwrap();

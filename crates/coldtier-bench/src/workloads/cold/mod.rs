@@ -14,6 +14,7 @@
 //! | `excluding` | Vector search outside the directory nearest to the query among 16 candidates, which has 10% of the rows. |
 //! | `suffix-glob` | Vector search in the paths that end with a random row's extension and up to two characters before it. |
 //! | `line-range` | Vector search in the rows whose `start_line` is at least a random row's. |
+//! | `word`, `rare-topic`, `unrelated` | Hard queries, which `queries/hard.rs` describes. They run only if they are named. |
 //!
 //! Round trips, GETs and MB come from the store's log, with prefetch reported separately. Round
 //! trips are the longest chain of requests that do not overlap, which overcounts if a starved node
@@ -60,7 +61,7 @@ const DELETED_ROWS_MAX: f64 = 5000.0;
 
 #[derive(Debug, Serialize, clap::Args)]
 pub(crate) struct ColdArgs {
-    /// Searches to measure, comma-separated, each with prose and with code [default: all].
+    /// Searches to measure, comma-separated, each with prose and with code [default: all but the hard ones].
     #[arg(long, value_enum, value_delimiter = ',')]
     classes: Vec<Search>,
     /// Cold queries of each class.
@@ -112,11 +113,15 @@ pub(super) async fn measure_cold(run: &mut Run, arguments: &ColdArgs) -> Result<
     run.prepare_corpus(&arguments.common).await?;
     let mut random = Random::new(arguments.queries.traffic_seed, 0);
     let searches = match &arguments.classes[..] {
-        [] => Search::value_variants(),
-        searches => searches,
+        [] => Search::value_variants()
+            .iter()
+            .filter(|search| !Search::HARD.contains(search))
+            .copied()
+            .collect(),
+        searches => searches.to_vec(),
     };
     // Shuffled, so that no class is tied to a namespace or a position in the round.
-    let mut classes = QueryClass::list_classes(searches).repeat(arguments.samples as usize);
+    let mut classes = QueryClass::list_classes(&searches).repeat(arguments.samples as usize);
     classes.sort_by_cached_key(|_| random.sample_u64());
     let namespaces: Vec<_> = run.corpus.get_shard_namespaces().take(classes.len()).collect();
     let catalogs: Vec<_> = namespaces
