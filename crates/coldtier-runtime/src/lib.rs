@@ -16,7 +16,9 @@ mod runtime;
 mod system;
 mod virtual_time;
 
-pub use admission::{Admission, ClientRead, LoadConfig, Overloaded, RequestKind, Ticket};
+pub use admission::{
+    Admission, ClientRead, LoadConfig, Overloaded, RequestKind, Ticket, UnitPhase,
+};
 pub use connect::hedge_connect;
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 pub use instant::Instant;

@@ -2,7 +2,7 @@
 pub type Result<T, E = IndexError> = std::result::Result<T, E>;
 
 /// An error of binding, building or reading.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum IndexError {
     /// The request is invalid. The message names the field and value.
     #[error("{0}")]

@@ -1,9 +1,11 @@
+use serde::{Deserialize, Serialize};
+
 use super::{TextQuery, Value};
 
 const TEXT_BYTES_PER_OPERATOR: usize = 128;
 
 /// A two-valued condition on a document. `NotEq`, `NotIn` and the like are [`Filter::Not`].
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
     /// Every filter matches; true when empty.
     And(Vec<Filter>),
@@ -33,7 +35,7 @@ impl Filter {
 }
 
 /// A condition on one attribute. After binding, operands have the attribute's element type.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Predicate {
     /// Compares a scalar. A missing value equals null and sorts lowest.
     Compare(Comparison, Value),
@@ -74,7 +76,7 @@ impl Predicate {
 }
 
 /// A comparison operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants are the usual operators")]
 pub enum Comparison {
     Eq,

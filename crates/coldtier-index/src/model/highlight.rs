@@ -8,7 +8,7 @@ use super::{Ranking, Score, TextQuery};
 const FRAGMENT_ATTRIBUTE: &str = "$fragment";
 
 /// Selects the fragments of a full-text attribute that contain tokens of `queries`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Highlight {
     /// The attribute's name.
     pub attribute: String,
@@ -43,7 +43,7 @@ pub fn list_text_queries<'a>(score: &'a Score, attribute: &str) -> Vec<&'a TextQ
 }
 
 /// A way of splitting text into fragments.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FragmentBoundary {
     /// The whole string is one fragment.
@@ -57,7 +57,7 @@ pub enum FragmentBoundary {
 }
 
 /// The unit of an offset in a string.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OffsetUnit {
     /// Bytes.
     #[serde(rename = "utf-8")]

@@ -1,7 +1,9 @@
+use serde::{Deserialize, Serialize};
+
 use super::{Filter, TextQuery, Value};
 
 /// One or more queries on one snapshot.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryRequest {
     /// The subqueries; a plain query has one.
     pub queries: Vec<Query>,
@@ -10,7 +12,7 @@ pub struct QueryRequest {
 }
 
 /// Reciprocal rank fusion: a row scores the sum of `weight / (rank_constant + rank)`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RankFusion {
     /// Flattens the advantage of the first ranks.
     pub rank_constant: f64,
@@ -36,7 +38,7 @@ impl RankFusion {
 }
 
 /// A subquery.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     /// Returns the best rows.
     Rows(RowQuery),
@@ -55,7 +57,7 @@ impl Query {
 }
 
 /// A query that ranks rows.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowQuery {
     /// The order of rows. Ties are ordered by ascending id.
     pub ranking: Ranking,
@@ -83,7 +85,7 @@ impl RowQuery {
 }
 
 /// A cap on the rows with equal values of `attributes`.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LimitPerKey {
     /// The attributes that form the key.
     pub attributes: Vec<String>,
@@ -92,7 +94,7 @@ pub struct LimitPerKey {
 }
 
 /// The stored attributes of a returned row. The id is always returned.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Projection {
     /// Only these.
     Include(Vec<String>),
@@ -101,7 +103,7 @@ pub enum Projection {
 }
 
 /// A value computed for a returned row.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ComputedAttribute {
     /// The distance to a vector.
     VectorDistance(VectorQuery),
@@ -112,7 +114,7 @@ pub enum ComputedAttribute {
 }
 
 /// A query vector for a vector column.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VectorQuery {
     /// The column's name.
     pub attribute: String,
@@ -121,7 +123,7 @@ pub struct VectorQuery {
 }
 
 /// The order of a query's rows.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ranking {
     /// Ascending distance, among candidates from the index.
     ApproximateNearest(VectorQuery),
@@ -134,7 +136,7 @@ pub enum Ranking {
 }
 
 /// One key of an ordering by attributes.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SortKey {
     /// An attribute's name, or `id`.
     pub attribute: String,
@@ -143,7 +145,7 @@ pub struct SortKey {
 }
 
 /// A score expression.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Score {
     /// The BM25 score of a full-text attribute.
     Bm25(String, TextQuery),
@@ -188,7 +190,7 @@ impl Score {
 }
 
 /// The parameters of [`Score::Saturate`] and [`Score::Decay`].
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Curve {
     /// `m`; a duration is in milliseconds.
     pub midpoint: f64,
@@ -197,7 +199,7 @@ pub struct Curve {
 }
 
 /// A query that aggregates rows.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AggregateQuery {
     /// The aggregates, with their labels.
     pub aggregates: Vec<(String, Aggregate)>,
@@ -210,7 +212,7 @@ pub struct AggregateQuery {
 }
 
 /// An aggregate function.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Aggregate {
     /// The number of rows.
     Count,
@@ -219,7 +221,7 @@ pub enum Aggregate {
 }
 
 /// One part of a group key.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GroupKey {
     /// The name in the response.
     pub label: String,

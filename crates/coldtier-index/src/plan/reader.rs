@@ -185,6 +185,18 @@ impl Reader {
         CancellationGuard(self.is_cancelled.clone())
     }
 
+    /// Undoes the cancellation that ends each plan. The next one may start on an async thread again.
+    pub(super) fn prepare_next_plan(&self) {
+        self.is_cancelled.store(false, Ordering::Relaxed);
+        self.state.lock().has_paused = false;
+    }
+
+    /// Returns the memory of the supplied bytes and of the plan's reservation.
+    pub fn count_held_bytes(&self) -> u64 {
+        let state = self.state.lock();
+        (state.supplied_bytes + state.reserved_bytes) as u64
+    }
+
     /// Fails if the caller has cancelled the plan. Every read checks this, and so must a loop that
     /// can run for long without one.
     pub fn check_cancellation(&self) -> Result<()> {

@@ -52,6 +52,13 @@ impl<'a, T> Plan<'a, T> {
         Self { reader, future, wake_flag: Arc::default(), is_resuming: false }
     }
 
+    /// Creates a plan that keeps the supplied bytes of `reader`, whose previous plan has completed.
+    pub fn resume(reader: Reader, future: impl Future<Output = T> + Send + 'a) -> Self {
+        reader.prepare_next_plan();
+        let future = maybe_done(future.boxed());
+        Self { reader, future, wake_flag: Arc::default(), is_resuming: false }
+    }
+
     /// Returns the guard that the task which waits for this plan holds.
     pub fn create_cancellation_guard(&self) -> CancellationGuard {
         self.reader.create_cancellation_guard()

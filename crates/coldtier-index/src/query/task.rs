@@ -20,6 +20,12 @@ pub trait QueryUnit: Sync {
     fn get_namespace_index(&self) -> usize {
         0
     }
+
+    /// Reports whether a task of this query has waited for object storage in this unit, and its
+    /// rounds are separate from those of the other units.
+    fn has_missed_cache(&self) -> bool {
+        false
+    }
 }
 
 /// The location of a row in a snapshot.
@@ -59,6 +65,23 @@ pub enum Task {
     /// Reads `rows` with the attributes of some subqueries. Each has its index, and the statistics of
     /// all units for its computed attributes.
     Fetch { subqueries: Vec<(usize, Statistics)>, rows: Vec<RowAddress> },
+}
+
+impl Task {
+    /// Returns the subquery whose [`UnitSession`](super::UnitSession) this task starts or continues.
+    /// The tasks of one session never overlap.
+    pub fn get_session_index(&self) -> Option<usize> {
+        match *self {
+            Self::ReadStatistics { query_index, scope: ScoreScope::Ranking }
+            | Self::Rank { query_index, .. } => Some(query_index),
+            _ => None,
+        }
+    }
+
+    /// Reports whether a further task of the session follows, and uses the inputs of this one.
+    pub fn has_successor(&self) -> bool {
+        matches!(self, Self::ReadStatistics { scope: ScoreScope::Ranking, .. })
+    }
 }
 
 /// The result of the [`Task`] at the same position. A list has an element for each of its `rows`.

@@ -9,6 +9,7 @@ use std::task::Poll;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::context::Context;
 use super::fetch::{self, FetchedRows, Projector};
@@ -25,6 +26,7 @@ use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
 
 /// A request that has been checked against a schema.
+#[derive(Serialize, Deserialize)]
 pub struct BoundRequest {
     pub(super) request: QueryRequest,
     sizes: Vec<ExpressionSize>,
@@ -43,6 +45,11 @@ impl BoundRequest {
             check_cancellation()
         })?;
         Ok(Self { request, sizes })
+    }
+
+    /// Returns the request with its operands in their attributes' types.
+    pub fn get_request(&self) -> &QueryRequest {
+        &self.request
     }
 }
 

@@ -1,7 +1,9 @@
 //! The operands of full-text filters and scores.
 
+use serde::{Deserialize, Serialize};
+
 /// The operand of a full-text filter or score.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TextQuery {
     /// The text or tokens.
     pub input: TextInput,
@@ -10,7 +12,7 @@ pub struct TextQuery {
 }
 
 /// Query text in one of its two forms.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TextInput {
     /// Text for the attribute's tokenizer.
     Text(String),

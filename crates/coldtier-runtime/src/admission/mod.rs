@@ -38,7 +38,7 @@ use self::loads::LoadTable;
 pub use self::loads::{LoadConfig, RequestKind};
 pub use self::shedding::ClientRead;
 use self::shedding::SheddingState;
-pub use self::ticket::{Overloaded, Ticket};
+pub use self::ticket::{Overloaded, Ticket, UnitPhase};
 use crate::memory::{Budget, MemoryBudgets};
 use crate::platform::{READ_FUNCTIONS_PER_CORE, WRITE_FUNCTIONS_PER_CORE};
 use crate::queue::{FairQueue, Holder};
@@ -67,6 +67,8 @@ pub struct Admission {
     /// [`Budget::Queries`] grants it only a tenant's share.
     oversized_query_bytes: u64,
     oversized_queries: Arc<FairQueue>,
+    /// The same for [`Budget::Units`].
+    oversized_units: Arc<FairQueue>,
     loads: Mutex<LoadTable>,
     shedding: Mutex<SheddingState>,
     ticket_count: AtomicU64,
@@ -89,6 +91,7 @@ impl Admission {
             write_scans: create_queue("a scan thread", WRITE_FUNCTIONS_PER_CORE),
             oversized_query_bytes: memory[Budget::Queries].get_capacity() / 4 * 3,
             oversized_queries: FairQueue::new("query memory", 1, 1),
+            oversized_units: FairQueue::new("query memory", 1, 1),
             memory,
             loads: LoadTable::new(config).into(),
             shedding: Mutex::new(SheddingState::new(config.core_count)),
@@ -106,12 +109,31 @@ impl Admission {
         kind: RequestKind,
         timeout: Duration,
     ) -> Arc<Ticket> {
-        let number = self.ticket_count.fetch_add(1, Ordering::Relaxed);
-        let (mut holder, now) = (holder.into(), self.runtime.now());
+        Arc::new(self.create_ticket(holder.into(), kind, timeout))
+    }
+
+    /// Returns the ticket of one task of a scattered query. It never waits for memory that a
+    /// coordinator holds.
+    pub fn issue_unit_ticket(
+        self: &Arc<Self>,
+        holder: Holder,
+        phase: UnitPhase,
+        timeout: Duration,
+    ) -> Arc<Ticket> {
+        Arc::new(self.create_ticket(holder, RequestKind::Read, timeout).with_unit_phase(phase))
+    }
+
+    fn create_ticket(
+        self: &Arc<Self>,
+        mut holder: Holder,
+        kind: RequestKind,
+        timeout: Duration,
+    ) -> Ticket {
+        let (number, now) = (self.ticket_count.fetch_add(1, Ordering::Relaxed), self.runtime.now());
         if self.loads.lock().is_slow_tenant(kind, holder.tenant, now) {
             holder.api_key ^= SLOW_TENANT_KEY_MASK;
         }
-        Arc::new(Ticket::new(self.clone(), number, holder, kind, now + timeout))
+        Ticket::new(self.clone(), number, holder, kind, now + timeout)
     }
 
     /// Returns the node's memory budgets.
@@ -143,6 +165,7 @@ impl Admission {
     /// Returns the memory that queries have reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.memory[Budget::Queries].get_held_amount()
+            + self.memory[Budget::Units].get_held_amount()
     }
 
     fn is_light_load_high(&self) -> bool {

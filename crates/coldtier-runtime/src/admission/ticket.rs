@@ -53,6 +53,20 @@ pub struct Overloaded {
     pub(super) resource_name: &'static str,
 }
 
+impl Overloaded {
+    /// The workers of a scattered query have refused one of its tasks.
+    pub const WORKER: Self = Self { resource_name: "a worker of the namespace" };
+}
+
+/// The position of a task in its scattered query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnitPhase {
+    /// The task may be refused.
+    First,
+    /// The unit has answered an earlier task of the query, whose work a refusal would waste.
+    Continued,
+}
+
 /// The deadline and the resources of one request on one node.
 pub struct Ticket {
     admission: Arc<Admission>,
@@ -60,12 +74,15 @@ pub struct Ticket {
     number: u64,
     holder: Holder,
     kind: RequestKind,
+    /// `None` unless this is a task of a scattered query.
+    unit_phase: Option<UnitPhase>,
     deadline: Instant,
     state: Mutex<TicketState>,
 }
 
 #[derive(Default)]
 struct TicketState {
+    cpu_time: Duration,
     queued_time: Duration,
     /// Zero unless the queues are known to drain by themselves.
     burst_timeout: Duration,
@@ -96,7 +113,24 @@ impl Ticket {
         kind: RequestKind,
         deadline: Instant,
     ) -> Self {
-        Self { admission, number, holder, kind, deadline, state: Mutex::default() }
+        Self {
+            admission,
+            number,
+            holder,
+            kind,
+            unit_phase: None,
+            deadline,
+            state: Mutex::default(),
+        }
+    }
+
+    pub(super) fn with_unit_phase(self, phase: UnitPhase) -> Self {
+        Self { unit_phase: Some(phase), ..self }
+    }
+
+    /// Returns the CPU time of the request's finished polls and functions.
+    pub fn get_cpu_time(&self) -> Duration {
+        self.state.lock().cpu_time
     }
 
     /// Returns the ticket inside [`Self::run_handler`]. Background work has none.
@@ -368,7 +402,9 @@ impl Ticket {
         self.state.lock().memory = Some(memory);
         // The holder of this permit waits for no further memory, so it cannot deadlock.
         if self.kind == RequestKind::Read && byte_count > self.admission.oversized_query_bytes {
-            let permit = self.acquire_in_order(&self.admission.oversized_queries, 1).await;
+            let Admission { oversized_queries, oversized_units, .. } = &*self.admission;
+            let queue = if self.unit_phase.is_some() { oversized_units } else { oversized_queries };
+            let permit = self.acquire_in_order(queue, 1).await;
             self.state.lock().oversized_query = Some(permit);
         }
         Ok(())
@@ -381,6 +417,9 @@ impl Ticket {
         amount: u64,
         get_burst_timeout: impl Fn() -> Duration,
     ) -> Result<Permit, Overloaded> {
+        if self.unit_phase == Some(UnitPhase::Continued) {
+            return Ok(self.acquire_in_order(queue, amount).await);
+        }
         let runtime = &self.admission.runtime;
         let mut permit = queue.enqueue_request(runtime, holder, amount, RequestPhase::New);
         if permit.is_granted() {
@@ -403,6 +442,7 @@ impl Ticket {
 
     fn select_memory_queue(&self, byte_count: u64) -> &Arc<FairQueue> {
         &self.admission.memory[match (self.kind, byte_count) {
+            (RequestKind::Read, _) if self.unit_phase.is_some() => Budget::Units,
             (RequestKind::Read, _) => Budget::Queries,
             (RequestKind::Write, ..=SMALL_WRITE_BYTES_MAX) => Budget::SmallWrites,
             (RequestKind::Write, ..=MEDIUM_WRITE_BYTES_MAX) => Budget::MediumWrites,
@@ -429,6 +469,7 @@ impl Ticket {
         let output = function();
         let duration = platform.get_thread_cpu_time().saturating_sub(start_time);
         self.admission.charge_time(self.kind, self.holder.tenant, duration);
+        self.state.lock().cpu_time += duration;
         (output, duration)
     }
 }

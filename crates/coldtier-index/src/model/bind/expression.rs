@@ -55,7 +55,7 @@ pub(super) fn find_scalar_type(schema: &Schema, name: &str) -> Result<ScalarType
 }
 
 /// The size of the expressions of one subquery.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct ExpressionSize {
     /// The filter and score operators.
     pub operator_count: usize,

@@ -3,9 +3,9 @@
 use rustc_hash::FxHashMap;
 
 use super::{Coordinator, UnitRow};
-use crate::model::{Query, RankFusion, Result};
+use crate::model::{Query, RankFusion, Result, RowQuery};
 use crate::plan::try_join_all;
-use crate::query::rank::RankedRow;
+use crate::query::rank::{RankedRow, is_vector_ranking};
 use crate::query::response::ResultRow;
 use crate::query::task::ScoreScope;
 
@@ -17,7 +17,7 @@ impl Coordinator<'_> {
             self.read_statistics(index, queries[index], ScoreScope::ComputedAttributes)
         };
         let (pages, statistics) = futures::try_join!(
-            self.join_subqueries(|index| self.rank_page(index, queries[index])),
+            self.join_subqueries(|index| self.rank_fused_page(fusion, &queries, index)),
             try_join_all((0..queries.len()).map(read_statistics)),
         )?;
         let (mut rows, page_end) = (fuse_pages(&pages, fusion), fusion.get_page_end(&queries));
@@ -27,6 +27,26 @@ impl Coordinator<'_> {
         self.order_ties(0, &mut rows, fusion.offset..page_end).await?;
         let page = rows.get(fusion.offset..page_end.min(rows.len())).unwrap_or_default();
         self.fetch_rows(statistics.into_iter().enumerate().collect(), page, true).await
+    }
+
+    /// A vector subquery ends only after a round for its rows. If the units wait for storage, the
+    /// first rows of the other pages are read during that round, so that the result needs no other.
+    async fn rank_fused_page(
+        &self,
+        fusion: &RankFusion,
+        queries: &[&RowQuery],
+        query_index: usize,
+    ) -> Result<Vec<UnitRow>> {
+        let page = self.rank_page(query_index, queries[query_index]).await?;
+        let reads_rows = |query: &&RowQuery| is_vector_ranking(&query.ranking);
+        if !reads_rows(&queries[query_index])
+            && queries.iter().any(reads_rows)
+            && self.units.iter().any(|unit| unit.has_missed_cache())
+        {
+            let eligible_rows = &page[..page.len().min(fusion.get_page_end(queries))];
+            self.read_tie_keys(query_index, &[], eligible_rows).await?;
+        }
+        Ok(page)
     }
 }
 

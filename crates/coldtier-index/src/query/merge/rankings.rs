@@ -157,7 +157,7 @@ impl Coordinator<'_> {
         Ok(())
     }
 
-    async fn read_tie_keys(
+    pub(super) async fn read_tie_keys(
         &self,
         query_index: usize,
         rows: &[UnitRow],
