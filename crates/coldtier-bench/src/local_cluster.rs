@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::{TcpListener, UdpSocket};
 use std::num::NonZeroUsize;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -369,12 +369,16 @@ impl Drop for Process {
 /// Reserves a free TCP port below the ephemeral range, so that no outgoing connection takes it
 /// while its process is down. The returned UDP socket has the same port number and serves as a
 /// lock: until it is dropped, no cluster in this or another process selects the port.
+/// `COLDTIER_PORTS=FIRST-LAST` restricts the choice, as for the fault scripts.
 fn reserve_port() -> Result<UdpSocket> {
-    const PORTS: std::ops::Range<u16> = 10_000..32_000;
+    let setting = std::env::var("COLDTIER_PORTS").unwrap_or_else(|_| "10000-31999".into());
+    let parse_ports = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
+    let ports = setting.split_once('-').and_then(parse_ports);
+    let mut ports: RangeInclusive<u16> =
+        ports.with_context(|| format!("expected FIRST-LAST in COLDTIER_PORTS, got `{setting}`"))?;
     let lock_port = |port| {
         let lock = UdpSocket::bind(("127.0.0.1", port)).ok()?;
         TcpListener::bind(("127.0.0.1", port)).is_ok().then_some(lock)
     };
-    let lock = PORTS.into_iter().find_map(lock_port);
-    lock.with_context(|| format!("no port in {PORTS:?} is free on 127.0.0.1"))
+    ports.find_map(lock_port).with_context(|| format!("no port in {setting} is free on 127.0.0.1"))
 }

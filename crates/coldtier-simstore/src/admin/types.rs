@@ -193,6 +193,8 @@ pub struct LogEntry {
     pub response_bytes: u64,
     /// The `x-coldtier-priority` request header, which tells query reads from prefetch.
     pub priority: Option<String>,
+    /// The access key id of the signature, which tells the nodes of a local cluster apart.
+    pub access_key_id: Option<String>,
     /// The injected fault, if any.
     pub fault: Option<FaultKind>,
 }

@@ -73,6 +73,7 @@ impl Service {
             access_key_id,
         );
         let RequestPlan { latency, fault, .. } = admission;
+        trace.entry.access_key_id = access_key_id.map(str::to_owned);
         trace.entry.request_bytes = request.body.len() as u64;
         trace.entry.fault = fault;
         trace.partition.clone_from(&admission.partition);

@@ -53,6 +53,7 @@ impl Accounting {
             request_bytes: 0,
             response_bytes: 0,
             priority: None,
+            access_key_id: None,
             fault: None,
         };
         let counters = &mut self.state.lock().counters;

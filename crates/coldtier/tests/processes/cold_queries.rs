@@ -178,6 +178,7 @@ fn late_read_counts_as_a_round_trip_only_if_it_was_answered() {
         request_bytes: 0,
         response_bytes: 0,
         priority: Some("query".into()),
+        access_key_id: None,
         fault: None,
     };
     for (status, expected_count) in [(None, 1), (Some(200), 2)] {
