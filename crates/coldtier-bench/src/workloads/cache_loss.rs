@@ -15,6 +15,7 @@
 //! | `writes`, `errors` | The latency of file saves and of branch switches, and the most frequent errors. |
 //! | `store_usage`, `node_usage` | The store's own counts, and the nodes' CPU time and highest resident memory, read every second. |
 //! | `per_query` | Node CPU time, store requests and MB, everything counted, divided by the queries. |
+//! | `tail` | From the store's log: `per_query` by purpose, and for the slowest 1% of each group its classes, sizes, round trips, bytes, competing bytes and waits. Absent with `--shard`. |
 //! | `unresponsive_stores`, `unresponsive_nodes` | The indexes of the processes that missed a reading. |
 //! | `time_series` | Latency and usage for each second. |
 
@@ -26,6 +27,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::coordination::{wait_for_election, wait_for_start};
+use super::tail_report::TailReport;
 use super::time_series::UsageSeries;
 use super::window_report::{CacheLoss, WindowReport};
 use super::{CommonArgs, Measurement, Run};
@@ -63,6 +65,7 @@ pub(super) async fn measure_cache_loss(
     let TrafficArgs { warmup, duration, .. } = arguments.traffic;
     let start = wait_for_start(run, &arguments.traffic).await?;
     let before = start..start + warmup;
+    let mut log = run.target.stores.open_log("").await?;
     let (before, after) = match arguments.method {
         Method::Drop => {
             let after = before.end..before.end + duration;
@@ -90,6 +93,11 @@ pub(super) async fn measure_cache_loss(
             (series, run_phase(run, ready_time..ready_time + duration).await)
         }
     };
+    // The log of a large cluster is too short for the window, and each shard would read all of it.
+    let entries = match run.corpus.get_arguments().shard.count {
+        1 => log.read_entries().await.unwrap_or_default(),
+        _ => Vec::new(),
+    };
     run.check_answers().await;
     let loss = match arguments.method {
         Method::Drop => CacheLoss::Drop(after.window.start),
@@ -98,13 +106,19 @@ pub(super) async fn measure_cache_loss(
     let mut report = WindowReport::new(&traffic, &run.history, &after, loss);
     report.time_series.splice(..0, before.build_intervals(&run.history, &[], after.window.start));
     let queries_before = QuerySummary::new(&run.history.get_queries(&before.window));
+    let tail = (!entries.is_empty()).then(|| {
+        let [first, later] = loss.split_queries(&traffic, &run.history, &after.window);
+        TailReport::new(&run.driver, &entries, &after.window, [&first, &later])
+    });
     table::print_header();
     report.print_details();
+    tail.iter().for_each(TailReport::print_summary);
     table::print_queries("before the loss", &queries_before);
     report.print_summary("after the loss");
 
     let mut results = json!(report);
     results["downtime_seconds"] = json!((after.window.start - before.window.end).as_secs_f64());
+    results["tail"] = json!(tail);
     results["queries_before"] = json!(queries_before);
     Ok(Measurement { results, headline: report.get_headline() })
 }

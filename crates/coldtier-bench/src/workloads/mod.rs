@@ -11,6 +11,7 @@ mod node_loss;
 mod overload;
 mod scenario;
 mod steady;
+mod tail_report;
 mod time_series;
 mod window_report;
 

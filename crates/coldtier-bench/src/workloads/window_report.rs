@@ -40,6 +40,21 @@ pub(super) enum CacheLoss {
 }
 
 impl CacheLoss {
+    /// Returns the first and the later queries in `window`.
+    pub(super) fn split_queries<'a>(
+        self,
+        traffic: &Traffic,
+        history: &'a History,
+        window: &Range<Duration>,
+    ) -> [Vec<&'a QueryRecord>; 2] {
+        let first_queries = self.select_first_queries(traffic, history, window);
+        let first_addresses: FxHashSet<_> =
+            first_queries.iter().copied().map(std::ptr::from_ref).collect();
+        let mut later_queries = history.get_queries(window);
+        later_queries.retain(|&query| !first_addresses.contains(&std::ptr::from_ref(query)));
+        [first_queries, later_queries]
+    }
+
     /// Returns the queries in `window` that are their namespace's first request since the loss.
     pub(super) fn select_first_queries<'a>(
         self,
@@ -127,12 +142,7 @@ impl WindowReport {
     ) -> Self {
         let (corpus, window) = (&*traffic.driver.corpus, &series.window);
         let (queries, writes) = (history.get_queries(window), history.get_writes(window));
-        let first_queries = loss.select_first_queries(traffic, history, window);
-        let first_addresses: FxHashSet<_> =
-            first_queries.iter().copied().map(std::ptr::from_ref).collect();
-        let mut later_queries = queries.clone();
-        later_queries.retain(|&query| !first_addresses.contains(&std::ptr::from_ref(query)));
-
+        let [first_queries, later_queries] = loss.split_queries(traffic, history, window);
         let (store_usage, node_usage) = (series.sum_store_usage(), series.sum_node_usage());
         let divide_total = |total: Option<f64>| total.unwrap_or(f64::NAN) / queries.len() as f64;
         let per_query = (corpus.get_arguments().shard.count == 1).then(|| QueryCost {

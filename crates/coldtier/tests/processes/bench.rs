@@ -57,6 +57,9 @@ async fn workloads_leave_the_corpus_as_loaded() {
     let report = run_workload(&format!("cache-loss {target} {traffic} --traffic-seed 1")).await;
     assert!(report["check"]["oracle_count"].as_u64() > Some(0));
     assert_eq!(report["results"]["time_series"].as_array().unwrap().len(), 1);
+    let tail = &report["results"]["tail"];
+    assert!(tail["per_query"]["head writes"]["requests"].as_f64() > Some(0.0), "{tail}");
+    assert!(tail["later_queries"]["count"].as_u64() > Some(0), "{tail}");
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use crate::statistics::compute_mean;
 
 /// The parts of a latency, along the chain of reads that ends with the query's last one.
 #[derive(Clone, Copy, Default, Serialize)]
-pub(super) struct Breakdown {
+pub(in crate::workloads) struct Breakdown {
     pub total_ms: f64,
     /// The store's time apart from the transfer: the profile's latency, and its own delays.
     first_byte_ms: f64,
@@ -23,7 +23,7 @@ pub(super) struct Breakdown {
 }
 
 impl Breakdown {
-    pub(super) fn new(reads: &[&LogEntry], latency: Duration) -> Self {
+    pub(in crate::workloads) fn new(reads: &[&LogEntry], latency: Duration) -> Self {
         let convert = |micros: u64| micros as f64 / 1e3;
         let find_last = |end_micros_max| {
             let ended = reads.iter().filter(|read| read.end_micros < end_micros_max);
@@ -47,7 +47,7 @@ impl Breakdown {
         }
     }
 
-    pub(super) fn compute_mean(breakdowns: &[Self]) -> Self {
+    pub(in crate::workloads) fn compute_mean(breakdowns: &[Self]) -> Self {
         let average = |get_part: fn(&Self) -> f64| compute_mean(breakdowns.iter().map(get_part));
         Self {
             total_ms: average(|parts| parts.total_ms),

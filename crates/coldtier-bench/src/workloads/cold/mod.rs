@@ -31,7 +31,7 @@
 //! runs on large namespaces much shorter.
 
 mod attribution;
-mod breakdown;
+pub(super) mod breakdown;
 mod report;
 
 use std::time::Duration;
