@@ -1,7 +1,7 @@
 //! The scheduler and block caches of a cluster after a cache loss, in seeded virtual time.
 //!
 //! Request limits, latency and bandwidth are modeled; CPU time is not. The arguments select the
-//! scenarios whose names contain one of them. The results are in `journal/cache-loss.md`.
+//! scenarios whose names contain one of them; `$` matches the end. The results are in `journal/cache-loss.md`.
 
 mod store;
 mod workload;
@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_simstore::SharedLink;
+use coldtier_storage::keys::list_stored_keys;
 use coldtier_storage::{
     Backend, BlockCache, BucketRouter, CacheConfig, MemoryBackend, RequestClass, RequestContext,
     Storage, StorageConfig, StorageMetrics, UploadSource,
@@ -22,13 +23,14 @@ use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use store::{Contents, PARTITION_COUNT, Path, Store, get_content_id};
+use store::{Contents, PARTITION_COUNT, Path, Store};
 use tokio::time::{Instant, sleep, sleep_until};
 use workload::{Namespace, Node, Size};
 
 const NODE_QUERIES_PER_SECOND: f64 = 67.0;
 const BURST_PROBABILITY: f64 = 0.03;
 const BURST_QUERY_COUNT: usize = 6;
+const SWAP_DURATION: Duration = Duration::from_millis(90);
 const THROTTLED_NODE_READS_PER_SECOND: usize = 294;
 /// The time between the first load of the caches and their loss.
 const IDLE_DURATION: Duration = Duration::from_secs(30);
@@ -51,6 +53,8 @@ struct Scenario {
     seed_count: u64,
     /// Namespaces per node that have a segment, and their share of the queries.
     segment_namespaces: (f64, f64),
+    /// Whether their sizes are those of the fleet, and each burst of queries follows a write.
+    is_fleet: bool,
     /// Whether the hottest of them has 1M rows.
     has_large_namespace: bool,
     /// If set, two namespaces of one bucket have 1M rows, and each gets this many queries a second.
@@ -77,6 +81,7 @@ const SCALED: Scenario = Scenario {
     bucket_count: 1,
     seed_count: 8,
     segment_namespaces: (2.7, 0.3),
+    is_fleet: false,
     has_large_namespace: false,
     large_pair_rate: None,
     scope: Scope::All,
@@ -100,11 +105,21 @@ const PRODUCTION: Scenario = Scenario {
     duration: Duration::from_secs(20),
     ..SCALED
 };
-/// Each node's share of a day's namespaces, on the network of a machine with eight cores.
+/// One node's share of a day's namespaces. The loader may fill as much as of a disk of 4 GiB.
 const FLEET: Scenario = Scenario {
+    node_count: 1,
+    seed_count: 4,
     segment_namespaces: (2667.0, 1.0),
-    node_bandwidth: 480,
-    cache_capacity: 2 << 30,
+    is_fleet: true,
+    node_bandwidth: 200,
+    cache_capacity: 4779 << 20,
+    ..SCALED
+};
+/// One namespace of 1M rows with 100 queries a second.
+const HOT: Scenario = Scenario {
+    segment_namespaces: (0.34, 0.5),
+    has_large_namespace: true,
+    is_throttled: true,
     ..PRODUCTION
 };
 /// Small machines: nodes of three cores, and one server for each bucket.
@@ -137,9 +152,12 @@ const OVERLOADED_300: Scenario = Scenario {
     duration: Duration::from_secs(100),
     ..SHARDED_300
 };
-const SCENARIOS: [(&str, Scenario); 24] = [
+const SCENARIOS: [(&str, Scenario); 27] = [
     ("fleet", FLEET),
-    ("fleet-throttled", Scenario { is_throttled: true, ..FLEET }),
+    ("fleet-tail", Scenario { has_latency_tail: true, ..FLEET }),
+    ("fleet-throttled", Scenario { is_throttled: true, node_count: 3, seed_count: 1, ..FLEET }),
+    ("hot-throttled", HOT),
+    ("hot-slow-throttled", Scenario { node_bandwidth: 200, ..HOT }),
     ("scaled-3", SCALED),
     ("scaled-3-tail", Scenario { has_latency_tail: true, ..SCALED }),
     (
@@ -204,15 +222,11 @@ async fn main() {
     let filters: Vec<_> = std::env::args().skip(1).filter(|name| !name.starts_with('-')).collect();
     let [is_floor, is_restart, is_striped] = ["--floor", "--restart", "--striped"]
         .map(|flag| std::env::args().any(|argument| argument == flag));
-    println!(
-        "p50, p90, p99 in ms: first queries | first to 50,000 rows | all to segments; per run"
-    );
+    println!("p50, p90, p99 in ms: first queries | first to segments | later to segments; per run");
     for (name, scenario) in SCENARIOS {
-        if filters.is_empty() || filters.iter().any(|filter| name.contains(filter)) {
-            let mut contents = encode_segment(Size::Medium, is_striped).await;
-            if scenario.has_large_namespace {
-                contents.extend(encode_segment(Size::Large, is_striped).await);
-            }
+        if filters.is_empty() || filters.iter().any(|filter| format!("{name}$").contains(filter)) {
+            let sizes = list_weights(scenario).into_iter().map(|(_, size)| size);
+            let contents = encode_segment(sizes.max().unwrap(), is_striped).await;
             let scenario = Scenario {
                 is_floor,
                 is_restart,
@@ -242,8 +256,8 @@ async fn encode_segment(size: Size, is_striped: bool) -> Contents {
     let source = UploadSource::Bytes(vec![0; size.get_segment_length() as usize].into());
     let key = size.get_key(0, is_striped);
     cache.upload_object(&key, source, &context).await.unwrap();
-    let read_object = |key: String| (get_content_id(&key), backend.get_object(&key).unwrap());
-    backend.list_keys().into_iter().map(read_object).collect()
+    let keys = list_stored_keys(&key, size.get_segment_length());
+    keys.iter().map(|key| backend.get_object(key).unwrap()).collect()
 }
 
 async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
@@ -276,16 +290,20 @@ async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
     };
     let [request_count, throttle_count, resend_count, byte_count] =
         totals.map(|sum| sum / scenario.seed_count);
+    let query_count = samples.len() as f64 / scenario.seed_count as f64;
     let slow_samples =
-        samples.iter().filter(|sample| sample.size != Size::Small && sample.latency_ms > 1000.0);
+        samples.iter().filter(|sample| sample.size != Size::SMALL && sample.latency_ms > 1000.0);
     format!(
         "{} | {} | {}; {} errors in all; {request_count} GETs, {throttle_count} throttled, \
-         {resend_count} hedged or timed out, {} MB; last query over 1 s at {:.0?}",
+         {resend_count} hedged or timed out, {} MB; a query: {:.2} GETs, {:.2} MB; \
+         last query over 1 s at {:.0?}",
         format_quantiles(|sample| sample.is_first),
-        format_quantiles(|sample| sample.is_first && sample.size == Size::Medium),
-        format_quantiles(|sample| sample.size != Size::Small),
+        format_quantiles(|sample| sample.is_first && sample.size != Size::SMALL),
+        format_quantiles(|sample| !sample.is_first && sample.size != Size::SMALL),
         samples.iter().filter(|sample| sample.latency_ms.is_infinite()).count(),
         byte_count / 1_000_000,
+        request_count as f64 / query_count,
+        byte_count as f64 / 1e6 / query_count,
         slow_samples.map(|sample| sample.offset).max().unwrap_or_default(),
     )
 }
@@ -355,15 +373,21 @@ fn list_weights(scenario: Scenario) -> Vec<(f64, Size)> {
         ranks.map(move |rank| (share / rank as f64 / sum, size))
     };
     let (segment_count, segment_share) = scenario.segment_namespaces;
-    let small = list_group(170.0, 1.0 - segment_share, Size::Small);
+    let small = list_group(170.0, 1.0 - segment_share, Size::SMALL);
     let mut weights: Vec<_> =
-        list_group(segment_count, segment_share, Size::Medium).chain(small).collect();
+        list_group(segment_count, segment_share, Size::MEDIUM).chain(small).collect();
+    if scenario.is_fleet {
+        let mut random = SmallRng::seed_from_u64(0);
+        for (_, size) in &mut weights {
+            *size = Size(1000 * Size::FLEET.choose(&mut random).unwrap());
+        }
+    }
     if scenario.has_large_namespace {
-        weights[0].1 = Size::Large;
+        weights[0].1 = Size::LARGE;
     }
     if let Some(rate) = scenario.large_pair_rate {
         let share = rate / (NODE_QUERIES_PER_SECOND * scenario.node_count as f64);
-        weights[..2].fill((share, Size::Large));
+        weights[..2].fill((share, Size::LARGE));
     }
     weights
 }
@@ -377,7 +401,7 @@ fn create_namespaces(
 ) -> Vec<Option<Arc<Namespace>>> {
     let weights = list_weights(scenario);
     let mut create_namespace = |&(_, size): &(f64, Size)| {
-        let replica_count = if size == Size::Large { LARGE_REPLICA_COUNT } else { 1 };
+        let replica_count = if size == Size::LARGE { LARGE_REPLICA_COUNT } else { 1 };
         let replicas = nodes.choose_multiple(random, replica_count);
         let replicas = replicas.map(|node| (node.clone(), Default::default())).collect();
         let is_prefetched = !scenario.is_floor;
@@ -417,12 +441,14 @@ async fn send_queries(
     while offset < scenario.duration {
         let namespace = &namespaces[popularity.sample(&mut random)];
         let query_count = if random.random_bool(BURST_PROBABILITY) { BURST_QUERY_COUNT } else { 1 };
+        sleep_until(start + offset).await;
+        let has_write = scenario.is_fleet && query_count > 1;
         for namespace in std::iter::repeat_n(namespace, query_count).flatten() {
-            sleep_until(start + offset).await;
-            let is_first = !namespace.is_queried.swap(true, Ordering::Relaxed);
+            let is_first = !namespace.is_queried.swap(true, Ordering::Relaxed) && !has_write;
             let (namespace, random) = (namespace.clone(), SmallRng::from_rng(&mut random));
             if is_first || !scenario.is_floor {
-                queries.push(tokio::spawn(time_query(namespace, offset, is_first, random)));
+                let query = time_query(namespace, offset, is_first, has_write, random);
+                queries.push(tokio::spawn(query));
             }
         }
         let mean_gap = query_count as f64 / (NODE_QUERIES_PER_SECOND * scenario.node_count as f64);
@@ -435,10 +461,16 @@ async fn time_query(
     namespace: Arc<Namespace>,
     offset: Duration,
     is_first: bool,
+    has_write: bool,
     random: SmallRng,
 ) -> Sample {
+    if has_write {
+        // The queries of a burst share the reads of their write.
+        namespace.execute_request(true, random.clone()).await.ok();
+        sleep(SWAP_DURATION).await;
+    }
     let start = Instant::now();
-    let is_answered = namespace.execute_query(random).await.is_ok();
+    let is_answered = namespace.execute_request(false, random).await.is_ok();
     let latency_ms = if is_answered { start.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
     Sample { latency_ms, offset, is_first, size: namespace.size }
 }

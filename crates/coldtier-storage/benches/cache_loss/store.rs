@@ -1,6 +1,6 @@
 //! A store with a request limit per partition, a link per bucket and a link per node, on Tokio's clock.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_simstore::SharedLink;
 use coldtier_storage::backend::{Operation, Request, Response};
-use coldtier_storage::keys::parse_member_key;
+use coldtier_storage::keys::{MEMBER_COUNT, parse_member_key, parse_stripe_length};
 use coldtier_storage::{Backend, BackendError, ETag};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -23,16 +23,21 @@ const CONNECTION_BYTES_PER_SECOND: f64 = 90e6;
 const TRANSFER_UNIT_LENGTH: usize = 64 << 10;
 /// The work of one response, as the bytes that its links could carry instead.
 const RESPONSE_OVERHEAD_BYTES: u64 = 16 << 10;
-const HEAD_LENGTH: usize = 200_000;
 pub(crate) const PARTITION_COUNT: usize = 16;
 
-/// Segments of one size have the same contents, so that thousands of objects need the memory of one.
-pub(crate) type Contents = HashMap<(String, usize), Bytes>;
+/// The stored members of the longest segment. Those of every other one are their prefixes, so that
+/// thousands of objects need the memory of one.
+pub(crate) type Contents = Vec<Bytes>;
 
-/// Returns the object name and the member index of `key`.
-pub(crate) fn get_content_id(key: &str) -> (String, usize) {
+/// Returns the stored bytes of `key`, whose object name starts with the object's length in pages.
+fn slice_contents(contents: &Contents, key: &str) -> Bytes {
     let (key, member_index) = parse_member_key(key).unwrap_or((key, 0));
-    (key.rsplit('/').next().unwrap().to_owned(), member_index)
+    let name = key.rsplit('/').next().unwrap();
+    let page_count: usize = name.split('.').next().unwrap().parse().unwrap();
+    let stripe_page_count = parse_stripe_length(key).map_or(page_count, |n| n as usize / 4096);
+    let starts = (0..page_count).step_by(stripe_page_count).skip(member_index);
+    let lengths = starts.step_by(MEMBER_COUNT).map(|n| stripe_page_count.min(page_count - n));
+    contents[member_index].slice(..lengths.sum::<usize>() * 4104)
 }
 
 pub(crate) struct Store {
@@ -118,16 +123,13 @@ impl Backend for Path {
         if !is_admitted {
             return Err(BackendError::Throttled);
         }
-        let (bytes, object_length) = match range {
-            None => (Bytes::from_static(&[0; HEAD_LENGTH]), HEAD_LENGTH as u64),
-            Some(range) => {
-                let contents = &self.store.contents[&get_content_id(&request.key)];
-                (contents.slice(range.start as usize..range.end as usize), contents.len() as u64)
-            }
-        };
-        let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
         // The probe for an outage has no sink.
         let sink = request.sink.ok_or(BackendError::NotFound)?;
+        let contents = slice_contents(&self.store.contents, &request.key);
+        let object_length = contents.len() as u64;
+        let range = range.unwrap_or(0..object_length);
+        let bytes = contents.slice(range.start as usize..range.end as usize);
+        let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
         sink.start_body(bytes.len() as u64, object_length);
         for unit in bytes.chunks(TRANSFER_UNIT_LENGTH) {
             time = self.transfer_bytes(unit.len() as u64, time).await;
