@@ -25,6 +25,7 @@ pub(crate) struct SegmentWriter {
     ownership: Arc<dyn Ownership>,
     format: Arc<dyn ClusterFormat>,
     replica_client: Arc<dyn ReplicaClient>,
+    segment_reader: Arc<SegmentReader>,
     /// Runs merges and bulk upserts.
     runner: Arc<dyn BuildRunner>,
     /// Builds small upserts and patched rows, which are already encoded on this node.
@@ -48,6 +49,7 @@ impl SegmentWriter {
             ownership: environment.ownership.clone(),
             format: environment.format.clone(),
             replica_client: environment.replica_client.clone(),
+            segment_reader: segment_reader.clone(),
             runner: local_runner.clone(),
             local_runner,
             cleaner,

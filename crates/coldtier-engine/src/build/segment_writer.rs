@@ -7,14 +7,14 @@ use coldtier_index::model::Schema;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestContext;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use super::SegmentWriter;
 use super::job::{BuildInputs, BuildJob, BuildOptions, BuildOutput, OutputName};
 use super::local::documents::StagedDocuments;
 use crate::head::HeadSegment;
 use crate::namespace::Namespace;
-use crate::{NamespaceName, Result, SegmentObject};
+use crate::{Result, SegmentObject};
 
 const UNCOMPRESSED_SHARE_DIVISOR: u64 = 32;
 
@@ -108,9 +108,11 @@ impl SegmentWriter {
         SegmentName { generation, nonce: self.runtime.generate_u128() }
     }
 
-    /// Lets the replicas of namespace `name` load the uploaded `segments`, before their commit.
-    pub(crate) async fn stage_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
+    /// Lets the nodes that have `namespace` cached load the uploaded `segments`, before their commit.
+    pub(crate) async fn stage_segments(&self, namespace: &Namespace, segments: &[HeadSegment]) {
         let objects = segments.iter().filter_map(SegmentObject::from_segment);
-        join_all(objects.map(|object| self.replica_client.stage_object(name, object))).await;
+        let stage_object = |object| self.replica_client.stage_object(&namespace.name, object);
+        let load_locally = self.segment_reader.load_new_segments(namespace, segments);
+        join(join_all(objects.map(stage_object)), load_locally).await;
     }
 }

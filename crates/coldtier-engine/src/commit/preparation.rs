@@ -56,7 +56,7 @@ impl Committer {
             result
         } else {
             let mutation = Arc::new(prepare(stored).await?);
-            self.segment_writer.stage_segments(&namespace.name, &mutation.get_new_segments()).await;
+            self.segment_writer.stage_segments(namespace, &mutation.get_new_segments()).await;
             let result = self.commit_with_backpressure(namespace, &mutation, options).await;
             if result.as_ref().is_err_and(CommitError::is_definite) {
                 self.segment_writer.discard_segments(&namespace.name, &mutation.get_new_segments());

@@ -37,9 +37,6 @@ const OUTAGE_TOLERANCE_DIVISOR: u32 = 8;
 /// The time that waiting writes get to join the commit of a merge.
 const REQUEUE_DELAY: Duration = Duration::from_millis(1);
 
-/// The query rate of a namespace six minutes after a single query.
-const UNQUERIED_RATE_MAX: f64 = 1e-3;
-
 /// A background compaction. It reserves its inputs until it is dropped.
 pub(super) struct Compaction {
     pub(super) compactor: Arc<Compactor>,
@@ -84,7 +81,7 @@ impl Compaction {
             .admission
             .compacted_bytes
             .fetch_add(count_live_bytes(&outputs), Ordering::Relaxed);
-        compactor.segment_writer.stage_segments(&namespace.name, &outputs).await;
+        compactor.segment_writer.stage_segments(namespace, &outputs).await;
         let result = self.commit_merge(merge).await;
         if result.as_ref().is_err_and(CommitError::is_definite) {
             compactor.segment_writer.discard_segments(&namespace.name, &outputs);
@@ -199,27 +196,22 @@ impl Compaction {
         }
     }
 
-    /// Keeps a bulk load from filling the memory cache with objects that no query reads.
+    /// Frees the cache of the replaced inputs, and keeps a bulk load from filling the memory cache
+    /// with `outputs` that no query reads.
     fn evict_loaded_segments(&self, outputs: &[HeadSegment]) {
         let Self { compactor, namespace, inputs, .. } = self;
+        let list_keys = |segments: &[HeadSegment]| {
+            let own = segments.iter().filter(|segment| segment.origin.is_none());
+            let names = own.filter_map(HeadSegment::get_name);
+            Vec::from_iter(names.map(|name| ObjectName::Segment(name).get_key(&namespace.name)))
+        };
+        list_keys(inputs).iter().for_each(|key| compactor.block_cache.release_object(key));
         let is_loading = {
             let activity = namespace.write_activity.lock();
-            if activity.latest_kind == WriteKind::Edit {
-                return;
-            }
-            !activity.is_idle()
+            activity.latest_kind != WriteKind::Edit && !activity.is_idle()
         };
-        if namespace.query_rate.lock().get_rate(compactor.runtime.now()) > UNQUERIED_RATE_MAX {
-            return;
-        }
-        let names = inputs
-            .iter()
-            .chain(outputs.iter().filter(|_| is_loading))
-            .filter_map(HeadSegment::get_name);
-        for name in names {
-            compactor
-                .block_cache
-                .evict_from_memory(&ObjectName::Segment(name).get_key(&namespace.name));
+        if is_loading && !namespace.is_queried(compactor.runtime.now()) {
+            list_keys(outputs).iter().for_each(|key| compactor.block_cache.evict_from_memory(key));
         }
     }
 }

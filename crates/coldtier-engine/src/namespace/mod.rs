@@ -121,6 +121,12 @@ pub(crate) struct CachedHead {
 }
 
 impl Namespace {
+    /// Reports whether the namespace has had a query within about six minutes.
+    pub(crate) fn is_queried(&self, now: Instant) -> bool {
+        const UNQUERIED_RATE_MAX: f64 = 1e-3;
+        self.query_rate.lock().get_rate(now) > UNQUERIED_RATE_MAX
+    }
+
     pub(crate) fn new(name: NamespaceName, total_bytes: Arc<AtomicU64>) -> Self {
         total_bytes.fetch_add(estimate_memory(&StoredHead::default()), Ordering::Relaxed);
         Self {

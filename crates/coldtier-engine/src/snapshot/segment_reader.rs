@@ -5,10 +5,12 @@ use std::sync::Arc;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{BlockingClass, Runtime};
 use coldtier_storage::{BlockCache, CachedObject, LoadPolicy, RequestContext};
+use futures::future::join_all;
 
 use super::executor::Executor;
 use crate::NamespaceName;
 use crate::head::{HeadSegment, SegmentObjects, StoredHead};
+use crate::namespace::Namespace;
 
 /// Opens the objects of segments through the block cache.
 pub(crate) struct SegmentReader {
@@ -66,6 +68,23 @@ impl SegmentReader {
                 object.prefetch(&segment.live.segment.get_prefetch_ranges());
             }
         }
+    }
+
+    /// Waits until the uncommitted `segments` are cached, if `namespace` is queried and cached.
+    pub(crate) async fn load_new_segments(&self, namespace: &Namespace, segments: &[HeadSegment]) {
+        if segments.iter().all(HeadSegment::is_inline) || !namespace.is_queried(self.runtime.now())
+        {
+            return;
+        }
+        let open_object = |segment| Some(self.open_object(&namespace.name, segment)?.1);
+        let stored = namespace.get_cached_head().stored;
+        let current = Vec::from_iter(stored.head.get_segments().iter().filter_map(open_object));
+        let load_segment = async |segment: &HeadSegment| {
+            if let Some((_, object)) = self.open_object(&namespace.name, segment) {
+                object.inherit_demand(&segment.live.segment.get_prefetch_ranges(), &current).await;
+            }
+        };
+        join_all(segments.iter().map(load_segment)).await;
     }
 
     /// Tells the cache's loader that `executor` is about to use its `segments`. A node that only

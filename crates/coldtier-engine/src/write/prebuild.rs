@@ -264,7 +264,7 @@ impl PreparedWrite {
             }
             rows.segments.extend(new_segments.clone());
         }
-        self.writer.segment_writer.stage_segments(&namespace.name, &new_segments).await;
+        self.writer.segment_writer.stage_segments(namespace, &new_segments).await;
         Ok(next_index)
     }
 }

@@ -16,7 +16,9 @@ use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_round};
 use super::shared_read::ReadKind::{Load, Round, ThrottledRound, Unit};
 use super::shared_read::{Fill, SharedRead};
 use crate::object::pages::{Block, align_range};
-use crate::object::ranges::{get_length, normalize_ranges, overlaps_any, split_at_multiples};
+use crate::object::ranges::{
+    get_length, normalize_ranges, overlaps_any, split_at_multiples, sum_lengths,
+};
 use crate::object::stripes::Extent;
 use crate::{BackendError, RequestClass, RequestContext, StorageError};
 
@@ -101,6 +103,11 @@ impl CachedObject {
         let byte_count = self.object.get_length().min(LONG_ROUND_BYTES);
         scheduler.is_saturated(&self.object.stored_keys)
             && scheduler.is_transfer_faster(&self.object.stored_keys, byte_count)
+    }
+
+    /// Returns the bytes of `ranges` that are neither in memory nor on disk.
+    pub fn count_missing_bytes(&self, ranges: &[Range<u64>]) -> u64 {
+        sum_lengths(&self.find_missing(ranges))
     }
 
     /// Returns the parts of `ranges` that no tier holds.

@@ -2,7 +2,8 @@
 //!
 //! A hit takes only its object's read lock and sets a reference bit. New blocks enter a probation
 //! queue and move to a protected queue if they were referenced by the time they reach its front, so
-//! prefetch and scans do not evict the working set.
+//! prefetch and scans do not evict the working set. Without a larger disk, the loader's resident
+//! objects are the working set, and enter the protected queue.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -24,6 +25,9 @@ const BLOCK_OVERHEAD: u64 = 320;
 const OBJECT_OVERHEAD: u64 = 1536;
 /// A contiguous copy exceeds its range by up to this fraction at each end.
 const EXTENSION_DIVISOR: u64 = 4;
+
+/// The probation queue is evicted first while it exceeds this fraction of the cache.
+const PROBATION_DIVISOR: u64 = 4;
 
 /// A lookup of many ranges remembers this many blocks. A probe's clusters share a few dozen, and
 /// each search of the map costs several mispredicted branches.
@@ -89,6 +93,11 @@ impl MemoryCache {
         self.capacity
     }
 
+    /// Returns the bytes that new blocks cannot evict.
+    pub(super) fn get_protected_capacity(&self) -> u64 {
+        self.capacity - self.capacity / PROBATION_DIVISOR
+    }
+
     pub(super) fn get_used_bytes(&self) -> u64 {
         self.queues.lock().get_used_bytes()
     }
@@ -135,12 +144,21 @@ impl MemoryCache {
     }
 
     pub(super) fn insert_blocks(&self, token: &FillToken, blocks: &[Block]) {
+        self.insert_into_queue(token, blocks, QueueKind::Probation);
+    }
+
+    /// Inserts the blocks of a resident object, which has no other tier.
+    pub(super) fn insert_protected_blocks(&self, token: &FillToken, blocks: &[Block]) {
+        self.insert_into_queue(token, blocks, QueueKind::Protected);
+    }
+
+    fn insert_into_queue(&self, token: &FillToken, blocks: &[Block], kind: QueueKind) {
         let mut queues = self.queues.lock();
         if !token.is_valid() {
             return;
         }
         for block in blocks {
-            queues.insert_block(&token.object, block.clone());
+            queues.insert_block(&token.object, block.clone(), kind);
         }
         queues.evict_blocks(self.limit.load(Ordering::Relaxed));
     }
@@ -217,21 +235,18 @@ impl Queues {
         }
     }
 
-    fn insert_block(&mut self, object: &Arc<Object>, block: Block) {
+    fn insert_block(&mut self, object: &Arc<Object>, block: Block, queue: QueueKind) {
         let mut extents = object.extents.write();
         let overhead = BLOCK_OVERHEAD + if extents.is_empty() { OBJECT_OVERHEAD } else { 0 };
         let (range, id) = (block.get_range(), self.next_id);
-        let entry = MemoryEntry {
-            block,
-            id,
-            queue: QueueKind::Probation,
-            is_referenced: AtomicBool::new(false),
-        };
+        // The reference keeps a loaded block behind those that its insertion promotes.
+        let is_referenced = AtomicBool::new(queue == QueueKind::Protected);
+        let entry = MemoryEntry { block, id, queue, is_referenced };
         let Some(replaced) = extents.insert(range.clone(), entry) else { return };
         replaced.iter().for_each(|extent| self.release_bytes(extent));
         self.next_id += 1;
         let entry = QueueEntry { object: object.clone(), start: range.start, id, overhead };
-        self.probation.push_entry(entry, get_length(&range));
+        self.select_queue(queue).push_entry(entry, get_length(&range));
     }
 
     fn release_bytes(&mut self, extent: &Extent<MemoryEntry>) {
@@ -246,7 +261,7 @@ impl Queues {
 
     /// Evicts the front block of one queue, or moves it to the protected queue if it was referenced.
     fn advance_eviction(&mut self, limit: u64) {
-        let is_probation_full = self.probation.used_bytes > limit / 4;
+        let is_probation_full = self.probation.used_bytes > limit / PROBATION_DIVISOR;
         let queue = if is_probation_full { &mut self.probation } else { &mut self.protected };
         let Some(entry) = queue.entries.pop_front() else { return };
         queue.used_bytes -= entry.overhead;

@@ -88,8 +88,8 @@ struct Tiers {
     loader: Loader,
 }
 
-/// How many bytes of one object a prefetch or an upload may add. Half of each tier, so that an
-/// object never evicts its own first bytes.
+/// How many bytes of one object an upload may add, or a load to the memory in front of a disk. Half
+/// of each tier, so that an object never evicts its own first bytes.
 #[derive(Clone, Copy)]
 struct FillLimits {
     memory_bytes: u64,
@@ -104,9 +104,14 @@ impl Tiers {
 
     /// Returns the bytes of the objects that the loader may keep cached.
     fn get_resident_capacity(&self) -> u64 {
-        // The rest of the disk takes uploads and the ranges of other objects.
+        // The rest of the tier takes uploads and the ranges of other objects.
         let disk_bytes = self.get_writable_disk().map_or(0, |disk| disk.get_capacity() / 8 * 7);
-        disk_bytes.max(self.memory.get_capacity() / 2)
+        disk_bytes.max(self.memory.get_protected_capacity())
+    }
+
+    /// Returns whether the resident objects are those in memory, because it is the larger tier.
+    fn has_residents_in_memory(&self) -> bool {
+        self.get_resident_capacity() == self.memory.get_protected_capacity()
     }
 
     fn get_fill_limits(&self) -> FillLimits {

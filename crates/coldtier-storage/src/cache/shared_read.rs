@@ -25,6 +25,7 @@ pub(super) type SharedRead = Shared<ReadHandle>;
 pub(super) enum Fill {
     Nothing,
     Memory,
+    ProtectedMemory,
     MemoryAndDisk,
 }
 
@@ -105,8 +106,11 @@ impl CachedObject {
         let (handle, token, context) = (self.clone(), token.clone(), context.clone());
         let read = async move {
             let blocks = handle.read_from_store(ranges, &context).await?;
-            if fill != Fill::Nothing {
-                handle.tiers.memory.insert_blocks(&token, &blocks);
+            let memory = &handle.tiers.memory;
+            match fill {
+                Fill::Nothing => {}
+                Fill::Memory | Fill::MemoryAndDisk => memory.insert_blocks(&token, &blocks),
+                Fill::ProtectedMemory => memory.insert_protected_blocks(&token, &blocks),
             }
             if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
                 disk.queue_write(token, blocks.clone(), context.class.select_disk_pool());

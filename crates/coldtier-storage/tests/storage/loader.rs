@@ -24,14 +24,14 @@ async fn loads_100_mb_in_one_round_trip_and_only_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn loads_at_most_half_of_the_cache() {
+async fn loads_at_most_three_quarters_of_the_memory() {
     let fixture = Fixture::new(16 * MIB).await;
     let cache = fixture.client.create_cache(8 * MIB, None);
     let object = fixture.open_object(&cache);
     object.prefetch(&[14 * MIB..16 * MIB, 0..14 * MIB]);
     wait_for_prefetch(&object).await;
-    assert_eq!(cache.get_metrics().prefetch_bytes, 4 * MIB);
-    assert_eq!(fixture.count_requests(&object, &[0..2 * MIB, 14 * MIB..16 * MIB]).await, 0);
+    assert_eq!(cache.get_metrics().prefetch_bytes, 6 * MIB);
+    assert_eq!(fixture.count_requests(&object, &[0..4 * MIB, 14 * MIB..16 * MIB]).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -170,4 +170,43 @@ async fn object_in_use_survives_passes_of_the_ring() {
         count_requests(index).await;
     }
     assert_eq!(count_requests(1).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn object_above_half_of_the_cache_is_loaded_whole() {
+    let (fixture, directory) = (Fixture::new(16 * MIB).await, tempfile::tempdir().unwrap());
+    for (memory_capacity, disk) in [(24 * MIB, None), (0, Some((directory.path(), 20 * MIB)))] {
+        let cache = fixture.client.create_cache(memory_capacity, disk);
+        // Ranges that were used repeatedly, but are no longer, must not evict the load.
+        let earlier = fixture.open_copy(&cache, 1);
+        for _ in 0..2 {
+            fixture.check_fetch(&earlier, &[0..12 * MIB]).await;
+        }
+        let object = fixture.open_object(&cache);
+        record_uses(&cache, &object, 1).await;
+        assert_eq!(object.count_missing_bytes(&[0..16 * MIB]), 0, "memory of {memory_capacity}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_object_is_cached_before_its_commit_if_its_predecessor_is() {
+    let (fixture, directory) = (Fixture::new(16 * MIB).await, tempfile::tempdir().unwrap());
+    fixture.client.start_foreground_traffic().await;
+    let cache = fixture.client.create_cache(0, Some((directory.path(), 60 * MIB)));
+    let [neighbor, mut current] = [0, 1].map(|index| fixture.open_copy(&cache, index));
+    record_uses(&cache, &neighbor, 4).await;
+    record_uses(&cache, &current, 20).await;
+    for index in 2..8 {
+        let successor = fixture.open_copy(&cache, index);
+        successor.inherit_demand(&[0..16 * MIB], &[current]).await;
+        assert_eq!(successor.count_missing_bytes(&[0..16 * MIB]), 0, "successor {index}");
+        cache.release_object(&format!("{0:x}000/copy-{0}/object", index - 1));
+        current = successor;
+    }
+    assert!(neighbor.is_on_disk(0..16 * MIB), "replaced objects have displaced one in use");
+
+    let [cold, successor] = [8, 9].map(|index| fixture.open_copy(&cache, index));
+    record_uses(&cache, &cold, 1).await;
+    successor.inherit_demand(&[0..16 * MIB], &[cold]).await;
+    assert_eq!(successor.count_missing_bytes(&[0..16 * MIB]), 16 * MIB);
 }

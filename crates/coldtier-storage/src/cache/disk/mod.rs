@@ -223,6 +223,13 @@ impl DiskCache {
         }
     }
 
+    /// Completes after the background writes that are queued now.
+    pub(super) async fn wait_for_writes(&self) {
+        // A queued write reaches the fair semaphore in its task's first poll.
+        tokio::task::yield_now().await;
+        drop(self.writer.acquire().await);
+    }
+
     pub(super) fn remove_object(&self, object_id: u128) {
         self.index.lock().remove_object(object_id);
     }

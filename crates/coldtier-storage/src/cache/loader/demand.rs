@@ -48,6 +48,12 @@ impl Demand {
         is_counted
     }
 
+    /// Takes over the `use_count` of the objects that this one replaces or joins.
+    pub(super) fn inherit_uses(&mut self, ranges: Vec<Range<u64>>, use_count: f64, now: Instant) {
+        self.ranges = ranges;
+        self.use_rate.raise_rate(use_count / f64::from(DECAY_SECONDS), now);
+    }
+
     /// Returns `ranges`, or none if they have just been loaded.
     pub(super) fn list_unloaded_ranges(&self, now: Instant) -> Vec<Range<u64>> {
         match &self.last_load {

@@ -16,7 +16,7 @@
 //! A handover also copies segments from the disk to free memory, for up to 3 s in each pass, so a
 //! restarted node does not serve a hot namespace from its disk.
 //!
-//! Loaded segments may fill seven eighths of the disk cache, and one segment half of it. Other data
+//! Loaded segments may fill seven eighths of the disk cache, or three quarters of the memory. Other data
 //! does not overwrite them while they are in use. When that space is full, a segment displaces only
 //! those with under half of its uses per byte, or else it is not loaded. So a namespace that was
 //! used once never displaces a busy one. For 60 s after a write to the disk has failed, only what
@@ -24,6 +24,7 @@
 
 mod demand;
 mod residents;
+mod succession;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -109,7 +110,7 @@ struct Chunk {
 
 impl CachedObject {
     /// Records that a query or a write begins to use this object, whether or not it will miss.
-    /// `ranges` are loaded in order when `policy` allows, up to half of the cache's capacity.
+    /// `ranges` are loaded in order when `policy` allows, up to the capacity for resident objects.
     pub fn record_use(&self, ranges: &[Range<u64>], policy: LoadPolicy) {
         let mut demand = self.object.demand.lock();
         let is_counted = demand.record_use(self.tiers.storage.get_runtime().now());
@@ -156,7 +157,7 @@ impl CachedObject {
     /// Returns the pages of the first of `ranges` that fit the cache.
     fn limit_ranges(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         let (length, mut free_bytes) =
-            (self.object.get_length(), self.tiers.get_fill_limits().total_bytes);
+            (self.object.get_length(), self.tiers.get_resident_capacity());
         let limit_range = |range: &Range<u64>| {
             let end = range.end.min(length).min(range.start + free_bytes);
             free_bytes -= end.saturating_sub(range.start);
@@ -282,7 +283,7 @@ impl Load {
         }
         let has_failed_disk = tiers.disk.is_some() && tiers.get_writable_disk().is_none();
         while let Some(chunk) = self.find_next_chunk() {
-            if has_failed_disk && self.position >= tiers.get_fill_limits().memory_bytes {
+            if has_failed_disk && self.position >= tiers.get_resident_capacity() {
                 (self.ranges, self.remaining) = Default::default();
                 return;
             }
@@ -360,9 +361,11 @@ impl Load {
     fn start_chunk(&mut self, ranges: ReadRanges, permits: [Permit; 2]) {
         let (CachedObject { tiers, object }, token) = (self.target.clone(), self.token.clone());
         let runtime = tiers.storage.get_runtime().clone();
-        let is_for_memory =
-            tiers.disk.is_none() || self.position < tiers.get_fill_limits().memory_bytes;
-        let fill = if is_for_memory { Fill::Memory } else { Fill::Nothing };
+        let fill = match tiers.has_residents_in_memory() {
+            true if self.target.is_resident() => Fill::ProtectedMemory,
+            false if self.position >= tiers.get_fill_limits().memory_bytes => Fill::Nothing,
+            _ => Fill::Memory,
+        };
         let deadline = runtime.now() + CHUNK_TIMEOUT;
         let context = RequestContext::new(RequestClass::Bulk, object.id as u64, deadline);
         let read = self.target.spawn_read(ranges.clone(), fill, &token, &context);
