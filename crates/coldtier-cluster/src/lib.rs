@@ -42,8 +42,8 @@ pub use cluster::{Cluster, ClusterConfig, CommitPermit, PermitError, Predecessor
 pub use forwarded_writes::WriteRegistration;
 pub use health::ReadinessError;
 pub use map::{
-    Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, OutdatedCluster, RoutingMap, Slot,
-    SlotTransfer,
+    Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, MemberProfile, OutdatedCluster,
+    RoutingMap, Slot, SlotMove, SlotTransfer,
 };
 pub use peer::{
     CONTROL_PATH, ControlOptions, ControlToken, PeerRejection, PeerRequest, PeerTransport,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use coldtier_cluster::{Cluster, ClusterConfig, PROTOCOL_VERSION, PeerTransport, ReadinessError};
+use coldtier_cluster::{
+    Cluster, ClusterConfig, MemberProfile, PROTOCOL_VERSION, PeerTransport, ReadinessError,
+};
 use coldtier_engine::{Engine, EngineConfig};
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Admission, LoadConfig, MemoryBudgets, Runtime, TaskClass};
@@ -54,6 +56,7 @@ impl NodeConfig {
                 address: address.to_owned(),
                 slot_count: const { NonZeroU16::new(SLOT_COUNT as u16).expect("there are slots") },
                 format_version_max: FormatVersion::LATEST.get_number(),
+                profile: MemberProfile { zone: String::new(), millicores: 1000 },
             },
             storage: StorageConfig::default(),
             cache: CacheConfig { memory_capacity: 256 << 20, disk: None },
@@ -248,7 +251,10 @@ impl NodeMonitor for Monitor {
                 "name": member.name,
                 "address": member.address,
                 "incarnation": member.incarnation.to_string(),
+                "zone": member.profile.zone,
+                "capacity": f64::from(member.profile.millicores) / 1000.0,
                 "is_draining": member.is_draining,
+                "is_slow": member.is_slow,
                 "max_format_version": member.format_version,
                 "slot_count": slot_count,
             })

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use coldtier_cluster::PROTOCOL_VERSION;
+use coldtier_cluster::{MemberProfile, PROTOCOL_VERSION};
 use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{Runtime, SystemPlatform, get_descriptor_limit};
@@ -27,6 +27,7 @@ use crate::routing::build_control_router;
 use crate::{LoadConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;
+const ZONE_BYTES_MAX: usize = 63;
 const DEFAULT_STRIPE_SIZE: u64 = 1 << 20;
 
 /// The options of `coldtier serve`.
@@ -43,6 +44,13 @@ pub struct ServeArgs {
     /// advertised address].
     #[arg(long, value_name = "NAME")]
     pub node_name: Option<String>,
+    /// Availability zone of this node. Standbys, replicas and failure detection span zones.
+    #[arg(long, value_name = "NAME", value_parser = parse_zone)]
+    pub zone: Option<String>,
+    /// Cores that this node can keep busy. It gets namespaces and load in proportion to this
+    /// [default: the number of threads].
+    #[arg(long, value_name = "CORES", value_parser = parse_capacity)]
+    pub capacity: Option<f64>,
     /// The object store.
     #[command(flatten)]
     pub store: StoreArgs,
@@ -220,7 +228,13 @@ impl ServeArgs {
             self.stripe_size.or(default_stripe_size).filter(|&size| size > 0);
         config.engine.striped_segment_bytes_min = self.stripe_threshold.as_u64();
         config.cluster.format_version_max = self.max_format_version;
+        let capacity = self.capacity.unwrap_or(self.get_thread_count() as f64);
+        config.cluster.profile = MemberProfile {
+            zone: self.zone.clone().unwrap_or_default(),
+            millicores: (capacity * 1000.0).round() as u32,
+        };
         config.load = LoadConfig::new(self.get_thread_count());
+        config.load.target_load *= (capacity / config.load.core_count as f64).min(1.0);
         config.handover_timeout = self.handover_timeout;
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
@@ -233,6 +247,18 @@ impl ServeArgs {
         };
         Ok(config)
     }
+}
+
+fn parse_zone(text: &str) -> Result<String, String> {
+    match text.len() {
+        ..=ZONE_BYTES_MAX => Ok(text.to_owned()),
+        length => Err(format!("expected at most {ZONE_BYTES_MAX} bytes, but it has {length}")),
+    }
+}
+
+fn parse_capacity(text: &str) -> Result<f64, String> {
+    let capacity = text.parse().ok().filter(|capacity| (0.001..=10_000.0).contains(capacity));
+    capacity.ok_or_else(|| "expected a number from 0.001 to 10000".into())
 }
 
 fn parse_stripe_size(text: &str) -> Result<u64, String> {

@@ -13,7 +13,7 @@ use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::Storage;
 
 use self::components::Components;
-use crate::map::{Incarnation, Member, RoutingMap};
+use crate::map::{Incarnation, Member, MemberProfile, RoutingMap};
 use crate::peer::PeerTransport;
 use crate::timing::POLL_INTERVAL;
 use crate::view::{View, WriteRefusal};
@@ -31,6 +31,8 @@ pub struct ClusterConfig {
     pub slot_count: NonZeroU16,
     /// The newest format version that the cluster may write while this node is a member.
     pub format_version_max: u8,
+    /// The node's zone and capacity.
+    pub profile: MemberProfile,
 }
 
 /// One node's membership and leases. Dropping the last clone stops its tasks, as a crash would.
@@ -49,7 +51,7 @@ impl Cluster {
         storage: Storage,
         transport: Arc<dyn PeerTransport>,
     ) -> Self {
-        let ClusterConfig { name, address, slot_count, format_version_max } = config;
+        let ClusterConfig { name, address, slot_count, format_version_max, profile } = config;
         let incarnation = Incarnation::from_bits(runtime.generate_u64());
         let identity = Member {
             name,
@@ -58,6 +60,8 @@ impl Cluster {
             created_epoch: 0,
             is_draining: false,
             format_version: Some(format_version_max),
+            profile,
+            is_slow: false,
         };
         let map = RoutingMap::new(slot_count, runtime.generate_u128());
         let view = Arc::new(View::new(runtime.clone(), identity, map));

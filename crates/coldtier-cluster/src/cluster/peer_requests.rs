@@ -7,7 +7,7 @@ use http::{Request, Response};
 use super::Cluster;
 use super::components::Components;
 use crate::forwarded_writes::WriteRegistration;
-use crate::map::{Incarnation, Member};
+use crate::map::{Change, Incarnation, Member};
 use crate::peer::{
     CONTROL_PATH, ControlToken, Message, PeerRejection, PeerRequest, TransportError,
     compute_control_token, select_control_options,
@@ -101,6 +101,9 @@ impl Cluster {
                 view.update_state(|state, now| state.leases.apply_release(&state.map, &terms, now));
             }
             Message::Submit(change) => inbox.receive_change(change).await,
+            Message::Join(member, profile) => {
+                inbox.receive_change(Change::Join(Member { profile, ..member })).await
+            }
             Message::Report { observer, suspects } => inbox.receive_report(observer, &suspects),
         }
         let reply = encode_message(&health.get_status());

@@ -156,7 +156,9 @@ impl Links {
     ) -> Request<Bytes> {
         let is_test = request.uri() == CONTROL_PATH
             && match decode_message(&request) {
-                Ok(Message::TestConnection | Message::Submit(Change::Join(_))) => true,
+                Ok(
+                    Message::TestConnection | Message::Submit(Change::Join(_)) | Message::Join(..),
+                ) => true,
                 Ok(Message::Heartbeat) => self.requires_connection_test(map, member),
                 _ => false,
             };

@@ -1,11 +1,16 @@
 //! The stored format: a version byte, postcard records and an XXH3 checksum of both.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::edit_log::{EditLog, LogHeader};
-use super::{FIRST_FORMAT_VERSION, Incarnation, Member, RoutingMap, Slot, Takeover, Tombstone};
+use super::{
+    FIRST_FORMAT_VERSION, Incarnation, Member, MemberProfile, RoutingMap, Slot, Takeover, Tombstone,
+};
 use crate::wire::encode_message;
 
 const LATEST_FORMAT_VERSION: u8 = 4;
@@ -36,6 +41,14 @@ struct StoredMap {
     members: Vec<Member>,
     tombstones: Vec<Tombstone>,
     slots: Vec<StoredSlot>,
+}
+
+/// The additions of format version 4. They are omitted while all have their defaults.
+#[derive(Default, Serialize, Deserialize)]
+struct StoredPlacement {
+    /// The profile of each member, and whether it is slow.
+    members: Vec<(MemberProfile, bool)>,
+    busy_slots: BTreeSet<usize>,
 }
 
 /// Three variable-length integers. Epochs are differences, which stay small as the map ages.
@@ -74,7 +87,7 @@ impl RoutingMap {
         bytes.into()
     }
 
-    /// Encodes a [`StoredMap`] and then the members' format versions.
+    /// Encodes a [`StoredMap`] the members' format versions and a [`StoredPlacement`].
     pub(super) fn encode_state(&self) -> Bytes {
         let encode_slot = |slot: &Slot| StoredSlot {
             owner_number: slot
@@ -94,7 +107,15 @@ impl RoutingMap {
             slots: self.slots.iter().map(encode_slot).collect(),
         };
         let versions = Vec::from_iter(self.members.iter().map(|member| member.format_version));
-        encode_message(&(stored, versions))
+        let members = self.members.iter().map(|member| (member.profile.clone(), member.is_slow));
+        let placement =
+            StoredPlacement { members: members.collect(), busy_slots: self.busy_slots.clone() };
+        let is_default = placement.busy_slots.is_empty()
+            && placement.members.iter().all(|member| *member == Default::default());
+        match is_default {
+            true => encode_message(&(stored, versions)),
+            false => encode_message(&(stored, versions, placement)),
+        }
     }
 
     /// Verifies and parses the output of [`Self::encode`].
@@ -115,11 +136,16 @@ impl RoutingMap {
             [version, ..] => return Err(MapDecodeError::Version(version)),
         };
         let (mut stored, trailer) = postcard::take_from_bytes::<StoredMap>(state)?;
-        if !trailer.is_empty() {
-            let versions: Vec<_> = postcard::from_bytes(trailer)?;
-            for (member, version) in stored.members.iter_mut().zip(versions) {
-                member.format_version = version;
-            }
+        let (versions, trailer): (Vec<_>, _) = take_optional_record(trailer)?;
+        for (member, version) in stored.members.iter_mut().zip(versions) {
+            member.format_version = version;
+        }
+        let (StoredPlacement { members, busy_slots }, _) = take_optional_record(trailer)?;
+        for (member, placement) in stored.members.iter_mut().zip(members) {
+            (member.profile, member.is_slow) = placement;
+        }
+        if busy_slots.last().is_some_and(|&index| index >= stored.slots.len()) {
+            return Err(MapDecodeError::Invalid("busy slot"));
         }
         if !stored.members.is_sorted_by(|left, right| left.incarnation < right.incarnation) {
             return Err(MapDecodeError::Invalid("member order"));
@@ -139,7 +165,14 @@ impl RoutingMap {
             members,
             tombstones,
             slots,
+            busy_slots,
             edit_log,
         })
     }
+}
+
+fn take_optional_record<T: Default + DeserializeOwned>(
+    bytes: &[u8],
+) -> postcard::Result<(T, &[u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
 }

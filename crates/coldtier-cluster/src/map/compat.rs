@@ -12,6 +12,9 @@ pub(super) const FIRST_FORMAT_VERSION: u8 = 1;
 /// The oldest format version that a member of this release can write.
 pub(super) const MEMBER_FORMAT_VERSION_MIN: u8 = 3;
 
+/// The first format version with the members' zones and capacities.
+pub(super) const PROFILE_FORMAT_VERSION: u8 = 4;
+
 /// The map has members, and this format version, which this release does not write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(

@@ -4,13 +4,18 @@ mod codec;
 mod compat;
 mod edit;
 mod edit_log;
+#[cfg(test)]
+mod placement_tests;
+mod ranking;
 mod rebalance;
+mod ring;
 #[cfg(test)]
 mod stored_format_tests;
 #[cfg(test)]
 pub(crate) mod tests;
 mod transfer;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::num::{NonZeroU16, NonZeroU64};
 
@@ -20,13 +25,11 @@ pub use codec::MapDecodeError;
 use compat::FIRST_FORMAT_VERSION;
 pub use compat::OutdatedCluster;
 pub(crate) use edit::Change;
+pub use edit::SlotMove;
 use edit_log::EditLog;
 pub(crate) use edit_log::{InsufficientPrefix, POLL_BYTES};
 pub use transfer::SlotTransfer;
 pub(crate) use transfer::SuccessorCache;
-
-/// The number of members that send heartbeats to each member.
-const OBSERVER_COUNT: usize = 4;
 
 /// The number of members that decide whether a node has a majority.
 const VOTER_COUNT_MAX: usize = 63;
@@ -73,6 +76,21 @@ pub struct Member {
     /// The newest format version that the node reads. A map of version 1 may lack it.
     #[serde(skip)]
     pub format_version: Option<u8>,
+    /// The default before format version 4.
+    #[serde(skip)]
+    pub profile: MemberProfile,
+    /// The member is much slower than its peers. It forwards requests but is assigned no work.
+    #[serde(skip)]
+    pub is_slow: bool,
+}
+
+/// Where a node runs, and how large it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberProfile {
+    /// The nodes of a zone may fail together. Nodes without one share the empty name.
+    pub zone: String,
+    /// The node's capacity in thousandths of a core, or 0 if it is not known.
+    pub millicores: u32,
 }
 
 impl Member {
@@ -124,6 +142,8 @@ pub struct RoutingMap {
     pub(crate) members: Vec<Member>,
     pub(crate) tombstones: Vec<Tombstone>,
     pub(crate) slots: Vec<Slot>,
+    /// The indexes of the slots whose namespaces a standby keeps cached.
+    pub(crate) busy_slots: BTreeSet<usize>,
     edit_log: EditLog,
 }
 
@@ -139,6 +159,7 @@ impl RoutingMap {
             members: Vec::new(),
             tombstones: Vec::new(),
             slots: vec![Slot::default(); usize::from(slot_count.get())],
+            busy_slots: BTreeSet::new(),
             edit_log: EditLog::default(),
         }
     }
@@ -146,6 +167,16 @@ impl RoutingMap {
     /// Returns the newest format version that every present and future member reads.
     pub fn get_format_version(&self) -> u8 {
         self.format_version
+    }
+
+    /// Returns whether the format has profiles, slow members, busy slots and mirrors.
+    pub fn has_profiles(&self) -> bool {
+        self.format_version >= compat::PROFILE_FORMAT_VERSION
+    }
+
+    /// Returns the indexes of the slots whose namespaces a standby keeps cached.
+    pub fn get_busy_slots(&self) -> &BTreeSet<usize> {
+        &self.busy_slots
     }
 
     /// Returns the version of the map.
@@ -228,21 +259,6 @@ impl RoutingMap {
     /// same on every node, so at most one side of a partition has a majority.
     pub(crate) fn get_voters(&self) -> &[Member] {
         &self.members[..self.members.len().min(VOTER_COUNT_MAX)]
-    }
-
-    /// Returns the members that follow `node` on the ring. It need not be a member.
-    pub(crate) fn get_ring_successors(&self, node: Incarnation) -> impl Iterator<Item = &Member> {
-        let index = self.members.partition_point(|member| member.incarnation <= node);
-        let ring = self.members[index..].iter().chain(&self.members[..index]);
-        ring.filter(move |member| member.incarnation != node).take(OBSERVER_COUNT)
-    }
-
-    /// Returns the members that `observer` sends heartbeats to: its successors on the ring.
-    pub(crate) fn get_observed_members(
-        &self,
-        observer: Incarnation,
-    ) -> impl Iterator<Item = &Member> {
-        self.has_member(observer).then(|| self.get_ring_successors(observer)).into_iter().flatten()
     }
 }
 

@@ -1,42 +1,61 @@
-//! Applies the placement algorithm to the members that are not draining.
+//! Applies the placement algorithm to the eligible members.
 
-use std::cmp::Reverse;
-
-use super::{Member, RoutingMap, Slot};
-use crate::placement::{Placement, compute_affinity, hash_name};
+use super::ranking::list_capacities;
+use super::{Incarnation, RoutingMap, Slot};
+use crate::placement::{Mobility, Placement};
 
 /// The members below their quota for which a rebalancing takes a few milliseconds.
 const PENDING_MEMBER_COUNT_MAX: usize = 64;
 
 impl RoutingMap {
-    /// Returns the index of each slot that moves, with that of its new owner among the members.
+    /// Returns the index of each slot that moves, with that of its new owner among the members. This
+    /// version has the members that follow those of `old_map`, and `fixed_moves` come first.
     pub(super) fn compute_moves(
         &self,
+        old_map: &Self,
+        mut fixed_moves: Vec<(usize, Incarnation)>,
         is_movable: impl Fn(usize, &Slot) -> bool,
     ) -> Vec<(usize, usize)> {
-        let Some((placement, member_indexes)) = self.create_placement() else { return Vec::new() };
-        let moves = placement.compute_moves(|index| is_movable(index, &self.slots[index]));
-        moves.into_iter().map(|(slot_index, owner)| (slot_index, member_indexes[owner])).collect()
-    }
-
-    /// Returns up to `count` members other than the owner to serve reads of the slot of `key_slot`.
-    /// They are its likeliest next owners, and a higher `count` only adds members.
-    pub fn select_replicas(&self, key_slot: u16, count: usize) -> Vec<&Member> {
-        if count == 0 {
-            return Vec::new();
-        }
-        let (slot_index, owner) = (self.get_slot_index(key_slot), self.get_slot(key_slot).owner);
-        let mut members: Vec<_> = (self.members.iter())
-            .filter(|member| !member.is_draining && Some(member.incarnation) != owner)
-            .collect();
-        members.sort_by_cached_key(|member| {
-            Reverse(compute_affinity(hash_name(&member.name), slot_index))
+        let mut owners = Vec::from_iter(self.slots.iter().map(|slot| slot.owner));
+        fixed_moves.extend(self.assign_standbys(old_map));
+        fixed_moves.iter().for_each(|&(slot_index, owner)| owners[slot_index] = Some(owner));
+        let Some((placement, nodes)) = self.create_placement(&owners) else { return Vec::new() };
+        // A new member has loaded the slots that it takes. Any other move is cold.
+        let is_growing = nodes.iter().any(|&node| {
+            old_map.find_member(node).is_none_or(|member| member.is_slow || member.is_draining)
         });
-        members.truncate(count);
-        members
+        let get_mobility = |index: usize| {
+            let slot = &self.slots[index];
+            if slot.owner != owners[index] || !is_movable(index, slot) {
+                Mobility::Fixed
+            } else if !is_growing && self.busy_slots.contains(&index) {
+                Mobility::Costly
+            } else {
+                Mobility::Free
+            }
+        };
+        let moves = placement.compute_moves(get_mobility).into_iter();
+        (fixed_moves.into_iter().chain(moves.map(|(slot_index, node)| (slot_index, nodes[node]))))
+            .filter_map(|(slot_index, owner)| Some((slot_index, self.find_member_index(owner)?)))
+            .collect()
     }
 
-    /// Returns whether the slot counts of the members that are not draining differ by at most one.
+    /// Returns the standby of each busy slot that must move. Quotas do not apply, since only that
+    /// member has cached the slot.
+    fn assign_standbys(&self, old_map: &Self) -> Vec<(usize, Incarnation)> {
+        let eligible = self.list_eligible_members();
+        let assign_standby = |&index: &usize| {
+            let owner = self.slots[index].owner;
+            if eligible.binary_search_by_key(&owner, |member| Some(member.incarnation)).is_ok() {
+                return None;
+            }
+            let old_owner = old_map.slots[index].owner.and_then(|owner| old_map.find_member(owner));
+            Some((index, self.select_alternates(index as u64, old_owner, 1).first()?.incarnation))
+        };
+        self.busy_slots.iter().filter_map(assign_standby).collect()
+    }
+
+    /// Returns whether each eligible member's slot count is its share of the capacity, rounded.
     pub fn is_balanced(&self) -> bool {
         self.count_members_below_quota() == 0
     }
@@ -48,17 +67,19 @@ impl RoutingMap {
     }
 
     fn count_members_below_quota(&self) -> usize {
-        self.create_placement().map_or(0, |(placement, _)| placement.count_nodes_below_quota())
+        let placement = self.create_placement(&Vec::from_iter(self.slots.iter().map(|s| s.owner)));
+        placement.map_or(0, |(placement, _)| placement.count_nodes_below_quota())
     }
 
-    /// Also returns the member index of each node. Returns `None` if every member is draining.
-    fn create_placement(&self) -> Option<(Placement, Vec<usize>)> {
-        let (member_indexes, members): (Vec<_>, Vec<_>) =
-            self.members.iter().enumerate().filter(|(_, member)| !member.is_draining).unzip();
-        let find_owner = |slot: &Slot| {
-            members.binary_search_by_key(&slot.owner?, |member| member.incarnation).ok()
-        };
+    /// Also returns the incarnation of each node. Returns `None` if every member is draining.
+    fn create_placement(
+        &self,
+        owners: &[Option<Incarnation>],
+    ) -> Option<(Placement, Vec<Incarnation>)> {
+        let members = self.list_eligible_members();
+        let nodes = Vec::from_iter(members.iter().map(|member| member.incarnation));
+        let owners = owners.iter().map(|&owner| nodes.binary_search(&owner?).ok()).collect();
         let names = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
-        Some((Placement::new(&names, self.slots.iter().map(find_owner).collect())?, member_indexes))
+        Some((Placement::new(&names, &list_capacities(&members), owners)?, nodes))
     }
 }

@@ -19,6 +19,13 @@ fn create_expected_map(format_version: u8) -> RoutingMap {
         created_epoch,
         is_draining,
         format_version: (format_version > 1).then_some(format_version + number as u8),
+        profile: match format_version {
+            ..4 => MemberProfile::default(),
+            4.. => {
+                MemberProfile { zone: format!("zone-{number}"), millicores: 500 * number as u32 }
+            }
+        },
+        is_slow: format_version >= 4 && number == 2,
     };
     let create_slot = |owner_number: Option<u64>, epoch, previous_epoch| Slot {
         owner: owner_number.map(create_incarnation),
@@ -48,6 +55,7 @@ fn create_expected_map(format_version: u8) -> RoutingMap {
             create_slot(None, 961, 951),
             create_slot(None, 0, 0),
         ],
+        busy_slots: [0, 2].into_iter().filter(|_| format_version >= 4).collect(),
     }
 }
 
@@ -61,6 +69,12 @@ fn every_fixture_decodes_to_the_expected_map() {
         let expected = create_expected_map(bytes[0]);
         assert_eq!(RoutingMap::decode(&bytes), Ok(expected), "{}", path.display());
     }
+}
+
+#[test]
+fn current_format_keeps_every_field() {
+    let map = create_expected_map(4);
+    assert_eq!(RoutingMap::decode(&map.encode()), Ok(map));
 }
 
 #[test]

@@ -17,6 +17,8 @@ pub(crate) fn create_member(name_index: usize, start_count: usize) -> Member {
         created_epoch: 0,
         is_draining: false,
         format_version: Some(3),
+        profile: MemberProfile::default(),
+        is_slow: false,
     }
 }
 

@@ -35,8 +35,8 @@ impl FailureDetector {
         self.view.write_state().record_tick(now);
         self.peer_table.remove_expired_results(now);
         let (map, observer) = (self.view.get_map(), self.view.get_incarnation());
-        let mut observed: Vec<_> = map.get_observed_members(observer).collect();
-        let successor_count = observed.len();
+        let mut observed = map.list_observed_members(observer);
+        let successor_count = map.get_ring_successors(observer).count().min(observed.len());
         // Their other observers may not need a new connection.
         for peer in self.peer_table.list_refusing_peers() {
             let member = map.find_member(peer).filter(|_| map.has_member(observer));

@@ -79,10 +79,14 @@ impl MembershipDriver {
         let is_superseded = is_superseded && !self.has_older_process(map, &identity.name).await;
         let candidates = self.select_candidates(map, &identity.name);
         let editor = identity.incarnation;
-        let change = Change::Join(identity);
+        let change = Change::Join(identity.clone());
         if let Some(member) = self.peers.find_healthy(map, &candidates).await {
             if !is_superseded && self.wait_for_stable_lease().await {
-                self.peers.send(map, member, &Message::Submit(change), PROBE_TIMEOUT * 2).await;
+                let message = match map.has_profiles() {
+                    true => Message::Join(identity.clone(), identity.profile),
+                    false => Message::Submit(change),
+                };
+                self.peers.send(map, member, &message, PROBE_TIMEOUT * 2).await;
             }
             return true;
         }

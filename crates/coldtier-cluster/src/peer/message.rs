@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::transport::ControlOptions;
 use crate::lease::OwnershipTerm;
-use crate::map::{Change, Incarnation};
+use crate::map::{Change, Incarnation, Member, MemberProfile};
 use crate::timing::LEASE_DURATION;
 use crate::view::ProcessStart;
 
@@ -54,6 +54,8 @@ pub(crate) enum Message {
     TestBucket {
         bucket_index: usize,
     },
+    /// Like the submission of a [`Change::Join`], which lacks the profile. Since format version 4.
+    Join(Member, MemberProfile),
 }
 
 /// Returns how a request with `body` is sent to its first recipient.
@@ -63,7 +65,7 @@ pub(crate) fn select_control_options(body: &[u8], is_relayed: bool) -> ControlOp
     ControlOptions {
         is_repeatable: matches!(
             message,
-            Ok(Heartbeat | Refresh { .. } | Submit(_) | Report { .. })
+            Ok(Heartbeat | Refresh { .. } | Submit(_) | Join(..) | Report { .. })
                 | Ok(TestConnection | RequestConnection { .. })
         ),
         is_relayed,

@@ -233,6 +233,11 @@ impl ViewState {
         let incarnation = self.identity.incarnation;
         match (self.phase, self.map.find_member(incarnation)) {
             (Phase::Serving, None) => Some(Change::Join(self.identity.clone())),
+            (Phase::Serving, Some(member))
+                if self.map.has_profiles() && member.profile != self.identity.profile =>
+            {
+                Some(Change::SetProfile(incarnation, self.identity.profile.clone()))
+            }
             (Phase::Draining, Some(member)) if !member.is_draining => {
                 Some(Change::Drain(incarnation))
             }
