@@ -48,6 +48,7 @@ use roaring::RoaringBitmap;
 use self::context::Context;
 pub use self::fetch::FetchedRows;
 use self::filter::CompiledFilter;
+pub use self::filter::estimate_scan_size;
 use self::memory::RequestMemory;
 use self::merge::{Coordinator, Schedule};
 pub use self::packed_values::{PackedArray, PackedValues};

@@ -121,6 +121,12 @@ impl RowSet {
         self.0.len() as u32
     }
 
+    /// Returns the smallest range that has all members.
+    pub(super) fn get_span(&self) -> Range<u32> {
+        let bounds = self.0.minimum().zip(self.0.maximum());
+        bounds.map_or(0..0, |(first, last)| first as u32..last as u32 + 1)
+    }
+
     pub(super) fn count_rows(&self) -> usize {
         Simd::detect().vectorize(
             #[inline(always)]

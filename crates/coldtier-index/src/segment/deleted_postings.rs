@@ -90,11 +90,16 @@ fn count_by_seeking(postings: &Postings, ordinals: impl Iterator<Item = u32>) ->
     })
 }
 
-/// Counts the postings of `rows`.
+/// Counts the postings of `rows`. It decodes only the blocks from their first to their last.
 fn count_by_scanning(postings: &Postings, rows: &FixedBitSet) -> Result<u32> {
-    let mut count = 0;
-    postings.for_each_block(|ordinals| {
-        count += ordinals.iter().filter(|&&ordinal| rows.contains(ordinal as usize)).count();
-    })?;
-    Ok(count as u32)
+    let (Some(first), Some(last)) = (rows.minimum(), rows.maximum()) else { return Ok(0) };
+    SuspendedCursor::default().resume_at(postings, first as u32, |cursor| {
+        let mut count = 0;
+        while cursor.get_ordinal() <= last as u32 {
+            let ordinals = cursor.get_ordinals().iter();
+            count += ordinals.filter(|&&ordinal| rows.contains(ordinal as usize)).count();
+            cursor.advance_block()?;
+        }
+        Ok(count as u32)
+    })
 }

@@ -70,7 +70,7 @@ pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
 pub use row::Row;
 pub(crate) use row::StoredString;
-pub(crate) use row_block::RowSection;
+pub(crate) use row_block::{RowSection, SCAN_BATCH_SIZE};
 pub use snapshot::{LiveSegment, SegmentId, Snapshot};
 pub use term_block::Term;
 pub(crate) use token_pairs::CommonTokens;

@@ -48,7 +48,7 @@ use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::simd::prefetch_bytes;
 
 /// The most row bytes that a scan reads from a segment in one round.
-const SCAN_BATCH_SIZE: u64 = 32 << 20;
+pub(crate) const SCAN_BATCH_SIZE: u64 = 32 << 20;
 
 /// The start of a row has its id and the length of its first vector.
 const PREFETCHED_ROW_BYTES: usize = 128;
@@ -88,17 +88,19 @@ impl<'a> RowSection<'a> {
         self.layout.size
     }
 
-    /// Reports whether one round can read the whole section.
-    pub(crate) fn fits_one_round(self) -> bool {
-        self.layout.size <= SCAN_BATCH_SIZE
+    /// Returns the range of the blocks from the first to the last of `ordinals`. It is the whole
+    /// section if the root lacks the offsets.
+    pub(crate) fn locate_span(self, ordinals: Range<u32>) -> Range<u64> {
+        let RowLayout { rows_per_block, size, .. } = *self.layout;
+        let blocks = [ordinals.start / rows_per_block, ordinals.end.div_ceil(rows_per_block)];
+        let [start, end] = blocks.map(|block| self.layout.get_block_offset(block));
+        let end = end.unwrap_or(size).min(size);
+        self.start + start.unwrap_or(0).min(end)..self.start + end
     }
 
-    /// Adds the whole section to the next round.
-    pub(crate) fn request_all(self, reader: &Reader) {
-        request_uncached_range(
-            reader.open_segment(self.location),
-            self.start..self.start + self.layout.size,
-        );
+    /// Adds [`Self::locate_span`] to the next round.
+    pub(crate) fn request_span(self, reader: &Reader, ordinals: Range<u32>) {
+        request_uncached_range(reader.open_segment(self.location), self.locate_span(ordinals));
     }
 
     pub(crate) fn split_scan(self, ordinals: &[u32]) -> impl Iterator<Item = &[u32]> {
@@ -165,15 +167,22 @@ impl RowLayout {
 
     /// Returns the exact size if the root has the offsets, and otherwise the mean.
     fn estimate_block_size(&self, block: u32) -> u64 {
-        let [start, end] = match &self.offsets {
-            _ if block >= self.get_block_count() => return 0,
-            BlockOffsets::Root(offsets) => [block, block + 1].map(|index| offsets.get(index)),
-            BlockOffsets::Interpolated(offsets) => {
-                [block, block + 1].map(|index| offsets.get(index))
-            }
-            BlockOffsets::Data(_) => return self.size / u64::from(self.get_block_count()),
-        };
-        end.saturating_sub(start).min(self.size)
+        if block >= self.get_block_count() {
+            return 0;
+        }
+        match [block, block + 1].map(|block| self.get_block_offset(block)) {
+            [Some(start), Some(end)] => end.saturating_sub(start).min(self.size),
+            _ => self.size / u64::from(self.get_block_count()),
+        }
+    }
+
+    /// Returns `None` if the root lacks the offsets. `block` may be the block count.
+    fn get_block_offset(&self, block: u32) -> Option<u64> {
+        match &self.offsets {
+            BlockOffsets::Root(offsets) => Some(offsets.get(block)),
+            BlockOffsets::Interpolated(offsets) => Some(offsets.get(block)),
+            BlockOffsets::Data(_) => None,
+        }
     }
 
     pub(crate) async fn read_rows(

@@ -1,5 +1,6 @@
 //! Segments with their deletions.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use fixedbitset::FixedBitSet;
@@ -96,6 +97,23 @@ impl LiveSegment {
         }
     }
 
+    /// Returns this segment with only the live rows among `ordinals`. Units that have disjoint ranges
+    /// of one segment share its scan, and their statistics, counts and rankings merge exactly.
+    pub fn restrict_rows(&self, ordinals: Range<u32>) -> Self {
+        let row_count = self.segment.get_row_count();
+        let mut deleted = RoaringBitmap::clone(&self.deleted);
+        let mut live_rows = self.get_live_rows().cloned().unwrap_or_else(|| {
+            FixedBitSet::with_capacity_and_blocks(row_count as usize, std::iter::repeat(usize::MAX))
+        });
+        for excluded in [0..ordinals.start.min(row_count), ordinals.end.min(row_count)..row_count] {
+            live_rows.remove_range(excluded.start as usize..excluded.end as usize);
+            deleted.insert_range(excluded);
+        }
+        let cache = DeletionCache { live_rows: live_rows.into(), ..DeletionCache::default() };
+        let (id, segment) = (self.id, self.segment.clone());
+        Self { id, segment, deleted: Arc::new(deleted), cache: Arc::new(cache) }
+    }
+
     /// Returns the rows that are not deleted, or `None` if that is all of them.
     pub(crate) fn get_live_rows(&self) -> Option<&FixedBitSet> {
         let compute_rows = || {
@@ -126,6 +144,17 @@ impl LiveSegment {
             Some(cached) if cached.deleted.is_subset(&self.deleted) => {
                 totals = cached.totals;
                 (&*self.deleted - &*cached.deleted).into_iter().collect()
+            }
+            _ if 2 * self.deleted.len() > self.segment.get_row_count().into() => {
+                let live_rows = self.get_live_rows().into_iter().flat_map(FixedBitSet::ones);
+                let ordinals = Vec::from_iter(live_rows.map(|ordinal| ordinal as u32));
+                totals = FieldTotals::default();
+                for length in field.get_column().read_values(&ordinals).await?.into_iter().flatten()
+                {
+                    totals.document_count += 1;
+                    totals.token_count += u64::from(length);
+                }
+                Vec::new()
             }
             _ => self.deleted.iter().collect(),
         };

@@ -2,6 +2,8 @@
 //!
 //! A ranking verifies its first candidates only. See `journal/pattern-search.md`.
 
+use std::ops::Range;
+
 use super::CompiledFilter;
 use super::bounds::{Bounds, Check, IndexResult, RowBatch};
 use crate::model::{Filter, Result};
@@ -9,7 +11,7 @@ use crate::plan::{Reader, try_join_all};
 use crate::query::context::Context;
 use crate::query::hits::Hit;
 use crate::query::row_set::RowSet;
-use crate::segment::{LiveSegment, Row, RowSection, Segment};
+use crate::segment::{LiveSegment, Row, RowSection, SCAN_BATCH_SIZE, Segment};
 
 /// The cost of reading one row by itself, in bytes of a scan.
 const ROW_READ_COST: u64 = 100_000;
@@ -42,6 +44,8 @@ pub(in crate::query) struct Candidates<'a> {
 struct UndecidedRows<'a> {
     segment: &'a Segment,
     rows: RowSet,
+    /// A scan reads these rows, from the first to the last that was undecided.
+    span: Range<u32>,
     check: Check,
     /// A few candidates may be read whole, which saves the results a round of their own.
     allows_whole_rows: bool,
@@ -130,11 +134,11 @@ impl<'a> Candidates<'a> {
     /// Reports whether a further attempt on `depth` rows is better than verifying all of them. If a
     /// scan reads about as much and takes one round, it requests that, and attempts only save CPU time.
     fn prepare_attempt(&mut self, depth: usize) -> bool {
-        let scan_size: u64 = self.iter_undecided().map(|rows| rows.open_scan().get_size()).sum();
+        let scan_size: u64 = self.iter_undecided().map(UndecidedRows::get_scan_size).sum();
         if scan_size > LONG_SCAN_SIZE.min(2 * depth as u64 * ROW_READ_COST) {
             return self.count_undecided_rows() > 4 * depth;
         }
-        if !self.iter_undecided().all(|rows| rows.open_scan().fits_one_round())
+        if self.iter_undecided().any(|rows| rows.get_scan_size() > SCAN_BATCH_SIZE)
             || self.iter_undecided().all(|rows| rows.prefers_whole_rows(&rows.rows.list_rows()))
         {
             return false;
@@ -182,10 +186,16 @@ async fn read_segment<'a>(
             let candidates = superset.without_deleted_rows(live);
             let rows = candidates.clone().into_difference(&subset);
             // A first attempt on such rows usually fails, and would delay the scan by a round or two.
+            let live_count = u64::from(rows.get_capacity()).saturating_sub(live.deleted.len());
             let needs_scan =
-                !check.is_likely_to_pass() && 2 * rows.count_rows() > rows.get_capacity() as usize;
-            let mut undecided = UndecidedRows { segment, rows, check, allows_whole_rows: true };
-            if needs_scan && undecided.open_copy().is_some_and(RowSection::fits_one_round) {
+                !check.is_likely_to_pass() && 2 * rows.count_rows() as u64 > live_count;
+            let span = rows.get_span();
+            let mut undecided =
+                UndecidedRows { segment, rows, span, check, allows_whole_rows: true };
+            if needs_scan
+                && undecided.open_copy().is_some()
+                && undecided.get_scan_size() <= SCAN_BATCH_SIZE
+            {
                 undecided.request_scan(reader);
             }
             (candidates, Some(undecided))
@@ -203,16 +213,21 @@ impl<'a> UndecidedRows<'a> {
         self.open_copy().unwrap_or(self.segment.open_rows())
     }
 
-    /// Adds all of [`Self::open_scan`] to the next round, after which no verification needs one.
+    fn get_scan_size(&self) -> u64 {
+        let range = self.open_scan().locate_span(self.span.clone());
+        range.end - range.start
+    }
+
+    /// Adds the span of [`Self::open_scan`] to the next round, after which no verification needs one.
     fn request_scan(&mut self, reader: &Reader) {
-        self.open_scan().request_all(reader);
+        self.open_scan().request_span(reader, self.span.clone());
         self.allows_whole_rows = false;
     }
 
     /// Reports whether the whole rows of the ascending `ordinals` cost much less than a scan.
     fn prefers_whole_rows(&self, ordinals: &[u32]) -> bool {
         let requests = ordinals.chunk_by(|a, b| a / ROWS_PER_REQUEST == b / ROWS_PER_REQUEST);
-        let request_count_max = self.open_scan().get_size() / ROW_READ_COST / 2;
+        let request_count_max = self.get_scan_size() / ROW_READ_COST / 2;
         self.allows_whole_rows
             && requests.count() as u64 <= request_count_max.max(WHOLE_ROW_REQUEST_COUNT_MIN)
     }

@@ -7,6 +7,7 @@ mod omitted_words;
 mod pattern;
 mod prefix;
 mod revised;
+mod scan_size;
 mod tokens;
 mod values;
 
@@ -23,6 +24,7 @@ use self::prefix::PrefixCondition;
 pub(super) use self::prefix::read_prefix_rows;
 use self::revised::RevisedCondition;
 pub(super) use self::revised::read_variant_rows;
+pub use self::scan_size::estimate_scan_size;
 use self::tokens::{TokenCondition, TokenMode, compile_token_filter};
 use self::values::ValueCondition;
 use super::context::{AttributeRef, Context};

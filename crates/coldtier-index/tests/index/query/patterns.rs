@@ -1,8 +1,12 @@
 //! Globs and regular expressions on long strings, which version 2 gives a pattern index.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use coldtier_index::model::*;
+use coldtier_index::query::{
+    BoundRequest, QueryResult, ScoreScope, Task, TaskOutput, estimate_scan_size, execute_task,
+};
 use rand::prelude::*;
 
 use super::fixture::*;
@@ -194,6 +198,53 @@ fn patterns_read_few_rows_of_a_large_segment() {
     let few_rows = create_filter("id", Predicate::Compare(Comparison::Lt, Value::Uint(20)));
     assert_reads(create_count(Filter::And(vec![create_regex(r"\d{6}"), few_rows])), 0.03);
     assert_reads(create_count(create_regex(r"\d{6}")), 0.2);
+
+    // A tenth of the rows takes one round for a tenth of the scan.
+    let live = namespace.snapshot.segments[0].clone();
+    let estimate_size = |query| {
+        let request = QueryRequest { queries: vec![query], fusion: None };
+        (estimate_scan_size(&namespace.snapshot.schema, &live.segment, &request), request)
+    };
+    assert_eq!(estimate_size(create_page(create_regex("marker17x"))).0, 0);
+    let (scan_size, request) = estimate_size(create_count(create_regex(r"\d{6}")));
+    namespace.snapshot.segments[0] = live.restrict_rows(3000..4500);
+    let (results, rounds) = namespace.run_request(&request);
+    assert!(matches!(results.unwrap()[..], [QueryResult::Aggregates(_)]));
+    let read_size = namespace.compute_read_share(&rounds) * live.segment.get_data_length() as f64;
+    let share = read_size / scan_size as f64;
+    assert!(rounds.len() == 1 && (0.08..0.13).contains(&share), "{share} of {scan_size} bytes");
+}
+
+/// Returns the first segment of the large namespace, once for each of `ranges` of its rows.
+fn split_segment(ranges: &[Range<u32>]) -> Namespace {
+    let Namespace { snapshot, objects, .. } = &NAMESPACES[1];
+    let mut part = Namespace::new(Schema::clone(&snapshot.schema));
+    part.objects.clone_from(objects);
+    let segments = ranges.iter().map(|range| snapshot.segments[0].restrict_rows(range.clone()));
+    part.snapshot.segments.extend(segments);
+    part
+}
+
+#[test]
+fn ranges_of_a_segment_add_up_to_its_counts_and_statistics() {
+    let [whole, parts] =
+        [&[0..0, 0..9999][..], &[0..7, 7..7, 7..1030, 1030..1500]].map(split_segment);
+    for seed in 0..30 {
+        let filter = generate_filter(&mut StdRng::seed_from_u64(seed), seed as u32 % 2);
+        let request = QueryRequest { queries: vec![create_count(filter)], fusion: None };
+        assert_eq!(parts.run_request(&request).0, whole.run_request(&request).0, "{request:?}");
+    }
+    let request = create_request(vec![create_query(Ranking::Score(create_bm25("task a")), None)]);
+    let request = &BoundRequest::bind(&whole.snapshot.schema, &request, || Ok(())).unwrap();
+    let [actual, expected] = [&parts, &whole].map(|namespace| {
+        let task = Task::ReadStatistics { query_index: 0, scope: ScoreScope::Ranking };
+        let output = namespace.run_plan(|reader| async move {
+            execute_task(&namespace.snapshot, &reader, request, task).await
+        });
+        let Ok(TaskOutput::Statistics(statistics)) = output.0 else { panic!("no statistics") };
+        statistics
+    });
+    assert_eq!(actual, expected);
 }
 
 #[test]

@@ -96,6 +96,11 @@ impl Pattern {
         Self { condition: ValueCondition::from_range(range, Some(matcher)), expression }
     }
 
+    /// Reports whether a pattern index can exclude rows.
+    pub(super) fn has_trigrams(&self) -> bool {
+        self.expression.has_trigrams()
+    }
+
     /// Reads the trigrams, or the dictionary of a segment without them, in at most one round.
     pub(super) async fn read_index(
         &self,

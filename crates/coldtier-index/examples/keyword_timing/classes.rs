@@ -1,0 +1,97 @@
+//! The queries of each class.
+
+use coldtier_index::model::*;
+use rand::prelude::*;
+
+use crate::corpus::{Record, get_language};
+
+const FILTER_QUERY_COUNT: usize = 200;
+
+const REGEXES: [&str; 6] = [
+    r"(?i)deadlock",
+    r"return -?\w+;?",
+    r"\w+\s*=\s*\w+\(",
+    r"\d{4}-\d{2}-\d{2}",
+    r"\b[0-9a-f]{40}\b",
+    r"[A-Z]{3}\d{9}",
+];
+const PHRASES: [&str; 3] = ["if not", "is not the same as", "the number of"];
+
+/// Returns the name and the requests of each class.
+pub(crate) fn list_classes(
+    chunks: &[Record],
+    queries: &[Record],
+    has_regex: bool,
+) -> Vec<(String, Vec<QueryRequest>)> {
+    let mut random = StdRng::seed_from_u64(0);
+    let paths = Vec::from_iter(chunks.choose_multiple(&mut random, FILTER_QUERY_COUNT));
+    let directories = Vec::from_iter(paths.iter().map(|Record { path, .. }| {
+        let end = path.match_indices('/').choose(&mut random).map_or(0, |(index, _)| index + 1);
+        let pattern = format!("{}**", &path[..end]);
+        Filter::Attribute("path".into(), Predicate::Glob { pattern, case_insensitive: false })
+    }));
+    let languages = paths.iter().map(|record| {
+        let language = Value::String(get_language(&record.path).into());
+        Filter::Attribute("language".into(), Predicate::Compare(Comparison::Eq, language))
+    });
+    let mut classes = Vec::new();
+    for kind in ["prose", "code", "word", "identifier"] {
+        let texts = || queries.iter().filter(|query| query.kind == kind).map(|query| &query.text);
+        classes.push((kind.into(), texts().map(|text| create_search(text, None, 10)).collect()));
+        if matches!(kind, "prose" | "code") {
+            let requests = texts().map(|text| create_search(text, None, 100));
+            classes.push((format!("{kind}, top 100"), requests.collect()));
+            let pairs = texts().zip(directories.clone());
+            let requests = pairs.map(|(text, filter)| create_search(text, Some(filter), 10));
+            classes.push((format!("{kind} in a directory"), requests.collect()));
+        }
+    }
+    classes.push(("count, directory".into(), directories.into_iter().map(create_count).collect()));
+    classes.push(("count, language".into(), languages.map(create_count).collect()));
+    let regexes = REGEXES.iter().filter(|_| has_regex);
+    let regexes = regexes.map(|&regex| (format!("regex {regex}"), Predicate::Regex(regex.into())));
+    let phrases = PHRASES.map(|phrase| {
+        (format!("phrase {phrase}"), Predicate::ContainsTokenSequence(create_text_query(phrase)))
+    });
+    for (name, predicate) in regexes.chain(phrases) {
+        let filter = Filter::Attribute("text".into(), predicate);
+        classes.push((format!("count, {name}"), vec![create_count(filter.clone())]));
+        let by_id =
+            Ranking::Attributes(vec![SortKey { attribute: "id".into(), descending: false }]);
+        classes.push((format!("first 10, {name}"), vec![create_request(by_id, Some(filter), 10)]));
+    }
+    classes.retain(|(_, requests)| !requests.is_empty());
+    classes
+}
+
+fn create_text_query(text: &str) -> TextQuery {
+    TextQuery { input: TextInput::Text(text.into()), last_as_prefix: false }
+}
+
+fn create_search(text: &str, filter: Option<Filter>, limit: usize) -> QueryRequest {
+    let score = Score::Bm25("text".into(), create_text_query(text));
+    create_request(Ranking::Score(score), filter, limit)
+}
+
+fn create_request(ranking: Ranking, filter: Option<Filter>, limit: usize) -> QueryRequest {
+    let query = RowQuery {
+        ranking,
+        filter,
+        limit,
+        offset: 0,
+        limit_per_key: None,
+        projection: Projection::Include(vec!["path".into(), "text".into()]),
+        computed_attributes: Vec::new(),
+    };
+    QueryRequest { queries: vec![Query::Rows(query)], fusion: None }
+}
+
+fn create_count(filter: Filter) -> QueryRequest {
+    let query = AggregateQuery {
+        aggregates: vec![("count".into(), Aggregate::Count)],
+        filter: Some(filter),
+        group_by: Vec::new(),
+        limit: 1,
+    };
+    QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None }
+}
