@@ -19,16 +19,16 @@ mod unauthenticated_tests;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::TcpStream as StdTcpStream;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::response::Response;
-use coldtier_cluster::{CONTROL_PATH, ControlToken};
+use bytes::Bytes;
+use coldtier_cluster::{CONTROL_PATH, ControlToken, SIGNATURE_HEADER};
 use coldtier_runtime::{Runtime, TaskClass};
-use futures::future::{FutureExt, RemoteHandle};
+use futures::future::{Either, FutureExt, RemoteHandle};
 use http::request::Parts;
 use http::{HeaderValue, Request, header};
 use hyper::body::Incoming;
@@ -37,6 +37,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
@@ -44,8 +45,10 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::rustls::ServerConfig;
 use tower::{Service, ServiceExt};
 
+use crate::net::channel::{DeferredResponses, ListenerPhase, serve_channel};
+use crate::net::connector::POOL_IDLE_TIMEOUT;
 use crate::net::socket::{ClientConnection, ConnectionCounter, ProbedStream, Socket};
-use classification::{PendingHandshake, starts_with_control_request};
+use classification::{ConnectionKind, PendingHandshake, classify_plain_connection};
 use unauthenticated::{Authentication, UnauthenticatedConnections};
 
 /// Closes an authenticated connection without a request. It exceeds the idle timeouts of common
@@ -53,7 +56,8 @@ use unauthenticated::{Authentication, UnauthenticatedConnections};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(660);
 
 /// The longest wait for the first bytes of a connection, and then for an authenticated request.
-pub(crate) const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const AUTHENTICATION_TIMEOUT: Duration =
+    POOL_IDLE_TIMEOUT.saturating_add(Duration::from_secs(2));
 
 /// The newest unauthenticated connections are not displaced: a sixteenth of the limit, or this many.
 const UNAUTHENTICATED_COUNT_MIN: usize = 16;
@@ -103,21 +107,28 @@ enum ServiceLevel {
 /// A connection on its way from the control thread to the request threads.
 struct ClientStream {
     socket: StdTcpStream,
+    kind: ConnectionKind,
     handshake: Option<PendingHandshake>,
     counter: ConnectionCounter,
     level: ServiceLevel,
     authentication: Arc<Authentication>,
 }
 
+/// What the connections on the request threads share.
+struct ConnectionServices<S> {
+    router: S,
+    /// Each request holds a receiver until it has a response.
+    requests: watch::Sender<()>,
+    phase: watch::Sender<ListenerPhase>,
+    deferred_responses: Arc<DeferredResponses>,
+}
+
 /// A listening socket and its connections.
 pub(crate) struct Listener<S> {
     accept_task: RemoteHandle<io::Result<()>>,
     client_streams: mpsc::UnboundedReceiver<ClientStream>,
-    router: S,
+    services: Arc<ConnectionServices<S>>,
     connections: GracefulShutdown,
-    /// Each request holds a receiver until it has a response.
-    requests: watch::Sender<()>,
-    is_closing: Arc<AtomicBool>,
 }
 
 impl<S: RequestService> Listener<S> {
@@ -141,10 +152,13 @@ impl<S: RequestService> Listener<S> {
         Self {
             accept_task: runtime.spawn_scoped(TaskClass::Control, accept),
             client_streams,
-            router,
+            services: Arc::new(ConnectionServices {
+                router,
+                requests: watch::Sender::new(()),
+                phase: watch::Sender::new(ListenerPhase::Open),
+                deferred_responses: DeferredResponses::new(runtime.clone()).into(),
+            }),
             connections: GracefulShutdown::new(),
-            requests: watch::Sender::new(()),
-            is_closing: Arc::default(),
         }
     }
 
@@ -157,9 +171,8 @@ impl<S: RequestService> Listener<S> {
                 () = &mut stop => return Ok(()),
                 result = &mut self.accept_task => return result,
                 Some(stream) = self.client_streams.recv() => {
-                    let (router, is_closing) = (self.router.clone(), self.is_closing.clone());
-                    let (watcher, requests) = (self.connections.watcher(), self.requests.clone());
-                    tokio::spawn(serve_client(stream, router, is_closing, watcher, requests));
+                    let watcher = self.connections.watcher();
+                    tokio::spawn(serve_client(stream, self.services.clone(), watcher));
                 }
             }
         }
@@ -168,32 +181,25 @@ impl<S: RequestService> Listener<S> {
     /// Makes every later response close its connection. A busy client then never sends a request
     /// on a connection that is being closed.
     pub(crate) fn disable_keep_alive(&self) {
-        self.is_closing.store(true, Ordering::Relaxed);
+        self.services.phase.send_replace(ListenerPhase::Draining);
     }
 
     /// Closes the socket and waits for the requests in flight. Open control connections stay.
     pub(crate) async fn shut_down(self) {
-        let Self { accept_task, mut client_streams, router, connections, requests, is_closing } =
-            self;
+        let Self { accept_task, mut client_streams, services, connections } = self;
         drop(accept_task);
         let serve_accepted = async {
             while let Some(stream) = client_streams.recv().await {
-                let watcher = connections.watcher();
-                tokio::spawn(serve_client(
-                    stream,
-                    router.clone(),
-                    is_closing.clone(),
-                    watcher,
-                    requests.clone(),
-                ));
+                tokio::spawn(serve_client(stream, services.clone(), connections.watcher()));
             }
         };
         let _ = timeout(FIRST_REQUEST_GRACE_PERIOD, serve_accepted).await;
         sleep(FIRST_REQUEST_GRACE_PERIOD).await;
+        services.phase.send_replace(ListenerPhase::Closed);
         tokio::select! {
             biased;
             () = connections.shutdown() => {}
-            () = requests.closed().then(|()| sleep(SHUTDOWN_TIMEOUT)) => {
+            () = services.requests.closed().then(|()| sleep(SHUTDOWN_TIMEOUT)) => {
                 tracing::warn!("responses were still unread after {SHUTDOWN_TIMEOUT:?}");
             }
         }
@@ -260,20 +266,20 @@ async fn dispatch_connection(
         io::Result::Ok(match tls {
             Some(config) => {
                 let handshake = PendingHandshake::read_hello(&mut stream, config).await?;
-                (handshake.offers_control_protocol(&router), Some(handshake))
+                (handshake.classify_connection(&router), Some(handshake))
             }
-            None => (starts_with_control_request(&stream, &router).await?, None),
+            None => (classify_plain_connection(&stream, &router).await?, None),
         })
     };
     let duration =
         if level == ServiceLevel::KeepAlive { AUTHENTICATION_TIMEOUT } else { FIRST_BYTES_TIMEOUT };
-    let (is_control, handshake) = authentication.run_task(duration, classify).await?;
-    if !is_control {
+    let (kind, handshake) = authentication.run_task(duration, classify).await?;
+    if kind != ConnectionKind::Control {
         if level == ServiceLevel::Refusal {
             return Err(ErrorKind::ConnectionRefused.into());
         }
         let socket = stream.into_std()?;
-        let stream = ClientStream { socket, handshake, counter, level, authentication };
+        let stream = ClientStream { socket, kind, handshake, counter, level, authentication };
         return client_streams.send(stream).map_err(|_| ErrorKind::ConnectionAborted.into());
     }
     drop(client_streams);
@@ -298,90 +304,129 @@ async fn dispatch_connection(
 }
 
 async fn serve_client(
-    ClientStream { socket, handshake, counter, level, authentication }: ClientStream,
-    router: impl RequestService,
-    is_closing: Arc<AtomicBool>,
+    ClientStream { socket, kind, handshake, counter, level, authentication }: ClientStream,
+    services: Arc<ConnectionServices<impl RequestService>>,
     watcher: Watcher,
-    requests: watch::Sender<()>,
 ) -> io::Result<()> {
     let stream = Socket::new(TcpStream::from_std(socket)?, counter);
-    let connection = stream.observe_connection(handshake.is_some());
-    let socket = stream.get_weak_stream();
-    let is_closing =
-        if level == ServiceLevel::KeepAlive { is_closing } else { Arc::new(true.into()) };
-    let serve = async {
-        let authentication = authentication.clone();
-        match handshake {
-            Some(handshake) => {
-                let stream = handshake.finish_handshake(stream).await?;
-                let stream = ProbedStream::new(stream, socket);
-                serve_requests(
-                    stream,
-                    connection,
-                    authentication,
-                    router,
-                    is_closing,
-                    watcher,
-                    requests,
-                )
-                .await
-            }
-            None => {
-                let stream = ProbedStream::new(stream, socket);
-                serve_requests(
-                    stream,
-                    connection,
-                    authentication,
-                    router,
-                    is_closing,
-                    watcher,
-                    requests,
-                )
-                .await
-            }
-        }
+    let connection = AcceptedConnection {
+        kind,
+        level,
+        socket: stream.get_weak_stream(),
+        observer: stream.observe_connection(handshake.is_some()),
+        authentication: authentication.clone(),
+        services,
+        watcher,
     };
-    authentication.run_task(AUTHENTICATION_TIMEOUT, std::pin::pin!(serve)).await
+    // Boxing keeps the task of a plain connection small.
+    let serve = match handshake {
+        Some(handshake) => {
+            let serve = async {
+                let stream = handshake.finish_handshake(stream).await?;
+                connection.serve_stream(stream).await
+            };
+            serve.boxed()
+        }
+        None => connection.serve_stream(stream).boxed(),
+    };
+    authentication.run_task(AUTHENTICATION_TIMEOUT, serve).await
 }
 
-/// A connection stays open only after an authenticated request. It also closes after a membership
-/// message, so that the peer's next one reaches the control thread.
-async fn serve_requests(
-    stream: ProbedStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
-    connection: ClientConnection,
+/// A connection on the request threads, without its stream.
+struct AcceptedConnection<S> {
+    kind: ConnectionKind,
+    level: ServiceLevel,
+    socket: Weak<Mutex<TcpStream>>,
+    observer: ClientConnection,
     authentication: Arc<Authentication>,
-    router: impl RequestService,
-    is_closing: Arc<AtomicBool>,
+    services: Arc<ConnectionServices<S>>,
     watcher: Watcher,
-    requests: watch::Sender<()>,
-) -> io::Result<()> {
-    let probe = stream.create_probe();
-    let service = service_fn(move |request: Request<Incoming>| {
-        let (mut parts, body) = request.into_parts();
-        parts.extensions.insert(connection.clone());
-        parts.extensions.insert(probe.clone());
-        if !authentication.is_complete()
-            && (router.has_api_key(&parts) || router.is_peer_request(&parts))
-        {
-            authentication.mark_complete();
+}
+
+impl<S: RequestService> AcceptedConnection<S> {
+    async fn serve_stream(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> io::Result<()> {
+        match self.kind {
+            ConnectionKind::Channel => Box::pin(self.serve_frames(stream)).await,
+            _ => self.serve_requests(stream).await,
         }
-        let is_last = !authentication.is_complete() || parts.uri.path() == CONTROL_PATH;
-        let request = Request::from_parts(parts, Body::new(body));
-        let (response, is_closing) = (router.clone().oneshot(request), is_closing.clone());
-        let registration = requests.subscribe();
-        async move {
-            let _registration = registration;
-            response.await.map(|mut response| {
-                if is_last || is_closing.load(Ordering::Relaxed) {
+    }
+
+    /// The router verifies each signature. A request without one would pass for a client's.
+    async fn serve_frames(self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let Self { authentication, services, watcher: _watcher, .. } = self;
+        let handle_request = |request: Request<Bytes>| {
+            let (parts, body) = request.into_parts();
+            if !parts.headers.contains_key(SIGNATURE_HEADER) {
+                return Err(ErrorKind::PermissionDenied.into());
+            }
+            if !authentication.is_complete() {
+                if !services.router.is_peer_request(&parts) {
+                    return Err(ErrorKind::PermissionDenied.into());
+                }
+                authentication.mark_complete();
+            }
+            Ok(services.call_router(Request::from_parts(parts, Body::from(body))))
+        };
+        let (phase, responses) = (services.phase.subscribe(), services.deferred_responses.clone());
+        serve_channel(stream, phase, responses, handle_request).await
+    }
+
+    /// A connection stays open only after an authenticated request. It also closes after a membership
+    /// message, so that the peer's next one reaches the control thread.
+    async fn serve_requests(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> io::Result<()> {
+        let Self { level, socket, observer, authentication, services, watcher, .. } = self;
+        let stream = ProbedStream::new(stream, socket);
+        let probe = stream.create_probe();
+        let service = service_fn(move |request: Request<Incoming>| {
+            let (mut parts, body) = request.into_parts();
+            parts.extensions.insert(observer.clone());
+            parts.extensions.insert(probe.clone());
+            let deferred_response = services.deferred_responses.take_response(parts.uri.path());
+            let router = &services.router;
+            if !authentication.is_complete()
+                && (deferred_response.is_some()
+                    || router.has_api_key(&parts)
+                    || router.is_peer_request(&parts))
+            {
+                authentication.mark_complete();
+            }
+            let is_last = level != ServiceLevel::KeepAlive
+                || !authentication.is_complete()
+                || parts.uri.path() == CONTROL_PATH;
+            let response = match deferred_response {
+                Some(response) => Either::Left(std::future::ready(response.map(Body::from))),
+                None => {
+                    Either::Right(services.call_router(Request::from_parts(parts, Body::new(body))))
+                }
+            };
+            let services = services.clone();
+            response.map(move |mut response| {
+                if is_last || *services.phase.borrow() != ListenerPhase::Open {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }
-                response
+                Ok::<_, Infallible>(response)
             })
-        }
-    });
-    let stream = TokioIo::new(stream);
-    watcher.watch(create_server().serve_connection(stream, service)).await.map_err(io::Error::other)
+        });
+        let connection = create_server().serve_connection(TokioIo::new(stream), service);
+        watcher.watch(connection).await.map_err(io::Error::other)
+    }
+}
+
+impl<S: RequestService> ConnectionServices<S> {
+    fn call_router(&self, request: Request<Body>) -> impl Future<Output = Response> + use<S> {
+        let registration = self.requests.subscribe();
+        self.router.clone().oneshot(request).map(move |Ok(response)| {
+            drop(registration);
+            response
+        })
+    }
 }
 
 fn create_server() -> http1::Builder {

@@ -26,7 +26,7 @@ use crate::reload::load_periodically;
 pub(crate) const CONTROL_PROTOCOL: &[u8] = b"coldtier-control";
 /// The prefix of a further ALPN name, which carries a [`ControlToken`] and is never selected.
 const TOKEN_PROTOCOL_PREFIX: &[u8] = b"coldtier-token-";
-const HTTP_PROTOCOL: &[u8] = b"http/1.1";
+pub(crate) const HTTP_PROTOCOL: &[u8] = b"http/1.1";
 
 /// The command-line arguments for TLS. Either every node of a cluster has them, or none.
 #[derive(Clone, Debug, clap::Args)]
@@ -262,6 +262,25 @@ fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, TlsError> {
     let pem = std::fs::read(path).map_err(|error| TlsError::new(path, error))?;
     PrivateKeyDer::from_pem_slice(&pem)
         .map_err(|_| TlsError::new(path, "expected an unencrypted PEM private key"))
+}
+
+/// Returns a self-signed identity for 127.0.0.1, and the directory of its files.
+#[cfg(test)]
+pub(crate) fn create_test_config() -> (TlsConfig, tempfile::TempDir) {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name: &str, pem: String| {
+        std::fs::write(directory.path().join(name), pem).unwrap();
+        Some(directory.path().join(name))
+    };
+    let args = TlsArgs {
+        tls_certificate_file: write_file("certificate.pem", identity.cert.pem()),
+        tls_key_file: write_file("key.pem", identity.signing_key.serialize_pem()),
+        tls_ca_file: write_file("ca.pem", identity.cert.pem()),
+    };
+    let runtime = Runtime::new(coldtier_runtime::VirtualPlatform::new(0));
+    let tls = args.load_config("127.0.0.1:80", &runtime).unwrap().unwrap();
+    (tls, directory)
 }
 
 #[cfg(test)]

@@ -1,5 +1,7 @@
-//! Requests to peers over pooled HTTP/1.1 connections.
+//! Requests to peers over channels and pooled HTTP/1.1 connections.
 
+#[cfg(test)]
+mod channel_tests;
 mod control_pool;
 #[cfg(test)]
 mod control_pool_tests;
@@ -7,39 +9,29 @@ mod forwarding_pool;
 
 use std::error::Error;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, ControlToken, PeerTransport, TransportError};
-use coldtier_runtime::{ConnectionBudget, hedge_connect};
+use coldtier_runtime::{ConnectionBudget, RequestKind};
 use http::uri::{PathAndQuery, Scheme};
 use http::{HeaderValue, Request, Response, Uri, header};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
-use tower::util::BoxCloneSyncService;
-use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::api::{BODY_BYTES_MAX, get_current_request_kind, reserve_peer_response};
+use crate::net::channel::{ChannelPool, ChannelReply};
+use crate::net::connector::create_connector;
 use crate::net::socket::{ConnectionCounter, Socket};
 use crate::net::tls::{CONTROL_PROTOCOL, create_client_config, encode_token_protocol};
 use control_pool::ControlPool;
 use forwarding_pool::ForwardingPool;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// TCP probes a silent connection at this interval, which distinguishes a broken one from a slow
-/// request.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const KEEPALIVE_PROBE_COUNT: u32 = 3;
-
-type Connector = BoxCloneSyncService<Uri, TokioIo<Socket>, BoxError>;
+/// The prefix of the routes that only peers use.
+const INTERNAL_PATH_PREFIX: &str = "/internal/";
 
 /// The production [`PeerTransport`].
 pub(crate) struct HttpTransport {
@@ -51,7 +43,8 @@ pub(crate) struct HttpTransport {
     /// Replaces `control_tls` for requests with a [`ControlToken`], which never changes.
     token_tls: OnceLock<TlsConnector>,
     forwarding_pool: Arc<ForwardingPool>,
-    /// Bounds the requests in flight of `forwarding_pool`.
+    channel_pool: Arc<ChannelPool>,
+    /// Bounds the requests in flight, other than membership messages.
     budget: ConnectionBudget,
     /// The connections of `forwarding_pool`. From `pool_size` on, they close after one request.
     counter: Arc<ConnectionCounter>,
@@ -66,17 +59,39 @@ impl HttpTransport {
         let counter = Arc::<ConnectionCounter>::default();
         let connector = HttpsConnector::from((create_connector(counter.clone()), forwarding_tls));
         let forwarding_pool = Arc::new(ForwardingPool::new(connector));
-        let pool = forwarding_pool.clone();
-        let handle_loss = Arc::new(move |address: &str| pool.close_idle_connections(address));
+        let channel_pool = ChannelPool::new(create_connector(Arc::default()), tls);
+        let pools = (forwarding_pool.clone(), channel_pool.clone());
+        let handle_loss = Arc::new(move |address: &str| {
+            pools.0.close_idle_connections(address);
+            pools.1.retire_channel(address);
+        });
         Self {
             control_pool: ControlPool::new(create_connector(Arc::default()), handle_loss),
             control_tls: tls.map(|tls| create_control_tls(tls, None)),
             token_tls: OnceLock::new(),
             forwarding_pool,
+            channel_pool,
             budget: ConnectionBudget::new(connection_count / 2),
             counter,
             pool_size: connection_count / 2,
         }
+    }
+
+    async fn send_on_connection(
+        &self,
+        address: &str,
+        mut request: Request<Bytes>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        if self.counter.count_connections() >= self.pool_size {
+            request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        let scheme = if self.control_tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP };
+        let path = request.uri().path_and_query().cloned();
+        *request.uri_mut() = (Uri::builder().scheme(scheme).authority(address))
+            .path_and_query(path.unwrap_or(PathAndQuery::from_static("/")))
+            .build()
+            .map_err(|error| TransportError::NotSent(describe_error(&error)))?;
+        self.forwarding_pool.send_request(address, request).await
     }
 
     fn select_control_tls(&self, token: Option<ControlToken>) -> Option<&TlsConnector> {
@@ -95,57 +110,39 @@ fn create_control_tls(config: &ClientConfig, token: Option<ControlToken>) -> Tls
     Arc::new(config).into()
 }
 
-/// A connection that closes normally keeps its local port for 60 s. From 14,000 such ports to one
-/// peer on, each `connect` call searches for milliseconds. So the pool keeps every connection until
-/// its idle timeout, and a close is a reset. See `journal/load-shedding.md`.
-fn create_connector(counter: Arc<ConnectionCounter>) -> Connector {
-    let mut connector = HttpConnector::new();
-    connector.enforce_http(false);
-    connector.set_nodelay(true);
-    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
-    connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
-    connector.set_keepalive_retries(Some(KEEPALIVE_PROBE_COUNT));
-    #[cfg(target_os = "linux")]
-    connector.set_tcp_user_timeout(Some(KEEPALIVE_INTERVAL * (KEEPALIVE_PROBE_COUNT + 1)));
-    let connector = service_fn(move |uri: Uri| {
-        let connector = connector.clone();
-        hedge_connect(move || connector.clone().oneshot(uri.clone()))
-    });
-    Connector::new(connector.map_err(BoxError::from).map_response(
-        move |stream: TokioIo<TcpStream>| {
-            stream.inner().set_zero_linger().ok();
-            TokioIo::new(Socket::new(stream.into_inner(), ConnectionCounter::clone(&counter)))
-        },
-    ))
-}
-
 #[async_trait]
 impl PeerTransport for HttpTransport {
     async fn send(
         &self,
         address: &str,
-        mut request: Request<Bytes>,
+        request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError> {
-        let path =
-            request.uri().path_and_query().cloned().unwrap_or(PathAndQuery::from_static("/"));
-        if path == CONTROL_PATH {
+        if request.uri().path() == CONTROL_PATH {
             let tls = self.select_control_tls(request.extensions().get().copied());
-            return self.control_pool.send_request(address, tls, request).await;
+            return Box::pin(self.control_pool.send_request(address, tls, request)).await;
         }
-        let _permit = self
-            .budget
-            .reserve_connection(address, get_current_request_kind())
-            .ok_or(TransportError::ConnectionLimit)?;
-        if self.counter.count_connections() >= self.pool_size {
-            request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        let kind = get_current_request_kind();
+        let _permit =
+            self.budget.reserve_connection(address, kind).ok_or(TransportError::ConnectionLimit)?;
+        // A forwarded write needs its own connection, whose close its receiver observes.
+        let Some(mut sent_request) = (kind == RequestKind::Read
+            || request.uri().path().starts_with(INTERNAL_PATH_PREFIX))
+        .then(|| self.channel_pool.try_send_request(address, &request))
+        .flatten() else {
+            return Box::pin(self.send_on_connection(address, request)).await;
+        };
+        drop(request);
+        match sent_request.receive_reply().await? {
+            ChannelReply::Response(response) => Ok(response),
+            ChannelReply::Deferral(fetch_request) => {
+                match Box::pin(self.send_on_connection(address, fetch_request)).await {
+                    Err(TransportError::NotSent(cause)) => {
+                        Err(TransportError::OutcomeUnknown(cause))
+                    }
+                    result => result,
+                }
+            }
         }
-        let scheme = if self.control_tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP };
-        *request.uri_mut() = (Uri::builder().scheme(scheme).authority(address))
-            .path_and_query(path)
-            .build()
-            .map_err(|error| TransportError::NotSent(describe_error(&error)))?;
-        self.forwarding_pool.send_request(address, request).await
     }
 
     fn close_control_connections(&self, address: &str) {
@@ -191,9 +188,11 @@ fn describe_error(mut error: &dyn Error) -> String {
 mod tests {
     use std::convert::Infallible;
     use std::sync::atomic::{AtomicBool, Ordering};
+    use std::time::Duration;
 
     use futures::future::try_join_all;
     use hyper::server::conn::http1;
+    use hyper_util::rt::TokioIo;
     use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;
     use tokio::sync::Barrier;

@@ -1,4 +1,4 @@
-//! Distinguishes a peer's membership connection from a client's, by its first bytes.
+//! Distinguishes a peer's membership connections and channels from a client's connections, by their first bytes.
 
 use std::io;
 use std::sync::Arc;
@@ -17,8 +17,16 @@ use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use super::{RequestService, create_server};
+use crate::net::channel::{CHANNEL_PROTOCOL, UPGRADE_REQUEST};
 use crate::net::socket::Socket;
 use crate::net::tls::{CONTROL_PROTOCOL, decode_token_protocol};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ConnectionKind {
+    Control,
+    Channel,
+    Http,
+}
 
 /// A TLS handshake of which only the client's hello has been read.
 pub(super) struct PendingHandshake {
@@ -35,9 +43,14 @@ impl PendingHandshake {
         Ok(Self { hello: acceptor.await?.accepted, config })
     }
 
-    pub(super) fn offers_control_protocol(&self, router: &impl RequestService) -> bool {
-        self.hello.client_hello().alpn().into_iter().flatten().next() == Some(CONTROL_PROTOCOL)
-            && self.find_token().is_some_and(|token| router.accepts_control_token(token))
+    pub(super) fn classify_connection(&self, router: &impl RequestService) -> ConnectionKind {
+        let has_token =
+            || self.find_token().is_some_and(|token| router.accepts_control_token(token));
+        match self.hello.client_hello().alpn().into_iter().flatten().next() {
+            Some(CONTROL_PROTOCOL) if has_token() => ConnectionKind::Control,
+            Some(CHANNEL_PROTOCOL) => ConnectionKind::Channel,
+            _ => ConnectionKind::Http,
+        }
     }
 
     fn find_token(&self) -> Option<ControlToken> {
@@ -67,13 +80,17 @@ impl PendingHandshake {
     }
 }
 
-pub(super) async fn starts_with_control_request(
+pub(super) async fn classify_plain_connection(
     stream: &TcpStream,
     router: &impl RequestService,
-) -> io::Result<bool> {
+) -> io::Result<ConnectionKind> {
     let mut prefix = [0; 2048];
     let length = stream.peek(&mut prefix).await?;
-    Ok(is_control_request(&prefix[..length], router))
+    Ok(match &prefix[..length] {
+        UPGRADE_REQUEST => ConnectionKind::Channel,
+        bytes if is_control_request(bytes, router) => ConnectionKind::Control,
+        _ => ConnectionKind::Http,
+    })
 }
 
 fn is_control_request(bytes: &[u8], router: &impl RequestService) -> bool {

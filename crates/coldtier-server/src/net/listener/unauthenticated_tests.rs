@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use coldtier_cluster::{SIGNATURE_HEADER, compute_control_token, sign_request};
-use coldtier_runtime::{SystemPlatform, VirtualPlatform};
+use coldtier_runtime::SystemPlatform;
 use coldtier_storage::MemoryBackend;
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -11,10 +11,10 @@ use tokio_rustls::TlsConnector;
 
 use super::*;
 use crate::api::ApiKeyArgs;
-use crate::net::tls::{CONTROL_PROTOCOL, encode_token_protocol};
+use crate::net::tls::{CONTROL_PROTOCOL, create_test_config, encode_token_protocol};
 use crate::net::transport::HttpTransport;
 use crate::routing::build_control_router;
-use crate::{Node, NodeConfig, TlsArgs};
+use crate::{Node, NodeConfig};
 
 const CONNECTION_LIMIT: usize = 64;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -119,19 +119,7 @@ async fn only_an_authenticated_connection_outlasts_the_authentication_timeout() 
 
 #[tokio::test]
 async fn silent_tls_connections_without_a_token_do_not_exhaust_the_connections() {
-    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let write_file = |name: &str, pem: String| {
-        std::fs::write(directory.path().join(name), pem).unwrap();
-        Some(directory.path().join(name))
-    };
-    let args = TlsArgs {
-        tls_certificate_file: write_file("certificate.pem", identity.cert.pem()),
-        tls_key_file: write_file("key.pem", identity.signing_key.serialize_pem()),
-        tls_ca_file: write_file("ca.pem", identity.cert.pem()),
-    };
-    let runtime = Runtime::new(VirtualPlatform::new(0));
-    let tls = args.load_config("127.0.0.1:80", &runtime).unwrap().unwrap();
+    let (tls, _directory) = create_test_config();
     run_with_tls_node(Some(tls.server.clone()), async |address, node| {
         node.get_cluster().wait_for_newer_map(0).await;
         let connect = async |token: Option<ControlToken>| {

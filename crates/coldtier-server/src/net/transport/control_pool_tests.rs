@@ -2,13 +2,17 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use coldtier_cluster::ControlOptions;
 use futures::future::join_all;
 use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
 use tokio::io::{DuplexStream, duplex};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use tower::service_fn;
+use tower::util::BoxCloneSyncService;
 
 use super::*;
 

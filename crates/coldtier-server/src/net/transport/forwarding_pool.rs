@@ -1,8 +1,7 @@
-//! The connections of forwarded requests, and of the messages about namespaces.
+//! The HTTP connections of forwarded requests and of messages, where no channel carries them.
 
 use std::collections::HashMap;
 use std::sync::Weak;
-use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_cluster::TransportError;
@@ -15,22 +14,11 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::TcpStream;
 
-use super::{Connector, describe_error, read_response};
-use crate::net::listener::{AUTHENTICATION_TIMEOUT, CONNECTION_BUFFER_BYTES_MAX};
-use crate::net::socket::count_retransmissions;
-
-/// Shorter than the listener's timeout for a first request, since the pool also keeps connections
-/// that it opened and did not need.
-const IDLE_TIMEOUT: Duration = AUTHENTICATION_TIMEOUT.saturating_sub(Duration::from_secs(2));
-
-/// A connection is lost if this many retransmissions in a row are unacknowledged. The last of them
-/// is sent after at least 3 s, which exceeds the time to evict a silent node. The kernel of a slow
-/// or paused peer still acknowledges.
-const LOST_RETRANSMISSION_COUNT: u8 = 4;
-const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Bounds the memory for the addresses of former members.
-const ADDRESS_COUNT_MAX: usize = 8192;
+use super::{describe_error, read_response};
+use crate::net::connector::{
+    ADDRESS_COUNT_MAX, Connector, LOSS_CHECK_INTERVAL, POOL_IDLE_TIMEOUT, is_connection_lost,
+};
+use crate::net::listener::CONNECTION_BUFFER_BYTES_MAX;
 
 /// Uses TLS only for `https` URIs, and retries only requests of which it has written no byte.
 type PeerClient = Client<HttpsConnector<Connector>, Full<Bytes>>;
@@ -86,7 +74,7 @@ impl ForwardingPool {
         let create_client = || {
             Client::builder(TokioExecutor::new())
                 .pool_timer(TokioTimer::new())
-                .pool_idle_timeout(IDLE_TIMEOUT)
+                .pool_idle_timeout(POOL_IDLE_TIMEOUT)
                 .http1_max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
                 .build(self.connector.clone())
         };
@@ -99,10 +87,7 @@ async fn wait_until_lost(connection: CaptureConnection) {
         tokio::time::sleep(LOSS_CHECK_INTERVAL).await;
         let mut extras = Extensions::new();
         connection.connection_metadata().as_ref().inspect(|state| state.get_extras(&mut extras));
-        let stream = extras.get::<Weak<Mutex<TcpStream>>>().and_then(Weak::upgrade);
-        if stream.is_some_and(|stream| {
-            count_retransmissions(&stream.lock()) >= LOST_RETRANSMISSION_COUNT
-        }) {
+        if extras.get::<Weak<Mutex<TcpStream>>>().is_some_and(is_connection_lost) {
             return;
         }
     }
