@@ -63,6 +63,12 @@ pub enum EngineError {
          attempt changed nothing: read the rows, or send an Idempotency-Key with each call"
     )]
     AmbiguousRetry,
+    /// The workers of a query have not answered in time.
+    #[error("the query did not finish before its deadline")]
+    QueryTimedOut,
+    /// A read in [`ReadMode::CachedBackground`](crate::ReadMode) needs data from storage.
+    #[error("the data of a background read is not cached")]
+    NotCached,
     /// A head object cannot be decoded.
     #[error("object {key:?} is corrupt: {reason}")]
     CorruptHead {

@@ -11,6 +11,7 @@
 //! |---|---|---|
 //! | `name`, `config`, `context`, `error`, `types` | | Parameters and results |
 //! | `head` | | The stored state of a namespace |
+//! | `unit` | | The division of a large namespace for its queries |
 //! | `cluster` | | What the engine needs from the cluster |
 //! | `namespace`, `environment` | `Registry` | The in-memory state of namespaces and the node |
 //! | `catalog` | `Catalog` | Heads, markers and listings in storage |
@@ -49,11 +50,13 @@ mod replication;
 mod retention;
 mod snapshot;
 mod types;
+mod unit;
 mod write;
 
 pub use build::local::documents::SPLIT_UPSERTS_HINT;
 pub use cluster::ownership::{CommitPermit, Ownership, WriteGuard};
 pub use cluster::peers::{CheckpointReply, CheckpointRequest, ReplicaClient, RetentionClient};
+pub use cluster::units::UnitClient;
 pub use cluster::{ClusterFormat, ClusterServices};
 pub use config::EngineConfig;
 pub use engine::Engine;
@@ -64,7 +67,9 @@ pub use ordering::{
     ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,
     WriteOrigin, WritePosition,
 };
+pub use query::worker::{UnitTask, UnitWorker};
 pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
+pub use unit::{ScatteredHead, Unit, UnitObject, UnitReference, UnitSet, UnknownUnit};

@@ -141,8 +141,18 @@ pub struct PurgeOutcome {
     pub snapshot_version: u64,
 }
 
+/// The resources that a read may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub enum ReadMode {
+    /// A client waits for it.
+    Foreground,
+    /// It computes at low priority, counts as no use of the cache, and fails with
+    /// [`EngineError::NotCached`](crate::EngineError::NotCached) instead of reading storage.
+    CachedBackground,
+}
+
 /// What a read cost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize)]
 pub struct ReadStatistics {
     /// Sequential waits for object storage.
     pub storage_round_trips: u64,
@@ -162,6 +172,14 @@ impl ReadStatistics {
             storage_bytes: counters.get_storage_bytes(),
             disk_bytes: counters.get_disk_bytes(),
         }
+    }
+
+    /// Adds the cost of a later read.
+    pub fn add_statistics(&mut self, other: Self) {
+        self.storage_round_trips += other.storage_round_trips;
+        self.storage_requests += other.storage_requests;
+        self.storage_bytes += other.storage_bytes;
+        self.disk_bytes += other.disk_bytes;
     }
 }
 

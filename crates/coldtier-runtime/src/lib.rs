@@ -6,6 +6,7 @@
 mod admission;
 mod connect;
 mod connection_budget;
+mod expiring_map;
 mod instant;
 mod memory;
 mod moving_rate;
@@ -21,6 +22,7 @@ pub use admission::{
 };
 pub use connect::hedge_connect;
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
+pub use expiring_map::ExpiringMap;
 pub use instant::Instant;
 pub use memory::{BodyClass, BodyStage, Budget, MemoryBudgets, MemoryLimits};
 pub use moving_rate::MovingRate;

@@ -2,6 +2,7 @@
 //!
 //! From the bottom up: [`api`] serves a request on this node, `net` has the sockets, `rpc` the
 //! messages between nodes, and `routing` selects the node, helped by `replication` and `handover`.
+//! `scatter` runs one query of a large namespace on many nodes.
 
 pub mod api;
 mod handover;
@@ -13,6 +14,7 @@ mod reload;
 mod replication;
 mod routing;
 mod rpc;
+mod scatter;
 mod serve;
 
 pub use coldtier_engine::SPLIT_UPSERTS_HINT;

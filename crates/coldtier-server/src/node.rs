@@ -23,6 +23,7 @@ use crate::memory_governor::read_resident_bytes;
 use crate::replication::{Replicas, Replicator};
 use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
 use crate::rpc::PeerClient;
+use crate::scatter::{Scatter, ScatterMetrics};
 
 /// After a longer sync, the disk cache survives a restart of the process, but no reboot.
 const DISK_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
@@ -97,6 +98,8 @@ impl Node {
         let name = config.cluster.name.clone();
         let cluster = Cluster::start(config.cluster, runtime.clone(), storage.clone(), transport);
         let replicas = Arc::<Replicas>::default();
+        let scatter_metrics = Arc::<ScatterMetrics>::default();
+        let scatter = Scatter::new(&runtime, &cluster, &admission, &scatter_metrics);
         let engine = Engine::start(
             config.engine,
             runtime.clone(),
@@ -107,9 +110,11 @@ impl Node {
                 runtime: runtime.clone(),
                 cluster: cluster.clone(),
                 replicas: replicas.clone(),
+                scatter: scatter.clone(),
             }
             .into_services(),
         );
+        scatter.worker.connect_engine(engine.get_unit_worker());
         let metrics = Arc::<RoutingMetrics>::default();
         let health_checks = Arc::new(HealthChecks::new(runtime.clone()));
         let api_state = ApiState::new(ApiConfig {
@@ -125,6 +130,7 @@ impl Node {
                 runtime: runtime.clone(),
                 cluster: cluster.clone(),
                 metrics: metrics.clone(),
+                scatter_metrics,
             }),
         });
         let peers = PeerClient { runtime: runtime.clone(), cluster: cluster.clone() };
@@ -152,6 +158,7 @@ impl Node {
             storage: storage.clone(),
             peers,
             replicator: replicator.clone(),
+            scatter,
             handover: handover.clone(),
             resumed_reads,
             pending_reads: Default::default(),
@@ -230,6 +237,7 @@ struct Monitor {
     runtime: Runtime,
     cluster: Cluster,
     metrics: Arc<RoutingMetrics>,
+    scatter_metrics: Arc<ScatterMetrics>,
 }
 
 impl NodeMonitor for Monitor {
@@ -288,6 +296,8 @@ impl NodeMonitor for Monitor {
             inherited_read_count,
             unknown_outcome_count,
         } = &*self.metrics;
+        let ScatterMetrics { query_count, task_count, hedge_count, retry_count, description_count } =
+            &*self.scatter_metrics;
         let resident_bytes = read_resident_bytes().unwrap_or(0) as f64;
         let cpu_seconds = self.runtime.get_process_cpu_time().as_secs_f64();
         vec![
@@ -327,6 +337,15 @@ impl NodeMonitor for Monitor {
                 "unanswered_forwarded_writes",
                 "Forwarded writes whose outcome is unknown",
                 unknown_outcome_count,
+            ),
+            create_counter("scattered_queries", "Queries sent from here to workers", query_count),
+            create_counter("unit_tasks", "Tasks of scattered queries run here", task_count),
+            create_counter("unit_hedges", "Tasks sent again because they were late", hedge_count),
+            create_counter("unit_retries", "Tasks sent again because a worker failed", retry_count),
+            create_counter(
+                "unit_descriptions",
+                "Tasks sent again with the description of their segment",
+                description_count,
             ),
         ]
     }

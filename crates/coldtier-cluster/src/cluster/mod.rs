@@ -84,6 +84,11 @@ impl Cluster {
         self.components.view.get_incarnation()
     }
 
+    /// Returns this node as a member, which it need not be.
+    pub fn get_identity(&self) -> Member {
+        self.components.view.read_state().identity.clone()
+    }
+
     /// Completes when this node has seen a map newer than `epoch`.
     pub async fn wait_for_newer_map(&self, epoch: u64) {
         self.components.view.wait_until(|state, _| state.map.epoch > epoch).await;

@@ -7,7 +7,7 @@ use coldtier_index::model::Schema;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestContext;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 
 use super::SegmentWriter;
 use super::job::{BuildInputs, BuildJob, BuildOptions, BuildOutput, OutputName};
@@ -110,9 +110,10 @@ impl SegmentWriter {
 
     /// Lets the nodes that have `namespace` cached load the uploaded `segments`, before their commit.
     pub(crate) async fn stage_segments(&self, namespace: &Namespace, segments: &[HeadSegment]) {
+        let (segments, staged_units) = self.segment_reader.stage_units(namespace, segments);
         let objects = segments.iter().filter_map(SegmentObject::from_segment);
         let stage_object = |object| self.replica_client.stage_object(&namespace.name, object);
-        let load_locally = self.segment_reader.load_new_segments(namespace, segments);
-        join(join_all(objects.map(stage_object)), load_locally).await;
+        let load_locally = self.segment_reader.load_new_segments(namespace, &segments);
+        join3(join_all(objects.map(stage_object)), load_locally, staged_units).await;
     }
 }

@@ -2,12 +2,13 @@
 
 pub(crate) mod ownership;
 pub(crate) mod peers;
+pub(crate) mod units;
 
 use std::sync::Arc;
 
 use coldtier_index::format::FormatVersion;
 
-use crate::{Ownership, ReplicaClient, RetentionClient};
+use crate::{Ownership, ReplicaClient, RetentionClient, UnitClient};
 
 /// The cluster's side of an [`crate::Engine`].
 pub struct ClusterServices {
@@ -19,6 +20,8 @@ pub struct ClusterServices {
     pub retention_client: Arc<dyn RetentionClient>,
     /// The replicas of this node's namespaces.
     pub replica_client: Arc<dyn ReplicaClient>,
+    /// The workers of large namespaces. Without it, each query is one unit.
+    pub unit_client: Option<Arc<dyn UnitClient>>,
 }
 
 /// Selects the format of new heads and segments.

@@ -18,6 +18,7 @@ impl Engine {
         name: &NamespaceName,
         stored_keys: &[String],
     ) -> std::io::Result<()> {
+        self.unit_worker.remove_units(Some(name));
         self.collector.erase_cached_objects(name, stored_keys).await
     }
 

@@ -16,6 +16,7 @@ use coldtier_storage::{BlockCache, Storage};
 
 use crate::build::SegmentWriter;
 use crate::catalog::Catalog;
+use crate::cluster::units::Workers;
 use crate::commit::Committer;
 use crate::compaction::Compactor;
 use crate::environment::Environment;
@@ -32,7 +33,7 @@ use crate::retention::Retention;
 use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::write::Writer;
-use crate::{ClusterServices, EngineConfig, EngineMetrics};
+use crate::{ClusterServices, EngineConfig, EngineMetrics, UnitWorker};
 
 /// The namespaces of one node.
 pub struct Engine {
@@ -44,6 +45,7 @@ pub struct Engine {
     retention: Arc<Retention>,
     compactor: Arc<Compactor>,
     query_service: Arc<QueryService>,
+    unit_worker: Arc<UnitWorker>,
     writer: Arc<Writer>,
     collector: Arc<Collector>,
     lifecycle: Arc<Lifecycle>,
@@ -79,7 +81,14 @@ impl Engine {
         };
         let catalog = Catalog::new(&environment);
         let head_cache = HeadCache::new(&environment, &catalog);
-        let segment_reader = SegmentReader::new(&environment.runtime, &environment.block_cache);
+        let workers = cluster.unit_client.map(|client| Workers {
+            config: environment.config.clone(),
+            format: environment.format.clone(),
+            client,
+        });
+        let segment_reader =
+            SegmentReader::new(&environment.runtime, &environment.block_cache, workers);
+        let unit_worker = UnitWorker::new(&environment, &head_cache, &segment_reader);
         let write_order = WriteOrder::new(&environment);
         let segment_writer = SegmentWriter::new(&environment, &segment_reader);
         let committer =
@@ -134,6 +143,7 @@ impl Engine {
             retention,
             compactor,
             query_service,
+            unit_worker,
             writer,
             collector,
             lifecycle,
@@ -147,6 +157,7 @@ impl Engine {
         // A working set starts over when its head is dropped, and must then find no blocks.
         self.environment.block_cache.evict_all_objects().await;
         self.environment.registry.clear();
+        self.unit_worker.remove_units(None);
     }
 
     /// Returns the memory of cached heads and blocks.

@@ -1,10 +1,12 @@
 //! Reads rows and metadata.
 
+use std::sync::Arc;
+
 use coldtier_index::model::QueryRequest;
 
 use crate::{
     Consistency, Engine, NamespaceMetadata, NamespaceName, QueryOutcome, RecallRequest,
-    RecallSample, Result,
+    RecallSample, Result, UnitWorker,
 };
 
 impl Engine {
@@ -42,6 +44,11 @@ impl Engine {
         consistency: Consistency,
     ) -> Result<QueryOutcome> {
         self.query_service.execute_query(name, request, consistency).await
+    }
+
+    /// Returns the component that runs the tasks of scattered queries.
+    pub fn get_unit_worker(&self) -> &Arc<UnitWorker> {
+        &self.unit_worker
     }
 
     /// Reads the head, and starts to fence it and to prefetch the segments. Returns its snapshot version.

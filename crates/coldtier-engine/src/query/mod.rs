@@ -5,11 +5,12 @@ mod explain;
 pub(crate) mod metadata;
 mod missing_segments;
 mod recall;
+pub(crate) mod worker;
 
 use std::sync::Arc;
 
-use coldtier_index::model::{IndexError, QueryRequest};
-use coldtier_index::query::{self, QueryResponse};
+use coldtier_index::model::{IndexError, QueryRequest, Schema};
+use coldtier_index::query::{self, BoundRequest, QueryResponse};
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::{RequestContext, Storage};
 
@@ -25,15 +26,16 @@ use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::snapshot::visibility::VisibleHead;
 use crate::{
-    Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome, ReadStatistics,
-    Result,
+    Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome, ReadMode,
+    ReadStatistics, Result, ScatteredHead,
 };
 
 /// One execution of a query on one head.
 struct QueryAttempt {
     stored: Arc<StoredHead>,
     result: Result<QueryResponse>,
-    round_trip_count: u64,
+    /// The rounds of the attempt, and what its workers have read.
+    statistics: ReadStatistics,
 }
 
 /// Answers queries and describes namespaces.
@@ -102,27 +104,30 @@ impl QueryService {
             consistency.max_staleness = consistency.max_staleness.map(|age| age.min(term_age));
         }
         let request = Arc::new(request);
-        let mut storage_round_trips = 0;
+        let mut statistics = ReadStatistics::default();
         loop {
             let (loaded, head_round_trips) =
                 self.head_cache.load_head(&namespace, consistency, &context).await?;
             let read = |visible| {
                 self.query_head(&namespace, visible, &request, consistency.pinned_version, &context)
             };
-            let QueryAttempt { stored, result, round_trip_count } = loaded.read_rows(read).await?;
-            storage_round_trips += head_round_trips + round_trip_count;
+            let attempt = loaded.read_rows(read).await?;
+            statistics.add_statistics(attempt.statistics);
+            statistics.storage_round_trips += head_round_trips;
+            let QueryAttempt { stored, result, .. } = attempt;
             let contents = stored.head.get_contents(name)?;
 
             let error = match result {
                 Ok(response) => {
                     self.compactor.upgrade_after_request(&namespace, &contents.segments);
+                    statistics.add_statistics(ReadStatistics::new(0, &context.counters));
                     return Ok(QueryOutcome {
                         response,
                         snapshot_version: stored.head.log.snapshot_version,
                         schema: contents.schema.clone(),
                         row_count: contents.count_rows(),
                         updated_at_ms: contents.updated_at_ms,
-                        statistics: ReadStatistics::new(storage_round_trips, &context.counters),
+                        statistics,
                     });
                 }
                 Err(error) => error,
@@ -149,7 +154,7 @@ impl QueryService {
                     return Err(EngineError::SnapshotExpired(version));
                 }
             }
-            storage_round_trips += 1;
+            statistics.storage_round_trips += 1;
         }
     }
 
@@ -167,24 +172,70 @@ impl QueryService {
             Some(version) => self.retention.renew_pin(name, version, visible.clone())?,
             None => visible.clone(),
         };
+        let mut statistics = ReadStatistics::default();
+        let mode = ReadMode::Foreground;
+        let result = self.run_query(name, &stored, request, mode, context, &mut statistics).await;
+        Ok(QueryAttempt { stored, result, statistics })
+    }
+
+    /// Runs `request` on `stored`, here or on its workers. It adds to `statistics` its rounds, and
+    /// the reads that `context` does not count.
+    async fn run_query(
+        &self,
+        name: &NamespaceName,
+        stored: &Arc<StoredHead>,
+        request: &Arc<QueryRequest>,
+        mode: ReadMode,
+        context: &RequestContext,
+        statistics: &mut ReadStatistics,
+    ) -> Result<QueryResponse> {
         let contents = stored.head.get_contents(name)?;
+        if let Some((rule, client)) = self.segment_reader.select_workers(&contents.segments) {
+            let head = ScatteredHead { name: name.clone(), stored: stored.clone(), rule };
+            let request = Box::pin(self.bind_request(&contents.schema, request)).await?;
+            return client.scatter_query(head, request, mode, context.deadline, statistics).await;
+        }
         let pool =
             is_expensive(request, contents.count_rows()).then_some(BlockingClass::Foreground);
-        let mut executor = self.segment_reader.create_head_executor(name, &stored, context, pool);
-        let is_owner = self.ownership.get_confirmed_period(namespace.slot).is_some();
-        self.segment_reader.record_segment_use(&contents.segments, &executor, is_owner);
+        let mut executor = self.segment_reader.create_head_executor(name, stored, context, pool);
+        executor.set_mode(mode);
+        if mode == ReadMode::Foreground {
+            let is_owner = self.ownership.get_confirmed_period(name.compute_slot()).is_some();
+            self.segment_reader.record_segment_use(&contents.segments, &executor, is_owner);
+        }
         let create_future = |reader| {
             let (snapshot, request) = (contents.create_snapshot(), request.clone());
             async move { query::execute_query(&snapshot, &reader, &request).await }
         };
         let result = executor.run_restartable_plan(create_future).await;
-        Ok(QueryAttempt { stored, result, round_trip_count: executor.round_trip_count })
+        statistics.storage_round_trips += executor.round_trip_count;
+        result
+    }
+
+    /// Binds on the pool if that may compile patterns or convert long lists.
+    async fn bind_request(
+        &self,
+        schema: &Arc<Schema>,
+        request: &Arc<QueryRequest>,
+    ) -> Result<Arc<BoundRequest>> {
+        let is_expensive = is_expensive(request, 0);
+        let (schema, request) = (schema.clone(), request.clone());
+        let bind = move || BoundRequest::bind(&schema, &request, || Ok(()));
+        Ok(Arc::new(match is_expensive {
+            true => self.runtime.run_blocking(BlockingClass::Foreground, bind).await?,
+            false => bind()?,
+        }))
     }
 
     /// Implements [`crate::Engine::warm_cache`].
     pub(crate) async fn warm_cache(&self, name: &NamespaceName) -> Result<u64> {
         let stored = self.head_cache.get_current_head(name).await?;
-        self.segment_reader.prefetch_segments(name, &stored.head.get_contents(name)?.segments);
+        let segments = &stored.head.get_contents(name)?.segments;
+        self.segment_reader.prefetch_segments(name, segments);
+        if let Some((rule, client)) = self.segment_reader.select_workers(segments) {
+            let head = ScatteredHead { name: name.clone(), stored: stored.clone(), rule };
+            client.prefetch_units(head).await;
+        }
         self.head_cache.start_fence(&self.registry.open_namespace(name));
         Ok(stored.head.log.snapshot_version)
     }

@@ -61,7 +61,7 @@ impl Replicator {
     pub(crate) async fn promote_namespaces(&self, names: &[NamespaceName]) {
         for name in names {
             let stored = self.registry.open_namespace(name).get_cached_head().stored;
-            for segment in stored.head.get_segments() {
+            for segment in self.segment_reader.list_local_segments(stored.head.get_segments()) {
                 if let Some((_, object)) = self.segment_reader.open_object(name, segment) {
                     object.promote_ranges(&segment.live.segment.get_prefetch_ranges()).await;
                 }
@@ -70,8 +70,7 @@ impl Replicator {
     }
 
     async fn preload_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
-        let objects: Vec<_> = segments
-            .iter()
+        let objects: Vec<_> = (self.segment_reader.list_local_segments(segments))
             .filter_map(|segment| Some(self.segment_reader.open_object(name, segment)?.1))
             .collect();
         self.segment_reader.prefetch_segments(name, segments);

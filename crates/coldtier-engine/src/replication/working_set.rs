@@ -99,7 +99,9 @@ impl WorkingSet<'_> {
         let stored = self.namespace.get_cached_head().stored;
         let (mut missing_bytes, now) = (0, self.replicator.runtime.now());
         let mut missing_names = Vec::new();
-        for object in stored.head.get_segments().iter().filter_map(SegmentObject::from_segment) {
+        let segments =
+            self.replicator.segment_reader.list_local_segments(stored.head.get_segments());
+        for object in segments.filter_map(SegmentObject::from_segment) {
             let step_bytes = self.step_bytes.min(object.length);
             let entry = self.open_entry(&object);
             (entry.is_staged, entry.named_at) = (false, Some(now));

@@ -12,8 +12,8 @@ use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::RequestContext;
 use futures::future::{poll_immediate, try_join_all};
 
-use crate::Result;
 use crate::head::SegmentObjects;
+use crate::{EngineError, ReadMode, Result};
 
 /// A plan and the result of its latest computation.
 type PlanStep<T> = (Progress<Result<T, IndexError>>, Plan<'static, Result<T, IndexError>>);
@@ -28,6 +28,7 @@ pub(crate) struct Executor {
     pool: Option<BlockingClass>,
     /// Without a ticket, the caller bounds the memory of its plans.
     ticket: Option<Arc<Ticket>>,
+    mode: ReadMode,
     /// The rounds that waited for object storage.
     pub(crate) round_trip_count: u64,
 }
@@ -45,7 +46,15 @@ impl Executor {
             context: context.clone(),
             pool,
             ticket: Ticket::get_current(),
+            mode: ReadMode::Foreground,
             round_trip_count: 0,
+        }
+    }
+
+    pub(crate) fn set_mode(&mut self, mode: ReadMode) {
+        self.mode = mode;
+        if mode == ReadMode::CachedBackground {
+            self.pool = Some(BlockingClass::Bulk);
         }
     }
 
@@ -149,6 +158,11 @@ impl Executor {
                 }
             };
             observe_round(&round);
+            if self.mode == ReadMode::CachedBackground
+                && round.iter().any(|(name, r)| self.objects.0[name].count_missing_bytes(r) > 0)
+            {
+                return Err(EngineError::NotCached);
+            }
             let (held_bytes, reserved_bytes) = (self.get_held_bytes(), plan.get_reserved_bytes());
             let add_round =
                 |round_bytes: u64| (supplied_bytes + round_bytes).min(RETAINED_BYTES_MAX as u64);

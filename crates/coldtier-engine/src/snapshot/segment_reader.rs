@@ -2,25 +2,88 @@
 
 use std::sync::Arc;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{BlockingClass, Runtime};
 use coldtier_storage::{BlockCache, CachedObject, LoadPolicy, RequestContext};
 use futures::future::join_all;
 
 use super::executor::Executor;
-use crate::NamespaceName;
+use crate::cluster::units::Workers;
 use crate::head::{HeadSegment, SegmentObjects, StoredHead};
 use crate::namespace::Namespace;
+use crate::unit::{Unit, UnitRule};
+use crate::{NamespaceName, ScatteredHead, UnitClient, UnitObject};
+
+/// Below this many queries a second, a commit does not wait for workers.
+const STAGED_QUERY_RATE_MIN: f64 = 0.1;
 
 /// Opens the objects of segments through the block cache.
 pub(crate) struct SegmentReader {
     runtime: Runtime,
     block_cache: BlockCache,
+    workers: Option<Workers>,
 }
 
 impl SegmentReader {
-    pub(crate) fn new(runtime: &Runtime, block_cache: &BlockCache) -> Arc<Self> {
-        Arc::new(Self { runtime: runtime.clone(), block_cache: block_cache.clone() })
+    pub(crate) fn new(
+        runtime: &Runtime,
+        block_cache: &BlockCache,
+        workers: Option<Workers>,
+    ) -> Arc<Self> {
+        Arc::new(Self { runtime: runtime.clone(), block_cache: block_cache.clone(), workers })
+    }
+
+    /// Returns `None` unless the queries of a namespace with `segments` are scattered.
+    pub(crate) fn select_workers(
+        &self,
+        segments: &[HeadSegment],
+    ) -> Option<(UnitRule, &dyn UnitClient)> {
+        let Workers { config, format, client } = self.workers.as_ref()?;
+        let rule = UnitRule::select(config, segments)?;
+        (format.get_write_version() >= FormatVersion::V4).then_some((rule, &**client))
+    }
+
+    /// Returns those of a head's `segments` that its owner and its replicas search themselves.
+    pub(crate) fn list_local_segments<'a>(
+        &self,
+        segments: &'a [HeadSegment],
+    ) -> impl Iterator<Item = &'a HeadSegment> + use<'a> {
+        let rule = self.select_workers(segments).map(|(rule, _)| rule);
+        segments.iter().filter(move |segment| !rule.is_some_and(|rule| rule.is_unit(segment)))
+    }
+
+    /// Returns those of the new `segments` of `namespace` that will be local, and a future that waits
+    /// until the workers of the others have loaded them, if the namespace has queries.
+    pub(crate) fn stage_units<'a>(
+        &'a self,
+        namespace: &Namespace,
+        segments: &[HeadSegment],
+    ) -> (Vec<HeadSegment>, impl Future<Output = ()> + use<'a>) {
+        let (name, stored) = (namespace.name.clone(), namespace.get_cached_head().stored);
+        let workers = self.select_workers(stored.head.get_segments());
+        let is_unit = |segment: &HeadSegment| workers.is_some_and(|w| w.0.is_unit(segment));
+        let (units, local_segments): (Vec<_>, _) = segments.iter().cloned().partition(is_unit);
+        let objects = Vec::from_iter(units.iter().flat_map(|s| UnitObject::from_segment(&name, s)));
+        let is_queried =
+            namespace.query_rate.lock().get_rate(self.runtime.now()) >= STAGED_QUERY_RATE_MIN;
+        let staging = async move {
+            if let Some((rule, client)) = workers.filter(|_| is_queried && !objects.is_empty()) {
+                client.stage_units(ScatteredHead { name, stored, rule }, objects).await;
+            }
+        };
+        (local_segments, staging)
+    }
+
+    /// Like [`Self::create_head_executor`], for the segments of `unit`.
+    pub(crate) fn create_unit_executor(
+        &self,
+        unit: &Unit,
+        context: &RequestContext,
+        pool: Option<BlockingClass>,
+    ) -> Executor {
+        let objects = unit.objects.get_or_init(|| self.open_objects(&unit.name, &unit.segments));
+        Executor::new(&self.runtime, objects.clone(), context, pool)
     }
 
     pub(crate) fn create_executor(
@@ -61,9 +124,9 @@ impl SegmentReader {
         Some((name, self.block_cache.open_object(&key, segment.live.segment.get_data_length())))
     }
 
-    /// Starts loading `segments` into the cache.
+    /// Starts loading the local ones of a head's `segments` into the cache.
     pub(crate) fn prefetch_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
-        for segment in segments {
+        for segment in self.list_local_segments(segments) {
             if let Some((_, object)) = self.open_object(name, segment) {
                 object.prefetch(&segment.live.segment.get_prefetch_ranges());
             }
@@ -78,7 +141,9 @@ impl SegmentReader {
         }
         let open_object = |segment| Some(self.open_object(&namespace.name, segment)?.1);
         let stored = namespace.get_cached_head().stored;
-        let current = Vec::from_iter(stored.head.get_segments().iter().filter_map(open_object));
+        let current = Vec::from_iter(
+            self.list_local_segments(stored.head.get_segments()).filter_map(open_object),
+        );
         let load_segment = async |segment: &HeadSegment| {
             if let Some((_, object)) = self.open_object(&namespace.name, segment) {
                 object.inherit_demand(&segment.live.segment.get_prefetch_ranges(), &current).await;
@@ -87,8 +152,8 @@ impl SegmentReader {
         join_all(segments.iter().map(load_segment)).await;
     }
 
-    /// Tells the cache's loader that `executor` is about to use its `segments`. A node that only
-    /// stands in for the owner expects no further use.
+    /// Tells the cache's loader that `executor` is about to use the local ones of a head's `segments`.
+    /// A node that only stands in for the owner expects no further use.
     pub(crate) fn record_segment_use(
         &self,
         segments: &[HeadSegment],
@@ -96,11 +161,19 @@ impl SegmentReader {
         is_owner: bool,
     ) {
         let policy = if is_owner { LoadPolicy::Speculative } else { LoadPolicy::OnReuse };
-        for segment in segments {
-            if let Some(name) = segment.get_name() {
-                let ranges = segment.live.segment.get_prefetch_ranges();
-                executor.objects.0[&name].record_use(&ranges, policy);
-            }
-        }
+        self.list_local_segments(segments)
+            .for_each(|segment| record_use(segment, executor, policy));
+    }
+
+    /// Likewise for all segments of `unit`.
+    pub(crate) fn record_unit_use(&self, unit: &Unit, executor: &Executor) {
+        unit.segments.iter().for_each(|s| record_use(s, executor, LoadPolicy::Speculative));
+    }
+}
+
+fn record_use(segment: &HeadSegment, executor: &Executor, policy: LoadPolicy) {
+    if let Some(name) = segment.get_name() {
+        let ranges = segment.live.segment.get_prefetch_ranges();
+        executor.objects.0[&name].record_use(&ranges, policy);
     }
 }

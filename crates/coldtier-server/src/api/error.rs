@@ -161,6 +161,8 @@ impl From<EngineError> for ApiError {
             EngineError::UnknownOutcome(_) => ErrorKind::UnknownOutcome,
             EngineError::AmbiguousRetry => ErrorKind::AmbiguousRetry,
             EngineError::DeadlineExceeded
+            | EngineError::NotCached
+            | EngineError::QueryTimedOut
             | EngineError::Ownership(OwnershipError::Unavailable(_))
             | EngineError::Storage(StorageError::Unavailable { .. }) => ErrorKind::Unavailable,
             EngineError::CorruptHead { .. }

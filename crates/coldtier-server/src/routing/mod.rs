@@ -38,6 +38,7 @@ use crate::handover::Handover;
 use crate::net::listener::RequestService;
 use crate::replication::{PendingReads, Replicator};
 use crate::rpc::{PEER_PATH, PeerClient};
+use crate::scatter::Scatter;
 use authentication::{
     create_rejection, has_peer_header, receive_message, reject_or_relay_request, serve_peer_request,
 };
@@ -66,6 +67,7 @@ pub(crate) struct Routing {
     pub(crate) storage: Storage,
     pub(crate) peers: PeerClient,
     pub(crate) replicator: Arc<Replicator>,
+    pub(crate) scatter: Arc<Scatter>,
     pub(crate) handover: Arc<Handover>,
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,

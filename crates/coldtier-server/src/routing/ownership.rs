@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 
 use crate::replication::Replicas;
 use crate::rpc::{PEER_PATH, PeerClient, PeerMessage};
+use crate::scatter::Scatter;
 
 const OWNER_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -25,6 +26,7 @@ pub(crate) struct ClusterOwnership {
     pub(crate) runtime: Runtime,
     pub(crate) cluster: Cluster,
     pub(crate) replicas: Arc<Replicas>,
+    pub(crate) scatter: Arc<Scatter>,
 }
 
 impl ClusterOwnership {
@@ -34,6 +36,7 @@ impl ClusterOwnership {
             ownership: adapter.clone(),
             format: adapter.clone(),
             retention_client: adapter.clone(),
+            unit_client: Some(adapter.scatter.clone()),
             replica_client: adapter,
         }
     }

@@ -82,6 +82,12 @@ async fn answer_message(
             routing.engine.retain_copied_objects(&name, incarnation, keys);
             encode_message(&())
         }
+        PeerMessage::RunTask(task) => {
+            encode_message(&Box::pin(routing.scatter.worker.answer_task(task)).await)
+        }
+        PeerMessage::ReportObjects { objects } => {
+            encode_message(&routing.scatter.worker.report_objects(&objects))
+        }
         PeerMessage::GetLoad => encode_message(&routing.replicator.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.replicator.start_follower(name)),
         PeerMessage::CheckHead(check) => {

@@ -8,6 +8,8 @@ use coldtier_engine::{ActiveNamespace, CheckpointRequest, HeadVersion, Namespace
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::units::{ObjectRequest, TaskMessage};
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     /// Asks for the active namespaces of slots that may move. The reply is a `Vec<ActiveNamespace>`.
@@ -46,6 +48,11 @@ pub(crate) enum PeerMessage {
     FinishOperation { id: u128, name: NamespaceName, result: Option<(u16, Vec<u8>)> },
     /// Asks for the snapshot version that the owner has cached. The reply is an `Option<u64>`.
     GetLeasedVersion { name: NamespaceName },
+    /// Runs one task of a scattered query. The reply is a `TaskReply`. Since format version 4.
+    RunTask(TaskMessage),
+    /// Asks a worker about the objects of units, and may start their loads. The reply is a
+    /// `Vec<ObjectReport>`. Since format version 4.
+    ReportObjects { objects: Vec<ObjectRequest> },
 }
 
 /// A replica's request for the current head.

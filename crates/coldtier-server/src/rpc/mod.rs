@@ -1,6 +1,7 @@
 //! The messages that nodes exchange on their request threads. `routing` dispatches them.
 
 mod message;
+mod units;
 
 use std::time::Duration;
 
@@ -10,6 +11,9 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use message::{
     EntryReply, HeadCheck, OwnerRequest, PeerMessage, PolledReply, ReplicaReport, ReportedProof,
+};
+pub(crate) use units::{
+    ObjectDemand, ObjectReport, ObjectRequest, QueryHeader, TaskFailure, TaskMessage, TaskReply,
 };
 
 /// The route of [`PeerMessage`].

@@ -29,7 +29,7 @@ fn start_runner(backend: &Arc<MemoryBackend>, seed: u64) -> LocalBuildRunner {
         BlockCache::new(storage.clone(), CacheConfig { memory_capacity: 1 << 20, disk: None });
     LocalBuildRunner {
         config: Arc::new(EngineConfig { tail_bytes: 0, ..EngineConfig::default() }),
-        segment_reader: SegmentReader::new(&runtime, &block_cache),
+        segment_reader: SegmentReader::new(&runtime, &block_cache, None),
         cleaner: ObjectCleaner::new(&runtime, &storage, &block_cache),
         runtime,
         block_cache,

@@ -103,6 +103,7 @@ impl TestOwnership {
             format: adapter.clone(),
             retention_client: adapter.clone(),
             replica_client: adapter,
+            unit_client: None,
         }
     }
 }

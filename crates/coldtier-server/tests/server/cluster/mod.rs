@@ -19,6 +19,7 @@ mod replicas;
 mod retries;
 mod routing;
 mod scale;
+mod scatter;
 mod scratch;
 mod sdk_retries;
 mod snapshot_pins;

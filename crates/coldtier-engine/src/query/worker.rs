@@ -1,0 +1,150 @@
+//! Runs the tasks of scattered queries. A worker needs no head and no lease.
+//!
+//! It keeps two things between tasks, and is correct without either: the units that coordinators have
+//! described, and the sessions whose next task is about to arrive.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_index::plan::Plan;
+use coldtier_index::query::{BoundRequest, Task, TaskOutput, UnitSession};
+use coldtier_runtime::{BlockingClass, ExpiringMap};
+use coldtier_storage::{BlockCache, LoadPolicy, RequestContext};
+
+use super::cost::is_expensive;
+use crate::environment::Environment;
+use crate::head::HeadSegment;
+use crate::snapshot::HeadCache;
+use crate::snapshot::segment_reader::SegmentReader;
+use crate::unit::{KnownUnits, Unit};
+use crate::{
+    NamespaceName, ReadMode, ReadStatistics, Result, UnitObject, UnitReference, UnknownUnit,
+};
+
+/// Exceeds the difference between the fastest and the slowest unit of a cold query.
+const SESSION_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Sessions hold no reservation, so no task waits for one. Their bytes are mostly the cache's own.
+const SESSION_CAPACITY_BYTES: u64 = 32 << 20;
+const SESSION_OVERHEAD_BYTES: u64 = 64 << 10;
+
+/// One task of one query.
+pub struct UnitTask {
+    /// The unit.
+    pub unit: Arc<Unit>,
+    /// Random bits that identify the query.
+    pub query_id: u128,
+    /// The request, which is bound to the unit's schema.
+    pub request: Arc<BoundRequest>,
+    /// The memory of `request`.
+    pub request_bytes: u64,
+    /// The task.
+    pub task: Task,
+    /// Whether a client waits for it.
+    pub mode: ReadMode,
+}
+
+/// The query, the first segment of the unit, and the subquery.
+type SessionKey = (u128, u128, usize);
+
+/// Searches units on this node, and loads their objects.
+pub struct UnitWorker {
+    block_cache: BlockCache,
+    head_cache: Arc<HeadCache>,
+    segment_reader: Arc<SegmentReader>,
+    known_units: KnownUnits,
+    sessions: ExpiringMap<SessionKey, UnitSession>,
+}
+
+impl UnitWorker {
+    pub(crate) fn new(
+        environment: &Environment,
+        head_cache: &Arc<HeadCache>,
+        segment_reader: &Arc<SegmentReader>,
+    ) -> Arc<Self> {
+        let Environment { runtime, config, block_cache, .. } = environment;
+        Arc::new(Self {
+            block_cache: block_cache.clone(),
+            head_cache: head_cache.clone(),
+            segment_reader: segment_reader.clone(),
+            known_units: KnownUnits::new(runtime, config.head_cache_bytes),
+            sessions: ExpiringMap::new(runtime, SESSION_LIFETIME, SESSION_CAPACITY_BYTES),
+        })
+    }
+
+    /// Returns the unit of `reference`, or what a further reference must describe.
+    pub fn open_unit(&self, reference: UnitReference) -> Result<Result<Arc<Unit>, UnknownUnit>> {
+        self.known_units.open_unit(reference)
+    }
+
+    /// Runs `task` with the current ticket, and returns what it has read.
+    pub async fn run_task(&self, task: UnitTask) -> (Result<TaskOutput>, ReadStatistics) {
+        let context = self.head_cache.create_query_context(&task.unit.name);
+        let (result, round_trip_count) = self.run_in_session(task, &context).await;
+        (result, ReadStatistics::new(round_trip_count, &context.counters))
+    }
+
+    async fn run_in_session(
+        &self,
+        UnitTask { unit, query_id, request, request_bytes, task, mode }: UnitTask,
+        context: &RequestContext,
+    ) -> (Result<TaskOutput>, u64) {
+        let visits_rows = matches!(task, Task::Rank { .. } | Task::Aggregate { .. });
+        let row_count = match visits_rows {
+            true => unit.segments.iter().map(HeadSegment::count_live_rows).sum(),
+            false => 0,
+        };
+        let pool =
+            is_expensive(request.get_request(), row_count).then_some(BlockingClass::Foreground);
+        let mut executor = self.segment_reader.create_unit_executor(&unit, context, pool);
+        executor.set_mode(mode);
+        let key = task.get_session_index().map(|index| (query_id, unit.segments[0].id, index));
+        let has_successor = task.has_successor();
+        let result = match key.and_then(|key| self.sessions.remove_value(&key)) {
+            Some(session) => {
+                let plan = Plan::resume(session.get_reader().clone(), session.run_task(task));
+                executor.drive_plan(plan, |_| ()).await
+            }
+            None => {
+                if mode == ReadMode::Foreground && (key.is_some() || visits_rows) {
+                    self.segment_reader.record_unit_use(&unit, &executor);
+                }
+                let create_future = |reader| {
+                    UnitSession::new(unit.snapshot.clone(), reader, request.clone())
+                        .run_task(task.clone())
+                };
+                executor.run_restartable_plan(create_future).await
+            }
+        };
+        let result = result.map(|(output, session)| {
+            let size =
+                SESSION_OVERHEAD_BYTES + request_bytes + session.get_reader().count_held_bytes();
+            if let Some(key) = key.filter(|_| has_successor && size <= SESSION_CAPACITY_BYTES / 2) {
+                self.sessions.insert_value(key, session, size);
+            }
+            output
+        });
+        (result, executor.round_trip_count)
+    }
+
+    /// Counts a use of `object` if there is a `policy`, which may start its load. Returns the bytes of
+    /// it that are not cached.
+    pub fn load_object(&self, object: &UnitObject, policy: Option<LoadPolicy>) -> u64 {
+        let cached = self.block_cache.open_object(&object.key, object.object.length);
+        let ranges = object.object.list_first_ranges(u64::MAX);
+        if let Some(policy) = policy {
+            cached.record_use(&ranges, policy);
+        }
+        cached.count_missing_bytes(&ranges)
+    }
+
+    /// Drops what this node holds of the segments that namespace `name` has or stores, or of all.
+    pub(crate) fn remove_units(&self, name: Option<&NamespaceName>) {
+        self.known_units.remove_units(|unit| {
+            name.is_none_or(|name| {
+                unit.name == *name || unit.segments[0].origin.as_ref() == Some(name)
+            })
+        });
+        self.sessions.retain_values(|_, _| false);
+    }
+}

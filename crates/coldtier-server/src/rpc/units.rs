@@ -1,0 +1,77 @@
+//! The messages between the coordinator of a scattered query and its workers. Since format version 4.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_engine::{ReadMode, ReadStatistics, UnitObject, UnitReference, UnknownUnit};
+use coldtier_index::model::IndexError;
+use coldtier_index::query::{Task, TaskOutput};
+use serde::{Deserialize, Serialize};
+
+/// What all tasks of one query have in common.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct QueryHeader {
+    pub(crate) query_id: u128,
+    /// Identifies the client's API key, for fairness.
+    pub(crate) api_key: u64,
+    pub(crate) mode: ReadMode,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct TaskMessage {
+    pub(crate) header: QueryHeader,
+    pub(crate) unit: UnitReference,
+    /// An encoded `BoundRequest`.
+    pub(crate) request: Bytes,
+    pub(crate) task: Task,
+    /// The unit has answered an earlier task of this query.
+    pub(crate) is_continued: bool,
+    pub(crate) timeout: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TaskReply {
+    pub(crate) result: Result<TaskOutput, TaskFailure>,
+    pub(crate) statistics: ReadStatistics,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum TaskFailure {
+    /// The task must be sent again with a description of its unit.
+    UnknownUnit(UnknownUnit),
+    /// Every node would refuse the request.
+    Refused(IndexError),
+    /// The object with this key does not exist.
+    MissingObject(String),
+    NotCached,
+    Overloaded,
+    /// Another node may succeed.
+    Failed(String),
+}
+
+/// How much a coordinator needs a worker to have an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ObjectDemand {
+    /// It only asks for a report.
+    None,
+    /// Queries would use it, so this counts as one use.
+    Used,
+    Required,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ObjectRequest {
+    pub(crate) object: UnitObject,
+    pub(crate) demand: ObjectDemand,
+}
+
+/// The state of one object on one worker.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ObjectReport {
+    /// From 0 to 1.
+    pub(crate) cached_share: f32,
+    /// The subqueries a second of all coordinators.
+    pub(crate) query_rate: f32,
+    /// The cores that they keep busy.
+    pub(crate) load: f32,
+}

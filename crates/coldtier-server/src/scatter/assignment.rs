@@ -1,0 +1,119 @@
+//! Assigns the objects of one namespace to workers, from their rendezvous order and their reports.
+//!
+//! With as many objects as nodes, the first node of each object's order would leave a third of the nodes
+//! idle and give some four objects. So each object chooses among its first few nodes: one that has
+//! it cached and is within its share of the namespace, or else the one with the least so far. All
+//! coordinators see the same reports, and so agree without talking to each other. A branch has its
+//! source's objects, and finds them cached.
+
+use std::collections::BTreeMap;
+
+use coldtier_cluster::{Incarnation, Member};
+
+use crate::rpc::ObjectReport;
+
+/// An object with one copy chooses among this many nodes.
+const CHOICE_COUNT_MIN: usize = 3;
+
+const COPY_COUNT_MAX: usize = 8;
+
+/// From this many subqueries a second, each object has a spare copy. Otherwise its next worker would
+/// read storage for every query during a load of many seconds.
+const HOT_QUERY_RATE_MIN: f32 = 5.0;
+
+/// A worker with this share of an object takes its tasks, and rarely waits for storage.
+const WARM_SHARE_MIN: f32 = 0.98;
+
+/// A smaller share is what a few queries have read, and no reason to stay.
+const LOADING_SHARE_MIN: f32 = 0.02;
+
+/// A node that may search an object.
+#[derive(Clone)]
+pub(super) struct Candidate {
+    pub(super) member: Member,
+    pub(super) report: ObjectReport,
+    /// The node is healthy, and among the first of the rendezvous order.
+    pub(super) is_eligible: bool,
+    /// The node should load and keep the object.
+    pub(super) is_assigned: bool,
+    /// The node takes the object's tasks.
+    pub(super) is_serving: bool,
+}
+
+impl Candidate {
+    pub(super) fn is_warm(&self) -> bool {
+        self.report.cached_share >= WARM_SHARE_MIN
+    }
+}
+
+/// The candidates of one object.
+pub(super) struct ObjectRoute {
+    pub(super) length: u64,
+    pub(super) copy_count: usize,
+    /// In rendezvous order before [`assign_objects`], and in the order of attempts after it.
+    pub(super) candidates: Vec<Candidate>,
+}
+
+pub(super) fn is_hot(query_rate: f32) -> bool {
+    query_rate >= HOT_QUERY_RATE_MIN
+}
+
+/// Returns the copies of an object whose tasks keep `load` cores busy.
+pub(super) fn count_copies(is_hot: bool, load: f32, target_load: f64) -> usize {
+    let needed_count = (f64::from(load) / target_load).ceil() as usize;
+    (needed_count.max(1) + usize::from(is_hot)).min(COPY_COUNT_MAX)
+}
+
+/// Returns how many nodes of the rendezvous order are eligible for `copy_count` copies.
+pub(super) fn count_choices(copy_count: usize) -> usize {
+    CHOICE_COUNT_MIN + copy_count - 1
+}
+
+/// Sets `is_assigned` and `is_serving` in all `routes`, for a cluster of `node_count` usable nodes.
+pub(super) fn assign_objects(routes: &mut [ObjectRoute], node_count: usize) {
+    let largest_length = routes.iter().map(|route| route.length).max().unwrap_or(1).max(1);
+    let total_bytes: u64 =
+        routes.iter().map(|route| route.length * route.copy_count.min(node_count) as u64).sum();
+    let bytes_max = total_bytes.div_ceil(node_count.max(1) as u64).next_multiple_of(largest_length);
+    let mut assigned_bytes = BTreeMap::<Incarnation, u64>::new();
+    let mut order = Vec::from_iter(0..routes.len());
+    order.sort_by_key(|&index| std::cmp::Reverse(routes[index].length));
+    for needs_cached_copy in [true, false] {
+        for &index in &order {
+            let ObjectRoute { length, copy_count, candidates } = &mut routes[index];
+            for _ in candidates.iter().filter(|c| c.is_assigned).count()..*copy_count {
+                let get_cost = |candidate: &Candidate| {
+                    let bytes = assigned_bytes.get(&candidate.member.incarnation).unwrap_or(&0);
+                    let is_full = bytes + *length > bytes_max;
+                    (
+                        is_full,
+                        candidate.report.cached_share < LOADING_SHARE_MIN,
+                        !candidate.is_warm(),
+                        *bytes,
+                    )
+                };
+                let choice = (candidates.iter_mut().filter(|c| c.is_eligible && !c.is_assigned))
+                    .min_by_key(|candidate| get_cost(candidate))
+                    .filter(|c| !needs_cached_copy || matches!(get_cost(c), (false, false, ..)));
+                let Some(choice) = choice else { break };
+                choice.is_assigned = true;
+                *assigned_bytes.entry(choice.member.incarnation).or_default() += *length;
+            }
+        }
+    }
+    routes.iter_mut().for_each(|route| select_servers(&mut route.candidates));
+}
+
+/// Tasks go to the assigned warm nodes, or to any warm one while those load, or else to the first
+/// assigned one, which then loads alone.
+fn select_servers(candidates: &mut [Candidate]) {
+    let get_class = |candidate: &Candidate| (!candidate.is_warm(), !candidate.is_assigned);
+    candidates.sort_by_key(|candidate| {
+        (get_class(candidate), candidate.report.cached_share < LOADING_SHARE_MIN)
+    });
+    let Some(best_class) = candidates.first().map(get_class) else { return };
+    for (index, candidate) in candidates.iter_mut().enumerate() {
+        candidate.is_serving =
+            index == 0 || candidate.is_warm() && get_class(candidate) == best_class;
+    }
+}

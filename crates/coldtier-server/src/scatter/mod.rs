@@ -1,0 +1,114 @@
+//! Runs one query of a large namespace on many nodes. See `journal/scatter.md`.
+//!
+//! The node that has the head is the *coordinator*: the owner, a read replica or a successor. It sends
+//! the tasks of each unit to a [`worker`], which needs no head and no lease. So every choice here
+//! affects only speed: any node gives the same output, and a unit that no node answers fails the query.
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | [`assignment`] | which workers should cache an object, and which of them take its tasks now |
+//! | [`placement`] | when a coordinator asks workers what they have, and tells them what to load |
+//! | [`health`] | which of an object's workers gets the next query |
+//! | [`hedging`] | when a task is late |
+//! | [`query`] | what follows a late, refused or failed task |
+//!
+//! A worker's tasks count as another tenant than their namespace's own requests. So a namespace gets
+//! read replicas for the load of its coordination alone, and those load only its small segments.
+
+mod assignment;
+mod health;
+mod hedging;
+mod placement;
+mod query;
+mod worker;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock, Weak};
+
+use async_trait::async_trait;
+use coldtier_cluster::Cluster;
+use coldtier_engine::{
+    ReadMode, ReadStatistics, Result, ScatteredHead, UnitClient, UnitObject, UnitWorker,
+};
+use coldtier_index::query::{BoundRequest, QueryResponse};
+use coldtier_runtime::{Admission, Instant, Runtime};
+
+use self::health::WorkerHealth;
+use self::hedging::HedgeBudget;
+use self::placement::Placements;
+use self::query::ScatteredQuery;
+pub(crate) use self::worker::Worker;
+use crate::rpc::PeerClient;
+
+/// The counters of scattered queries.
+#[derive(Default)]
+pub(crate) struct ScatterMetrics {
+    pub(crate) query_count: AtomicU64,
+    pub(crate) task_count: AtomicU64,
+    pub(crate) hedge_count: AtomicU64,
+    pub(crate) retry_count: AtomicU64,
+    pub(crate) description_count: AtomicU64,
+}
+
+/// The coordinator's side of scattered queries.
+pub(crate) struct Scatter {
+    runtime: Runtime,
+    peers: PeerClient,
+    pub(crate) worker: Arc<Worker>,
+    health: Arc<WorkerHealth>,
+    placements: Arc<Placements>,
+    hedge_budget: HedgeBudget,
+    metrics: Arc<ScatterMetrics>,
+}
+
+/// The engine's side of a worker. It is set once the engine exists, which holds a [`Scatter`].
+type EngineWorker = OnceLock<Weak<UnitWorker>>;
+
+impl Scatter {
+    pub(crate) fn new(
+        runtime: &Runtime,
+        cluster: &Cluster,
+        admission: &Arc<Admission>,
+        metrics: &Arc<ScatterMetrics>,
+    ) -> Arc<Self> {
+        let peers = PeerClient { runtime: runtime.clone(), cluster: cluster.clone() };
+        let worker = Arc::new(Worker::new(runtime, admission, metrics));
+        let health = Arc::new(WorkerHealth::default());
+        let target_load = admission.get_config().target_load;
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            placements: Placements::new(&peers, &worker, &health, target_load),
+            peers,
+            worker,
+            health,
+            hedge_budget: HedgeBudget::default(),
+            metrics: metrics.clone(),
+        })
+    }
+}
+
+#[async_trait]
+impl UnitClient for Scatter {
+    async fn scatter_query(
+        &self,
+        head: ScatteredHead,
+        request: Arc<BoundRequest>,
+        mode: ReadMode,
+        deadline: Instant,
+        statistics: &mut ReadStatistics,
+    ) -> Result<QueryResponse> {
+        let routes = self.placements.route_units(&head, mode).await;
+        let query = ScatteredQuery::new(self, request, mode, deadline);
+        let result = query.execute_query(&routes).await;
+        statistics.add_statistics(query.get_statistics());
+        result
+    }
+
+    async fn prefetch_units(&self, head: ScatteredHead) {
+        self.placements.prefetch_units(&head).await;
+    }
+
+    async fn stage_units(&self, head: ScatteredHead, objects: Vec<UnitObject>) {
+        self.placements.stage_units(&head, objects).await;
+    }
+}

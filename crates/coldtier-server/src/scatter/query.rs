@@ -1,0 +1,355 @@
+//! Sends the tasks of one query to the workers of its units.
+//!
+//! | A worker that | Is followed by |
+//! |---|---|
+//! | is late | another warm one. The first output counts |
+//! | answers no probe, or fails | the next candidate, and at last this node, whose error is the query's |
+//! | is overloaded | another warm one, or else a 429: a cold node would add to the load |
+//! | refuses the request, or lacks an object | nothing, since every node would |
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_cluster::{Member, encode_message};
+use coldtier_engine::{EngineError, ReadMode, ReadStatistics, Result, UnitTask};
+use coldtier_index::model::IndexError;
+use coldtier_index::query::{
+    BoundRequest, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
+};
+use coldtier_runtime::{Holder, Instant, Overloaded, TaskClass, Ticket};
+use coldtier_storage::StorageError;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+
+use super::Scatter;
+use super::assignment::Candidate;
+use super::health::AssignedUnit;
+use super::hedging::{HEDGE_DELAY_MIN, Phase, PhaseTimes};
+use super::placement::UnitRoute;
+use super::worker::{describe_failure, estimate_request_bytes};
+use crate::rpc::{
+    PeerMessage, QueryHeader, STALL_CHECK_INTERVAL, TaskFailure, TaskMessage, TaskReply,
+};
+
+/// A longer request would not fit a message beside a description. Its units run on this node.
+const SENT_REQUEST_BYTES_MAX: usize = 2 << 20;
+
+/// The copies of a request in the messages of one phase need a reservation beyond this size.
+const UNRESERVED_MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+pub(super) struct ScatteredQuery<'a> {
+    scatter: &'a Scatter,
+    header: QueryHeader,
+    request: Arc<BoundRequest>,
+    encoded_request: Bytes,
+    deadline: Instant,
+    state: Mutex<QueryState>,
+}
+
+#[derive(Default)]
+struct QueryState {
+    /// The first error of a unit. The coordinator passes on only those of the index.
+    error: Option<EngineError>,
+    phase_times: PhaseTimes,
+    /// Its round trips are those of the longest chain of tasks.
+    statistics: ReadStatistics,
+    /// The round trips that precede the next task of each subquery.
+    round_counts: BTreeMap<usize, u64>,
+}
+
+struct RoutedUnit<'a> {
+    query: &'a ScatteredQuery<'a>,
+    route: &'a UnitRoute,
+    _assignment: AssignedUnit<'a>,
+    /// The candidate that has answered last, and so has the session and the bytes of the rows.
+    worker_index: AtomicUsize,
+    has_answered: AtomicBool,
+    has_missed_cache: AtomicBool,
+}
+
+/// The end of one attempt at a task.
+enum Attempt {
+    Finished(Result<TaskOutput>, u64),
+    Overloaded,
+    /// With the error, if the worker is this node.
+    Failed(Option<EngineError>),
+}
+
+impl<'a> ScatteredQuery<'a> {
+    pub(super) fn new(
+        scatter: &'a Scatter,
+        request: Arc<BoundRequest>,
+        mode: ReadMode,
+        deadline: Instant,
+    ) -> Self {
+        scatter.metrics.query_count.fetch_add(1, Ordering::Relaxed);
+        let api_key = Ticket::get_current().map_or(0, |ticket| ticket.get_holder().api_key);
+        let header = QueryHeader { query_id: scatter.runtime.generate_u128(), api_key, mode };
+        let encoded_request = encode_message(&request);
+        Self { scatter, header, request, encoded_request, deadline, state: Mutex::default() }
+    }
+
+    pub(super) async fn execute_query(&self, routes: &[UnitRoute]) -> Result<QueryResponse> {
+        let Scatter { runtime, health, .. } = self.scatter;
+        let subquery_count = self.request.get_request().queries.len();
+        let message_bytes = self.encoded_request.len() * routes.len() * subquery_count;
+        if message_bytes > UNRESERVED_MESSAGE_BYTES_MAX
+            && let Some(ticket) = Ticket::get_current()
+        {
+            ticket.reserve_miss_memory(ticket.get_held_bytes() + message_bytes as u64).await?;
+        }
+        let now = runtime.now();
+        let units = Vec::from_iter(routes.iter().map(|route| {
+            let workers = route.candidates.iter().map(|c| (c.member.incarnation, c.is_serving));
+            let assignment = health.assign_unit(workers, now);
+            RoutedUnit {
+                query: self,
+                route,
+                worker_index: assignment.index.into(),
+                _assignment: assignment,
+                has_answered: false.into(),
+                has_missed_cache: false.into(),
+            }
+        }));
+        let units = Vec::from_iter(units.iter().map(|unit| unit as &dyn QueryUnit));
+        let result =
+            runtime.run_until(self.deadline, coordinate_query(&self.request, &units)).await;
+        let result = result.map_err(|_| EngineError::QueryTimedOut)?;
+        result.map_err(|error| self.state.lock().error.take().unwrap_or(error.into()))
+    }
+
+    pub(super) fn get_statistics(&self) -> ReadStatistics {
+        self.state.lock().statistics
+    }
+
+    fn record_reads(&self, statistics: ReadStatistics) {
+        let statistics = ReadStatistics { storage_round_trips: 0, ..statistics };
+        self.state.lock().statistics.add_statistics(statistics);
+    }
+}
+
+impl QueryUnit for RoutedUnit<'_> {
+    fn run_task(&self, task: Task) -> BoxFuture<'_, Result<TaskOutput, IndexError>> {
+        let Self { query, route, .. } = self;
+        let (phase, started_at) = (Phase::new(&task), query.scatter.runtime.now());
+        let is_compared = route.unit.get_object().is_some();
+        let subquery_index = match task {
+            Task::ReadIds { query_index, .. } | Task::Aggregate { query_index } => {
+                Some(query_index)
+            }
+            _ => task.get_session_index(),
+        };
+        let earlier_round_count = {
+            let mut state = query.state.lock();
+            if is_compared {
+                state.phase_times.record_start(phase);
+            }
+            match subquery_index {
+                Some(index) => *state.round_counts.entry(index).or_default(),
+                None => state.statistics.storage_round_trips,
+            }
+        };
+        async move {
+            let result = self.run_attempts(&task, phase, started_at).await;
+            let mut state = query.state.lock();
+            let (output, round_count) = result.map_err(|error| {
+                state.error.get_or_insert(error);
+                IndexError::Cancelled
+            })?;
+            if is_compared {
+                state.phase_times.record_end(phase, query.scatter.runtime.now() - started_at);
+            }
+            self.has_missed_cache.fetch_or(round_count > 0, Ordering::Relaxed);
+            let QueryState { round_counts, statistics, .. } = &mut *state;
+            let subquery_count = subquery_index.and_then(|index| round_counts.get_mut(&index));
+            for count in subquery_count.into_iter().chain([&mut statistics.storage_round_trips]) {
+                *count = (earlier_round_count + round_count).max(*count);
+            }
+            Ok(output)
+        }
+        .boxed()
+    }
+
+    fn has_missed_cache(&self) -> bool {
+        self.has_missed_cache.load(Ordering::Relaxed)
+    }
+}
+
+impl RoutedUnit<'_> {
+    /// Returns the first output of a worker, and its storage rounds.
+    async fn run_attempts(
+        &self,
+        task: &Task,
+        phase: Phase,
+        started_at: Instant,
+    ) -> Result<(TaskOutput, u64)> {
+        let Scatter { runtime, health, hedge_budget, metrics, .. } = self.query.scatter;
+        let candidates = &*self.route.candidates;
+        let (mut tried_indexes, mut attempts) = (Vec::new(), FuturesUnordered::new());
+        let (mut next_index, mut error) = (Some(self.worker_index.load(Ordering::Relaxed)), None);
+        let mut has_hedged = false;
+        hedge_budget.record_task();
+        loop {
+            if let Some(index) = next_index.take() {
+                tried_indexes.push(index);
+                let attempt = self.run_attempt(&candidates[index].member, task);
+                attempts.push(attempt.map(move |attempt| (index, attempt)));
+            }
+            let find_untried = |is_allowed: &dyn Fn(&Candidate) -> bool| {
+                (0..candidates.len()).find(|index| {
+                    !tried_indexes.contains(index)
+                        && is_allowed(&candidates[*index])
+                        && !health.has_failed(candidates[*index].member.incarnation, runtime.now())
+                })
+            };
+            let latest = &candidates[tried_indexes[tried_indexes.len() - 1]].member;
+            let may_hedge = !has_hedged && candidates.get(1).is_some_and(Candidate::is_warm);
+            let wait_for_hedge = async {
+                self.wait_until_late(phase, started_at).await;
+                find_untried(&Candidate::is_warm).filter(|_| hedge_budget.take_hedge())
+            };
+            let (index, attempt) = tokio::select! {
+                biased;
+                finished = attempts.next() => match finished {
+                    Some(finished) => finished,
+                    None => return Err(error.unwrap_or(Overloaded::WORKER.into())),
+                },
+                Some(index) = wait_for_hedge, if may_hedge => {
+                    metrics.hedge_count.fetch_add(1, Ordering::Relaxed);
+                    (next_index, has_hedged) = (Some(index), true);
+                    continue;
+                }
+                Some(index) = self.wait_for_stall(latest).map(|()| find_untried(&|_| true)) => {
+                    metrics.retry_count.fetch_add(1, Ordering::Relaxed);
+                    next_index = Some(index);
+                    continue;
+                }
+            };
+            match attempt {
+                Attempt::Finished(result, round_count) => {
+                    if has_hedged && index != tried_indexes[0] {
+                        let late_worker = candidates[tried_indexes[0]].member.incarnation;
+                        health.record_lateness(late_worker, runtime.now());
+                    }
+                    self.worker_index.store(index, Ordering::Relaxed);
+                    self.has_answered.store(true, Ordering::Relaxed);
+                    return Ok((result?, round_count));
+                }
+                Attempt::Overloaded => next_index = find_untried(&Candidate::is_warm),
+                Attempt::Failed(local_error) => {
+                    error = local_error.or(error);
+                    next_index = find_untried(&|_| true);
+                }
+            }
+            metrics.retry_count.fetch_add(next_index.is_some().into(), Ordering::Relaxed);
+        }
+    }
+
+    async fn wait_until_late(&self, phase: Phase, started_at: Instant) {
+        let runtime = &self.query.scatter.runtime;
+        let mut delay = HEDGE_DELAY_MIN;
+        loop {
+            runtime.sleep_until(started_at + delay).await;
+            let elapsed = runtime.now() - started_at;
+            delay = match self.query.state.lock().phase_times.get_hedge_delay(phase) {
+                Some(hedge_delay) if elapsed >= hedge_delay => return,
+                Some(hedge_delay) => hedge_delay,
+                None => 2 * elapsed,
+            };
+        }
+    }
+
+    /// Completes when `worker` has failed a probe. Its attempt may still succeed.
+    async fn wait_for_stall(&self, worker: &Member) {
+        let Scatter { runtime, peers, health, .. } = self.query.scatter;
+        loop {
+            runtime.sleep(STALL_CHECK_INTERVAL).await;
+            if !self.is_local(worker) && !peers.cluster.is_available(worker).boxed().await {
+                return health.record_failure(worker.incarnation, runtime.now());
+            }
+        }
+    }
+
+    fn is_local(&self, worker: &Member) -> bool {
+        self.route.unit.get_object().is_none()
+            || self.query.encoded_request.len() > SENT_REQUEST_BYTES_MAX
+            || worker.incarnation == self.query.scatter.peers.cluster.get_incarnation()
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.query.deadline - self.query.scatter.runtime.now()
+    }
+
+    async fn run_attempt(&self, worker: &Member, task: &Task) -> Attempt {
+        if self.is_local(worker) {
+            return self.run_locally(task).await;
+        }
+        let Scatter { runtime, peers, health, metrics, .. } = self.query.scatter;
+        let mut unknown = None;
+        loop {
+            let message = PeerMessage::RunTask(TaskMessage {
+                header: self.query.header,
+                unit: self.route.unit.create_reference(unknown),
+                request: self.query.encoded_request.clone(),
+                task: task.clone(),
+                is_continued: self.has_answered.load(Ordering::Relaxed),
+                timeout: self.get_timeout(),
+            });
+            let Some(TaskReply { result, statistics }) = peers.fetch_reply(worker, &message).await
+            else {
+                health.record_failure(worker.incarnation, runtime.now());
+                return Attempt::Failed(None);
+            };
+            self.query.record_reads(statistics);
+            let result = match result {
+                Ok(output) => Ok(output),
+                Err(TaskFailure::UnknownUnit(lacking)) if Some(lacking) > unknown => {
+                    metrics.description_count.fetch_add(1, Ordering::Relaxed);
+                    unknown = Some(lacking);
+                    continue;
+                }
+                Err(TaskFailure::Refused(error)) => Err(error.into()),
+                Err(TaskFailure::MissingObject(key)) => Err(StorageError::NotFound { key }.into()),
+                Err(TaskFailure::NotCached) => Err(EngineError::NotCached),
+                Err(TaskFailure::Overloaded) => return Attempt::Overloaded,
+                Err(TaskFailure::UnknownUnit(_)) => return Attempt::Failed(None),
+                Err(TaskFailure::Failed(cause)) => {
+                    tracing::debug!(worker = worker.name, cause, "a worker has failed a task");
+                    return Attempt::Failed(None);
+                }
+            };
+            return Attempt::Finished(result, statistics.storage_round_trips);
+        }
+    }
+
+    /// Uses a task of the runtime, so that units run in parallel and each is charged once.
+    async fn run_locally(&self, task: &Task) -> Attempt {
+        let ScatteredQuery { scatter, header, request, encoded_request, .. } = self.query;
+        let task = UnitTask {
+            unit: self.route.unit.clone(),
+            query_id: header.query_id,
+            request: request.clone(),
+            request_bytes: estimate_request_bytes(encoded_request.len()),
+            task: task.clone(),
+            mode: header.mode,
+        };
+        let holder =
+            Holder { tenant: task.unit.get_name().compute_tenant(), api_key: header.api_key };
+        let (worker, timeout) = (scatter.worker.clone(), self.get_timeout());
+        let is_continued = self.has_answered.load(Ordering::Relaxed);
+        let run =
+            async move { worker.run_task(holder, is_continued, timeout, 0, || Ok(task)).await };
+        let (result, statistics) = scatter.runtime.spawn_scoped(TaskClass::Normal, run).await;
+        self.query.record_reads(statistics);
+        match result.as_ref().err().cloned().map(describe_failure) {
+            Some(TaskFailure::Overloaded) => Attempt::Overloaded,
+            Some(TaskFailure::Failed(_)) => Attempt::Failed(result.err()),
+            _ => Attempt::Finished(result, statistics.storage_round_trips),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Admits the tasks of any coordinator, this node included, and reports the use of their objects.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use coldtier_engine::{EngineError, ReadStatistics, Result, UnitObject, UnitTask, UnitWorker};
+use coldtier_index::model::IndexError;
+use coldtier_index::query::{Task, TaskOutput};
+use coldtier_runtime::{
+    Admission, ExpiringMap, Holder, MovingRate, Runtime, UnitPhase, catch_panic,
+};
+use coldtier_storage::{LoadPolicy, StorageError};
+
+use super::{EngineWorker, ScatterMetrics};
+use crate::rpc::{ObjectDemand, ObjectReport, ObjectRequest, TaskFailure, TaskMessage, TaskReply};
+
+/// Turns the tenant of a namespace into that of its tasks.
+const WORKER_TENANT_MASK: u64 = 0x5555_5555_5555_5555;
+
+/// A list element of 2 bytes takes 32 when it is decoded.
+const REQUEST_BYTES_PER_ENCODED_BYTE: u64 = 16;
+const UNRESERVED_REQUEST_BYTES_MAX: u64 = 1 << 20;
+
+const USAGE_LIFETIME: Duration = Duration::from_secs(20);
+const USAGE_COUNT_MAX: u64 = 4096;
+
+#[derive(Default)]
+struct ObjectUsage {
+    query_rate: MovingRate<3>,
+    load: MovingRate<3>,
+}
+
+pub(crate) struct Worker {
+    runtime: Runtime,
+    admission: Arc<Admission>,
+    engine_worker: EngineWorker,
+    /// By the key of an object.
+    usages: ExpiringMap<String, ObjectUsage>,
+    metrics: Arc<ScatterMetrics>,
+}
+
+/// Returns the memory of a request that has `encoded_length` bytes in a message.
+pub(super) fn estimate_request_bytes(encoded_length: usize) -> u64 {
+    encoded_length as u64 * REQUEST_BYTES_PER_ENCODED_BYTE
+}
+
+impl Worker {
+    pub(super) fn new(
+        runtime: &Runtime,
+        admission: &Arc<Admission>,
+        metrics: &Arc<ScatterMetrics>,
+    ) -> Self {
+        Self {
+            runtime: runtime.clone(),
+            admission: admission.clone(),
+            engine_worker: EngineWorker::new(),
+            usages: ExpiringMap::new(runtime, USAGE_LIFETIME, USAGE_COUNT_MAX),
+            metrics: metrics.clone(),
+        }
+    }
+
+    pub(crate) fn connect_engine(&self, engine_worker: &Arc<UnitWorker>) {
+        self.engine_worker.get_or_init(|| Arc::downgrade(engine_worker));
+    }
+
+    /// Fails if the node has stopped.
+    fn get_engine_worker(&self) -> Result<Arc<UnitWorker>> {
+        let worker = self.engine_worker.get().and_then(|worker| worker.upgrade());
+        worker.ok_or(IndexError::Cancelled.into())
+    }
+
+    /// Implements [`PeerMessage::RunTask`](crate::rpc::PeerMessage).
+    pub(crate) async fn answer_task(&self, message: TaskMessage) -> TaskReply {
+        let reply = catch_panic(self.run_message(message)).await.unwrap_or_else(|e| Err(e.into()));
+        reply.unwrap_or_else(|error| TaskReply {
+            result: Err(describe_failure(error)),
+            statistics: ReadStatistics::default(),
+        })
+    }
+
+    async fn run_message(&self, message: TaskMessage) -> Result<TaskReply> {
+        let TaskMessage { header, unit, request, task, is_continued, timeout } = message;
+        let unit = match self.get_engine_worker()?.open_unit(unit)? {
+            Ok(unit) => unit,
+            Err(unknown) => {
+                let result = Err(TaskFailure::UnknownUnit(unknown));
+                return Ok(TaskReply { result, statistics: ReadStatistics::default() });
+            }
+        };
+        let (name, request_bytes) =
+            (unit.get_name().clone(), estimate_request_bytes(request.len()));
+        let create_task = || {
+            let request = postcard::from_bytes(&request).map_err(|error| {
+                IndexError::Corrupt(format!("cannot decode the request of a task: {error}"))
+            })?;
+            let (query_id, mode) = (header.query_id, header.mode);
+            Ok(UnitTask { unit, query_id, request, request_bytes, task, mode })
+        };
+        let holder = Holder { tenant: name.compute_tenant(), api_key: header.api_key };
+        let (result, statistics) =
+            self.run_task(holder, is_continued, timeout, request_bytes, create_task).await;
+        Ok(TaskReply { result: result.map_err(describe_failure), statistics })
+    }
+
+    /// Runs the result of `create_task` with a ticket of its own, which first has `reserved_bytes`.
+    pub(super) async fn run_task(
+        &self,
+        holder: Holder,
+        is_continued: bool,
+        timeout: Duration,
+        reserved_bytes: u64,
+        create_task: impl FnOnce() -> Result<UnitTask>,
+    ) -> (Result<TaskOutput>, ReadStatistics) {
+        self.metrics.task_count.fetch_add(1, Ordering::Relaxed);
+        let holder = Holder { tenant: holder.tenant ^ WORKER_TENANT_MASK, ..holder };
+        let phase = if is_continued { UnitPhase::Continued } else { UnitPhase::First };
+        let ticket = self.admission.issue_unit_ticket(holder, phase, timeout);
+        let (mut statistics, mut usage) = (ReadStatistics::default(), None);
+        let handler = async {
+            if reserved_bytes > UNRESERVED_REQUEST_BYTES_MAX {
+                ticket.reserve_miss_memory(reserved_bytes).await?;
+            }
+            let task = create_task()?;
+            let is_query = matches!(task.task, Task::Rank { .. } | Task::Aggregate { .. });
+            usage = Some((task.unit.clone(), is_query));
+            let result;
+            (result, statistics) = self.get_engine_worker()?.run_task(task).await;
+            result
+        };
+        let result = ticket.run_handler(handler).await.unwrap_or_else(|error| Err(error.into()));
+        if let Some((unit, is_query)) = usage
+            && let Some(object) = unit.get_object()
+        {
+            let (now, cpu_time) = (self.runtime.now(), ticket.get_cpu_time());
+            self.usages.visit_or_insert(&object.key, 1, ObjectUsage::default, |usage| {
+                usage.query_rate.add_amount(u8::from(is_query).into(), now);
+                usage.load.add_amount(cpu_time.as_secs_f64(), now);
+            });
+        }
+        (result, statistics)
+    }
+
+    /// Implements [`PeerMessage::ReportObjects`](crate::rpc::PeerMessage).
+    pub(crate) fn report_objects(&self, requests: &[ObjectRequest]) -> Vec<ObjectReport> {
+        let Ok(engine_worker) = self.get_engine_worker() else { return Vec::new() };
+        let now = self.runtime.now();
+        let create_report = |ObjectRequest { object, demand }: &ObjectRequest| {
+            let policy = match demand {
+                ObjectDemand::None => None,
+                ObjectDemand::Used => Some(LoadPolicy::Speculative),
+                ObjectDemand::Required => Some(LoadPolicy::Unconditional),
+            };
+            let missing_bytes = engine_worker.load_object(object, policy);
+            let rates = self.usages.visit_value(&object.key, |usage| {
+                (usage.query_rate.get_rate(now) as f32, usage.load.get_rate(now) as f32)
+            });
+            let (query_rate, load) = rates.unwrap_or_default();
+            ObjectReport { cached_share: compute_share(object, missing_bytes), query_rate, load }
+        };
+        requests.iter().map(create_report).collect()
+    }
+}
+
+fn compute_share(object: &UnitObject, missing_bytes: u64) -> f32 {
+    (1.0 - missing_bytes as f64 / object.object.length.max(1) as f64) as f32
+}
+
+pub(super) fn describe_failure(error: EngineError) -> TaskFailure {
+    match error {
+        EngineError::Index(
+            error @ (IndexError::InvalidRequest(_) | IndexError::IndexNotReady { .. }),
+        ) => TaskFailure::Refused(error),
+        EngineError::Storage(StorageError::NotFound { key }) => TaskFailure::MissingObject(key),
+        EngineError::NotCached => TaskFailure::NotCached,
+        EngineError::Overloaded(_) | EngineError::Storage(StorageError::Overloaded { .. }) => {
+            TaskFailure::Overloaded
+        }
+        error => TaskFailure::Failed(error.to_string()),
+    }
+}
