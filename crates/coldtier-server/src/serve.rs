@@ -28,7 +28,12 @@ use crate::{LoadConfig, Node, NodeConfig, TlsArgs, TlsError};
 
 const LISTEN_BACKLOG: u32 = 4096;
 const ZONE_BYTES_MAX: usize = 63;
-const DEFAULT_STRIPE_SIZE: u64 = 1 << 20;
+/// The default stripe size and threshold with several buckets. A striped segment is unreadable while
+/// any of them is, so only namespaces that exceed one bucket's bandwidth have one.
+const BUCKET_STRIPES: (u64, u64) = (1 << 20, 768 << 20);
+/// With one bucket, stripes only spread requests over its partitions, and long ones split few reads.
+/// See `journal/request-limit.md`.
+const PARTITION_STRIPES: (u64, u64) = (16 << 20, 64 << 20);
 
 /// The options of `coldtier serve`.
 #[derive(Clone, Debug, clap::Args)]
@@ -99,12 +104,13 @@ pub struct ServeArgs {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration_above::<60>)]
     pub erasure_deadline: Option<Duration>,
     /// Spread new large segments over 8 throttle partitions and buckets, in stripes of this size: a
-    /// power of two from 4KiB to 1GiB, or 0 for none [default: 1MiB with several buckets, else 0].
+    /// power of two from 4KiB to 1GiB, or 0 for none [default: 1MiB with several buckets, else 16MiB].
     #[arg(long, value_name = "SIZE", value_parser = parse_stripe_size)]
     pub stripe_size: Option<u64>,
-    /// Size from which `--stripe-size` applies to a segment.
-    #[arg(long, value_name = "SIZE", default_value = "64MiB")]
-    pub stripe_threshold: ByteSize,
+    /// Size from which `--stripe-size` applies to a segment [default: 768MiB with several buckets, else
+    /// 64MiB].
+    #[arg(long, value_name = "SIZE")]
+    pub stripe_threshold: Option<ByteSize>,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -222,11 +228,12 @@ impl ServeArgs {
         config.engine.sweep_interval = self.sweep_interval.unwrap_or(config.engine.sweep_interval);
         config.engine.erasure_deadline =
             self.erasure_deadline.unwrap_or(config.engine.erasure_deadline);
-        // In one bucket, stripes add requests and no bandwidth. See `journal/striping.md`.
-        let default_stripe_size = (self.store.stores.len() > 1).then_some(DEFAULT_STRIPE_SIZE);
+        let (stripe_size, stripe_threshold) =
+            if self.store.stores.len() > 1 { BUCKET_STRIPES } else { PARTITION_STRIPES };
         config.engine.stripe_bytes =
-            self.stripe_size.or(default_stripe_size).filter(|&size| size > 0);
-        config.engine.striped_segment_bytes_min = self.stripe_threshold.as_u64();
+            Some(self.stripe_size.unwrap_or(stripe_size)).filter(|&size| size > 0);
+        config.engine.striped_segment_bytes_min =
+            self.stripe_threshold.map_or(stripe_threshold, |size| size.as_u64());
         config.cluster.format_version_max = self.max_format_version;
         let capacity = self.capacity.unwrap_or(self.get_thread_count() as f64);
         config.cluster.profile = MemberProfile {

@@ -51,6 +51,7 @@ struct Scenario {
     bucket_count: usize,
     /// Each is a run with other owners, partitions and arrivals.
     seed_count: u64,
+    seed: u64,
     /// Namespaces per node that have a segment, and their share of the queries.
     segment_namespaces: (f64, f64),
     /// Whether their sizes are those of the fleet, and each burst of queries follows a write.
@@ -64,7 +65,9 @@ struct Scenario {
     is_floor: bool,
     /// With `--restart`, the nodes have measured no transfer before the loss.
     is_restart: bool,
-    /// With `--striped`, segments have stripes of 1 MiB. It needs [`Scope::All`].
+    /// With `--repeat`, they have survived an earlier loss.
+    is_repeated: bool,
+    /// With `--striped`, segments from 64 MiB have stripes of 16 MiB. It needs [`Scope::All`].
     is_striped: bool,
     is_throttled: bool,
     has_latency_tail: bool,
@@ -80,6 +83,7 @@ const SCALED: Scenario = Scenario {
     node_count: 3,
     bucket_count: 1,
     seed_count: 8,
+    seed: 0,
     segment_namespaces: (2.7, 0.3),
     is_fleet: false,
     has_large_namespace: false,
@@ -87,6 +91,7 @@ const SCALED: Scenario = Scenario {
     scope: Scope::All,
     is_floor: false,
     is_restart: false,
+    is_repeated: false,
     is_striped: false,
     is_throttled: false,
     has_latency_tail: false,
@@ -105,15 +110,22 @@ const PRODUCTION: Scenario = Scenario {
     duration: Duration::from_secs(20),
     ..SCALED
 };
-/// One node's share of a day's namespaces. The loader may fill as much as of a disk of 4 GiB.
+/// Each node's share of a day's namespaces. The loader may fill as much as of a disk of 4 GiB.
 const FLEET: Scenario = Scenario {
-    node_count: 1,
-    seed_count: 4,
+    seed_count: 2,
     segment_namespaces: (2667.0, 1.0),
     is_fleet: true,
     node_bandwidth: 200,
     cache_capacity: 4779 << 20,
     ..SCALED
+};
+/// Production density: 10M rows in 200 namespaces.
+const DENSITY: Scenario = Scenario {
+    segment_namespaces: (66.7, 1.0),
+    is_fleet: true,
+    is_throttled: true,
+    cache_capacity: 12 << 30,
+    ..PRODUCTION
 };
 /// One namespace of 1M rows with 100 queries a second.
 const HOT: Scenario = Scenario {
@@ -152,10 +164,11 @@ const OVERLOADED_300: Scenario = Scenario {
     duration: Duration::from_secs(100),
     ..SHARDED_300
 };
-const SCENARIOS: [(&str, Scenario); 27] = [
+const SCENARIOS: [(&str, Scenario); 28] = [
     ("fleet", FLEET),
     ("fleet-tail", Scenario { has_latency_tail: true, ..FLEET }),
-    ("fleet-throttled", Scenario { is_throttled: true, node_count: 3, seed_count: 1, ..FLEET }),
+    ("fleet-throttled", Scenario { is_throttled: true, seed_count: 1, ..FLEET }),
+    ("density-throttled", DENSITY),
     ("hot-throttled", HOT),
     ("hot-slow-throttled", Scenario { node_bandwidth: 200, ..HOT }),
     ("scaled-3", SCALED),
@@ -220,8 +233,9 @@ struct Sample {
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn main() {
     let filters: Vec<_> = std::env::args().skip(1).filter(|name| !name.starts_with('-')).collect();
-    let [is_floor, is_restart, is_striped] = ["--floor", "--restart", "--striped"]
-        .map(|flag| std::env::args().any(|argument| argument == flag));
+    let [is_floor, is_restart, is_repeated, is_striped] =
+        ["--floor", "--restart", "--repeat", "--striped"]
+            .map(|flag| std::env::args().any(|argument| argument == flag));
     println!("p50, p90, p99 in ms: first queries | first to segments | later to segments; per run");
     for (name, scenario) in SCENARIOS {
         if filters.is_empty() || filters.iter().any(|filter| format!("{name}$").contains(filter)) {
@@ -230,6 +244,7 @@ async fn main() {
             let scenario = Scenario {
                 is_floor,
                 is_restart,
+                is_repeated,
                 is_striped,
                 seed_count: parse_option("--seeds=").unwrap_or(scenario.seed_count),
                 duration: parse_option("--seconds=").map_or(scenario.duration, Duration::from_secs),
@@ -263,10 +278,16 @@ async fn encode_segment(size: Size, is_striped: bool) -> Contents {
 async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
     let (mut samples, mut totals) = (Vec::new(), [0; 4]);
     for seed in 0..scenario.seed_count {
+        let scenario = Scenario { seed, ..scenario };
         let (nodes, router) = create_nodes(scenario, contents.clone());
         let mut random = SmallRng::seed_from_u64(seed);
         let namespaces = create_namespaces(scenario, &nodes, &router, &mut random);
-        if !scenario.is_restart {
+        if scenario.is_repeated {
+            let earlier = create_namespaces(scenario, &nodes, &router, &mut random);
+            send_queries(scenario, &earlier, SmallRng::from_rng(&mut random)).await;
+            join_all(nodes.iter().map(|node| node.cache.evict_all_objects())).await;
+            sleep(IDLE_DURATION).await;
+        } else if !scenario.is_restart {
             join_all(namespaces.iter().flatten().map(|namespace| namespace.load_segment())).await;
             join_all(nodes.iter().map(|node| node.cache.evict_all_objects())).await;
             sleep(IDLE_DURATION).await;
@@ -377,7 +398,7 @@ fn list_weights(scenario: Scenario) -> Vec<(f64, Size)> {
     let mut weights: Vec<_> =
         list_group(segment_count, segment_share, Size::MEDIUM).chain(small).collect();
     if scenario.is_fleet {
-        let mut random = SmallRng::seed_from_u64(0);
+        let mut random = SmallRng::seed_from_u64(!scenario.seed);
         for (_, size) in &mut weights {
             *size = Size(1000 * Size::FLEET.choose(&mut random).unwrap());
         }

@@ -35,7 +35,8 @@ impl Size {
     /// Returns the key of the segment of namespace `id`.
     pub(crate) fn get_key(self, id: u64, is_striped: bool) -> String {
         let page_count = self.get_segment_length() / 4096;
-        format!("{id:016x}/{page_count}{}", if is_striped { ".s1048576" } else { "" })
+        let is_striped = is_striped && self.get_segment_length() >= 64 << 20;
+        format!("{id:016x}/{page_count}{}", if is_striped { ".s16777216" } else { "" })
     }
 
     fn get_head_key(self, id: u64) -> String {

@@ -246,7 +246,8 @@ impl CachedObject {
         blocks: &mut Vec<Block>,
     ) -> RoundReads {
         let (scheduler, length) = (self.tiers.storage.get_scheduler(), self.object.get_length());
-        let is_resident = self.is_resident();
+        let (is_resident, request_cost) =
+            (self.is_resident(), scheduler.compute_request_cost(&self.object.stored_keys));
         let mut pending = self.object.pending_reads.lock();
         let grid = UnitGrid::select(&self.object, &mut pending, is_request_limited, is_resident);
         if is_request_limited && is_resident && grid.is_some() {
@@ -256,9 +257,7 @@ impl CachedObject {
         // Only a round that reads units waits for a load. A throttled round joins no short read,
         // which would keep that from being cancelled.
         let (kind, joined_kinds) = match (is_request_limited, grid.is_some()) {
-            (false, false) if scheduler.is_saturated(&self.object.stored_keys) => {
-                (Round, Round..=ThrottledRound)
-            }
+            (false, false) if request_cost.is_some() => (Round, Round..=ThrottledRound),
             (false, false) => (Round, Round..=Round),
             (false, true) => (Unit, Round..=Load),
             (true, false) => (ThrottledRound, ThrottledRound..=ThrottledRound),
@@ -269,7 +268,7 @@ impl CachedObject {
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
         let reads = match grid {
-            None => plan_round(&self.object, &missing, is_request_limited),
+            None => plan_round(&self.object, &missing, is_request_limited, request_cost),
             Some(grid) => {
                 let units =
                     self.find_missing(&pending.join_reads(&grid.align_ranges(&missing), kind..).0);

@@ -26,6 +26,8 @@ const REQUEST_COST_BYTES: u64 = 100_000;
 /// ranges are so scattered that the gaps would exceed those bytes.
 const REQUEST_COST_DIVISOR: u64 = 32;
 const REQUEST_COST_BYTES_MAX: u64 = 800_000;
+/// The least cost of a request while requests delay a round more than bytes do.
+const LIMITED_COST_BYTES_MIN: u64 = 3_000_000;
 /// A further GET is worth it if it shortens the longest one by this, which is 4 ms at 90 MB/s. The
 /// best length is then the geometric mean of this and the round's bytes.
 const SPLIT_GAIN_BYTES: u64 = 340_000;
@@ -48,25 +50,36 @@ pub(super) fn select_chunk_length(object: &Object, is_request_limited: bool) -> 
     match (is_request_limited, object.stripe_length) {
         (true, _) => 2 * READ_LENGTH_MAX,
         (false, None) => READ_LENGTH_MAX,
-        (false, Some(_)) => MEMBER_READ_LENGTH,
+        (false, Some(length)) => length.clamp(MEMBER_READ_LENGTH, READ_LENGTH_MAX),
     }
 }
 
 /// The ranges of one GET: a single one, or parts of consecutive stripes of one member.
 pub(super) type ReadRanges = Vec<Range<u64>>;
 
-/// Returns the GETs of a round that reads no units.
+/// Returns the GETs of a round that reads no units. `request_cost` is that of a saturated partition.
 pub(super) fn plan_round(
     object: &Object,
     ranges: &[Range<u64>],
     is_request_limited: bool,
+    request_cost: Option<u64>,
 ) -> Vec<ReadRanges> {
-    let reads = match (is_request_limited, object.stripe_length) {
-        (true, Some(_)) => return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges),
-        (true, None) => CostModel::THROTTLED.plan_reads(ranges),
-        (false, _) => plan_foreground_reads(ranges),
+    let stripe_length = object.stripe_length.unwrap_or(u64::MAX);
+    if is_request_limited && stripe_length < READ_LENGTH_MAX {
+        return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges);
+    }
+    let Some(request_cost) = request_cost else {
+        return plan_foreground_reads(ranges).into_iter().map(|range| vec![range]).collect();
     };
-    reads.into_iter().map(|range| vec![range]).collect()
+    let cost_min = if is_request_limited { LIMITED_COST_BYTES_MIN } else { REQUEST_COST_BYTES };
+    let request_cost = request_cost.clamp(cost_min, READ_LENGTH_MAX);
+    let max_length = request_cost.max(2 * SPLIT_LENGTH_MIN).next_multiple_of(PAGE_SIZE);
+    // A gap across the end of a stripe saves no request.
+    let split = |range: &Range<u64>| split_at_multiples(range.clone(), stripe_length);
+    let parts = Vec::from_iter(ranges.iter().flat_map(split));
+    let stripes = parts.chunk_by(|a, b| a.start / stripe_length == b.start / stripe_length);
+    let reads = stripes.flat_map(|parts| CostModel { max_length, request_cost }.plan_reads(parts));
+    reads.map(|range| vec![range]).collect()
 }
 
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
@@ -97,8 +110,6 @@ pub(super) struct CostModel {
 impl CostModel {
     pub(super) const BULK: Self =
         Self { max_length: READ_LENGTH_MAX, request_cost: READ_LENGTH_MAX / 4 };
-    /// A throttled request is repeated 80 ms later, in which a connection delivers 7 MB.
-    const THROTTLED: Self = Self { max_length: 1100 * PAGE_SIZE, request_cost: 3_000_000 };
 
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
@@ -172,7 +183,8 @@ impl UnitGrid {
         let pending_count = pending.count_reads(..ReadKind::Load) as u64;
         let has_unit_reads = pending.count_reads(ReadKind::Unit..=ReadKind::Unit) > 0;
         let is_popular = match is_request_limited {
-            true => is_resident || pending_count >= unit_count,
+            // The pending GETs are of one round, and as many follow.
+            true => is_resident || 2 * pending_count >= unit_count,
             false => has_unit_reads || pending_count >= UNIT_COUNT_MAX,
         };
         (object_length <= FOREGROUND_READ_LENGTH || (is_popular && unit_count <= UNIT_COUNT_MAX))

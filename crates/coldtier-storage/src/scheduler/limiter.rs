@@ -13,16 +13,15 @@
 //! The further uses that it needs grow with the bytes that the node's queries wait for: at 128 MiB,
 //! one for each 24 MB of the segment, and never more than 16.
 //!
-//! With 20 responses of 503 in about 10 s, a throttled partition is *saturated*. Its reads are no
+//! With 20 responses of 503 in about 10 s, a throttled partition is *saturated*. All are while the
+//! node's requests approach the rate at which the whole bucket was last throttled. Their reads are no
 //! longer hedged, and the node trades bytes for requests:
 //!
-//! - A request is worth 3 MB, or 4 MiB of a striped segment's member, and rounds in progress are
-//!   planned again.
+//! - A request is worth what the node's link delivers in 1/300 s, or 8 MB if no read is late. Rounds
+//!   in progress are planned again.
 //! - A reused segment is read in units of 16 MiB that its queries and its load share. Those queries
-//!   are not refused.
-//!
-//! That takes bandwidth, which the node measures whenever a read is late. It keeps to short reads
-//! if the long ones would take more than 0.5 s longer than the partition's queue.
+//!   are not refused. The node keeps to ranges if the units would take more than 0.5 s longer than
+//!   the partition's queue.
 //!
 //! When about a second of work is queued, a query or write that the store has not served yet gets a
 //! 429, within a second. All others are completed, and queries that need no storage are unaffected.
@@ -38,6 +37,7 @@ use parking_lot::Mutex;
 
 use super::StorageConfig;
 use super::fair_queue::Caller;
+use super::request_limit::RequestLimit;
 use super::semaphore::{FairSemaphore, Permit};
 use crate::RequestClass;
 use crate::keys::MAP_KEY;
@@ -52,6 +52,8 @@ const INITIAL_DURATION: Duration = Duration::from_secs(2);
 /// After one 503, the lease counts as throttled until the bucket has sent none for this long. So a
 /// node whose own lease reads happen to succeed still yields to those of the others.
 const LEASE_THROTTLING_DURATION: Duration = Duration::from_secs(30);
+/// A window that yields to the lease catches up once the bucket has sent no 503 for this long.
+const LEASE_RECOVERY_DELAY: Duration = Duration::from_millis(400);
 /// A 503 also removes the unused part of a window, down to two ordinary rounds. After
 /// [`INITIAL_DURATION`] they are a margin above the usage. Without it, a window follows the lows of
 /// its usage, and queues requests that the store would serve.
@@ -81,6 +83,7 @@ pub(super) struct RequestLimiter {
     foreground_bytes: FairSemaphore,
     bulk_requests: FairSemaphore,
     lease_throttled_until: Mutex<Instant>,
+    limit: Mutex<RequestLimit>,
 }
 
 struct RequestWindow {
@@ -128,6 +131,7 @@ impl RequestLimiter {
             foreground_bytes: FairSemaphore::new(config.max_in_flight_bytes),
             bulk_requests: FairSemaphore::new(BULK_REQUEST_COUNT_MAX),
             lease_throttled_until: Mutex::default(),
+            limit: Mutex::default(),
         }
     }
 
@@ -141,6 +145,7 @@ impl RequestLimiter {
         partition_permit: Option<Permit>,
     ) -> Permits {
         let partition = self.select_partition(key);
+        self.limit.lock().record_request(self.runtime.now());
         let mut permits = Permits { partition: partition_permit, ..Permits::default() };
         match class {
             RequestClass::Lease => {}
@@ -190,14 +195,16 @@ impl RequestLimiter {
         self.select_partition(key).is_throttled(now) || self.bucket.is_throttled(now)
     }
 
-    /// While the whole bucket is throttled, one saturated partition counts for all.
+    /// While the whole bucket is throttled, one saturated partition counts for all. So does a rate
+    /// of requests near the one at which it was last throttled.
     pub(super) fn is_saturated(&self, key: &str) -> bool {
         let now = self.runtime.now();
         let is_saturated = |window: &RequestWindow| {
             window.is_throttled(now)
                 && window.throttled_rate.lock().get_rate(now) >= SATURATION_RATE
         };
-        is_saturated(self.select_partition(key))
+        self.limit.lock().is_near(now)
+            || is_saturated(self.select_partition(key))
             || (self.bucket.is_throttled(now) && self.partitions.iter().any(is_saturated))
     }
 
@@ -225,7 +232,10 @@ impl RequestLimiter {
         {
             throttling.expiry = now + THROTTLING_DURATION;
         }
-        self.bucket.record_success(1.0 / 3.0, now);
+        let is_recovering =
+            |state: Throttling| now - state.last_throttled_at > LEASE_RECOVERY_DELAY;
+        let is_recovering = self.bucket.get_throttling(now).is_some_and(is_recovering);
+        self.bucket.record_success(if is_recovering { 2.0 } else { 1.0 / 3.0 }, now);
     }
 
     fn is_lease_throttled(&self, now: Instant) -> bool {
@@ -246,6 +256,8 @@ impl RequestLimiter {
         {
             let initial_min_size = if self.is_lease_throttled(now) { 1 } else { UNUSED_WINDOW_MAX };
             self.bucket.record_throttling(initial_min_size as f64, now);
+            let success_rate = self.bucket.success_rate.lock().get_rate(now);
+            self.limit.lock().record_throttling(success_rate, now);
         }
     }
 

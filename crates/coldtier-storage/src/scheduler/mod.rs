@@ -34,6 +34,7 @@ mod latency;
 mod limiter;
 mod outage;
 mod policy;
+mod request_limit;
 mod semaphore;
 mod transfer;
 
@@ -57,6 +58,8 @@ use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics}
 
 /// The GETs that a queued query has left: half of those of a cold query under throttling.
 const READS_PER_QUERY: u64 = 4;
+/// One of 300 nodes' share of the reads of 16 partitions.
+const NODE_READS_PER_SECOND: f64 = 300.0;
 /// The mean wait of a throttled request for the store's next second.
 const THROTTLED_WAIT_SECONDS: f64 = 0.5;
 
@@ -155,6 +158,14 @@ impl Scheduler {
     /// Returns whether the partition of any of `keys` is far over its request limit.
     pub(crate) fn is_saturated(&self, keys: &[String]) -> bool {
         keys.iter().any(|key| self.select_read_limiter(key).is_saturated(key))
+    }
+
+    /// Returns the bytes that a request is worth if the partition of any of `keys` is saturated. The
+    /// bandwidth counts as unlimited unless reads are late.
+    pub(crate) fn compute_request_cost(&self, keys: &[String]) -> Option<u64> {
+        let bandwidth = || self.bandwidth.get_bandwidth(self.runtime.now());
+        self.is_saturated(keys)
+            .then(|| bandwidth().map_or(u64::MAX, |rate| (rate / NODE_READS_PER_SECOND) as u64))
     }
 
     /// Returns whether the node would receive `byte_count` more bytes before the partitions of `keys`

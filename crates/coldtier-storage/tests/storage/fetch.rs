@@ -73,7 +73,7 @@ async fn only_a_saturated_partition_gets_fewer_requests() {
     fixture.check_fetch(&fixture.open_uncached(), &[0..1]).await;
     assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 16);
     fixture.client.saturate_partition(&fixture.store, KEY).await;
-    assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 4);
+    assert_eq!(fixture.count_requests(&fixture.open_uncached(), &ranges).await, 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -203,9 +203,7 @@ async fn backlog_refuses_no_read_of_a_resident_object() {
     assert_eq!(resident_result, Ok(()));
 }
 
-/// A known issue: after a throttled lease read, the window widens too slowly to empty its queue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a query was refused after the throttling")]
 async fn query_is_not_refused_one_second_after_throttling() {
     assert_admission_after_throttling(1000).await;
 }
@@ -239,4 +237,36 @@ async fn assert_admission_after_throttling(request_count: usize) {
     );
     let is_refused = matches!(result, Err(StorageError::Overloaded { .. }));
     assert!(!is_refused, "a query was refused after the throttling of {request_count} requests");
+}
+
+/// Sends 60 queries in a second to a cache that has nothing, and returns their longest duration.
+async fn time_cache_loss(fixture: &Fixture) -> Duration {
+    let cache = fixture.client.create_cache(1024 * MIB, None);
+    let send_query = async |index: u64| {
+        sleep(Duration::from_secs(index) / 60).await;
+        let (object, start) = (fixture.open_copy(&cache, index), Instant::now());
+        let context = fixture.client.create_context(RequestClass::Foreground);
+        let context = RequestContext { tenant: index, ..context };
+        object.fetch_ranges(&fixture.list_rows(index), &context).await.unwrap();
+        start.elapsed()
+    };
+    join_all((0..60).map(send_query)).await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_stays_below_a_limit_that_it_has_met_until_the_store_raises_it() {
+    let fixture = Fixture::new(8 * MIB).await;
+    fixture.store.limit_request_rate(300);
+    assert!(time_cache_loss(&fixture).await > 4 * LATENCY);
+    sleep(Duration::from_secs(3600)).await;
+    let count_throttled = || fixture.client.storage.get_metrics().get.throttle_count;
+    let throttled_count = count_throttled();
+    assert!(time_cache_loss(&fixture).await < 3 * LATENCY);
+    assert_eq!(count_throttled(), throttled_count);
+
+    fixture.store.set_behaviors([]);
+    for _ in 0..4 {
+        time_cache_loss(&fixture).await;
+    }
+    assert!(time_cache_loss(&fixture).await < LATENCY * 11 / 10);
 }
