@@ -19,7 +19,7 @@
 //! | `view` | This node's latest map, leases and phase, and waiting for their changes |
 //! | `peer` | Messages, their authentication and their transport |
 //! | `health` | One state for each peer and each bucket, and the checks that drive it |
-//! | `map_sync` | Reads and swaps of the stored map, and the release of terms |
+//! | `map_sync` | Reads and swaps of the stored map and its mirrors, and the release of terms |
 //! | `membership` | Joins, failure reports, evictions and takeovers |
 //! | `forwarded_writes` | The confirmation that a forwarded write's client still waits |
 //! | `cluster` | The facade, which connects the components and runs their tasks |
@@ -45,6 +45,7 @@ pub use map::{
     Incarnation, JOIN_EPOCH_COUNT, MapDecodeError, Member, MemberProfile, OutdatedCluster,
     RoutingMap, Slot, SlotMove, SlotTransfer,
 };
+pub use map_sync::find_mirror_key;
 pub use peer::{
     CONTROL_PATH, ControlOptions, ControlToken, PeerRejection, PeerRequest, PeerTransport,
     REJECTION_HEADER, SIGNATURE_HEADER, TransportError, compute_control_token, sign_request,

@@ -2,7 +2,7 @@
 //!
 //! Writes to the slots of a failed node resume after at most [`SUSPICION_TIMEOUT`] +
 //! [`HEARTBEAT_INTERVAL`] + [`VETO_TIMEOUT`] + [`ACTIVATION_DELAY`] = 3.85 s, plus one swap and one
-//! read of the map.
+//! read of the map, and with several buckets of a mirror.
 
 use std::time::Duration;
 
@@ -15,6 +15,18 @@ pub(crate) const ACTIVATION_DELAY: Duration = Duration::from_millis(2500);
 
 /// The interval between map reads. A lease survives two lost reads in a row.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A node polls the mirrors while its last successful read of the map is this old. The next poll
+/// starts within 1.25 s of that read, and so renews the lease before it expires.
+pub(crate) const MIRROR_POLL_DELAY: Duration = Duration::from_millis(750);
+
+/// A new owner reads a mirror at the first interval until it shows its terms. After about the second
+/// duration, it copies the map there instead of the editor.
+pub(crate) const MIRROR_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const MIRROR_COPY_DELAY: Duration = Duration::from_millis(600);
+
+/// A term whose mirror is unreachable delays readiness, drains and rebalancing for this long.
+pub(crate) const MIRROR_ACTIVATION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A download of the whole map may outlast the lease that it would give, since the next poll then
 /// needs only the prefix.

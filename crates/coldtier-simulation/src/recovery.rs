@@ -15,6 +15,7 @@ use crate::faults::start_sweep;
 use crate::model::{Query, Read, Reply, RowWrite, Write};
 use crate::violation::{Check, ViolationKind};
 use crate::world::World;
+use crate::world::store::is_mirror_key;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -72,7 +73,11 @@ pub(crate) async fn wait_for_convergence(world: &Arc<World>, deadline: Duration)
     Ok(())
 }
 
-async fn wait_for_write(world: &Arc<World>, namespace_index: usize, deadline: Duration) -> Check {
+pub(crate) async fn wait_for_write(
+    world: &Arc<World>,
+    namespace_index: usize,
+    deadline: Duration,
+) -> Check {
     let write = Write::Rows(RowWrite::generate_upsert(&world.random, 0, 0));
     loop {
         let target =
@@ -111,7 +116,7 @@ async fn wait_for_collection(world: &World) -> Check {
 /// Returns the stored objects that no head needs, and those that a head lists as garbage.
 fn list_unused_keys(world: &World) -> BTreeSet<String> {
     let mut keys: BTreeSet<_> = world.store.list_keys().into_iter().collect();
-    keys.remove(MAP_KEY);
+    keys.retain(|key| key != MAP_KEY && !is_mirror_key(key));
     // The record of a takeover is in use while at most half of its members remain.
     let member_count = world.read_map().map_or(0, |map| map.get_members().len());
     for former_count in member_count * 2..=world.hosts.len() {

@@ -37,6 +37,7 @@ pub(crate) struct Scenario {
     /// The mean of half a storage round trip.
     pub(crate) storage_latency: Duration,
     pub(crate) has_disks: bool,
+    pub(crate) bucket_count: usize,
     /// The share of the processes that permit only format version 3, until the cluster has left it.
     pub(crate) old_version_probability: f64,
     /// Whether all the first processes do so, unless that share is 0.
@@ -45,7 +46,7 @@ pub(crate) struct Scenario {
     pub(crate) schema_change_probability: f64,
     pub(crate) engine: EngineConfig,
     storage: StorageConfig,
-    slot_count: NonZeroU16,
+    pub(crate) slot_count: NonZeroU16,
     memory_capacity: u64,
     disk_capacity: u64,
     blocking_ms_max: f64,
@@ -77,6 +78,7 @@ impl Scenario {
             message_fault_probability: random.choose_item(&[0.0, 0.0, 0.005, 0.05]),
             storage_latency: Duration::from_millis(random.choose_item(&[2, 10, 40, 40, 100])),
             has_disks: random.sample_bool(0.15),
+            bucket_count: random.choose_item(&[1, 1, 2, 4]),
             old_version_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.6]),
             starts_with_old_version: random.choose_item(&[false, true]),
             schema_change_probability: random.choose_item(&[0.0, 0.0, 0.05, 0.3]),

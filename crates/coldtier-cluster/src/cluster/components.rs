@@ -160,6 +160,7 @@ impl Components {
         let control_tasks = [
             map_sync.clone().poll_map_periodically().boxed(),
             map_sync.clone().read_requested_epochs().boxed(),
+            map_sync.clone().maintain_mirrors().boxed(),
             map_sync.release_terms().boxed(),
             detector.detect_failures().boxed(),
             driver.maintain_membership().boxed(),

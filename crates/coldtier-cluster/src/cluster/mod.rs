@@ -13,7 +13,9 @@ use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::Storage;
 
 use self::components::Components;
+use crate::lease::LeaseTable;
 use crate::map::{Incarnation, Member, MemberProfile, RoutingMap};
+use crate::map_sync::create_mirror_table;
 use crate::peer::PeerTransport;
 use crate::timing::POLL_INTERVAL;
 use crate::view::{View, WriteRefusal};
@@ -65,6 +67,7 @@ impl Cluster {
         };
         let map = RoutingMap::new(slot_count, runtime.generate_u128());
         let view = Arc::new(View::new(runtime.clone(), identity, map));
+        view.write_state().leases = LeaseTable::new(create_mirror_table(&storage));
         let components = Components::start(runtime, storage, transport, view, format_version_max);
         Self { components: Arc::new(components) }
     }

@@ -55,7 +55,10 @@ impl Cluster {
     /// expired since.
     pub fn get_confirmed_period(&self, key_slot: u16) -> Option<Range<Instant>> {
         let state = self.components.view.read_state();
-        Some(state.leases.get_activation(state.get_term(key_slot))?..state.confirmed_at)
+        Some(
+            state.leases.get_activation(state.get_term(key_slot))?
+                ..state.get_slot_confirmation(key_slot),
+        )
     }
 
     /// Returns the slot's previous term if it is being handed to this node, or just has been.
@@ -121,6 +124,12 @@ impl Cluster {
     /// if the node's incarnation is no longer the returned one.
     pub fn admit_write(&self) -> Result<Incarnation, WriteRefusal> {
         self.components.view.read_state().admit_write(self.components.runtime.now())
+    }
+
+    /// Fails if no lease in the bucket of `key_slot` has been renewed for a lease duration.
+    pub fn check_slot_storage(&self, key_slot: u16) -> Result<(), WriteRefusal> {
+        let (state, now) = (self.components.view.read_state(), self.components.runtime.now());
+        state.check_storage(state.get_slot_confirmation(key_slot), now).map(drop)
     }
 
     /// Keeps the slot on this node for 2 s, unless one with a higher `load` is pinned or the node

@@ -99,6 +99,15 @@ impl BucketMonitor {
         (0..self.buckets.len()).any(|index| index != self.map_bucket_index && self.has_fault(index))
     }
 
+    /// Returns whether this node can write to other buckets. It then stays ready: if the fault of the
+    /// map's bucket is its own, the members evict it.
+    pub(super) fn has_only_map_bucket_fault(&self) -> bool {
+        let is_writable = |index: usize| *self.buckets[index].lock() == BucketHealth::Untested;
+        !self.has_data_bucket_fault()
+            && (0..self.buckets.len())
+                .any(|index| index != self.map_bucket_index && is_writable(index))
+    }
+
     fn has_fault(&self, bucket_index: usize) -> bool {
         self.buckets[bucket_index].lock().get_fault().is_some()
     }

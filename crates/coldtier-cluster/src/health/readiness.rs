@@ -79,14 +79,16 @@ impl NodeHealth {
     fn check_state(&self, state: &ViewState, now: Instant) -> Result<(), ReadinessError> {
         use ReadinessError::*;
         state.map.check_member_versions()?;
+        let has_mirror_lease = state.is_established(now) && state.admit_write(now).is_ok();
         Err(match state.phase {
             Phase::Draining | Phase::Leaving => ShuttingDown,
             _ if state.admit_write(now) == Err(WriteRefusal::RecentlyPaused) => RecentlyPaused,
-            _ if !state.leases.is_valid(now) => {
+            _ if !state.leases.is_valid(now) && !has_mirror_lease => {
                 MapUnreadable(state.read_error.as_deref().unwrap_or("no response yet").to_owned())
             }
             _ if state.requires_proof() && state.proof_error.is_some()
-                || self.buckets.get_fault_duration(now) >= WRITE_FAULT_TIMEOUT =>
+                || self.buckets.get_fault_duration(now) >= WRITE_FAULT_TIMEOUT
+                    && !self.buckets.has_only_map_bucket_fault() =>
             {
                 let error = state.proof_error.clone().or_else(|| self.buckets.get_fault_error());
                 StoreUnwritable(error.unwrap_or_default())

@@ -1,12 +1,17 @@
 //! The ownership terms of one node: activation, expiry and release.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::MirrorTable;
 use crate::map::{Incarnation, RoutingMap};
-use crate::timing::ACTIVATION_DELAY;
+use crate::timing::{ACTIVATION_DELAY, MIRROR_ACTIVATION_TIMEOUT};
+
+/// The delay of an activation that is not scheduled yet.
+const UNSCHEDULED_DELAY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// One owner's period on one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,6 +23,10 @@ pub(crate) struct OwnershipTerm {
 struct CurrentTerm {
     activates_at: Instant,
     permit_count: usize,
+    /// The bucket whose mirror governs the slot.
+    bucket_index: Option<usize>,
+    /// While the activation waits for that mirror: when this node first saw the term.
+    unmirrored_since: Option<Instant>,
 }
 
 /// An active term that the map no longer shows. It only finishes its commits.
@@ -35,11 +44,18 @@ pub(crate) struct LeaseTable {
     ended: BTreeMap<usize, (u64, Instant)>,
     /// The end of the lease on all current terms.
     expires_at: Instant,
-    /// The latest activation of a current term.
+    /// The latest activation of a current term, except in an unreachable bucket.
     fully_active_at: Instant,
+    /// The buckets whose mirrors some term waits for.
+    awaited_buckets: BTreeSet<usize>,
+    pub(crate) mirrors: MirrorTable,
 }
 
 impl LeaseTable {
+    pub(crate) fn new(mirrors: MirrorTable) -> Self {
+        Self { mirrors, ..Self::default() }
+    }
+
     /// Adopts the terms of `owner` in a newer `map`. Call it before [`Self::renew`], so that the
     /// read which showed `map` does not extend the lease of a term that has ended.
     pub(crate) fn apply_map(&mut self, map: &RoutingMap, owner: Incarnation, received_at: Instant) {
@@ -49,15 +65,23 @@ impl LeaseTable {
             .map(|(slot_index, slot)| {
                 let term = OwnershipTerm { slot_index, epoch: slot.epoch };
                 let is_first = slot.previous_epoch == 0;
+                let bucket_index = self.mirrors.find_bucket(slot_index, map.slots.len());
+                let awaits_mirror = !is_first && map.has_profiles() && bucket_index.is_some();
                 let activates_at =
                     if is_first { received_at } else { received_at + ACTIVATION_DELAY };
-                let state = previous.remove(&term);
-                (term, state.unwrap_or(CurrentTerm { activates_at, permit_count: 0 }))
+                let new_state = CurrentTerm {
+                    activates_at: activates_at + UNSCHEDULED_DELAY * u32::from(awaits_mirror),
+                    permit_count: 0,
+                    bucket_index,
+                    unmirrored_since: awaits_mirror.then_some(received_at),
+                };
+                (term, previous.remove(&term).unwrap_or(new_state))
             })
             .collect();
-        for (term, CurrentTerm { activates_at, permit_count }) in previous {
+        for (term, CurrentTerm { activates_at, permit_count, bucket_index, .. }) in previous {
             if activates_at <= received_at {
-                let state = OutgoingTerm { lease_expires_at: self.expires_at, permit_count };
+                let lease_expires_at = self.expires_at.max(self.mirrors.get_expiry(bucket_index));
+                let state = OutgoingTerm { lease_expires_at, permit_count };
                 self.outgoing.insert(term, state);
                 self.ended.insert(term.slot_index, (term.epoch, activates_at));
             }
@@ -68,6 +92,34 @@ impl LeaseTable {
     /// Extends the lease on all current terms to `expires_at`.
     pub(crate) fn renew(&mut self, expires_at: Instant) {
         self.expires_at = self.expires_at.max(expires_at);
+    }
+
+    /// Records a request, sent at `sent_at`, that showed the known version `epoch` in the mirror of a
+    /// bucket. It extends the lease there, and schedules the activations that waited for it.
+    pub(crate) fn apply_mirror(
+        &mut self,
+        bucket_index: usize,
+        epoch: u64,
+        sent_at: Instant,
+        received_at: Instant,
+    ) {
+        self.mirrors.record_epoch(bucket_index, epoch, sent_at);
+        if !self.awaits_mirror(bucket_index) {
+            return;
+        }
+        for (term, state) in &mut self.current {
+            if state.bucket_index == Some(bucket_index)
+                && term.epoch <= epoch
+                && state.unmirrored_since.take().is_some()
+            {
+                state.activates_at = received_at + ACTIVATION_DELAY;
+            }
+        }
+        self.update_fully_active_at();
+    }
+
+    pub(crate) fn awaits_mirror(&self, bucket_index: usize) -> bool {
+        self.awaited_buckets.contains(&bucket_index)
     }
 
     /// Activates each current term whose recorded previous term is among `released`.
@@ -84,13 +136,18 @@ impl LeaseTable {
                     self.current.get_mut(&OwnershipTerm { slot_index, epoch: slot.epoch })
             {
                 state.activates_at = state.activates_at.min(now);
+                state.unmirrored_since = None;
             }
         }
         self.update_fully_active_at();
     }
 
     fn update_fully_active_at(&mut self) {
-        let activations = self.current.values().map(|state| state.activates_at);
+        let unmirrored = self.current.values().filter(|state| state.unmirrored_since.is_some());
+        self.awaited_buckets = unmirrored.filter_map(|state| state.bucket_index).collect();
+        let activations = self.current.values().map(|state| {
+            state.unmirrored_since.map_or(state.activates_at, |at| at + MIRROR_ACTIVATION_TIMEOUT)
+        });
         self.fully_active_at = activations.max().unwrap_or_default();
     }
 
@@ -123,7 +180,9 @@ impl LeaseTable {
 
     /// Returns whether `term` is current, active and leased.
     pub(crate) fn is_leased(&self, term: OwnershipTerm, now: Instant) -> bool {
-        self.is_valid(now) && self.get_activation(term).is_some_and(|instant| instant <= now)
+        let Some(state) = self.current.get(&term) else { return false };
+        (self.is_valid(now) || now < self.mirrors.get_expiry(state.bucket_index))
+            && state.activates_at <= now
     }
 
     /// If `term` is leased, blocks its release until [`Self::return_permit`] and returns true.
@@ -162,8 +221,6 @@ impl LeaseTable {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::map::Change;
     use crate::map::tests::{apply_changes, create_map, create_member};
@@ -239,6 +296,37 @@ mod tests {
         assert_eq!(table.take_releasable(), []);
         assert!(table.return_permit(term));
         assert_eq!(table.take_releasable(), [term]);
+    }
+
+    /// Returns the table of a restarted process whose only slot is in bucket 1 of 3, and its term.
+    fn create_mirrored_table() -> (LeaseTable, OwnershipTerm) {
+        let (mut map, term) = create_restarted_map(1);
+        map.format_version = 4;
+        let mut table = LeaseTable::new(MirrorTable::new(vec![Some(1)], 3));
+        table.apply_map(&map, create_member(0, 1).incarnation, create_instant(0));
+        (table, term)
+    }
+
+    #[test]
+    fn activation_delay_starts_when_the_slots_mirror_shows_the_term() {
+        let (mut table, term) = create_mirrored_table();
+        table.renew(create_instant(20_000));
+        table.apply_mirror(1, term.epoch - 1, create_instant(0), create_instant(100));
+        table.apply_mirror(2, term.epoch, create_instant(0), create_instant(100));
+        assert!(!table.is_leased(term, create_instant(9000)));
+        assert!(table.is_fully_active(create_instant(9000)));
+        table.apply_mirror(1, term.epoch, create_instant(9000), create_instant(9100));
+        assert_eq!(table.get_activation(term), Some(create_instant(11_600)));
+    }
+
+    #[test]
+    fn only_the_slots_mirror_extends_its_lease() {
+        let (mut table, term) = create_mirrored_table();
+        table.apply_mirror(1, term.epoch, create_instant(0), create_instant(100));
+        table.apply_mirror(1, term.epoch, create_instant(3000), create_instant(3100));
+        table.apply_mirror(2, term.epoch, create_instant(4000), create_instant(4100));
+        assert!(table.is_leased(term, create_instant(4999)));
+        assert!(!table.is_leased(term, create_instant(5000)));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //! `journal/thousand-nodes.md`.
 
 mod editor;
+mod mirrors;
 mod reader;
 mod release;
 
@@ -14,7 +15,10 @@ use crate::health::{Links, PeerClient};
 use crate::map::{Incarnation, RoutingMap};
 use crate::peer::{Message, SigningClient};
 use crate::timing::ADOPTION_DELAY_MAX;
-use crate::view::{ProcessStart, View};
+use crate::view::{ProcessStart, View, ViewState};
+
+pub(crate) use mirrors::create_mirror_table;
+pub use mirrors::find_mirror_key;
 
 pub(crate) struct MapSync {
     pub(crate) runtime: Runtime,
@@ -55,23 +59,29 @@ impl MapSync {
             let epoch = map.epoch;
             let unix_time_ms = self.runtime.get_unix_time_ms();
             state.process_start.get_or_insert(ProcessStart { epoch, unix_time_ms });
-            if epoch > state.map.epoch {
-                tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
-                let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
-                let was_member = state.is_member();
-                state.install_map(map, spare_incarnation, now);
-                if was_member && !state.is_member() {
-                    self.links.close_remaining_connections(&state.map);
-                }
-                if state.is_member() {
-                    *self.client.proven_incarnation.write() = Some(state.identity.incarnation);
-                }
-            }
+            self.adopt_map(state, map, now);
             if epoch == state.map.epoch {
                 // The store may change the ETag of an unchanged object, as by re-encrypting it.
                 state.etag = Some(etag);
                 state.confirm_map(sent_at);
             }
         });
+    }
+
+    /// Installs `map` if it is newer than the known version.
+    fn adopt_map(&self, state: &mut ViewState, map: RoutingMap, now: Instant) {
+        let epoch = map.epoch;
+        if epoch > state.map.epoch {
+            tracing::debug!(epoch, member_count = map.members.len(), "new routing map");
+            let spare_incarnation = Incarnation::from_bits(self.runtime.generate_u64());
+            let was_member = state.is_member();
+            state.install_map(map, spare_incarnation, now);
+            if was_member && !state.is_member() {
+                self.links.close_remaining_connections(&state.map);
+            }
+            if state.is_member() {
+                *self.client.proven_incarnation.write() = Some(state.identity.incarnation);
+            }
+        }
     }
 }

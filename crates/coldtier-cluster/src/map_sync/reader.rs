@@ -56,7 +56,9 @@ impl MapSync {
     fn record_read_error(&self, result: Result<(), ReadError>) {
         if let Err(error) = result {
             tracing::warn!(%error, "cannot read the routing map");
-            self.view.write_state().read_error = Some(error.to_string());
+            let mut state = self.view.write_state();
+            state.read_error = Some(error.to_string());
+            state.is_map_replaced |= matches!(error, ReadError::Replaced);
         }
     }
 

@@ -60,6 +60,8 @@ pub(crate) struct ViewState {
     pub(crate) confirmed_at: Instant,
     /// The failure of the latest map read.
     pub(crate) read_error: Option<String>,
+    /// The stored map is absent or another cluster's, so the mirrors govern nothing.
+    pub(crate) is_map_replaced: bool,
     /// The failure of the latest write of this node's proof.
     pub(crate) proof_error: Option<String>,
     /// The duration of the latest write of this node's proof.
@@ -98,6 +100,7 @@ impl ViewState {
             requested_epoch: 0,
             confirmed_at: now,
             read_error: None,
+            is_map_replaced: false,
             process_start: None,
             poll_missed_at: None,
             proof_error: None,
@@ -165,8 +168,33 @@ impl ViewState {
     /// Records that a request sent at `sent_at` showed the installed map.
     pub(crate) fn confirm_map(&mut self, sent_at: Instant) {
         self.confirmed_at = self.confirmed_at.max(sent_at);
-        self.read_error = None;
+        (self.read_error, self.is_map_replaced) = (None, false);
         self.leases.renew(sent_at + LEASE_DURATION);
+    }
+
+    /// Records that a request sent at `sent_at` showed `epoch` in the mirror of a bucket.
+    pub(crate) fn confirm_mirror(
+        &mut self,
+        bucket_index: usize,
+        epoch: u64,
+        sent_at: Instant,
+        now: Instant,
+    ) {
+        if epoch <= self.map.epoch && !self.is_map_replaced {
+            self.leases.apply_mirror(bucket_index, epoch, sent_at, now);
+        }
+    }
+
+    /// Returns when the last request was sent that renewed a lease in any bucket.
+    pub(crate) fn get_latest_confirmation(&self) -> Instant {
+        self.leases.mirrors.get_latest_confirmation().unwrap_or_default().max(self.confirmed_at)
+    }
+
+    /// Like [`Self::get_latest_confirmation`], for the bucket of `key_slot`.
+    pub(crate) fn get_slot_confirmation(&self, key_slot: u16) -> Instant {
+        let mirrors = &self.leases.mirrors;
+        let bucket = mirrors.find_bucket(self.map.get_slot_index(key_slot), self.map.slots.len());
+        mirrors.get_confirmation(bucket).unwrap_or_default().max(self.confirmed_at)
     }
 
     /// Detects this node's own pauses and storage failures, which distort what it observes.
@@ -188,7 +216,16 @@ impl ViewState {
         if self.pauses.is_recently_paused(now) {
             return Err(WriteRefusal::RecentlyPaused);
         }
-        match now - self.confirmed_at {
+        self.check_storage(self.get_latest_confirmation(), now)
+    }
+
+    /// Fails if the lease that was renewed at `confirmed_at` has expired.
+    pub(crate) fn check_storage(
+        &self,
+        confirmed_at: Instant,
+        now: Instant,
+    ) -> Result<Incarnation, WriteRefusal> {
+        match now - confirmed_at {
             age if age >= LEASE_DURATION => Err(WriteRefusal::StorageUnreachable(age)),
             _ => Ok(self.identity.incarnation),
         }

@@ -75,7 +75,10 @@ impl Ownership for ClusterOwnership {
         slot: u16,
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError> {
-        if let Err(error @ WriteRefusal::StorageUnreachable(_)) = self.cluster.admit_write() {
+        // After a pause, the lease is about to be renewed.
+        if self.cluster.admit_write() != Err(WriteRefusal::RecentlyPaused)
+            && let Err(error) = self.cluster.check_slot_storage(slot)
+        {
             return Err(OwnershipError::Unavailable(error.to_string()));
         }
         match self.cluster.acquire_permit(slot, deadline).await {

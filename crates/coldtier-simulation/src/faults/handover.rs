@@ -95,7 +95,7 @@ impl Incident<'_> {
     }
 
     /// Returns this incident for the namespace's owner, once that is another node.
-    async fn wait_for_new_owner(self) -> Self {
+    pub(super) async fn wait_for_new_owner(self) -> Self {
         let wait = async {
             loop {
                 match self.world.find_owner(self.namespace_index) {
@@ -109,7 +109,7 @@ impl Incident<'_> {
     }
 
     /// Sends dense traffic, either with writes through other nodes, or with slow ones through this.
-    async fn probe_handover(self) {
+    pub(super) async fn probe_handover(self) {
         let entry_index = match self.world.random.sample_bool(0.5) {
             true => self.node_index,
             false => self.world.find_owner(self.namespace_index).unwrap_or(self.node_index),

@@ -1,5 +1,6 @@
 //! Chooses and injects faults. Each seed enables a random subset of the kinds, and faults overlap.
 
+mod buckets;
 mod handover;
 pub(crate) mod incident;
 
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_cluster::JOIN_EPOCH_COUNT;
-use coldtier_storage::keys::MAP_KEY;
+use coldtier_storage::keys::{MAP_KEY, MARKER_SHARD_COUNT, get_marker_key, get_marker_prefixes};
 use futures::future::{FutureExt, join_all};
 
 use self::incident::Incident;
@@ -33,7 +34,7 @@ const STORAGE_FAULTS: [StorageFault; 12] = {
     ]
 };
 
-const FAULTS: [Fault; 15] = {
+const FAULTS: [Fault; 17] = {
     use Fault::*;
     [
         Crash,
@@ -49,6 +50,8 @@ const FAULTS: [Fault; 15] = {
         NodeStorage,
         SharedStorage,
         Outage,
+        BucketOutage,
+        StaleMirror,
         DropCaches,
         ClockStep,
     ]
@@ -74,6 +77,10 @@ enum Fault {
     SharedStorage,
     /// No request reaches the store.
     Outage,
+    /// One bucket fails for one node or for all.
+    BucketOutage,
+    /// An owner keeps its lease through a mirror that its successor cannot change.
+    StaleMirror,
     DropCaches,
     ClockStep,
 }
@@ -89,6 +96,7 @@ impl Fault {
                 "partitions"
             }
             Self::NodeStorage | Self::SharedStorage | Self::Outage => "storage incidents",
+            Self::BucketOutage | Self::StaleMirror => "bucket incidents",
             Self::DropCaches => "cache losses",
             Self::ClockStep => "clock steps",
         }
@@ -159,6 +167,8 @@ async fn inject_fault(world: Arc<World>, fault: Fault) {
         Fault::NodeStorage => incident.apply_rule(incident.sample_rule(Some(node_index))).await,
         Fault::SharedStorage => incident.apply_rule(incident.sample_rule(None)).await,
         Fault::Outage => incident.stop_store().await,
+        Fault::BucketOutage => incident.fail_bucket().await,
+        Fault::StaleMirror => incident.isolate_with_stale_mirror().await,
         Fault::DropCaches => incident.drop_caches(),
     }
     tracing::info!(?fault, node_index, "fault ends");
@@ -203,10 +213,14 @@ pub(crate) fn start_sweep(
     namespace_index: usize,
 ) -> impl Future<Output = Vec<()>> + use<> {
     let slot = world.scenario.namespaces[namespace_index].compute_slot();
-    join_all(world.hosts.iter().filter_map(|host| host.get_node()).map(|node| {
+    let marker_key = get_marker_key(world.scenario.namespaces[namespace_index].as_str(), "");
+    let (marker_key, prefixes) =
+        (world.locate_marker(marker_key), get_marker_prefixes(world.scenario.bucket_count));
+    let index = prefixes.iter().position(|prefix| marker_key.starts_with(prefix));
+    let shard = index.expect("every marker has a prefix") as u16 % MARKER_SHARD_COUNT;
+    join_all(world.hosts.iter().filter_map(|host| host.get_node()).map(move |node| {
         let engine = node.node.get_engine().clone();
         node.run_task(async move {
-            let shard = slot % coldtier_storage::keys::MARKER_SHARD_COUNT;
             drop(futures::join!(engine.sweep_slot(slot), engine.sweep_marker_shard(shard)));
         })
     }))

@@ -32,7 +32,7 @@ use crate::scenario::Scenario;
 use crate::violation::{Check, Violation, ViolationKind};
 use crate::world::host::{Host, parse_address};
 use crate::world::network::Network;
-use crate::world::store::FaultRule;
+use crate::world::store::{FaultRule, is_mirror_key};
 
 pub(crate) struct World {
     pub(crate) random: Random,
@@ -171,6 +171,15 @@ impl World {
             let old_map = old_object.and_then(|bytes| RoutingMap::decode(&bytes).ok());
             return self.check_format_version(&map, old_map);
         }
+        if is_mirror_key(key) {
+            self.count_event("mirror swaps");
+            let read_epoch =
+                |bytes: Option<Bytes>| Some(u64::from_le_bytes(*bytes?.first_chunk()?));
+            return match read_epoch(object) < read_epoch(old_object) {
+                true => ViolationKind::IncompatibleFormat.fail(format!("the epoch of {key} fell")),
+                false => Ok(()),
+            };
+        }
         let namespaces = &self.scenario.namespaces;
         match (namespaces.iter().position(|name| get_head_key(name.as_str()) == key), object) {
             (Some(namespace_index), Some(head)) => self.check_head(namespace_index, &head),
@@ -196,6 +205,8 @@ impl World {
             {
                 self.check_head_exists(key, parse_marker_key(key).unwrap_or_default().0)
             }
+            // A deletion makes the marker of a past incarnation pending while a foreign bucket is down.
+            (None, Some(object)) if object.len() == 8 && self.is_past_marker(key) => Ok(()),
             (None, Some(object)) if old_object.is_some_and(|old_object| old_object != object) => {
                 ViolationKind::InvalidHead.fail(format!("immutable object {key} was overwritten"))
             }
@@ -205,6 +216,15 @@ impl World {
                 self.checker.lock().check_deletion(key)
             }
         }
+    }
+
+    fn is_past_marker(&self, key: &str) -> bool {
+        let name =
+            parse_marker_key(key).filter(|_| self.scenario.bucket_count > 1).map(|key| key.0);
+        let index = self.scenario.namespaces.iter().position(|other| Some(other.as_str()) == name);
+        index.is_some_and(|index| {
+            !self.checker.lock().get_head(index).live_keys.iter().any(|live_key| live_key == key)
+        })
     }
 
     fn check_format_version(&self, map: &RoutingMap, old_map: Option<RoutingMap>) -> Check {
@@ -227,8 +247,9 @@ impl World {
     fn check_head(&self, namespace_index: usize, bytes: &[u8]) -> Check {
         self.count_event("head swaps");
         let name = &self.scenario.namespaces[namespace_index];
-        let head = HeadSummary::decode(name, bytes)
+        let mut head = HeadSummary::decode(name, bytes)
             .or_else(|error| ViolationKind::InvalidHead.fail(error.to_string()))?;
+        head.live_keys = head.live_keys.into_iter().map(|key| self.locate_marker(key)).collect();
         tracing::debug!(%name, ?head, "head swap");
         if head.shares_segments {
             self.count_event("head swaps with shared segments");

@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_storage::backend::{Operation, PutCondition, Request, Response};
+use coldtier_storage::keys::{
+    compute_slot, get_head_key, get_home_marker_key, parse_marker_bucket, parse_marker_key,
+    parse_member_key,
+};
 use coldtier_storage::{Backend, BackendError, RequestClass};
 use futures::future::pending;
 use tokio::sync::oneshot;
@@ -47,6 +51,8 @@ pub(crate) enum RequestScope {
     Map,
     Data,
     DataWrites,
+    Bucket(usize),
+    MirrorWrites,
 }
 
 /// Injects `fault` into a share of the requests of one node, or of all nodes.
@@ -59,7 +65,7 @@ pub(crate) struct FaultRule {
 }
 
 impl FaultRule {
-    fn covers_request(&self, node_index: usize, request: &Request) -> bool {
+    fn covers_request(&self, world: &World, node_index: usize, request: &Request) -> bool {
         let is_data = request.class != RequestClass::Lease;
         self.node_index.is_none_or(|index| index == node_index)
             && match self.class {
@@ -67,7 +73,36 @@ impl FaultRule {
                 RequestScope::Map => !is_data,
                 RequestScope::Data => is_data,
                 RequestScope::DataWrites => is_data && is_write(request),
+                RequestScope::Bucket(index) => world.select_bucket(&request.key) == index,
+                RequestScope::MirrorWrites => is_mirror_key(&request.key) && is_write(request),
             }
+    }
+}
+
+pub(crate) fn is_mirror_key(key: &str) -> bool {
+    key.starts_with("map-mirror-")
+}
+
+impl World {
+    /// The map is in bucket 0. A slot of the map spans no buckets if their count divides the slots'.
+    pub(crate) fn select_bucket(&self, key: &str) -> usize {
+        let (key, member_index) = parse_member_key(key).unwrap_or((key, 0));
+        let component = key.split('/').next().unwrap_or_default();
+        let number = match u16::from_str_radix(component, 16) {
+            _ if component == "map" => 0,
+            Ok(prefix) => usize::from(prefix.swap_bytes()),
+            Err(_) => parse_marker_bucket(key).unwrap_or(compute_slot(component).into()),
+        };
+        (number + member_index) % self.scenario.bucket_count
+    }
+
+    /// Replaces the `key` of a marker in a single bucket by that in the bucket of its head.
+    pub(crate) fn locate_marker(&self, key: String) -> String {
+        let Some((name, suffix)) = parse_marker_key(&key) else { return key };
+        match self.select_bucket(&get_head_key(name)) {
+            index if index == self.select_bucket(&key) => key,
+            index => get_home_marker_key(name, index, self.scenario.bucket_count, suffix),
+        }
     }
 }
 
@@ -83,6 +118,14 @@ pub(crate) struct StoreClient {
 
 #[async_trait]
 impl Backend for StoreClient {
+    fn count_buckets(&self) -> usize {
+        self.world.scenario.bucket_count
+    }
+
+    fn select_bucket(&self, key: &str) -> usize {
+        self.world.select_bucket(key)
+    }
+
     async fn execute(&self, request: Request) -> Outcome {
         let (world, node_index) = (self.world.clone(), self.node_index);
         if request.class != RequestClass::Lease {
@@ -115,7 +158,7 @@ impl Backend for StoreClient {
 
 fn select_fault(world: &World, node_index: usize, request: &Request) -> Option<StorageFault> {
     let rules = world.storage_rules.lock();
-    let rule = (rules.iter().rev().filter(|rule| rule.covers_request(node_index, request)))
+    let rule = (rules.iter().rev().filter(|rule| rule.covers_request(world, node_index, request)))
         .find(|rule| world.random.sample_bool(rule.probability))?;
     world.count_event("storage request faults");
     Some(rule.fault)

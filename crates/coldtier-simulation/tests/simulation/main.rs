@@ -32,6 +32,8 @@ fn quick_seeds_keep_every_guarantee() {
         "repeated challenges",
         "repeated polls",
         "epoch skips",
+        "bucket incidents",
+        "mirror swaps",
         "head swaps with several stripes",
         "head swaps with checkpoint pages",
     ] {

@@ -52,7 +52,9 @@ pub(crate) enum StorageFault {
     RefuseOtherBucket,
     /// Requests to that bucket get no response.
     HangOtherBucket,
-    /// Its responses take this much longer.
+    /// Likewise for the bucket of the map.
+    HangMapBucket,
+    /// The other bucket's responses take this much longer.
     DelayOtherBucket(Duration),
     /// This percentage of the PUTs gets 503 SlowDown.
     ThrottleWrites { percent: u64 },
@@ -275,11 +277,15 @@ impl Backend for Endpoint {
         1 + usize::from(*self.environment.has_other_bucket.lock())
     }
 
-    /// The other bucket has the keys whose first component has an odd hash, except for the map's.
+    /// The other bucket has the odd slots, and the other keys whose first component has an odd hash,
+    /// except for the map's.
     fn select_bucket(&self, key: &str) -> usize {
         match key.split('/').next().unwrap() {
             "map" => 0,
-            component => usize::from(compute_slot(component)) % self.count_buckets(),
+            component => {
+                let slot = u16::from_str_radix(component, 16).map(u16::swap_bytes);
+                usize::from(slot.unwrap_or(compute_slot(component))) % self.count_buckets()
+            }
         }
     }
 
@@ -320,6 +326,9 @@ impl Backend for Endpoint {
             Some(StorageFault::HangOtherBucket) if self.select_bucket(&request.key) == 1 => {
                 pending().await
             }
+            Some(StorageFault::HangMapBucket) if self.select_bucket(&request.key) == 0 => {
+                pending().await
+            }
             Some(StorageFault::ThrottleWrites { percent })
                 if matches!(request.operation, backend::Operation::Put { .. })
                     && self.runtime.generate_u64() % 100 < percent =>
@@ -344,7 +353,7 @@ impl Backend for Endpoint {
             }
             Some(StorageFault::DelayUploadsUntil(time))
                 if matches!(request.operation, backend::Operation::Put { .. })
-                    && !request.key.starts_with("map/")
+                    && !request.key.starts_with("map")
                     && !request.key.ends_with("/head") =>
             {
                 tokio::time::sleep_until(time).await

@@ -145,7 +145,7 @@ impl TestCluster {
             .store
             .list_keys()
             .into_iter()
-            .filter(|key| !key.starts_with("map/"))
+            .filter(|key| !key.starts_with("map"))
             .collect()
     }
 
