@@ -19,13 +19,15 @@ const OBSERVATION_DURATION: Duration = Duration::from_secs(13);
 /// A write that begins after the leases of the map's bucket have expired ends within this time.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// In some runs, stops one bucket, and checks that the nodes stay ready and write to the others.
+/// In some runs, stops one bucket, and checks that the nodes stay ready and write to the others. A
+/// striped segment depends on every bucket.
 pub(crate) async fn check_bucket_independence(world: &Arc<World>) -> Check {
     let World { random, scenario, executor, .. } = &**world;
     let is_applicable = scenario.bucket_count > 1
         && usize::from(scenario.slot_count.get()) >= scenario.bucket_count
+        && scenario.engine.stripe_bytes.is_none()
         && scenario.message_fault_probability == 0.0;
-    if !(is_applicable && random.sample_bool(0.3)) {
+    if !(is_applicable && random.sample_bool(0.5)) {
         return Ok(());
     }
     wait_for_convergence(world, executor.get_time() + CONVERGENCE_TIMEOUT).await?;

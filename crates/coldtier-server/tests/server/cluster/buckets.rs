@@ -77,6 +77,7 @@ async fn failover_during_the_outage_of_the_other_bucket_activates_only_the_maps(
     cluster.kill_node(3);
     spared.write_value(1).await.unwrap();
     cluster.start_nodes(3..4);
+    cluster.set_storage_fault(3..4, Some(StorageFault::HangOtherBucket));
     cluster.wait_until(|| (0..NODE_COUNT).all(|index| cluster.get_cluster(index).is_ready())).await;
     let get_activation =
         |index| cluster.get_cluster(index).get_activation_time(compute_slot(&names[1]));

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, ControlOptions, PeerTransport, TransportError};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
-use coldtier_storage::keys::{MAP_KEY, compute_slot};
+use coldtier_storage::keys::{MAP_KEY, compute_slot, parse_marker_bucket};
 use coldtier_storage::{Backend, BackendError, MemoryBackend, RequestClass, backend};
 use futures::future::{BoxFuture, FutureExt, pending};
 use http::{Request, Response};
@@ -282,6 +282,7 @@ impl Backend for Endpoint {
     fn select_bucket(&self, key: &str) -> usize {
         match key.split('/').next().unwrap() {
             "map" => 0,
+            _ if let Some(bucket_index) = parse_marker_bucket(key) => bucket_index,
             component => {
                 let slot = u16::from_str_radix(component, 16).map(u16::swap_bytes);
                 usize::from(slot.unwrap_or(compute_slot(component))) % self.count_buckets()
