@@ -22,6 +22,8 @@ pub struct EngineConfig {
     pub query_timeout: Duration,
     /// The stored rows from which the queries of a namespace run on several nodes.
     pub scattered_row_count_min: u64,
+    /// The text that one task of a divided scan reads, up to twice this much.
+    pub scan_part_bytes: u64,
     /// The size at which the tail is flushed to an object. A head holds at most twice as much.
     pub tail_bytes: u64,
     /// Spreads new large segments over throttle partitions and buckets, in stripes of this length: a
@@ -86,6 +88,7 @@ impl Default for EngineConfig {
             validate_reads: false,
             query_timeout: Duration::from_secs(30),
             scattered_row_count_min: 1_500_000,
+            scan_part_bytes: 16 * MIB,
             tail_bytes: 512 * KIB,
             stripe_bytes: None,
             striped_segment_bytes_min: 64 * MIB,

@@ -67,9 +67,10 @@ pub use ordering::{
     ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,
     WriteOrigin, WritePosition,
 };
-pub use query::worker::{UnitTask, UnitWorker};
+pub use query::worker::{UnitTask, UnitWorker, WorkerRole};
 pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
+pub use unit::scan::ScanPart;
 pub use unit::{ScatteredHead, Unit, UnitObject, UnitReference, UnitSet, UnknownUnit};

@@ -198,7 +198,9 @@ impl Node {
 
     /// Waits until the nodes that [`Self::drain`] would hand slots to have cached their namespaces.
     pub async fn preload_successors(&self) {
-        self.routing.handover.preload_successors().await;
+        let Routing { runtime, handover, scatter, .. } = &*self.routing;
+        let objects = scatter.hand_over_objects(runtime.now() + handover.timeout);
+        futures::join!(handover.preload_successors(), objects);
     }
 
     /// Returns the node's namespaces.

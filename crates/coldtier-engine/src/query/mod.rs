@@ -5,12 +5,13 @@ mod explain;
 pub(crate) mod metadata;
 mod missing_segments;
 mod recall;
+mod scatter;
 pub(crate) mod worker;
 
 use std::sync::Arc;
 
-use coldtier_index::model::{IndexError, QueryRequest, Schema};
-use coldtier_index::query::{self, BoundRequest, QueryResponse};
+use coldtier_index::model::{IndexError, QueryRequest};
+use coldtier_index::query::{self, QueryResponse};
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::{RequestContext, Storage};
 
@@ -190,10 +191,12 @@ impl QueryService {
         statistics: &mut ReadStatistics,
     ) -> Result<QueryResponse> {
         let contents = stored.head.get_contents(name)?;
-        if let Some((rule, client)) = self.segment_reader.select_workers(&contents.segments) {
-            let head = ScatteredHead { name: name.clone(), stored: stored.clone(), rule };
-            let request = Box::pin(self.bind_request(&contents.schema, request)).await?;
-            return client.scatter_query(head, request, mode, context.deadline, statistics).await;
+        if self.may_scatter(contents, request) {
+            let query =
+                self.scatter_query((name, stored), request, (mode, context.deadline), statistics);
+            if let Some(response) = Box::pin(query).await? {
+                return Ok(response);
+            }
         }
         let pool =
             is_expensive(request, contents.count_rows()).then_some(BlockingClass::Foreground);
@@ -212,29 +215,13 @@ impl QueryService {
         result
     }
 
-    /// Binds on the pool if that may compile patterns or convert long lists.
-    async fn bind_request(
-        &self,
-        schema: &Arc<Schema>,
-        request: &Arc<QueryRequest>,
-    ) -> Result<Arc<BoundRequest>> {
-        let is_expensive = is_expensive(request, 0);
-        let (schema, request) = (schema.clone(), request.clone());
-        let bind = move || BoundRequest::bind(&schema, &request, || Ok(()));
-        Ok(Arc::new(match is_expensive {
-            true => self.runtime.run_blocking(BlockingClass::Foreground, bind).await?,
-            false => bind()?,
-        }))
-    }
-
     /// Implements [`crate::Engine::warm_cache`].
     pub(crate) async fn warm_cache(&self, name: &NamespaceName) -> Result<u64> {
         let stored = self.head_cache.get_current_head(name).await?;
         let segments = &stored.head.get_contents(name)?.segments;
         self.segment_reader.prefetch_segments(name, segments);
         if let Some((rule, client)) = self.segment_reader.select_workers(segments) {
-            let head = ScatteredHead { name: name.clone(), stored: stored.clone(), rule };
-            client.prefetch_units(head).await;
+            client.prefetch_units(ScatteredHead::new(name, &stored, rule)).await;
         }
         self.head_cache.start_fence(&self.registry.open_namespace(name));
         Ok(stored.head.log.snapshot_version)

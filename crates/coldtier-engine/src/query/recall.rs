@@ -8,7 +8,7 @@ use coldtier_index::model::{
     Filter, IndexError, Projection, Query, QueryRequest, Ranking, RowQuery, Value, VectorQuery,
 };
 use coldtier_index::plan::{Reader, try_join_all};
-use coldtier_index::query::{self, QueryResult, ResultRow, find_rows_with_vectors};
+use coldtier_index::query::{self, QueryResponse, QueryResult, find_rows_with_vectors};
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
@@ -16,7 +16,7 @@ use roaring::RoaringBitmap;
 use super::QueryService;
 use crate::head::StoredHead;
 use crate::snapshot::rows::{split_rows, visit_documents};
-use crate::{NamespaceName, RecallRequest, RecallSample, Result};
+use crate::{NamespaceName, ReadMode, ReadStatistics, RecallRequest, RecallSample, Result};
 
 /// The memory of the concurrent comparisons of one request.
 const COMPARISON_BYTES_MAX: usize = 128 << 20;
@@ -52,6 +52,9 @@ impl QueryService {
             Some(BlockingClass::Foreground),
         );
         let (snapshot, request) = (contents.create_snapshot(), request.clone());
+        let filter = request.filter.clone();
+        let (top_k, has_workers) =
+            (request.top_k, self.segment_reader.select_workers(&contents.segments).is_some());
         let seeds = Vec::from_iter((0..request.sample_count).map(|_| self.runtime.generate_u64()));
         let comparison_bytes = ROUND_BYTES
             + BYTES_PER_ROW * contents.count_rows() as usize
@@ -61,26 +64,41 @@ impl QueryService {
                 Some(query) => vec![query.clone()],
                 None => sample_queries(&snapshot, &reader, &seeds).await?,
             };
+            if has_workers {
+                return Ok((queries, Vec::new()));
+            }
             let filter_bytes =
                 queries.first().map(|query| estimate_filter_bytes(&snapshot, &request, query));
             let comparison_bytes = comparison_bytes + filter_bytes.transpose()?.unwrap_or(0);
             let mut samples = Vec::new();
             // The samples of a batch share the rounds of one exhaustive read.
             for batch in queries.chunks(COMPARISON_BYTES_MAX.div_ceil(comparison_bytes)) {
-                let compare = |query| compare_searches(&snapshot, &reader, &request, query);
+                let (snapshot, reader) = (&snapshot, &reader);
+                let search =
+                    |request| async move { query::execute_query(snapshot, reader, &request).await };
+                let compare = |query| compare_searches(search, &request.filter, top_k, query);
                 samples.extend(
                     try_join_all(Vec::from_iter(batch.iter().cloned().map(compare))).await?,
                 );
             }
-            if samples.iter().all(|sample: &RecallSample| sample.exact_rows.is_empty()) {
-                let rows =
-                    if request.filter.is_some() { "row that matches the filters" } else { "row" };
-                let message = format!("cannot measure recall: no {rows} has a vector");
-                return Err(IndexError::InvalidRequest(message));
-            }
-            Ok(samples)
+            Ok((Vec::new(), samples))
         };
-        executor.run_plan(plan).await
+        let (scattered_queries, mut samples) = executor.run_plan(plan).await?;
+        for query in scattered_queries {
+            let (stored, context) = (&stored, &context);
+            let search = |request| async move {
+                let (request, statistics) = (&Arc::new(request), &mut ReadStatistics::default());
+                self.run_query(name, stored, request, ReadMode::Foreground, context, statistics)
+                    .await
+            };
+            samples.push(compare_searches(search, &filter, top_k, query).await?);
+        }
+        if samples.iter().all(|sample| sample.exact_rows.is_empty()) {
+            let rows = if filter.is_some() { "row that matches the filters" } else { "row" };
+            let message = format!("cannot measure recall: no {rows} has a vector");
+            return Err(IndexError::InvalidRequest(message).into());
+        }
+        Ok(samples)
     }
 }
 
@@ -155,23 +173,21 @@ fn estimate_filter_bytes(
     Ok(byte_count)
 }
 
-async fn compare_searches(
-    snapshot: &Snapshot,
-    reader: &Reader,
-    request: &RecallRequest,
+async fn compare_searches<E, F: Future<Output = Result<QueryResponse, E>>>(
+    run_query: impl Fn(QueryRequest) -> F,
+    filter: &Option<Filter>,
+    top_k: usize,
     query: VectorQuery,
-) -> Result<RecallSample, IndexError> {
-    let search = async |ranking, filter| -> Result<Vec<ResultRow>, IndexError> {
-        let request = build_search(ranking, filter, request.top_k);
-        match query::execute_query(snapshot, reader, &request).await?.results.pop() {
-            Some(QueryResult::Rows(rows)) => Ok(rows),
-            _ => unreachable!("a row query returns rows"),
-        }
+) -> Result<RecallSample, E> {
+    let extract_rows = |mut response: QueryResponse| match response.results.pop() {
+        Some(QueryResult::Rows(rows)) => rows,
+        _ => unreachable!("a row query returns rows"),
     };
-    let exact_filter = request.filter.clone().unwrap_or(Filter::And(Vec::new()));
-    let approximate_rows =
-        search(Ranking::ApproximateNearest(query.clone()), request.filter.clone()).await?;
-    let exact_rows = search(Ranking::ExactNearest(query.clone()), Some(exact_filter)).await?;
+    let search = build_search(Ranking::ApproximateNearest(query.clone()), filter.clone(), top_k);
+    let approximate_rows = extract_rows(run_query(search).await?);
+    let exact_filter = filter.clone().unwrap_or(Filter::And(Vec::new()));
+    let search = build_search(Ranking::ExactNearest(query.clone()), Some(exact_filter), top_k);
+    let exact_rows = extract_rows(run_query(search).await?);
     let found_ids = BTreeSet::from_iter(approximate_rows.iter().map(|row| &row.id));
     Ok(RecallSample {
         approximate_count: approximate_rows.len(),

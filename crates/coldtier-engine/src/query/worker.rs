@@ -18,7 +18,8 @@ use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::unit::{KnownUnits, Unit};
 use crate::{
-    NamespaceName, ReadMode, ReadStatistics, Result, UnitObject, UnitReference, UnknownUnit,
+    NamespaceName, ReadMode, ReadStatistics, Result, ScanPart, UnitObject, UnitReference,
+    UnknownUnit,
 };
 
 /// Exceeds the difference between the fastest and the slowest unit of a cold query.
@@ -29,9 +30,12 @@ const SESSION_CAPACITY_BYTES: u64 = 32 << 20;
 const SESSION_OVERHEAD_BYTES: u64 = 64 << 10;
 
 /// One task of one query.
+#[derive(Clone)]
 pub struct UnitTask {
     /// The unit.
     pub unit: Arc<Unit>,
+    /// The rows of `unit` to search, unless that is all of them.
+    pub part: Option<ScanPart>,
     /// Random bits that identify the query.
     pub query_id: u128,
     /// The request, which is bound to the unit's schema.
@@ -42,10 +46,24 @@ pub struct UnitTask {
     pub task: Task,
     /// Whether a client waits for it.
     pub mode: ReadMode,
+    /// What this node is to the unit.
+    pub role: WorkerRole,
 }
 
-/// The query, the first segment of the unit, and the subquery.
-type SessionKey = (u128, u128, usize);
+/// What a node is to the unit of a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum WorkerRole {
+    /// It should load the unit's objects.
+    Holder,
+    /// It scans one part, and caches only what it reads.
+    Helper,
+    /// Likewise, and it fails with [`EngineError::NotCached`](crate::EngineError) instead of reading
+    /// storage.
+    OptionalHelper,
+}
+
+/// The query, the first segment of the unit, the part and the subquery.
+type SessionKey = (u128, u128, Option<ScanPart>, usize);
 
 /// Searches units on this node, and loads their objects.
 pub struct UnitWorker {
@@ -86,7 +104,7 @@ impl UnitWorker {
 
     async fn run_in_session(
         &self,
-        UnitTask { unit, query_id, request, request_bytes, task, mode }: UnitTask,
+        UnitTask { unit, part, query_id, request, request_bytes, task, mode, role }: UnitTask,
         context: &RequestContext,
     ) -> (Result<TaskOutput>, u64) {
         let visits_rows = matches!(task, Task::Rank { .. } | Task::Aggregate { .. });
@@ -98,7 +116,9 @@ impl UnitWorker {
             is_expensive(request.get_request(), row_count).then_some(BlockingClass::Foreground);
         let mut executor = self.segment_reader.create_unit_executor(&unit, context, pool);
         executor.set_mode(mode);
-        let key = task.get_session_index().map(|index| (query_id, unit.segments[0].id, index));
+        executor.is_cache_only |= role == WorkerRole::OptionalHelper;
+        let key =
+            task.get_session_index().map(|index| (query_id, unit.segments[0].id, part, index));
         let has_successor = task.has_successor();
         let result = match key.and_then(|key| self.sessions.remove_value(&key)) {
             Some(session) => {
@@ -106,11 +126,15 @@ impl UnitWorker {
                 executor.drive_plan(plan, |_| ()).await
             }
             None => {
-                if mode == ReadMode::Foreground && (key.is_some() || visits_rows) {
+                if (mode, role) == (ReadMode::Foreground, WorkerRole::Holder)
+                    && (key.is_some() || visits_rows)
+                {
                     self.segment_reader.record_unit_use(&unit, &executor);
                 }
+                let create_part = |part| Arc::new(unit.create_part_snapshot(part));
+                let snapshot = part.map_or_else(|| unit.snapshot.clone(), create_part);
                 let create_future = |reader| {
-                    UnitSession::new(unit.snapshot.clone(), reader, request.clone())
+                    UnitSession::new(snapshot.clone(), reader, request.clone())
                         .run_task(task.clone())
                 };
                 executor.run_restartable_plan(create_future).await
@@ -136,6 +160,11 @@ impl UnitWorker {
             cached.record_use(&ranges, policy);
         }
         cached.count_missing_bytes(&ranges)
+    }
+
+    /// Lets other objects take the space of `object`, which a commit has replaced.
+    pub fn release_object(&self, object: &UnitObject) {
+        self.block_cache.release_object(&object.key);
     }
 
     /// Drops what this node holds of the segments that namespace `name` has or stores, or of all.

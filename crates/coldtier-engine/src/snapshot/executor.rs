@@ -28,7 +28,8 @@ pub(crate) struct Executor {
     pool: Option<BlockingClass>,
     /// Without a ticket, the caller bounds the memory of its plans.
     ticket: Option<Arc<Ticket>>,
-    mode: ReadMode,
+    /// Fails a plan that needs object storage.
+    pub(crate) is_cache_only: bool,
     /// The rounds that waited for object storage.
     pub(crate) round_trip_count: u64,
 }
@@ -46,15 +47,14 @@ impl Executor {
             context: context.clone(),
             pool,
             ticket: Ticket::get_current(),
-            mode: ReadMode::Foreground,
+            is_cache_only: false,
             round_trip_count: 0,
         }
     }
 
     pub(crate) fn set_mode(&mut self, mode: ReadMode) {
-        self.mode = mode;
         if mode == ReadMode::CachedBackground {
-            self.pool = Some(BlockingClass::Bulk);
+            (self.pool, self.is_cache_only) = (Some(BlockingClass::Bulk), true);
         }
     }
 
@@ -158,7 +158,7 @@ impl Executor {
                 }
             };
             observe_round(&round);
-            if self.mode == ReadMode::CachedBackground
+            if self.is_cache_only
                 && round.iter().any(|(name, r)| self.objects.0[name].count_missing_bytes(r) > 0)
             {
                 return Err(EngineError::NotCached);

@@ -39,9 +39,14 @@ impl SegmentReader {
         &self,
         segments: &[HeadSegment],
     ) -> Option<(UnitRule, &dyn UnitClient)> {
-        let Workers { config, format, client } = self.workers.as_ref()?;
-        let rule = UnitRule::select(config, segments)?;
-        (format.get_write_version() >= FormatVersion::V4).then_some((rule, &**client))
+        let rule = UnitRule::select(&self.workers.as_ref()?.config, segments)?;
+        Some((rule, self.get_unit_client()?))
+    }
+
+    /// Returns `None` until every member runs tasks.
+    pub(crate) fn get_unit_client(&self) -> Option<&dyn UnitClient> {
+        let Workers { format, client, .. } = self.workers.as_ref()?;
+        (format.get_write_version() >= FormatVersion::V4).then_some(&**client)
     }
 
     /// Returns those of a head's `segments` that its owner and its replicas search themselves.
@@ -69,7 +74,7 @@ impl SegmentReader {
             namespace.query_rate.lock().get_rate(self.runtime.now()) >= STAGED_QUERY_RATE_MIN;
         let staging = async move {
             if let Some((rule, client)) = workers.filter(|_| is_queried && !objects.is_empty()) {
-                client.stage_units(ScatteredHead { name, stored, rule }, objects).await;
+                client.stage_units(ScatteredHead::new(&name, &stored, rule), objects).await;
             }
         };
         (local_segments, staging)

@@ -5,7 +5,9 @@
 //! head alone, so a result does not depend on the cluster's size or on the node that ran a task.
 
 mod reference;
+pub(crate) mod scan;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use coldtier_index::model::Schema;
@@ -31,9 +33,13 @@ pub(crate) struct UnitRule {
 }
 
 impl UnitRule {
+    pub(crate) fn new(config: &EngineConfig) -> Self {
+        Self { unit_size_min: config.scattered_row_count_min / UNIT_SIZE_DIVISOR }
+    }
+
     /// Returns `None` if a namespace with `segments` is too small to be scattered.
     pub(crate) fn select(config: &EngineConfig, segments: &[HeadSegment]) -> Option<Self> {
-        let rule = Self { unit_size_min: config.scattered_row_count_min / UNIT_SIZE_DIVISOR };
+        let rule = Self::new(config);
         let is_large =
             segments.iter().map(measure_segment).sum::<u64>() >= config.scattered_row_count_min;
         (is_large && segments.iter().any(|segment| rule.is_unit(segment))).then_some(rule)
@@ -117,12 +123,15 @@ impl Unit {
     }
 }
 
-/// The head of a namespace whose queries are scattered.
+/// The head on which a scattered query runs.
 #[derive(Clone)]
 pub struct ScatteredHead {
     pub(crate) name: NamespaceName,
     pub(crate) stored: Arc<StoredHead>,
     pub(crate) rule: UnitRule,
+    pub(crate) has_workers: bool,
+    /// By the id of each segment whose scan one query divides, the number of its parts.
+    pub(crate) part_counts: BTreeMap<u128, u32>,
 }
 
 /// The units of one head. Each of its segments is in exactly one.
@@ -135,6 +144,22 @@ pub struct UnitSet {
 }
 
 impl ScatteredHead {
+    pub(crate) fn new(name: &NamespaceName, stored: &Arc<StoredHead>, rule: UnitRule) -> Self {
+        let (name, stored) = (name.clone(), stored.clone());
+        Self { name, stored, rule, has_workers: true, part_counts: BTreeMap::new() }
+    }
+
+    /// Reports whether workers cache the units. Otherwise the namespace is small enough for its
+    /// coordinator, and only a scan is divided.
+    pub fn has_workers(&self) -> bool {
+        self.has_workers
+    }
+
+    /// Returns the number of parts into which the query divides `unit`.
+    pub fn count_parts(&self, unit: &Unit) -> u32 {
+        self.part_counts.get(&unit.segments[0].id).copied().unwrap_or(1)
+    }
+
     /// Returns the name of the namespace.
     pub fn get_name(&self) -> &NamespaceName {
         &self.name

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_engine::{ReadMode, ReadStatistics, UnitObject, UnitReference, UnknownUnit};
+use coldtier_engine::{
+    ReadMode, ReadStatistics, ScanPart, UnitObject, UnitReference, UnknownUnit, WorkerRole,
+};
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{Task, TaskOutput};
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,8 @@ pub(crate) struct QueryHeader {
 pub(crate) struct TaskMessage {
     pub(crate) header: QueryHeader,
     pub(crate) unit: UnitReference,
+    pub(crate) part: Option<ScanPart>,
+    pub(crate) role: WorkerRole,
     /// An encoded `BoundRequest`.
     pub(crate) request: Bytes,
     pub(crate) task: Task,
@@ -57,6 +61,8 @@ pub(crate) enum ObjectDemand {
     /// Queries would use it, so this counts as one use.
     Used,
     Required,
+    /// A commit has replaced it.
+    Released,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

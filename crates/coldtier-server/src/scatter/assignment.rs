@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use coldtier_cluster::{Incarnation, Member};
+use coldtier_engine::WorkerRole;
 
 use crate::rpc::ObjectReport;
 
@@ -38,11 +39,17 @@ pub(super) struct Candidate {
     pub(super) is_assigned: bool,
     /// The node takes the object's tasks.
     pub(super) is_serving: bool,
+    pub(super) role: WorkerRole,
 }
 
 impl Candidate {
+    pub(super) fn new(member: &Member, report: ObjectReport) -> Self {
+        let (member, role) = (member.clone(), WorkerRole::Holder);
+        Self { member, report, is_eligible: false, is_assigned: false, is_serving: false, role }
+    }
+
     pub(super) fn is_warm(&self) -> bool {
-        self.report.cached_share >= WARM_SHARE_MIN
+        is_warm(&self.report)
     }
 }
 
@@ -52,6 +59,10 @@ pub(super) struct ObjectRoute {
     pub(super) copy_count: usize,
     /// In rendezvous order before [`assign_objects`], and in the order of attempts after it.
     pub(super) candidates: Vec<Candidate>,
+}
+
+pub(super) fn is_warm(report: &ObjectReport) -> bool {
+    report.cached_share >= WARM_SHARE_MIN
 }
 
 pub(super) fn is_hot(query_rate: f32) -> bool {

@@ -11,15 +11,19 @@
 //! | [`health`] | which of an object's workers gets the next query |
 //! | [`hedging`] | when a task is late |
 //! | [`query`] | what follows a late, refused or failed task |
+//! | [`scan`] | which further nodes help with a scan |
+//! | [`drain`] | where the objects of a node go before it leaves |
 //!
 //! A worker's tasks count as another tenant than their namespace's own requests. So a namespace gets
 //! read replicas for the load of its coordination alone, and those load only its small segments.
 
 mod assignment;
+mod drain;
 mod health;
 mod hedging;
 mod placement;
 mod query;
+mod scan;
 mod worker;
 
 use std::sync::atomic::AtomicU64;
@@ -98,6 +102,7 @@ impl UnitClient for Scatter {
         statistics: &mut ReadStatistics,
     ) -> Result<QueryResponse> {
         let routes = self.placements.route_units(&head, mode).await;
+        let routes = scan::divide_routes(routes, &head, &self.peers.cluster.get_map());
         let query = ScatteredQuery::new(self, request, mode, deadline);
         let result = query.execute_query(&routes).await;
         statistics.add_statistics(query.get_statistics());

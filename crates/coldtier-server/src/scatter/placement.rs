@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_cluster::{Incarnation, Member, RoutingMap};
-use coldtier_engine::{NamespaceName, ReadMode, ScatteredHead, Unit, UnitObject, UnitSet};
+use coldtier_engine::{
+    NamespaceName, ReadMode, ScanPart, ScatteredHead, Unit, UnitObject, UnitSet,
+};
 use coldtier_runtime::{ExpiringMap, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
@@ -34,11 +36,14 @@ const PLACEMENT_COUNT_MAX: u64 = 256;
 /// A commit waits this long for workers to load its objects, plus their transfer at this rate.
 const STAGING_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const STAGING_BYTES_PER_SECOND_MIN: f64 = 25e6;
+/// Covers the commit that follows the staging.
+const STAGED_LIFETIME: Duration = Duration::from_secs(10);
 const STAGING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A unit, and the nodes that may search it in the order of attempts. This node is one of them.
 pub(super) struct UnitRoute {
     pub(super) unit: Arc<Unit>,
+    pub(super) part: Option<ScanPart>,
     pub(super) candidates: Arc<[Candidate]>,
 }
 
@@ -57,7 +62,7 @@ struct Placement {
 
 struct TrackedObject {
     object: UnitObject,
-    /// An object that the newest head lacks is staged or pinned. It is forgotten at this time.
+    /// An object that the newest head lacks is staged or pinned. It is released at this time.
     expires_at: Instant,
     is_staged: bool,
     reports: BTreeMap<Incarnation, ObjectReport>,
@@ -77,8 +82,7 @@ pub(super) struct Placements {
 
 impl Placement {
     /// Returns whether `object` is new.
-    fn track_object(&mut self, object: &UnitObject, now: Instant) -> bool {
-        let expires_at = now + 2 * REFRESH_INTERVAL;
+    fn track_object(&mut self, object: &UnitObject, expires_at: Instant) -> bool {
         if let Some(tracked) = self.objects.get_mut(&object.key) {
             tracked.expires_at = expires_at;
             return false;
@@ -95,14 +99,20 @@ impl Placement {
         true
     }
 
-    /// Returns the units of `head`, and whether one of their objects is new.
-    fn track_head(&mut self, head: &ScatteredHead, now: Instant) -> (Arc<UnitSet>, bool) {
+    fn track_units(&mut self, head: &ScatteredHead) -> Arc<UnitSet> {
         let set = head.create_units(self.units.as_ref());
         if self.units.as_ref().is_none_or(|known| known.sequence <= set.sequence) {
             self.units = Some(set.clone());
         }
+        set
+    }
+
+    /// Returns the units of `head`, and whether one of their objects is new.
+    fn track_head(&mut self, head: &ScatteredHead, now: Instant) -> (Arc<UnitSet>, bool) {
+        let set = self.track_units(head);
         let objects = set.units.iter().filter_map(|unit| unit.get_object());
-        let new_count = objects.filter(|object| self.track_object(object, now)).count();
+        let new_count =
+            objects.filter(|object| self.track_object(object, now + 2 * REFRESH_INTERVAL)).count();
         (set, new_count > 0)
     }
 }
@@ -133,6 +143,9 @@ impl Placements {
         head: &ScatteredHead,
         mode: ReadMode,
     ) -> Vec<UnitRoute> {
+        if !head.has_workers() {
+            return self.route_locally(head);
+        }
         let (shared, now) = (self.open_placement(head), self.peers.runtime.now());
         let (set, first_reports) = {
             let mut placement = shared.lock();
@@ -155,11 +168,12 @@ impl Placements {
             first_reports.await;
         }
         let placement = shared.lock();
-        let local_candidates: Arc<[Candidate]> = [self.create_local_candidate()].into();
+        let local_candidates: Arc<[Candidate]> =
+            [self.create_local_candidate(ObjectReport::default())].into();
         let create_route = |unit: &Arc<Unit>| {
             let tracked = unit.get_object().and_then(|object| placement.objects.get(&object.key));
             let candidates = tracked.map_or(&local_candidates, |tracked| &tracked.candidates);
-            UnitRoute { unit: unit.clone(), candidates: candidates.clone() }
+            UnitRoute { unit: unit.clone(), part: None, candidates: candidates.clone() }
         };
         set.units.iter().map(create_route).collect()
     }
@@ -212,7 +226,7 @@ impl Placements {
                 let (mut placement, now) = (shared.lock(), runtime.now());
                 placement.track_head(head, now);
                 for object in &objects {
-                    placement.track_object(object, now);
+                    placement.track_object(object, now + STAGED_LIFETIME);
                     // The first reports show which node has built it.
                     placement.objects.entry(object.key.clone()).and_modify(|tracked| {
                         tracked.is_staged = round_index > 0;
@@ -243,10 +257,20 @@ impl Placements {
     ) -> impl Future<Output = ()> + Send + use<> {
         let now = self.peers.runtime.now();
         placement.refresh_due_at = now + REFRESH_INTERVAL;
-        placement.objects.retain(|_, tracked| now < tracked.expires_at);
+        let expired_objects = Vec::from_iter(
+            placement.objects.extract_if(.., |_, tracked| now >= tracked.expires_at),
+        );
         self.health.prune_workers(now);
         self.assign_workers(placement);
         let mut requests = BTreeMap::<Incarnation, (Member, Vec<ObjectRequest>)>::new();
+        let mut add_request = |member: &Member, object: &UnitObject, demand| {
+            let entry = requests.entry(member.incarnation);
+            let (_, objects) = entry.or_insert_with(|| (member.clone(), Vec::new()));
+            objects.push(ObjectRequest { object: object.clone(), demand });
+        };
+        for (_, TrackedObject { object, candidates, .. }) in &expired_objects {
+            candidates.iter().for_each(|c| add_request(&c.member, object, ObjectDemand::Released));
+        }
         for tracked in placement.objects.values_mut() {
             let is_staged = std::mem::take(&mut tracked.is_staged);
             // Two loads would share the store's capacity, so a spare copy follows the first.
@@ -257,9 +281,7 @@ impl Placements {
                     true if has_warm_copy || candidate.is_serving => demand,
                     _ => ObjectDemand::None,
                 };
-                let entry = requests.entry(candidate.member.incarnation);
-                let (_, objects) = entry.or_insert_with(|| (candidate.member.clone(), Vec::new()));
-                objects.push(ObjectRequest { object: tracked.object.clone(), demand });
+                add_request(&candidate.member, &tracked.object, demand);
             }
         }
         let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
@@ -344,8 +366,7 @@ impl Placements {
             if has_failed {
                 report.cached_share = 0.0;
             }
-            let (member, is_eligible) = (member.clone(), is_chosen && !has_failed);
-            Candidate { member, report, is_eligible, is_assigned: false, is_serving: false }
+            Candidate { is_eligible: is_chosen && !has_failed, ..Candidate::new(member, report) }
         };
         let mut candidates = Vec::<Candidate>::new();
         for member in map.select_workers(&tracked.object.key, 2 * choice_count) {
@@ -353,7 +374,7 @@ impl Placements {
                 candidates.push(create_candidate(member, true));
             }
         }
-        let local_member = self.create_local_candidate().member;
+        let local_member = self.peers.cluster.get_identity();
         let warm_members = tracked.reports.keys().filter_map(|&node| map.find_member(node));
         for member in warm_members.chain([&local_member]) {
             let candidate = create_candidate(member, false);
@@ -366,8 +387,20 @@ impl Placements {
         candidates
     }
 
-    fn create_local_candidate(&self) -> Candidate {
-        let (member, report) = (self.peers.cluster.get_identity(), ObjectReport::default());
-        Candidate { member, report, is_eligible: false, is_assigned: false, is_serving: true }
+    fn create_local_candidate(&self, report: ObjectReport) -> Candidate {
+        Candidate { is_serving: true, ..Candidate::new(&self.peers.cluster.get_identity(), report) }
+    }
+
+    /// Routes a `head` without workers, whose objects this node caches.
+    fn route_locally(&self, head: &ScatteredHead) -> Vec<UnitRoute> {
+        let shared = self.open_placement(head);
+        let set = shared.lock().track_units(head);
+        let create_route = |unit: &Arc<Unit>| {
+            let report =
+                unit.get_object().map(|o| self.worker.report_object(o, ObjectDemand::None));
+            let candidates = [self.create_local_candidate(report.unwrap_or_default())].into();
+            UnitRoute { unit: unit.clone(), part: None, candidates }
+        };
+        set.units.iter().map(create_route).collect()
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_cluster::{Member, encode_message};
-use coldtier_engine::{EngineError, ReadMode, ReadStatistics, Result, UnitTask};
+use coldtier_engine::{EngineError, ReadMode, ReadStatistics, Result, UnitTask, WorkerRole};
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{
     BoundRequest, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
@@ -75,7 +75,8 @@ struct RoutedUnit<'a> {
 /// The end of one attempt at a task.
 enum Attempt {
     Finished(Result<TaskOutput>, u64),
-    Overloaded,
+    /// Another worker may take the task if it is warm.
+    Declined,
     /// With the error, if the worker is this node.
     Failed(Option<EngineError>),
 }
@@ -197,7 +198,7 @@ impl RoutedUnit<'_> {
         loop {
             if let Some(index) = next_index.take() {
                 tried_indexes.push(index);
-                let attempt = self.run_attempt(&candidates[index].member, task);
+                let attempt = self.run_attempt(&candidates[index], task);
                 attempts.push(attempt.map(move |attempt| (index, attempt)));
             }
             let find_untried = |is_allowed: &dyn Fn(&Candidate) -> bool| {
@@ -240,7 +241,7 @@ impl RoutedUnit<'_> {
                     self.has_answered.store(true, Ordering::Relaxed);
                     return Ok((result?, round_count));
                 }
-                Attempt::Overloaded => next_index = find_untried(&Candidate::is_warm),
+                Attempt::Declined => next_index = find_untried(&Candidate::is_warm),
                 Attempt::Failed(local_error) => {
                     error = local_error.or(error);
                     next_index = find_untried(&|_| true);
@@ -285,9 +286,10 @@ impl RoutedUnit<'_> {
         self.query.deadline - self.query.scatter.runtime.now()
     }
 
-    async fn run_attempt(&self, worker: &Member, task: &Task) -> Attempt {
+    async fn run_attempt(&self, candidate: &Candidate, task: &Task) -> Attempt {
+        let (worker, role) = (&candidate.member, candidate.role);
         if self.is_local(worker) {
-            return self.run_locally(task).await;
+            return self.run_locally(task, role).await;
         }
         let Scatter { runtime, peers, health, metrics, .. } = self.query.scatter;
         let mut unknown = None;
@@ -295,6 +297,8 @@ impl RoutedUnit<'_> {
             let message = PeerMessage::RunTask(TaskMessage {
                 header: self.query.header,
                 unit: self.route.unit.create_reference(unknown),
+                part: self.route.part,
+                role,
                 request: self.query.encoded_request.clone(),
                 task: task.clone(),
                 is_continued: self.has_answered.load(Ordering::Relaxed),
@@ -315,8 +319,11 @@ impl RoutedUnit<'_> {
                 }
                 Err(TaskFailure::Refused(error)) => Err(error.into()),
                 Err(TaskFailure::MissingObject(key)) => Err(StorageError::NotFound { key }.into()),
+                Err(TaskFailure::NotCached) if role == WorkerRole::OptionalHelper => {
+                    return Attempt::Declined;
+                }
                 Err(TaskFailure::NotCached) => Err(EngineError::NotCached),
-                Err(TaskFailure::Overloaded) => return Attempt::Overloaded,
+                Err(TaskFailure::Overloaded) => return Attempt::Declined,
                 Err(TaskFailure::UnknownUnit(_)) => return Attempt::Failed(None),
                 Err(TaskFailure::Failed(cause)) => {
                     tracing::debug!(worker = worker.name, cause, "a worker has failed a task");
@@ -328,7 +335,7 @@ impl RoutedUnit<'_> {
     }
 
     /// Uses a task of the runtime, so that units run in parallel and each is charged once.
-    async fn run_locally(&self, task: &Task) -> Attempt {
+    async fn run_locally(&self, task: &Task, role: WorkerRole) -> Attempt {
         let ScatteredQuery { scatter, header, request, encoded_request, .. } = self.query;
         let task = UnitTask {
             unit: self.route.unit.clone(),
@@ -337,6 +344,8 @@ impl RoutedUnit<'_> {
             request_bytes: estimate_request_bytes(encoded_request.len()),
             task: task.clone(),
             mode: header.mode,
+            part: self.route.part,
+            role,
         };
         let holder =
             Holder { tenant: task.unit.get_name().compute_tenant(), api_key: header.api_key };
@@ -347,7 +356,8 @@ impl RoutedUnit<'_> {
         let (result, statistics) = scatter.runtime.spawn_scoped(TaskClass::Normal, run).await;
         self.query.record_reads(statistics);
         match result.as_ref().err().cloned().map(describe_failure) {
-            Some(TaskFailure::Overloaded) => Attempt::Overloaded,
+            Some(TaskFailure::Overloaded) => Attempt::Declined,
+            Some(TaskFailure::NotCached) if role == WorkerRole::OptionalHelper => Attempt::Declined,
             Some(TaskFailure::Failed(_)) => Attempt::Failed(result.err()),
             _ => Attempt::Finished(result, statistics.storage_round_trips),
         }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coldtier_engine::{EngineError, ReadStatistics, Result, UnitObject, UnitTask, UnitWorker};
+use coldtier_engine::{
+    EngineError, ReadStatistics, Result, UnitObject, UnitTask, UnitWorker, WorkerRole,
+};
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{Task, TaskOutput};
 use coldtier_runtime::{
@@ -12,6 +14,7 @@ use coldtier_runtime::{
 };
 use coldtier_storage::{LoadPolicy, StorageError};
 
+use super::assignment::is_warm;
 use super::{EngineWorker, ScatterMetrics};
 use crate::rpc::{ObjectDemand, ObjectReport, ObjectRequest, TaskFailure, TaskMessage, TaskReply};
 
@@ -22,11 +25,11 @@ const WORKER_TENANT_MASK: u64 = 0x5555_5555_5555_5555;
 const REQUEST_BYTES_PER_ENCODED_BYTE: u64 = 16;
 const UNRESERVED_REQUEST_BYTES_MAX: u64 = 1 << 20;
 
-const USAGE_LIFETIME: Duration = Duration::from_secs(20);
+const USAGE_LIFETIME: Duration = Duration::from_secs(300);
 const USAGE_COUNT_MAX: u64 = 4096;
 
-#[derive(Default)]
 struct ObjectUsage {
+    object: UnitObject,
     query_rate: MovingRate<3>,
     load: MovingRate<3>,
 }
@@ -71,7 +74,7 @@ impl Worker {
     }
 
     /// Implements [`PeerMessage::RunTask`](crate::rpc::PeerMessage).
-    pub(crate) async fn answer_task(&self, message: TaskMessage) -> TaskReply {
+    pub(crate) async fn answer_task(self: &Arc<Self>, message: TaskMessage) -> TaskReply {
         let reply = catch_panic(self.run_message(message)).await.unwrap_or_else(|e| Err(e.into()));
         reply.unwrap_or_else(|error| TaskReply {
             result: Err(describe_failure(error)),
@@ -79,8 +82,9 @@ impl Worker {
         })
     }
 
-    async fn run_message(&self, message: TaskMessage) -> Result<TaskReply> {
-        let TaskMessage { header, unit, request, task, is_continued, timeout } = message;
+    async fn run_message(self: &Arc<Self>, message: TaskMessage) -> Result<TaskReply> {
+        let TaskMessage { header, unit, part, role, request, task, is_continued, timeout } =
+            message;
         let unit = match self.get_engine_worker()?.open_unit(unit)? {
             Ok(unit) => unit,
             Err(unknown) => {
@@ -95,7 +99,7 @@ impl Worker {
                 IndexError::Corrupt(format!("cannot decode the request of a task: {error}"))
             })?;
             let (query_id, mode) = (header.query_id, header.mode);
-            Ok(UnitTask { unit, query_id, request, request_bytes, task, mode })
+            Ok(UnitTask { unit, part, query_id, request, request_bytes, task, mode, role })
         };
         let holder = Holder { tenant: name.compute_tenant(), api_key: header.api_key };
         let (result, statistics) =
@@ -103,8 +107,36 @@ impl Worker {
         Ok(TaskReply { result: result.map_err(describe_failure), statistics })
     }
 
-    /// Runs the result of `create_task` with a ticket of its own, which first has `reserved_bytes`.
+    /// Runs the result of `create_task`, which needs `reserved_bytes`. An optional helper that declines
+    /// it runs it afterwards, which caches its ranges.
     pub(super) async fn run_task(
+        self: &Arc<Self>,
+        holder: Holder,
+        is_continued: bool,
+        timeout: Duration,
+        reserved_bytes: u64,
+        create_task: impl FnOnce() -> Result<UnitTask>,
+    ) -> (Result<TaskOutput>, ReadStatistics) {
+        let mut optional_task = None;
+        let create_task = || {
+            let task = create_task()?;
+            optional_task = (task.role == WorkerRole::OptionalHelper).then(|| task.clone());
+            Ok(task)
+        };
+        let reply =
+            self.run_with_ticket(holder, is_continued, timeout, reserved_bytes, create_task).await;
+        if let (Some(task), (Err(EngineError::NotCached), _)) = (optional_task, &reply) {
+            let (worker, task) = (self.clone(), UnitTask { role: WorkerRole::Helper, ..task });
+            self.runtime.spawn(async move {
+                let run =
+                    worker.run_with_ticket(holder, false, timeout, reserved_bytes, || Ok(task));
+                drop(catch_panic(run).await);
+            });
+        }
+        reply
+    }
+
+    async fn run_with_ticket(
         &self,
         holder: Holder,
         is_continued: bool,
@@ -122,8 +154,9 @@ impl Worker {
                 ticket.reserve_miss_memory(reserved_bytes).await?;
             }
             let task = create_task()?;
-            let is_query = matches!(task.task, Task::Rank { .. } | Task::Aggregate { .. });
-            usage = Some((task.unit.clone(), is_query));
+            let is_query = matches!(task.task, Task::Rank { .. } | Task::Aggregate { .. })
+                && task.part.is_none_or(|part| part.index == 0);
+            usage = (task.role == WorkerRole::Holder).then(|| (task.unit.clone(), is_query));
             let result;
             (result, statistics) = self.get_engine_worker()?.run_task(task).await;
             result
@@ -133,7 +166,11 @@ impl Worker {
             && let Some(object) = unit.get_object()
         {
             let (now, cpu_time) = (self.runtime.now(), ticket.get_cpu_time());
-            self.usages.visit_or_insert(&object.key, 1, ObjectUsage::default, |usage| {
+            let create_usage = || {
+                let (query_rate, load) = Default::default();
+                ObjectUsage { object: object.clone(), query_rate, load }
+            };
+            self.usages.visit_or_insert(&object.key, 1, create_usage, |usage| {
                 usage.query_rate.add_amount(u8::from(is_query).into(), now);
                 usage.load.add_amount(cpu_time.as_secs_f64(), now);
             });
@@ -143,22 +180,34 @@ impl Worker {
 
     /// Implements [`PeerMessage::ReportObjects`](crate::rpc::PeerMessage).
     pub(crate) fn report_objects(&self, requests: &[ObjectRequest]) -> Vec<ObjectReport> {
-        let Ok(engine_worker) = self.get_engine_worker() else { return Vec::new() };
-        let now = self.runtime.now();
-        let create_report = |ObjectRequest { object, demand }: &ObjectRequest| {
-            let policy = match demand {
-                ObjectDemand::None => None,
-                ObjectDemand::Used => Some(LoadPolicy::Speculative),
-                ObjectDemand::Required => Some(LoadPolicy::Unconditional),
-            };
-            let missing_bytes = engine_worker.load_object(object, policy);
-            let rates = self.usages.visit_value(&object.key, |usage| {
-                (usage.query_rate.get_rate(now) as f32, usage.load.get_rate(now) as f32)
-            });
-            let (query_rate, load) = rates.unwrap_or_default();
-            ObjectReport { cached_share: compute_share(object, missing_bytes), query_rate, load }
+        requests.iter().map(|request| self.report_object(&request.object, request.demand)).collect()
+    }
+
+    pub(super) fn report_object(&self, object: &UnitObject, demand: ObjectDemand) -> ObjectReport {
+        let Ok(engine_worker) = self.get_engine_worker() else { return ObjectReport::default() };
+        let policy = match demand {
+            ObjectDemand::None => None,
+            ObjectDemand::Used => Some(LoadPolicy::Speculative),
+            ObjectDemand::Required => Some(LoadPolicy::Unconditional),
+            ObjectDemand::Released => {
+                engine_worker.release_object(object);
+                self.usages.remove_value(&object.key);
+                return ObjectReport::default();
+            }
         };
-        requests.iter().map(create_report).collect()
+        let (missing_bytes, now) = (engine_worker.load_object(object, policy), self.runtime.now());
+        let rates = self.usages.visit_value(&object.key, |usage| {
+            (usage.query_rate.get_rate(now) as f32, usage.load.get_rate(now) as f32)
+        });
+        let (query_rate, load) = rates.unwrap_or_default();
+        ObjectReport { cached_share: compute_share(object, missing_bytes), query_rate, load }
+    }
+
+    /// Returns the cached objects that tasks have used recently.
+    pub(super) fn list_warm_objects(&self) -> Vec<UnitObject> {
+        let mut objects = self.usages.collect_values(|usage| Some(usage.object.clone()));
+        objects.retain(|object| is_warm(&self.report_object(object, ObjectDemand::None)));
+        objects
     }
 }
 

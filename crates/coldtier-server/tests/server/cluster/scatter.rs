@@ -24,6 +24,7 @@ const SEGMENT_ROW_COUNT: u64 = 300;
 const ROW_COUNT: u64 = SEGMENT_COUNT * SEGMENT_ROW_COUNT;
 
 fn configure_units(config: &mut NodeConfig) {
+    config.engine.scan_part_bytes = 512;
     config.engine.tail_bytes = 8 << 10;
     config.engine.idle_compaction_delay = Duration::from_secs(1 << 20);
     config.engine.scattered_row_count_min = 2 * SEGMENT_ROW_COUNT;
@@ -270,7 +271,7 @@ async fn pages_of_rows_that_tie_in_all_units_list_each_id_once() {
 #[tokio::test(start_paused = true)]
 async fn small_namespace_and_cluster_of_format_version_3_scatter_nothing() {
     let configurations: [fn(&mut NodeConfig); 2] = [
-        |config| config.engine.scattered_row_count_min = 2 * ROW_COUNT,
+        |config| config.engine.scattered_row_count_min = 100 * ROW_COUNT,
         |config| config.cluster.format_version_max = 3,
     ];
     for configure_node in configurations {
@@ -383,4 +384,63 @@ async fn missing_object_fails_the_query_instead_of_leaving_out_its_rows() {
         }
         store.put_object(&key, contents);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scan_of_a_small_namespace_uses_other_nodes_without_waiting_for_their_caches() {
+    let fixture =
+        Fixture::start_configured(|config| config.engine.scattered_row_count_min = 2 * ROW_COUNT)
+            .await;
+    fixture.run_queries(1).await;
+    fixture.drop_caches().await;
+    fixture.owner.send_query(create_hybrid_query()).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    let count = json!({"aggregate_by": {"n": ["Count"]}, "filters": ["text", "Regex", "[1-3] .2"]});
+    let mut owner_task_counts = Vec::new();
+    for _ in 0..2 {
+        let earlier_count = fixture.cluster.get_counter(0, "unit_tasks").await;
+        let duration = fixture.assert_equal_answer(&fixture.owner, count.clone()).await;
+        assert!(duration < Duration::from_millis(20), "{duration:?}");
+        owner_task_counts.push(fixture.cluster.get_counter(0, "unit_tasks").await - earlier_count);
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(2 * owner_task_counts[1] < owner_task_counts[0], "{owner_task_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn worker_that_drains_leaves_its_objects_cached() {
+    let mut fixture = Fixture::start().await;
+    fixture.drop_caches().await;
+    let index = fixture.find_busiest_worker().await;
+    sleep(Duration::from_secs(2)).await;
+    let node = fixture.cluster.get_node(index);
+    node.preload_successors().await;
+    node.drain().await;
+    node.leave().await;
+    fixture.cluster.kill_node(index);
+    sleep(Duration::from_secs(30)).await;
+    fixture.take_segment_keys();
+    fixture.owner.send_query(create_hybrid_query()).await.unwrap();
+    assert_eq!(fixture.take_segment_keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_segment_of_a_busy_namespace_is_cached_before_its_first_query() {
+    let fixture = Fixture::start().await;
+    fixture.run_queries(5).await;
+    fixture.upsert_rows(ROW_COUNT..ROW_COUNT + 100, 0).await;
+    let response = fixture.owner.send_query(create_hybrid_query()).await.unwrap();
+    assert_eq!(response["performance"]["storage_round_trips"], 0);
+    let index = fixture.find_busiest_worker().await;
+    fixture.cluster.set_state(index, ProcessState::Paused);
+    assert!(fixture.run_queries(1).await < Duration::from_millis(60));
+}
+
+#[tokio::test(start_paused = true)]
+async fn recall_is_measured_on_the_workers() {
+    let fixture = Fixture::start().await;
+    let request = Request::post(format!("/v1/namespaces/{}/_debug/recall", fixture.name));
+    let request = request.body(json!({"num": 3}).to_string().into()).unwrap();
+    assert_eq!(fixture.owner.send_request(request).await.1["avg_recall"], 1.0);
+    assert_eq!(fixture.cluster.get_counter(0, "scattered_queries").await, 6);
 }
