@@ -25,4 +25,5 @@ pub use net::socket::ClientConnection;
 pub use net::tls::{TlsArgs, TlsError};
 pub use node::{Node, NodeConfig};
 pub use routing::NodeService;
+pub use scatter::ScatterMetrics;
 pub use serve::{ServeArgs, ServeError, serve};

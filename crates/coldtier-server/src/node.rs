@@ -208,6 +208,11 @@ impl Node {
         &self.routing.engine
     }
 
+    /// Returns the counters of scattered queries.
+    pub fn get_scatter_metrics(&self) -> &ScatterMetrics {
+        &self.routing.scatter.metrics
+    }
+
     /// Hands the node's slots to the other members. The node goes on serving and forwarding.
     pub async fn drain(&self) {
         self.get_cluster().drain().await;

@@ -128,3 +128,60 @@ fn select_servers(candidates: &mut [Candidate]) {
             index == 0 || candidate.is_warm() && get_class(candidate) == best_class;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    const NODE_COUNT: usize = 16;
+
+    /// Returns 20 objects, each with a random rendezvous order.
+    fn create_routes(random: &mut StdRng, copy_count: usize) -> Vec<ObjectRoute> {
+        let create_candidate = |index: usize| {
+            let encoded = coldtier_cluster::encode_message(&("", "", index + 1, 0, false));
+            let member = postcard::from_bytes(&encoded).unwrap();
+            Candidate { is_eligible: true, ..Candidate::new(&member, ObjectReport::default()) }
+        };
+        let create_route = |_| {
+            let nodes = rand::seq::index::sample(random, NODE_COUNT, count_choices(copy_count));
+            ObjectRoute {
+                length: 1000,
+                copy_count,
+                candidates: nodes.iter().map(create_candidate).collect(),
+            }
+        };
+        (0..20).map(create_route).collect()
+    }
+
+    fn list_assigned_nodes(routes: &[ObjectRoute]) -> Vec<Incarnation> {
+        let candidates = routes.iter().flat_map(|route| &route.candidates);
+        candidates.filter(|c| c.is_assigned).map(|c| c.member.incarnation).collect()
+    }
+
+    #[test]
+    fn objects_are_balanced_and_stay_where_they_are_cached() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for copy_count in [1, 2] {
+            for _ in 0..100 {
+                let mut routes = create_routes(random, copy_count);
+                assign_objects(&mut routes, NODE_COUNT);
+                let nodes = list_assigned_nodes(&routes);
+                assert_eq!(nodes.len(), 20 * copy_count);
+                let count_objects = |node| nodes.iter().filter(|&other| other == node).count();
+                assert!(
+                    nodes.iter().all(|node| count_objects(node) <= 2 * copy_count),
+                    "{nodes:?}"
+                );
+                for candidate in routes.iter_mut().flat_map(|route| &mut route.candidates) {
+                    let is_cached = std::mem::take(&mut candidate.is_assigned);
+                    candidate.report.cached_share = f32::from(u8::from(is_cached));
+                }
+                assign_objects(&mut routes, NODE_COUNT);
+                let mut candidates = routes.iter().flat_map(|route| &route.candidates);
+                assert!(candidates.all(|c| c.is_assigned == c.is_warm()));
+            }
+        }
+    }
+}

@@ -46,12 +46,17 @@ use crate::rpc::PeerClient;
 
 /// The counters of scattered queries.
 #[derive(Default)]
-pub(crate) struct ScatterMetrics {
-    pub(crate) query_count: AtomicU64,
-    pub(crate) task_count: AtomicU64,
-    pub(crate) hedge_count: AtomicU64,
-    pub(crate) retry_count: AtomicU64,
-    pub(crate) description_count: AtomicU64,
+pub struct ScatterMetrics {
+    /// The queries that this node has coordinated.
+    pub query_count: AtomicU64,
+    /// The tasks that it has run as a worker.
+    pub task_count: AtomicU64,
+    /// The tasks that it has sent again because they were late.
+    pub hedge_count: AtomicU64,
+    /// Those that it has sent again because a worker failed or declined.
+    pub retry_count: AtomicU64,
+    /// Those that it has sent again with the description of their unit.
+    pub description_count: AtomicU64,
 }
 
 /// The coordinator's side of scattered queries.
@@ -62,7 +67,7 @@ pub(crate) struct Scatter {
     health: Arc<WorkerHealth>,
     placements: Arc<Placements>,
     hedge_budget: HedgeBudget,
-    metrics: Arc<ScatterMetrics>,
+    pub(crate) metrics: Arc<ScatterMetrics>,
 }
 
 /// The engine's side of a worker. It is set once the engine exists, which holds a [`Scatter`].

@@ -1,7 +1,7 @@
 //! One machine: its disk, and the process that runs a real node on it.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coldtier_runtime::{Platform, Runtime, TaskClass};
@@ -44,11 +44,26 @@ pub(crate) struct RunningNode {
     /// Each request in progress holds a clone.
     pub(crate) requests: Arc<()>,
     is_listening: AtomicBool,
+    world: Weak<World>,
 }
 
 impl RunningNode {
     pub(crate) fn is_listening(&self) -> bool {
         self.is_listening.load(Ordering::Relaxed)
+    }
+
+    fn count_scatter_events(&self) {
+        let (Some(world), metrics) = (self.world.upgrade(), self.node.get_scatter_metrics()) else {
+            return;
+        };
+        for (name, counter) in [
+            ("scattered queries", &metrics.query_count),
+            ("hedged tasks", &metrics.hedge_count),
+            ("retried tasks", &metrics.retry_count),
+            ("described units", &metrics.description_count),
+        ] {
+            *world.event_counts.lock().entry(name).or_default() += counter.load(Ordering::Relaxed);
+        }
     }
 
     /// Runs `task` in the node's process. Completes when it ends or the process is killed.
@@ -104,7 +119,9 @@ impl Host {
             Arc::new(PeerClient { world: world.clone(), node_index }),
         );
         let (requests, is_listening) = (Arc::default(), AtomicBool::new(true));
-        *self.node.lock() = Some(Arc::new(RunningNode { node, platform, requests, is_listening }));
+        let world = Arc::downgrade(world);
+        *self.node.lock() =
+            Some(Arc::new(RunningNode { node, platform, requests, is_listening, world }));
     }
 
     /// Replaces a process that the cluster's format version excludes, as an operator must.
@@ -118,8 +135,9 @@ impl Host {
     }
 
     pub(crate) fn kill_node(&self) {
-        let node = self.node.lock().take();
-        node.inspect(|node| node.platform.process.kill_tasks());
+        let Some(node) = self.node.lock().take() else { return };
+        node.platform.process.kill_tasks();
+        node.count_scatter_events();
     }
 
     /// Shuts the node down as SIGTERM does.

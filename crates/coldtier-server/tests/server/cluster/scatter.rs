@@ -395,7 +395,7 @@ async fn scan_of_a_small_namespace_uses_other_nodes_without_waiting_for_their_ca
     fixture.drop_caches().await;
     fixture.owner.send_query(create_hybrid_query()).await.unwrap();
     sleep(Duration::from_secs(2)).await;
-    let count = json!({"aggregate_by": {"n": ["Count"]}, "filters": ["text", "Regex", "[1-3] .2"]});
+    let count = json!({"aggregate_by": {"n": ["Count"]}, "filters": ["text", "ContainsTokenSequence", "w0 w1"]});
     let mut owner_task_counts = Vec::new();
     for _ in 0..2 {
         let earlier_count = fixture.cluster.get_counter(0, "unit_tasks").await;
