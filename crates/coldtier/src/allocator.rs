@@ -10,8 +10,14 @@ const COPIED_BYTES_MAX: usize = 8 << 10;
 
 /// jemalloc reads its options from this symbol. By default it has four arenas for each core, and a
 /// thread cannot reuse the freed pages of another arena. See `journal/build-cost.md`.
+///
+/// A query touches hundreds of small pages of the cache, each of which misses the TLB. The memory
+/// governor turns huge pages off near the memory bound. See `journal/request-overhead.md`.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &b"narenas:4\0"[0];
+static OPTIONS: &u8 = match cfg!(target_os = "linux") {
+    true => &b"narenas:4,thp:always\0"[0],
+    false => &b"narenas:4\0"[0],
+};
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
