@@ -89,6 +89,11 @@ impl MemoryCache {
         Self { capacity, limit: capacity.into(), queues: Mutex::default() }
     }
 
+    /// Returns the bytes that the node can spare for this tier now.
+    pub(super) fn get_limit(&self) -> u64 {
+        self.limit.load(Ordering::Relaxed)
+    }
+
     pub(super) fn get_capacity(&self) -> u64 {
         self.capacity
     }

@@ -113,7 +113,7 @@ impl CachedObject {
                 Fill::ProtectedMemory => memory.insert_protected_blocks(&token, &blocks),
             }
             if let (Fill::MemoryAndDisk, Some(disk)) = (fill, &handle.tiers.disk) {
-                disk.queue_write(token, blocks.clone(), context.class.select_disk_pool());
+                disk.queue_write(token, blocks.clone(), context.class.select_disk_pool(), memory);
             }
             Ok(blocks)
         };

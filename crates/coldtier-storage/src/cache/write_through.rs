@@ -107,7 +107,7 @@ impl PartEncoder<'_> {
             tiers.memory.insert_blocks(&self.token, &blocks);
         }
         if let Some(disk) = &tiers.disk {
-            disk.queue_write(self.token.clone(), blocks, pool);
+            disk.queue_write(self.token.clone(), blocks, pool, &tiers.memory);
         }
         Ok(EncodedPart { pages: pages.into(), _memory: None })
     }

@@ -28,6 +28,7 @@ use self::files::CacheFiles;
 pub(super) use self::files::delete_blocks;
 use self::index::{Allocation, DiskIndex, Geometry, Record, SLOT_SIZE};
 use super::loader::ResidentSet;
+use super::memory::MemoryCache;
 use super::object::FillToken;
 use super::{CacheMetrics, DiskCacheConfig};
 use crate::object::pages::{Block, PageCodec, compute_encoded_length};
@@ -37,7 +38,9 @@ const BYTES_PER_SLOT: u64 = 32 << 10;
 /// Bounds the index at 15 MB on disk and about 100 MB in memory. With the 8 MiB records of
 /// the loader, it addresses 2 TiB.
 const SLOT_COUNT_MAX: u64 = 1 << 18;
-/// Background writes beyond this many queued bytes are dropped.
+/// Background writes are dropped beyond as many queued bytes as the memory tier may hold now, within
+/// these bounds. That tier has the same buffers, and shrinks when the node lacks memory.
+const WRITE_BACKLOG_MIN: usize = 32 << 20;
 const WRITE_BACKLOG_MAX: usize = 192 << 20;
 const READS_PER_JOB: usize = 64;
 /// Up to 512 reads reach the device at once. More threads would only keep more allocator pages.
@@ -212,9 +215,13 @@ impl DiskCache {
         token: FillToken,
         blocks: Vec<Block>,
         pool: BlockingClass,
+        memory: &MemoryCache,
     ) {
         let length = blocks.iter().map(|block| block.bytes.len() as u32).sum();
-        if let Ok(backlog) = self.write_backlog.clone().try_acquire_many_owned(length) {
+        let queued_bytes = WRITE_BACKLOG_MAX - self.write_backlog.available_permits();
+        if queued_bytes < (memory.get_limit() as usize).max(WRITE_BACKLOG_MIN)
+            && let Ok(backlog) = self.write_backlog.clone().try_acquire_many_owned(length)
+        {
             let disk = self.clone();
             self.runtime.spawn(async move {
                 disk.write_blocks(token, blocks, pool).await;
@@ -384,6 +391,23 @@ mod tests {
         disk.write_records(&second, &blocks).unwrap();
         assert!(disk.read_batch(&reads).is_empty());
         assert_eq!(disk.get_metrics().disk_error_count, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queued_writes_hold_at_most_as_much_as_the_memory_tier() {
+        const MIB: usize = 1 << 20;
+        let block = Block { start: 0, bytes: Bytes::from(vec![1; MIB]) };
+        for (memory_mib, expected_mib) in [(0, 32), (64, 64), (1024, 192)] {
+            let fixture = Fixture(tempfile::tempdir().unwrap());
+            let (disk, memory) = (fixture.open_cache(), MemoryCache::new(memory_mib * MIB as u64));
+            let object = ObjectRegistry::default().open("a/a/first", MIB as u64);
+            for _ in 0..256 {
+                let (token, blocks) = (FillToken::new(&object), vec![block.clone()]);
+                disk.queue_write(token, blocks, BlockingClass::Disk, &memory);
+            }
+            let queued_bytes = WRITE_BACKLOG_MAX - disk.write_backlog.available_permits();
+            assert_eq!(queued_bytes, expected_mib * MIB);
+        }
     }
 
     /// A cache whose ring has room for two objects.
