@@ -37,7 +37,6 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --schema-change",
     "memory_bound_has_exceptions.py --long-arrays",
     "memory_bound_has_exceptions.py --distinct-tokens",
-    "memory_bound_has_exceptions.py --short-uploads",
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
@@ -65,6 +64,7 @@ FIXED_SCRIPTS = [
     "memory_bound_has_exceptions.py --small-cache",
     "memory_bound_has_exceptions.py --small-values",
     "memory_bound_has_exceptions.py --connections",
+    "memory_bound_has_exceptions.py --short-uploads",
     "isolated_node_locks_out_majority.py",
     "restarted_majority_stays_locked_out.py",
     "refused_new_connections_block_writes.py",

@@ -2,10 +2,13 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, RemoteHandle, TryFutureExt};
+use pin_project_lite::pin_project;
 use tokio::sync::oneshot;
 
 use crate::instant::Instant;
@@ -32,6 +35,36 @@ tokio::task_local! {
 /// The error of [`Runtime::run_until`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DeadlineExceeded;
+
+pin_project! {
+    struct RunUntil<'a, F> {
+        runtime: &'a Runtime,
+        deadline: Instant,
+        #[pin]
+        future: Option<F>,
+        timer: Option<BoxFuture<'static, ()>>,
+    }
+}
+
+impl<F: Future> Future for RunUntil<'_, F> {
+    type Output = Result<F::Output, DeadlineExceeded>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let mut this = self.project();
+        let future = this.future.as_mut().as_pin_mut().expect("no poll follows the result");
+        let result = match future.poll(context) {
+            Poll::Ready(output) => Ok(output),
+            Poll::Pending => {
+                let start_timer = || this.runtime.sleep_until(*this.deadline);
+                ready!(this.timer.get_or_insert_with(start_timer).poll_unpin(context));
+                Err(DeadlineExceeded)
+            }
+        };
+        this.future.set(None);
+        *this.timer = None;
+        Poll::Ready(result)
+    }
+}
 
 /// A shared handle to a [`Platform`].
 #[derive(Clone)]
@@ -74,16 +107,15 @@ impl Runtime {
     }
 
     /// Runs `future` and drops it at `deadline`. A future that is ready at once starts no timer.
-    pub async fn run_until<F: Future>(
+    ///
+    /// An `async fn` would have room for `future` twice, as its argument and as its awaitee, so each
+    /// nested timeout would double the memory that a request copies.
+    pub fn run_until<F: Future>(
         &self,
         deadline: Instant,
         future: F,
-    ) -> Result<F::Output, DeadlineExceeded> {
-        tokio::select! {
-            biased;
-            output = future => Ok(output),
-            () = async { self.sleep_until(deadline).await } => Err(DeadlineExceeded),
-        }
+    ) -> impl Future<Output = Result<F::Output, DeadlineExceeded>> {
+        RunUntil { runtime: self, deadline, future: Some(future), timer: None }
     }
 
     /// Returns 64 random bits.
