@@ -27,7 +27,7 @@ pub use instant::Instant;
 pub use memory::{BodyClass, BodyStage, Budget, MemoryBudgets, MemoryLimits};
 pub use moving_rate::MovingRate;
 pub use panics::{Panicked, catch_panic};
-pub use platform::{BlockingClass, Platform, TaskClass};
+pub use platform::{BlockingClass, CpuClock, Platform, TaskClass};
 pub use queue::{FairQueue, Holder, Permit};
 pub use runtime::{DeadlineExceeded, Runtime};
 pub use system::SystemPlatform;

@@ -7,7 +7,8 @@ use futures::future::{BoxFuture, FutureExt};
 
 use crate::instant::Instant;
 
-/// This many heavy tenants can each occupy all cores before one waits for another's threads.
+/// This many heavy tenants can each occupy all cores before one waits for another's threads. Slow
+/// tenants have as many threads again.
 pub(crate) const READ_FUNCTIONS_PER_CORE: usize = 3;
 /// The same for the foreground functions of writes, and for their scans.
 pub(crate) const WRITE_FUNCTIONS_PER_CORE: usize = 2;
@@ -53,6 +54,9 @@ pub enum BlockingClass {
     BulkDisk,
 }
 
+/// See [`Platform::start_thread_cpu_clock`].
+pub type CpuClock = Box<dyn Fn() -> Duration + Send>;
+
 /// The source of every nondeterministic effect except storage and peer transport.
 pub trait Platform: Send + Sync + 'static {
     /// Reads a monotonic clock that counts suspension.
@@ -64,6 +68,10 @@ pub trait Platform: Send + Sync + 'static {
     /// Reads the CPU time of the calling thread. In virtual time, computation takes none.
     fn get_thread_cpu_time(&self) -> Duration {
         Duration::ZERO
+    }
+    /// Returns a clock with which any thread reads the CPU time that the calling one uses from now on.
+    fn start_thread_cpu_clock(&self) -> Option<CpuClock> {
+        None
     }
     /// Reads the CPU time of the process.
     fn get_process_cpu_time(&self) -> Duration {

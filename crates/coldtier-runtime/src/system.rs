@@ -11,8 +11,8 @@ use tokio::sync::oneshot;
 
 use crate::instant::Instant;
 use crate::platform::{
-    BlockingClass, Platform, READ_FUNCTIONS_PER_CORE, TaskClass, WRITE_FUNCTIONS_PER_CORE,
-    requeue_task,
+    BlockingClass, CpuClock, Platform, READ_FUNCTIONS_PER_CORE, TaskClass,
+    WRITE_FUNCTIONS_PER_CORE, requeue_task,
 };
 use crate::queue::RESERVE_DIVISOR;
 
@@ -102,10 +102,10 @@ impl SystemPlatform {
             pool.build().map_err(io::Error::other)
         };
         // Each function that its queue admits, from the capacity or the reserve, gets a thread at once.
-        let create_throttled_pool = |name, functions_per_core: usize| {
+        let create_throttled_pool = |name, queue_count: usize, functions_per_core: usize| {
             let capacity = thread_count * functions_per_core;
             let pool = configure_pool(name)
-                .num_threads(capacity + capacity.div_ceil(RESERVE_DIVISOR as usize))
+                .num_threads(queue_count * (capacity + capacity.div_ceil(RESERVE_DIVISOR as usize)))
                 .start_handler(|_| lower_thread_priority(THROTTLED_NICE_VALUE));
             pool.build().map_err(io::Error::other)
         };
@@ -126,12 +126,13 @@ impl SystemPlatform {
                 .build()
                 .map_err(io::Error::other)?,
             long_running_pool: create_low_priority_pool("long-running", BACKGROUND_NICE_VALUE)?,
-            throttled_read_pool: create_throttled_pool("throttled", READ_FUNCTIONS_PER_CORE)?,
+            throttled_read_pool: create_throttled_pool("throttled", 2, READ_FUNCTIONS_PER_CORE)?,
             throttled_write_pool: create_throttled_pool(
                 "throttled-write",
+                1,
                 WRITE_FUNCTIONS_PER_CORE,
             )?,
-            scan_pool: create_throttled_pool("scan", WRITE_FUNCTIONS_PER_CORE)?,
+            scan_pool: create_throttled_pool("scan", 1, WRITE_FUNCTIONS_PER_CORE)?,
         })
     }
 }
@@ -182,6 +183,22 @@ impl Platform for SystemPlatform {
 
     fn get_thread_cpu_time(&self) -> Duration {
         read_clock(ClockId::ThreadCPUTime)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn start_thread_cpu_clock(&self) -> Option<CpuClock> {
+        let mut clock_id = 0;
+        // SAFETY: the calling thread is alive, and `clock_id` outlives the call.
+        if unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock_id) } != 0 {
+            return None;
+        }
+        let start_time = self.get_thread_cpu_time();
+        Some(Box::new(move || {
+            let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+            // SAFETY: `time` outlives the call, which leaves it unchanged if the thread has ended.
+            unsafe { libc::clock_gettime(clock_id, &raw mut time) };
+            Duration::new(time.tv_sec as u64, time.tv_nsec as u32).saturating_sub(start_time)
+        }))
     }
 
     fn get_process_cpu_time(&self) -> Duration {

@@ -11,7 +11,7 @@ const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A tenant is *slow* after a function on a thread pool has taken this much CPU time. The period
 /// exceeds the wait of such a tenant for its next turn, in which its load decays.
-const SLOW_FUNCTION_TIME_MIN: Duration = Duration::from_millis(100);
+pub(super) const SLOW_FUNCTION_TIME_MIN: Duration = Duration::from_millis(100);
 const SLOW_TENANT_PERIOD: Duration = Duration::from_secs(60);
 
 /// How a node divides its cores between tenants. A *load* is a number of busy cores.

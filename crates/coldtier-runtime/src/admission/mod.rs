@@ -13,6 +13,9 @@
 //! - A new request is refused if it would wait over 750 ms in the queues. The queue is then
 //!   *standing* until it is empty: it serves the newest request first, and refuses at once what it
 //!   cannot serve within 25 ms. Every 4 s it tries the longer wait again.
+//! - A namespace is *slow* for a minute once a function of it has used 100 ms of CPU time. Slow
+//!   namespaces have their own query threads. If those are taken, and another namespace waits for
+//!   the thread of a query that has just become slow, that query is refused.
 //! - A query that misses the cache waits up to 3 s for memory while none has been refused, so that
 //!   a cache loss fails no query. It keeps none for what other queries have cached meanwhile.
 //! - A write waits as long for the memory of its head, and then up to 7 s for that of its rows.
@@ -21,8 +24,10 @@
 //!   work yields to queries. If it would wait longer, it gets a 429 at once, with `Retry-After:
 //!   30`.
 
+mod functions;
 mod loads;
 mod read_limit;
+mod retry_budget;
 mod shedding;
 #[cfg(test)]
 mod tests;
@@ -36,6 +41,7 @@ use parking_lot::Mutex;
 
 use self::loads::LoadTable;
 pub use self::loads::{LoadConfig, RequestKind};
+use self::retry_budget::RetryBudgets;
 pub use self::shedding::ClientRead;
 use self::shedding::SheddingState;
 pub use self::ticket::{Overloaded, Ticket, UnitPhase};
@@ -60,6 +66,8 @@ pub struct Admission {
     read_forwards: Arc<FairQueue>,
     /// A permit is one function on a thread pool.
     read_functions: Arc<FairQueue>,
+    /// The same for slow tenants, so that no function holds a permit of `read_functions` for long.
+    slow_read_functions: Arc<FairQueue>,
     write_functions: Arc<FairQueue>,
     write_scans: Arc<FairQueue>,
     memory: MemoryBudgets,
@@ -71,6 +79,7 @@ pub struct Admission {
     oversized_units: Arc<FairQueue>,
     loads: Mutex<LoadTable>,
     shedding: Mutex<SheddingState>,
+    retry_budgets: RetryBudgets,
     ticket_count: AtomicU64,
 }
 
@@ -87,6 +96,7 @@ impl Admission {
             read_polls: FairQueue::new("a request thread", poll_count, 2 * poll_count),
             read_forwards: FairQueue::new("forwarding", poll_count, 2 * poll_count),
             read_functions: create_queue("a query thread", READ_FUNCTIONS_PER_CORE),
+            slow_read_functions: create_queue("a query thread", READ_FUNCTIONS_PER_CORE),
             write_functions: create_queue("a write thread", WRITE_FUNCTIONS_PER_CORE),
             write_scans: create_queue("a scan thread", WRITE_FUNCTIONS_PER_CORE),
             oversized_query_bytes: memory[Budget::Queries].get_capacity() / 4 * 3,
@@ -95,6 +105,7 @@ impl Admission {
             memory,
             loads: LoadTable::new(config).into(),
             shedding: Mutex::new(SheddingState::new(config.core_count)),
+            retry_budgets: RetryBudgets::new(config.core_count),
             ticket_count: AtomicU64::new(0),
         })
     }
@@ -130,7 +141,7 @@ impl Admission {
         timeout: Duration,
     ) -> Ticket {
         let (number, now) = (self.ticket_count.fetch_add(1, Ordering::Relaxed), self.runtime.now());
-        if self.loads.lock().is_slow_tenant(kind, holder.tenant, now) {
+        if self.is_slow_tenant(kind, holder.tenant) {
             holder.api_key ^= SLOW_TENANT_KEY_MASK;
         }
         Ticket::new(self.clone(), number, holder, kind, now + timeout)
@@ -159,13 +170,22 @@ impl Admission {
     /// Returns for how long the reads of `tenant` are waiting for a thread.
     pub fn get_read_delay(&self, tenant: u64) -> Duration {
         let now = self.runtime.now();
-        self.read_polls.get_delay(tenant, now).max(self.read_functions.get_delay(tenant, now))
+        let queues = [&self.read_polls, &self.read_functions, &self.slow_read_functions];
+        queues.iter().map(|queue| queue.get_delay(tenant, now)).max().unwrap_or_default()
     }
 
     /// Returns the memory that queries have reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.memory[Budget::Queries].get_held_amount()
             + self.memory[Budget::Units].get_held_amount()
+    }
+
+    fn is_slow_tenant(&self, kind: RequestKind, tenant: u64) -> bool {
+        self.loads.lock().is_slow_tenant(kind, tenant, self.runtime.now())
+    }
+
+    fn record_function(&self, kind: RequestKind, tenant: u64, cpu_time: Duration) {
+        self.loads.lock().record_function(kind, tenant, cpu_time, self.runtime.now());
     }
 
     fn is_light_load_high(&self) -> bool {

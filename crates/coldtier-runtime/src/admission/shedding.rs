@@ -8,7 +8,7 @@
 //! - Namespaces whose queries are refused get no bulk writes, and together up to 40 small writes a
 //!   second for each core.
 //!
-//! Beyond 500 refusals a second for each thread, a 429 has `x-should-retry: false`, which the SDKs
+//! Beyond the [budget](super::retry_budget) of its API key, a 429 has `x-should-retry: false`, which the SDKs
 //! obey. Bulk writes are exempt, unless their namespace causes the overload. Any node that gets a
 //! 429 from a namespace's server refuses that namespace's excess itself, instead of forwarding it.
 
@@ -19,10 +19,6 @@ use super::{Admission, Overloaded};
 use crate::instant::Instant;
 use crate::moving_rate::MovingRate;
 use crate::queue::Holder;
-
-/// The retries that an overloaded node invites, per core and second. Refusing them again takes about 2%
-/// of a core. Without a limit, the SDKs' four retries would multiply an overload by five.
-const RETRY_RATE_MAX: f64 = 500.0;
 
 /// The sources of an overload get this many small writes for each CPU second of reads. With its
 /// commit and its merges, a write takes about 5 ms.
@@ -37,7 +33,6 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 pub(super) struct SheddingState {
     read_limit: ReadLimit,
     refused_until: Vec<Instant>,
-    retry_rate: MovingRate<1>,
     write_rate: MovingRate<1>,
 }
 
@@ -54,7 +49,6 @@ impl SheddingState {
         Self {
             read_limit: ReadLimit::new(core_count),
             refused_until: vec![Instant::default(); REFUSAL_BUCKET_COUNT],
-            retry_rate: MovingRate::default(),
             write_rate: MovingRate::default(),
         }
     }
@@ -81,10 +75,14 @@ impl Admission {
             self.runtime.now() + REFUSAL_LIFETIME;
     }
 
-    /// Returns whether the client of a refused request should retry it.
-    pub fn allow_retry(&self) -> bool {
-        let rate_max = RETRY_RATE_MAX * self.config.core_count as f64;
-        self.shedding.lock().retry_rate.try_increment(rate_max, self.runtime.now())
+    /// Returns whether the client of a refused request of `api_key` should retry it.
+    pub fn allow_retry(&self, api_key: u64) -> bool {
+        self.retry_budgets.take_retry(api_key, self.runtime.now())
+    }
+
+    /// Records that a request of `api_key` has succeeded, which refills the budget of its retries.
+    pub fn record_answer(&self, api_key: u64) {
+        self.retry_budgets.record_answer(api_key);
     }
 
     /// Returns whether reads are being refused for lack of CPU time.
@@ -92,6 +90,7 @@ impl Admission {
         let now = self.runtime.now();
         self.is_executor_overloaded(now)
             || self.read_functions.is_refusing(now)
+            || self.slow_read_functions.is_refusing(now)
             || self.shedding.lock().read_limit.is_active(now)
     }
 

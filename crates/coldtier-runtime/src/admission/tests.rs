@@ -81,9 +81,31 @@ async fn overload_keeps_goodput_refuses_promptly_and_spares_a_light_tenant() {
 #[tokio::test(start_paused = true)]
 async fn retries_are_allowed_up_to_a_rate() {
     let admission = start_virtual_node();
-    assert_eq!((0..2000).filter(|_| admission.allow_retry()).count(), 500);
+    assert_eq!((0..2000).filter(|_| admission.allow_retry(0)).count(), 500);
     sleep(10 * MILLISECOND).await;
-    assert!(admission.allow_retry());
+    assert!(admission.allow_retry(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_of_a_long_overload_follow_its_answers_and_spare_other_keys() {
+    let admission = start_virtual_node();
+    let count_retries_of_one_second = async || {
+        let mut retry_count = 0;
+        for _ in 0..100 {
+            sleep(10 * MILLISECOND).await;
+            admission.record_answer(0);
+            retry_count += (0..10).filter(|_| admission.allow_retry(0)).count();
+        }
+        retry_count
+    };
+    for second in 0..10 {
+        let retry_count = count_retries_of_one_second().await;
+        assert!(second >= 3 || retry_count >= 490, "{retry_count} in second {second}");
+        assert!(second < 5 || (25..=35).contains(&retry_count), "{retry_count} in second {second}");
+    }
+    assert!(!admission.allow_retry(0) && admission.allow_retry(1));
+    sleep(Duration::from_secs(4)).await;
+    assert!(count_retries_of_one_second().await >= 500);
 }
 
 #[tokio::test(start_paused = true)]
@@ -438,17 +460,48 @@ async fn tenant_is_slow_after_a_function_of_100_ms() {
     assert_eq!([1, 2].map(is_slow), [false, true]);
 }
 
-/// A known issue: a tenant counts as slow only once a slow function of it has ended.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a query of another tenant got no thread")]
+/// Computes until its future is dropped, as a cancellable plan does.
+async fn compute_until_cancelled(runtime: &Runtime) {
+    let (_sender, receiver) = mpsc::channel::<()>();
+    let compute = move || while receiver.try_recv() == Err(mpsc::TryRecvError::Empty) {};
+    runtime.run_blocking(BlockingClass::Foreground, compute).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn first_slow_queries_of_many_tenants_leave_a_thread_to_the_others_of_their_key() {
-    let admission = start_virtual_node();
-    let start_query =
-        |id| issue_ticket(&admission, id).enqueue_started(&admission.read_functions, 1);
-    let _permits = Vec::from_iter((0..16).map(start_query));
-    sleep(Duration::from_secs(1)).await;
-    let result = issue_ticket(&admission, 100).reserve_thread().await;
-    result.expect("a query of another tenant got no thread");
+    let (admission, refusal_count) = (start_system_node(1), AtomicUsize::new(0));
+    let run_slow_query = async |tenant| {
+        let ticket = issue_ticket(&admission, tenant);
+        ticket.run_handler(compute_until_cancelled(&admission.runtime)).await.unwrap_err();
+        refusal_count.fetch_add(1, Ordering::Relaxed);
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((1..=16).map(run_slow_query)) => panic!("every slow query was refused"),
+        result = tokio::time::timeout(Duration::from_secs(60), find_thread(&admission, 100)) => {
+            result.expect("a query of another tenant got no thread");
+        }
+    }
+    // Three queries keep the threads of slow tenants, and up to two those that nobody waits for.
+    assert!((11..=13).contains(&refusal_count.into_inner()));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn slow_queries_of_one_tenant_take_turns_and_none_is_refused() {
+    let admission = start_system_node(1);
+    let run_query = async |_| {
+        let platform = admission.runtime.0.clone();
+        let compute = move || {
+            let end = platform.get_thread_cpu_time() + 200 * MILLISECOND;
+            while platform.get_thread_cpu_time() < end {}
+        };
+        let handler = admission.runtime.run_blocking(BlockingClass::Foreground, compute);
+        issue_ticket(&admission, 1).run_handler(handler).await.unwrap();
+    };
+    join_all((0..3).map(run_query)).await;
+    assert_eq!(admission.slow_read_functions.get_held_amount(), 0);
 }
 
 #[tokio::test(start_paused = true)]

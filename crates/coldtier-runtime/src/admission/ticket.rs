@@ -7,18 +7,16 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{Admission, RequestKind};
 use crate::instant::Instant;
 use crate::memory::Budget;
-use crate::platform::BlockingClass;
 use crate::queue::{
     FairQueue, Holder, Permit, QUEUE_TIMEOUT, RequestPhase, STANDING_QUEUE_TIMEOUT,
 };
-use crate::runtime::{BoxedFunction, BoxedOutput, CURRENT_SCHEDULER, FunctionScheduler};
+use crate::runtime::CURRENT_SCHEDULER;
 
 /// After a cache loss the demand for memory exceeds it until the busiest namespaces are loaded,
 /// which takes up to about this long. Such a queue drains by itself, so nothing is refused.
@@ -69,23 +67,23 @@ pub enum UnitPhase {
 
 /// The deadline and the resources of one request on one node.
 pub struct Ticket {
-    admission: Arc<Admission>,
+    pub(super) admission: Arc<Admission>,
     /// Orders requests by their arrival.
-    number: u64,
+    pub(super) number: u64,
     holder: Holder,
-    kind: RequestKind,
+    pub(super) kind: RequestKind,
     /// `None` unless this is a task of a scattered query.
     unit_phase: Option<UnitPhase>,
     deadline: Instant,
-    state: Mutex<TicketState>,
+    pub(super) state: Mutex<TicketState>,
 }
 
 #[derive(Default)]
-struct TicketState {
+pub(super) struct TicketState {
     cpu_time: Duration,
     queued_time: Duration,
     /// Zero unless the queues are known to drain by themselves.
-    burst_timeout: Duration,
+    pub(super) burst_timeout: Duration,
     /// A write is not refused for lack of working memory before this time.
     memory_deadline: Instant,
     /// The bytes that were requested, and their permit.
@@ -93,7 +91,9 @@ struct TicketState {
     /// While the request has this permit, `memory` is a whole share.
     oversized_query: Option<Permit>,
     /// The permit of the next function on a thread pool.
-    next_function: Option<Permit>,
+    pub(super) next_function: Option<Permit>,
+    /// The read must release its thread, and is refused.
+    pub(super) preemption: Option<Overloaded>,
 }
 
 #[derive(Default)]
@@ -252,18 +252,6 @@ impl Ticket {
         self.acquire_with_burst(queue, holder, byte_count, || CACHE_MISS_BURST_TIMEOUT).await
     }
 
-    /// Reserves a thread for the foreground function that follows at once. Without this call, a
-    /// function is part of started work, which is never refused. So is each function of a write,
-    /// which [`Self::run_handler`] has admitted to the same queue.
-    pub async fn reserve_thread(&self) -> Result<(), Overloaded> {
-        if self.kind == RequestKind::Write {
-            return Ok(());
-        }
-        let permit = self.acquire_permit(self.get_function_queue(), 1).await?;
-        self.state.lock().next_function = Some(permit);
-        Ok(())
-    }
-
     /// Waits for a read's turn to be forwarded. As in [`Self::run_handler`], that keeps the backlog
     /// out of the executor, where each read would also hold a connection to its peer.
     pub async fn wait_for_forwarding_turn(&self) -> Result<(), Overloaded> {
@@ -302,6 +290,7 @@ impl Ticket {
                 return Ok(output);
             }
             drop(permit.take());
+            self.state.lock().preemption.map_or(Ok(()), Err)?;
             signal.0.notified().await;
             should_yield = is_read && self.is_heavy();
             if should_yield {
@@ -314,55 +303,6 @@ impl Ticket {
     pub async fn run_delegated_work<F: Future>(self: &Arc<Self>, work: F) -> F::Output {
         let mut work = pin!(CURRENT_SCHEDULER.scope(self.clone(), work));
         poll_fn(|context| self.charge_function(|| work.as_mut().poll(context)).0).await
-    }
-
-    /// Runs a foreground `function`. A pool cannot preempt it, so it gets a thread of low priority if
-    /// its tenant is heavy or half of the foreground threads are taken.
-    async fn run_function<T: Send + 'static>(
-        self: Arc<Self>,
-        function: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let queue = self.get_function_queue();
-        let reserved = self.state.lock().next_function.take();
-        let mut permit = reserved.unwrap_or_else(|| self.enqueue_started(queue, 1));
-        permit.wait_for_grant().await;
-        let config = self.admission.config;
-        let is_throttled =
-            self.is_heavy() || queue.get_held_amount() > config.core_count.div_ceil(2) as u64;
-        let class = match (is_throttled, self.kind) {
-            (false, _) => BlockingClass::Foreground,
-            (true, RequestKind::Read) => BlockingClass::ThrottledRead,
-            (true, RequestKind::Write) => BlockingClass::ThrottledWrite,
-        };
-        self.run_with_permit(class, permit, function).await
-    }
-
-    /// Runs a `function` of a write whose time grows with the stored rows. It takes no thread that
-    /// other writes need.
-    async fn run_write_scan<T: Send + 'static>(
-        self: Arc<Self>,
-        function: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let permit = self.acquire_in_order(&self.admission.write_scans, 1).await;
-        self.run_with_permit(BlockingClass::WriteScan, permit, function).await
-    }
-
-    /// Holds `permit` as long as `function` runs, even if this future is dropped meanwhile.
-    async fn run_with_permit<T: Send + 'static>(
-        self: Arc<Self>,
-        class: BlockingClass,
-        permit: Permit,
-        function: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let runtime = self.admission.runtime.clone();
-        let measure = move || {
-            let _permit = permit;
-            let (output, cpu_time) = self.charge_function(function);
-            let (Admission { loads, runtime, .. }, tenant) = (&*self.admission, self.holder.tenant);
-            loads.lock().record_function(self.kind, tenant, cpu_time, runtime.now());
-            output
-        };
-        runtime.run_on_pool(class, measure).await
     }
 
     async fn reserve_memory(
@@ -410,7 +350,7 @@ impl Ticket {
         Ok(())
     }
 
-    async fn acquire_with_burst(
+    pub(super) async fn acquire_with_burst(
         &self,
         queue: &Arc<FairQueue>,
         holder: Holder,
@@ -450,20 +390,13 @@ impl Ticket {
         }]
     }
 
-    fn get_function_queue(&self) -> &Arc<FairQueue> {
-        match self.kind {
-            RequestKind::Read => &self.admission.read_functions,
-            RequestKind::Write => &self.admission.write_functions,
-        }
-    }
-
-    fn is_heavy(&self) -> bool {
+    pub(super) fn is_heavy(&self) -> bool {
         self.admission.get_load(self.kind, self.holder.tenant)
             > self.admission.config.get_heavy_load()
     }
 
     /// Returns the output of `function` and its CPU time, which counts toward the load of the tenant.
-    fn charge_function<T>(&self, function: impl FnOnce() -> T) -> (T, Duration) {
+    pub(super) fn charge_function<T>(&self, function: impl FnOnce() -> T) -> (T, Duration) {
         let platform = &self.admission.runtime.0;
         let start_time = platform.get_thread_cpu_time();
         let output = function();
@@ -471,26 +404,5 @@ impl Ticket {
         self.admission.charge_time(self.kind, self.holder.tenant, duration);
         self.state.lock().cpu_time += duration;
         (output, duration)
-    }
-}
-
-/// A foreground function or a scan waits for its tenant's turn, and a bulk function is charged.
-impl FunctionScheduler for Ticket {
-    fn schedule_function(
-        self: Arc<Self>,
-        class: BlockingClass,
-        function: BoxedFunction,
-    ) -> BoxFuture<'static, BoxedOutput> {
-        Box::pin(async move {
-            let runtime = self.admission.runtime.clone();
-            match class {
-                BlockingClass::Foreground => self.run_function(function).await,
-                BlockingClass::WriteScan => self.run_write_scan(function).await,
-                BlockingClass::Bulk => {
-                    runtime.run_on_pool(class, move || self.charge_function(function).0).await
-                }
-                _ => runtime.run_on_pool(class, function).await,
-            }
-        })
     }
 }

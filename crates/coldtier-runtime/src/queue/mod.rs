@@ -85,6 +85,12 @@ impl FairQueue {
         has_own_waiters || self.parent.as_ref().is_some_and(|parent| parent.is_contended())
     }
 
+    /// Returns whether a request of a tenant other than `tenant` waits.
+    pub(crate) fn has_other_waiters(&self, tenant: u64) -> bool {
+        let state = self.state.lock();
+        state.waiter_count > state.iter_tenant(tenant).map(|tenant| tenant.waiters.len()).sum()
+    }
+
     /// Acquires `amount`, or a whole share if that is less. Tenants take turns, and the caller
     /// bounds the wait.
     pub async fn acquire_permit(

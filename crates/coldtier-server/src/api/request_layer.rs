@@ -1,6 +1,5 @@
 //! The layer that every API request passes first, whether it comes from a client or a peer.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,18 +56,14 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let is_bulk = is_large_body(&body);
     let result = async { admit_request(api, route?, tenant, &mut parts, &mut body).await }.await;
     api.bodies.discard_body(body);
+    let holder = get_holder(tenant, &parts);
     let client_grant = parts.extensions.get::<Arc<Grant>>().filter(|_| !is_forwarded).cloned();
     let body_bytes = result.as_ref().map_or(0, |body| body.bytes.len());
     // A key above its limit uses neither the node's retry budget nor its error budget.
     let is_rate_limited =
         result.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::RateLimited);
     let result = result.and_then(|body| {
-        Ok((
-            body,
-            is_client_read
-                .then(|| api.admission.admit_client_read(get_holder(tenant, &parts)))
-                .transpose()?,
-        ))
+        Ok((body, is_client_read.then(|| api.admission.admit_client_read(holder)).transpose()?))
     });
     let mut response = match result {
         Ok((body, client_read)) => {
@@ -82,7 +77,8 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
             let _decompression_permit = (ticket.filter(|_| !is_read && !is_forwarded))
                 .and_then(|ticket| api.bodies.budgets.charge_decompressed_size(&bytes, ticket));
             let ticket = ticket.filter(|_| is_read).cloned();
-            let route = pin!(catch_panic(next(parts, bytes)));
+            // Boxing keeps a request small while its body arrives, and if it is refused.
+            let route = catch_panic(Box::pin(next(parts, bytes)));
             let result = match ticket.clone() {
                 Some(ticket) => api.bodies.responses.scope_read(ticket, route).await,
                 None => route.await,
@@ -116,9 +112,12 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     if status == StatusCode::TOO_MANY_REQUESTS
         && is_retry_limited()
         && !is_rate_limited
-        && !api.admission.allow_retry()
+        && !api.admission.allow_retry(holder.api_key)
     {
         forbid_retry(response.headers_mut());
+    }
+    if status.is_success() && !is_forwarded {
+        api.admission.record_answer(holder.api_key);
     }
     let duration = api.runtime.now() - started_at;
     if !is_rate_limited {
