@@ -195,7 +195,7 @@ mod tests {
 
     #[test]
     fn only_short_queries_run_inline() {
-        let vector = VectorQuery { attribute: "vector".into(), vector: vec![1.0; 768] };
+        let vector = VectorQuery::new("vector".into(), vec![1.0; 768]);
         let text = TextQuery { input: TextInput::Text("a".repeat(512)), last_as_prefix: false };
         let bm25 = Score::Bm25("text".into(), text);
         let nearest = create_query(Ranking::ApproximateNearest(vector.clone()), "src/**");

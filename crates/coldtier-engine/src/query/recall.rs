@@ -139,7 +139,7 @@ async fn sample_queries(
             .await?;
         }
         let vectors = rows.iter().filter_map(|address| vectors.get(address).cloned());
-        return Ok(vectors.map(|vector| VectorQuery { attribute: name.into(), vector }).collect());
+        return Ok(vectors.map(|vector| VectorQuery::new(name.into(), vector)).collect());
     }
     Ok(Vec::new())
 }

@@ -158,7 +158,7 @@ fn measure_class(
 }
 
 fn create_request(vector: &[f32], filter: Option<Filter>, top_k: usize) -> QueryRequest {
-    let vector = VectorQuery { attribute: "vector".into(), vector: vector.to_vec() };
+    let vector = VectorQuery::new("vector".into(), vector.to_vec());
     let query = RowQuery {
         ranking: Ranking::ApproximateNearest(vector),
         filter,

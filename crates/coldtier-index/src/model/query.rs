@@ -120,6 +120,27 @@ pub struct VectorQuery {
     pub attribute: String,
     /// The finite elements.
     pub vector: Vec<f32>,
+    /// The depth of an approximate search.
+    pub depth: SearchDepth,
+}
+
+impl VectorQuery {
+    /// Creates a query of the default depth.
+    pub fn new(attribute: String, vector: Vec<f32>) -> Self {
+        Self { attribute, vector, depth: SearchDepth::DEFAULT }
+    }
+}
+
+/// The factor, at least 1, by which an approximate search divides its tolerated number of missed
+/// neighbors, and multiplies the bytes that it reads to find one.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct SearchDepth(pub f32);
+
+impl SearchDepth {
+    /// The depth for which the read budgets hold.
+    pub const DEFAULT: Self = Self(1.0);
+    /// Scans the code of every match, and scores every row whose estimate may be a neighbor's.
+    pub const WHOLE_SCAN: Self = Self(f32::INFINITY);
 }
 
 /// The order of a query's rows.

@@ -146,10 +146,7 @@ pub(crate) fn convert_query(query: &oracle::Query) -> RowQuery {
     let ranking = match &query.ranking {
         oracle::Ranking::Id => create_id_ranking(),
         oracle::Ranking::Vector(vector) | oracle::Ranking::Hybrid { vector, .. } => {
-            Ranking::ExactNearest(VectorQuery {
-                attribute: "vector".into(),
-                vector: vector.clone(),
-            })
+            Ranking::ExactNearest(VectorQuery::new("vector".into(), vector.clone()))
         }
         oracle::Ranking::Keyword(text) => {
             let text = TextQuery { input: TextInput::Text(text.clone()), last_as_prefix: false };

@@ -137,7 +137,7 @@ fn assert_recall(fixture: &Fixture, reference: &Snapshot, filter: Option<Filter>
     let search = |snapshot, create_ranking: fn(VectorQuery) -> Ranking| {
         let create = |id| {
             let vector = generate_vector(id).map(f32::from).collect();
-            let ranking = create_ranking(VectorQuery { attribute: "vector".into(), vector });
+            let ranking = create_ranking(VectorQuery::new("vector".into(), vector));
             create_query(ranking, filter.clone(), 10, "path")
         };
         run_queries(fixture, snapshot, (ROW_COUNT..).take(16).map(create).collect())

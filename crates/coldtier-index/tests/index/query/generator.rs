@@ -66,7 +66,7 @@ impl Generator {
     }
 
     pub(super) fn generate_vector_query(&mut self) -> VectorQuery {
-        VectorQuery { attribute: "vector".into(), vector: self.generate_vector() }
+        VectorQuery::new("vector".into(), self.generate_vector())
     }
 
     /// Returns a value of a scalar attribute, or an element of an array attribute.

@@ -19,7 +19,7 @@ fn a_page_of_large_rows_is_read_in_batches() {
     };
     let mut namespace = Namespace::new(schema.clone());
     namespace.add_segment(&Vec::from_iter((0..2000).map(create_row)), &[], false);
-    let vector = VectorQuery { attribute: "vector".into(), vector: vec![-1.0; DIMENSION_COUNT] };
+    let vector = VectorQuery::new("vector".into(), vec![-1.0; DIMENSION_COUNT]);
     let projection = Projection::Include(vec!["size".into(), "tags".into()]);
     let [exact, approximate, ordering] = [
         Ranking::ExactNearest(vector.clone()),

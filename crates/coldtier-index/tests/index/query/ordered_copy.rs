@@ -58,7 +58,7 @@ fn assert_filtered_reads(namespace: &Namespace, filter: &Filter, share_max: f64)
     let (mut found_count, mut byte_count) = (0, 0);
     for seed in 0..QUERY_COUNT {
         let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
-        let vector = VectorQuery { attribute: "vector".into(), vector };
+        let vector = VectorQuery::new("vector".into(), vector);
         let exact = create_query(Ranking::ExactNearest(vector.clone()), Some(filter.clone()));
         let query = RowQuery { ranking: Ranking::ApproximateNearest(vector), ..exact.clone() };
         let expected = namespace.query_rows(exact).unwrap();
@@ -157,7 +157,7 @@ fn recall_holds_after_the_nearest_rows_are_deleted() {
         let ordinals = nearest.unwrap().iter().map(|neighbor| neighbor.ordinal).collect();
         namespace.snapshot.segments[0] = original.segments[0].without_rows(&ordinals);
 
-        let vector = VectorQuery { attribute: "vector".into(), vector };
+        let vector = VectorQuery::new("vector".into(), vector);
         for (filter, found_count) in filters.iter().zip(&mut found_counts) {
             let [expected, rows] =
                 [Ranking::ExactNearest, Ranking::ApproximateNearest].map(|rank| {

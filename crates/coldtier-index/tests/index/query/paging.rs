@@ -33,7 +33,7 @@ fn create_namespace(get_vector: impl Fn(u64) -> Vec<f32>) -> Namespace {
 }
 
 fn create_vector_query(vector: Vec<f32>) -> RowQuery {
-    let query = VectorQuery { attribute: "vector".into(), vector };
+    let query = VectorQuery::new("vector".into(), vector);
     create_query(Ranking::ApproximateNearest(query), None)
 }
 
@@ -152,7 +152,7 @@ fn limit_per_key_continues_beyond_the_deepest_search() {
         (vector, get_key(id) as i64)
     };
     let namespace = create_wide_namespace(DIMENSION_COUNT, [0..30_000, 30_000..33_000], get_values);
-    let vector = VectorQuery { attribute: "vector".into(), vector: get_values(33_000).0 };
+    let vector = VectorQuery::new("vector".into(), get_values(33_000).0);
     let below_six = create_filter("size", Predicate::Compare(Comparison::Lt, Value::Int(6)));
     for (filter, expected_count) in [(Filter::And(Vec::new()), 14), (below_six, 12)] {
         let limit_per_key = Some(LimitPerKey { attributes: vec!["size".into()], limit: 2 });

@@ -141,7 +141,7 @@ fn zero_query_vector_ties_all_rows_under_cosine_distance() {
     }
     let mut generator = Generator::new(0, schema, 10, 3);
     let documents: Vec<_> = (0..100).map(|number| generator.generate_document(number)).collect();
-    let vector = VectorQuery { attribute: "vector".into(), vector: vec![0.0; DIMENSION_COUNT] };
+    let vector = VectorQuery::new("vector".into(), vec![0.0; DIMENSION_COUNT]);
     let query = RowQuery { limit: 3, ..create_query(Ranking::ApproximateNearest(vector), None) };
     assert_ids(&generator.generate_layout(&documents), query, &[0, 1, 2]);
 }

@@ -106,7 +106,7 @@ fn measure_recall(
     is_match: impl Fn(usize) -> bool + Sync,
 ) -> f64 {
     let count_found = |(vector, ranking): &RankedQuery| {
-        let query = VectorQuery { attribute: "vector".into(), vector: vector.clone() };
+        let query = VectorQuery::new("vector".into(), vector.clone());
         let query = create_query(Ranking::ApproximateNearest(query), filter.clone());
         let rows = namespace.query_rows(query).unwrap();
         assert_eq!(rows.len(), 10);

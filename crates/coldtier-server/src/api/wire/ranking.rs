@@ -105,7 +105,7 @@ fn parse_vector_query(attribute: &Json, vector: &Json) -> Result<VectorQuery> {
     }
     let value = vector.read_value()?;
     let vector = read_vector_elements(&value).map_err(ApiError::reject_value)?.into_owned();
-    Ok(VectorQuery { attribute: attribute.read_string()?, vector })
+    Ok(VectorQuery::new(attribute.read_string()?, vector))
 }
 
 fn parse_sort_key(items: &[Json]) -> Result<SortKey> {
