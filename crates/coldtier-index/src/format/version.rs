@@ -14,7 +14,7 @@ pub enum FormatVersion {
     V2 = 2,
     /// The format of release 0.3.
     V3 = 3,
-    /// The format of release 0.4. It extends heads, and keeps the segments of version 3.
+    /// The format of release 0.4. It extends heads and the indexes of large segments.
     V4 = 4,
 }
 
@@ -27,10 +27,9 @@ impl FormatVersion {
         [Self::V1, Self::V2, Self::V3, Self::V4].into_iter().find(|v| v.get_number() == number)
     }
 
-    /// Returns the version of the segments that a cluster of this version builds. A switch of the
-    /// cluster's version that leaves it unchanged rewrites no segment.
+    /// Returns the version of the segments that a cluster of this version builds.
     pub fn get_segment_version(self) -> Self {
-        Self::V3
+        self.max(Self::V3)
     }
 
     /// Returns the number that identifies the version in stored data.

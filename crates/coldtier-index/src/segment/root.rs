@@ -2,7 +2,7 @@
 //!
 //! | Bytes | Content |
 //! |---|---|
-//! | 1 | format version, 1 to 3 |
+//! | 1 | format version, 1 to 4 |
 //! | 8 | XXH3-64 of the remainder |
 //! | any | `Root`, in postcard encoding |
 //! | any | from version 2, the `AttributeExtensions` of each attribute that `Root` lists |
@@ -147,7 +147,7 @@ impl Root {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let mut decoder = Decoder::new(bytes);
         let [number] = decoder.read_array()?;
-        let latest = FormatVersion::LATEST.get_segment_version();
+        let latest = FormatVersion::LATEST;
         let version = FormatVersion::from_number(number).filter(|&version| version <= latest);
         let version = version.ok_or_else(|| {
             create_corruption_error(format!("format version is {number}, expected 1 to {latest}"))

@@ -35,8 +35,12 @@ struct Fixture {
 
 impl Fixture {
     fn build(schema: Schema, documents: Vec<Document>) -> Self {
+        Self::build_in_version(schema, documents, FormatVersion::LATEST)
+    }
+
+    fn build_in_version(schema: Schema, documents: Vec<Document>, version: FormatVersion) -> Self {
         let schema = Arc::new(schema);
-        let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
+        let mut builder = SegmentBuilder::new(schema.clone(), version, None);
         documents.iter().for_each(|document| builder.add_document(document).unwrap());
         let mut data = Vec::new();
         let built = builder.write_segment(&mut data).unwrap();

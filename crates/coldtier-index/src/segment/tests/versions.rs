@@ -17,7 +17,7 @@ fn build_fixture() -> Fixture {
         let values = [words.join(" "), words[..2].join("/")].map(Value::String);
         Document { id: Id::Uint(id), attributes: (0..).map(AttributeId).zip(values).collect() }
     };
-    Fixture::build(schema, (0..20_000).map(create_document).collect())
+    Fixture::build_in_version(schema, (0..20_000).map(create_document).collect(), FormatVersion::V3)
 }
 
 /// During a rolling upgrade, nodes of release 0.3 read what this build writes.

@@ -98,7 +98,7 @@ async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
         for name in ["documents", "read-only", "tokens", "vectors"] {
             let inspection =
                 node.get(&format!("/admin/namespaces/{name}/inspect")).await.expect_json();
-            assert_eq!(inspection["segments"][0]["format_version"], 3, "{release} {name}");
+            assert_eq!(inspection["segments"][0]["format_version"], 4, "{release} {name}");
         }
         for key in objects.list_keys().iter().filter(|key| key.ends_with("/head")) {
             assert_eq!(objects.get_object(key).unwrap()[4], 4, "{release} {key}");
