@@ -6,6 +6,7 @@
 mod classes;
 mod corpus;
 mod reads;
+mod units;
 
 use std::fs;
 use std::path::PathBuf;
@@ -33,6 +34,9 @@ struct Arguments {
     segment_directory: Option<PathBuf>,
     #[arg(long, default_value_t = 1)]
     segments: usize,
+    /// Makes each segment a unit, as if it were on a node of its own.
+    #[arg(long)]
+    units: bool,
     /// Indexes the text for regular expressions.
     #[arg(long)]
     regex: bool,
@@ -75,7 +79,7 @@ fn main() -> Result<()> {
                     *live = live.without_rows(&rows.collect());
                 }
                 let start = Instant::now();
-                run_request(&snapshot, &segments, request)?;
+                run_request(&snapshot, &segments, request, arguments.units)?;
                 *duration = duration.min(start.elapsed().as_secs_f64() * 1e6);
             }
         }
@@ -83,7 +87,7 @@ fn main() -> Result<()> {
         let (snapshot, count) = (open_snapshot(false)?, requests.len() as f64);
         let (mut totals, mut round_count, mut digest) = ([[0; 3]; 2], 0, 0);
         for request in requests {
-            let (response, rounds) = run_request(&snapshot, &segments, request)?;
+            let (response, rounds) = run_request(&snapshot, &segments, request, arguments.units)?;
             digest = XxHash3_64::oneshot_with_seed(digest, format!("{response:?}").as_bytes());
             round_count += rounds.len();
             for (index, round) in rounds.iter().enumerate() {
@@ -152,9 +156,13 @@ fn run_request(
     snapshot: &Snapshot,
     segments: &[(Bytes, Bytes)],
     request: &QueryRequest,
+    has_units: bool,
 ) -> Result<(QueryResponse, Vec<Round>)> {
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
-        execute_query(snapshot, &reader, request).await
+        match has_units {
+            true => units::execute_in_units(snapshot, &reader, request).await,
+            false => execute_query(snapshot, &reader, request).await,
+        }
     });
     let (response, rounds) = plan.run_synchronously(|name, range| {
         segments[name.generation as usize].1.slice(range.start as usize..range.end as usize)

@@ -9,16 +9,31 @@ use super::task::create_mismatch_error;
 use crate::model::Result;
 
 /// The counts of live rows for each BM25 operand and filter of some scores, in depth-first order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Statistics(pub(super) Vec<OperandStatistics>);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct OperandStatistics {
     /// The rows that have the attribute of a BM25 operand, and their tokens.
     pub(super) document_count: u64,
     pub(super) token_count: u64,
     /// The rows of each distinct token in ascending order, and then those of a prefix or a filter.
     pub(super) match_counts: Vec<u64>,
+    /// Only from a unit, and only if the operand is a whole ranking of all live rows.
+    pub(super) samples: Option<RowSamples>,
+    /// No row of the result has a lower score. The coordinator derives it from the samples.
+    pub(super) min_score: f64,
+}
+
+/// Live rows that probably have high BM25 scores, with what their scores derive from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct RowSamples {
+    /// `k1`, `b` and `k3`.
+    pub(super) parameters: [f64; 3],
+    /// For each distinct token, its count in the query.
+    pub(super) query_frequencies: Vec<u32>,
+    /// For each row, its length and then the frequency of each token.
+    pub(super) rows: Vec<u32>,
 }
 
 impl Statistics {
@@ -29,6 +44,17 @@ impl Statistics {
             total.document_count += operand.document_count;
             total.token_count += operand.token_count;
             total.match_counts.iter_mut().zip(operand.match_counts).for_each(|(a, b)| *a += b);
+            // Namespaces may differ in their parameters, and any subset of the samples is valid.
+            match (&mut total.samples, operand.samples) {
+                (None, samples) => total.samples = samples,
+                (Some(total), Some(other))
+                    if total.parameters == other.parameters
+                        && total.query_frequencies == other.query_frequencies =>
+                {
+                    total.rows.extend(other.rows);
+                }
+                _ => {}
+            }
         }
         Ok(self)
     }

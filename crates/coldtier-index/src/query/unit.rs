@@ -143,7 +143,10 @@ impl<'a> LocalUnit<'a> {
             let inputs = self.take_computed_inputs(query_index).await?;
             return Ok(subquery.computed_inputs.lock().insert(inputs).get_statistics());
         }
-        let inputs = self.take_ranking_inputs(query_index, query).await?;
+        let mut inputs = self.take_ranking_inputs(query_index, query).await?;
+        if self.is_partial {
+            inputs.sample_rows(self.context)?;
+        }
         Ok(subquery.ranking_inputs.lock().insert(inputs).get_statistics())
     }
 

@@ -65,7 +65,7 @@ pub(crate) use field::TERM_BATCH_SIZE;
 pub(crate) use key::{KeyConversion, decode_key, encode_key, get_lossless_key_type};
 pub(crate) use patterns::{encode_trigram, normalize_character};
 pub use postings::Postings;
-pub(crate) use postings::{BLOCK_LENGTH, SuspendedCursor};
+pub(crate) use postings::{BLOCK_LENGTH, BlockValues, SuspendedCursor};
 pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
 pub use row::Row;

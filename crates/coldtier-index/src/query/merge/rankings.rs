@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Coordinator, UnitRow, reject_output};
 use crate::model::{Id, LimitPerKey, Ranking, Result, RowQuery, SortKey};
+use crate::query::score::derive_min_score;
 use crate::query::task::{ScoreScope, Task, TaskOutput};
 use crate::query::values::{KeyTuple, LongKeyForm, find_truncated_ties, sort_by_keys};
 
@@ -31,7 +32,8 @@ impl Coordinator<'_> {
         query_index: usize,
         query: &RowQuery,
     ) -> Result<Vec<UnitRow>> {
-        let statistics = self.read_statistics(query_index, query, ScoreScope::Ranking).await?;
+        let mut statistics = self.read_statistics(query_index, query, ScoreScope::Ranking).await?;
+        derive_min_score(&mut statistics, query.offset + query.limit);
         let outputs = self.broadcast_task(Task::Rank { query_index, statistics }).await?;
         let mut rows = Vec::new();
         for (unit_index, output) in outputs.into_iter().enumerate() {

@@ -91,6 +91,14 @@ impl<'a> RankingInputs<'a> {
         Ok(Self { query, score: Some(score), candidates: Some(candidates) })
     }
 
+    /// Adds to the statistics some rows from which all units derive a threshold.
+    pub(super) fn sample_rows(&mut self, context: Context<'_>) -> Result<()> {
+        let RowQuery { filter: None, limit_per_key: None, offset, limit, .. } = self.query else {
+            return Ok(());
+        };
+        self.score.as_mut().map_or(Ok(()), |score| score.sample_rows(context, offset + limit))
+    }
+
     pub(super) fn get_statistics(&self) -> Statistics {
         self.score.as_ref().map(ScoreInputs::get_statistics).unwrap_or_default()
     }
@@ -153,7 +161,12 @@ impl Ranker<'_> {
         let count = query.offset + query.limit;
         let prefetch_range = if id_source == IdSource::Rows { prefetch_range } else { 0..0 };
         let Some(limit_per_key) = &query.limit_per_key else {
-            return self.find_first_hits(None, count, id_source, prefetch_range).await;
+            let hits = self.find_first_hits(None, count, id_source, prefetch_range.clone()).await?;
+            // Another unit may take a round for its ties, and all units together have few hits.
+            if self.scorer.as_ref().is_some_and(Scorer::has_shared_threshold) {
+                hits::prefetch_rows(context, slice_hits(&hits, prefetch_range)).await?;
+            }
+            return Ok(hits);
         };
         let hits = Box::pin(find_capped_hits(self, limit_per_key, count)).await?;
         hits::prefetch_rows(context, slice_hits(&hits, prefetch_range)).await?;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 
 use super::inputs::count_matches;
+use super::max_score::SegmentSearch;
 use super::missed_words::{Frequencies, MissedWords};
+use super::score_bounds::ScoreUnit;
 use super::weighted_sum::{Clause, LengthNorms, Source, WeightedSum};
 use crate::model::{FullTextOptions, Result, TextQuery};
 use crate::query::context::{AttributeRef, Context};
@@ -14,8 +16,8 @@ use crate::query::filter::read_prefix_rows;
 use crate::query::hits::request_id_ranks_up_to;
 use crate::query::query_tokens::{QueryTokens, find_prefix};
 use crate::query::row_set::RowSet;
-use crate::query::statistics::OperandStatistics;
-use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Postings, Term};
+use crate::query::statistics::{OperandStatistics, RowSamples};
+use crate::segment::{ColumnValues, FieldTotals, LiveSegment, Postings, SuspendedCursor, Term};
 use crate::text::{Revision, Tokenizer};
 
 /// A query of one token reads id columns up to this size, in case that many rows tie. The limit
@@ -24,6 +26,9 @@ const ID_COLUMN_SIZE_MAX: u64 = 4 << 20;
 
 /// A row is expected to have at most one query token among this many of its own.
 const TOKENS_PER_MATCH: u64 = 4;
+
+/// A unit sends no samples if the result's rows times the tokens exceed this.
+const SAMPLED_VALUE_COUNT_MAX: usize = 8192;
 
 /// What a BM25 query reads from one segment.
 struct SegmentTerms {
@@ -39,7 +44,7 @@ pub(super) struct TermInputs<'a> {
     name: &'a str,
     options: &'a FullTextOptions,
     /// For each distinct token, its count in the query.
-    query_frequencies: Vec<f64>,
+    query_frequencies: Vec<u32>,
     /// For each segment, the postings of each distinct token.
     postings: Vec<Vec<Option<Postings>>>,
     lengths: Arc<[ColumnValues]>,
@@ -57,7 +62,7 @@ impl<'a> TermInputs<'a> {
         let QueryTokens { mut exact, prefix } = QueryTokens::new(&Tokenizer::new(options), query);
         exact.sort_unstable();
         let (tokens, query_frequencies): (Vec<_>, Vec<_>) =
-            exact.chunk_by(|a, b| a == b).map(|run| (run[0].as_str(), run.len() as f64)).unzip();
+            exact.chunk_by(|a, b| a == b).map(|run| (run[0].as_str(), run.len() as u32)).unzip();
         request_id_ranks(context, attribute, tokens.len())?;
         let clause_size =
             size_of::<Clause>() + context.snapshot.segments.len() * size_of::<Source>();
@@ -89,35 +94,124 @@ impl<'a> TermInputs<'a> {
 
     /// Returns a clause for each distinct token, weighted by the `statistics` of all units.
     pub(super) fn create_sum(
-        self,
+        mut self,
         context: Context<'_>,
         statistics: &OperandStatistics,
     ) -> WeightedSum {
-        let FullTextOptions { k1, b, k3, .. } = *self.options;
-        let document_count = statistics.document_count as f64;
-        // An index without tokens can still have missed words.
-        let mean_length = statistics.token_count.max(1) as f64 / document_count;
-        let (intercept, slope) = (k1 * (1.0 - b), k1 * b / mean_length);
-        let create_norms = |lengths| Arc::new(LengthNorms { lengths, intercept, slope });
-        let norms = self.lengths.iter().cloned().map(create_norms).collect();
-        let norms = context.memory.columns.norms.get_or_insert(self.name, norms);
+        let parameters = Parameters::new(self.get_parameters(), statistics);
+        let norms =
+            context.memory.columns.norms.get_or_insert(self.name, self.create_norms(&parameters));
+        let postings = std::mem::take(&mut self.postings);
+        let mut clauses = self.create_clauses(postings, &norms, &parameters, statistics);
+        let prefix = self.prefix_rows.zip(statistics.match_counts.last());
+        clauses.extend(prefix.map(|(rows, &row_count)| Clause::from_matches(rows, row_count)));
+        WeightedSum { min_score: statistics.min_score, ..WeightedSum::new(clauses) }
+    }
 
-        let create_clause = |(&qf, &row_count): (&f64, &u64)| {
-            let df = row_count as f64;
-            let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
-            let weight = idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3));
+    /// Returns the seeds of a search for `count` rows with the `statistics` of this unit alone.
+    pub(super) fn sample_rows(
+        &self,
+        context: Context<'_>,
+        statistics: &OperandStatistics,
+        count: usize,
+    ) -> Result<Option<RowSamples>> {
+        let row_length = 1 + self.query_frequencies.len();
+        if count.saturating_mul(row_length) > SAMPLED_VALUE_COUNT_MAX {
+            return Ok(None);
+        }
+        let parameters = Parameters::new(self.get_parameters(), statistics);
+        let norms = self.create_norms(&parameters);
+        let sum = WeightedSum::new(self.create_clauses(
+            self.postings.clone(),
+            &norms,
+            &parameters,
+            statistics,
+        ));
+        let segments = context.snapshot.segments.iter().enumerate();
+        let largest = segments.max_by_key(|(_, live)| live.segment.get_row_count());
+        let (Some(unit), Some((segment_index, live))) = (ScoreUnit::find(&sum), largest) else {
+            return Ok(None);
+        };
+        let matches = &RowSet::from_live_rows(live);
+        let search =
+            SegmentSearch { sum: &sum, unit, reader: context.reader, segment_index, matches };
+        let seeds = search.find_seeds(count)?;
+        let mut rows = vec![0; seeds.len() * row_length];
+        for (row, &ordinal) in rows.chunks_mut(row_length).zip(&seeds) {
+            row[0] = self.lengths[segment_index].get(ordinal).unwrap_or(0);
+        }
+        for (postings, index) in self.postings[segment_index].iter().zip(1..) {
+            let (Some(postings), Some(&first)) = (postings, seeds.first()) else { continue };
+            SuspendedCursor::default().resume_at(postings, first, |cursor| {
+                for (row, &ordinal) in rows.chunks_mut(row_length).zip(&seeds) {
+                    if cursor.seek_ordinal(ordinal)? == ordinal {
+                        row[index] = cursor.get_frequency();
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        let query_frequencies = self.query_frequencies.clone();
+        Ok(Some(RowSamples { parameters: self.get_parameters(), query_frequencies, rows }))
+    }
+
+    fn get_parameters(&self) -> [f64; 3] {
+        [self.options.k1, self.options.b, self.options.k3]
+    }
+
+    fn create_norms(&self, parameters: &Parameters) -> Vec<Arc<LengthNorms>> {
+        let Parameters { intercept, slope, k1, .. } = *parameters;
+        let create_norms =
+            |lengths| Arc::new(LengthNorms { lengths, intercept, slope, mean_norm: k1 });
+        self.lengths.iter().cloned().map(create_norms).collect()
+    }
+
+    fn create_clauses(
+        &self,
+        postings: Vec<Vec<Option<Postings>>>,
+        norms: &[Arc<LengthNorms>],
+        parameters: &Parameters,
+        statistics: &OperandStatistics,
+    ) -> Vec<Clause> {
+        let create_clause = |(&qf, &row_count): (&u32, &u64)| {
+            let weight = parameters.compute_weight(qf.into(), row_count);
             Clause { weight, row_count, sources: Vec::with_capacity(norms.len()) }
         };
         let counts = self.query_frequencies.iter().zip(&statistics.match_counts);
         let mut clauses = Vec::from_iter(counts.map(create_clause));
-        for (postings, norms) in self.postings.into_iter().zip(&*norms) {
+        for (postings, norms) in postings.into_iter().zip(norms) {
             for (clause, postings) in clauses.iter_mut().zip(postings) {
                 clause.sources.push(postings.map(|postings| Source::Term(postings, norms.clone())));
             }
         }
-        let prefix = self.prefix_rows.zip(statistics.match_counts.last());
-        clauses.extend(prefix.map(|(rows, &row_count)| Clause::from_matches(rows, row_count)));
-        WeightedSum::new(clauses)
+        clauses
+    }
+}
+
+/// The constants of BM25 for some statistics.
+#[derive(Clone, Copy)]
+pub(super) struct Parameters {
+    k1: f64,
+    k3: f64,
+    document_count: f64,
+    /// A row's norm is `intercept + slope * length`.
+    pub(super) intercept: f64,
+    pub(super) slope: f64,
+}
+
+impl Parameters {
+    pub(super) fn new([k1, b, k3]: [f64; 3], statistics: &OperandStatistics) -> Self {
+        let document_count = statistics.document_count as f64;
+        // An index without tokens can still have missed words.
+        let mean_length = statistics.token_count.max(1) as f64 / document_count;
+        Self { k1, k3, document_count, intercept: k1 * (1.0 - b), slope: k1 * b / mean_length }
+    }
+
+    /// Returns the weight of a token that is `qf` times in the query, and in `row_count` rows.
+    pub(super) fn compute_weight(&self, qf: f64, row_count: u64) -> f64 {
+        let (Self { k1, k3, document_count, .. }, df) = (*self, row_count as f64);
+        let idf = ((document_count - df + 0.5) / (df + 0.5)).ln_1p();
+        idf * (k1 + 1.0) * (qf * (k3 + 1.0) / (qf + k3))
     }
 }
 

@@ -45,6 +45,20 @@ impl<'a> ScoreInputs<'a> {
         Statistics(self.operands.iter().map(|(_, statistics)| statistics.clone()).collect())
     }
 
+    /// Adds samples to the statistics of a ranking of `count` of all live rows, if it is one BM25 operand.
+    pub(in crate::query) fn sample_rows(
+        &mut self,
+        context: Context<'_>,
+        count: usize,
+    ) -> Result<()> {
+        if let ([Score::Bm25(..)], [(Operand::Terms(terms), statistics)]) =
+            (&self.scores[..], &mut self.operands[..])
+        {
+            statistics.samples = terms.sample_rows(context, statistics, count)?;
+        }
+        Ok(())
+    }
+
     /// Returns a scorer for each score. `statistics` are those of all units.
     pub(in crate::query) fn create_scorers(
         self,

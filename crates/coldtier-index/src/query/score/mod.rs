@@ -11,8 +11,10 @@ mod columns;
 mod inputs;
 mod max_score;
 mod missed_words;
-mod partial_scores;
 mod precision;
+mod score_bounds;
+mod selection;
+mod shared_threshold;
 mod weighted_sum;
 
 use std::sync::Arc;
@@ -22,6 +24,8 @@ pub(super) use self::columns::SharedColumns;
 use self::inputs::Operand;
 pub(super) use self::inputs::ScoreInputs;
 use self::precision::{ExtendedScore, ScoreValue};
+use self::score_bounds::ScoreUnit;
+pub(super) use self::shared_threshold::derive_min_score;
 use self::weighted_sum::{Clause, WeightedSum};
 use super::context::Context;
 use super::hits::{Hit, SegmentBatches, retain_best_hits};
@@ -119,8 +123,9 @@ impl<'a> Scorer<'a> {
     pub(super) fn find_best_hits(&self, matches: &[RowSet], count: usize) -> Result<Vec<Hit>> {
         let mut hits = Vec::new();
         match self {
-            Self::Weighted(sum, reader) => {
-                hits = max_score::find_best_hits(sum, reader, matches, count)?
+            Self::Weighted(sum, _) if sum.clauses.is_empty() => {}
+            Self::Weighted(sum, reader) if let Some(unit) = ScoreUnit::find(sum) => {
+                hits = max_score::find_best_hits(sum, unit, reader, matches, count)?
             }
             // A row that is among the best of a maximum is among the best of its largest operand.
             Self::Max(operands) => {
@@ -147,6 +152,11 @@ impl<'a> Scorer<'a> {
         }
         retain_best_hits(&mut hits, count);
         Ok(hits)
+    }
+
+    /// Reports whether [`Self::find_best_hits`] omits the rows below a threshold of all units.
+    pub(super) fn has_shared_threshold(&self) -> bool {
+        matches!(self, Self::Weighted(sum, _) if sum.min_score > 0.0)
     }
 
     /// Returns the score of each of `hits`.

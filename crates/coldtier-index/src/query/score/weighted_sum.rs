@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::partial_scores::{PartialScores, WINDOW_ROW_COUNT};
 use crate::model::Result;
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
-use crate::segment::{BLOCK_LENGTH, ColumnValues, Postings, SuspendedCursor};
+use crate::segment::{BLOCK_LENGTH, BlockValues, ColumnValues, Postings, SuspendedCursor};
 use crate::simd::Simd;
+
+/// The dense scoring of rows has a score for each of this many, in 512 KiB.
+const DENSE_WINDOW_ROW_COUNT: u32 = 1 << 16;
 
 /// Rows that are on average closer than this are scored by a scan of the postings, not by seeks.
 const DENSE_SPACING_MAX: usize = 4;
@@ -17,6 +19,8 @@ const DENSE_SPACING_MAX: usize = 4;
 /// clauses in it, so a row's score has the same bits in every segment layout.
 pub(in crate::query) struct WeightedSum {
     pub(super) clauses: Vec<Clause>,
+    /// A ranking by this sum may omit the rows with a lower score, since other units have better ones.
+    pub(super) min_score: f64,
 }
 
 /// Adds between 0 and `weight` to the score of a row.
@@ -40,12 +44,28 @@ pub(super) struct LengthNorms {
     pub(super) lengths: ColumnValues,
     pub(super) intercept: f64,
     pub(super) slope: f64,
+    /// The norm of a row of the mean length.
+    pub(super) mean_norm: f64,
 }
 
 impl LengthNorms {
     #[inline]
     fn get_length(&self, ordinal: u32) -> u32 {
         self.lengths.get(ordinal).unwrap_or(0)
+    }
+
+    /// Returns the norm at which a scan bounds the saturated frequencies.
+    #[inline(always)]
+    pub(super) fn get_reference_norm(&self) -> f32 {
+        self.mean_norm as f32
+    }
+
+    /// Returns the ratio of the saturated frequencies at `length` and at the reference norm, for a
+    /// frequency of 1. If it exceeds 1, that of a larger frequency is smaller.
+    #[inline(always)]
+    pub(super) fn compute_gain(&self, length: u32) -> f32 {
+        let norm = self.intercept as f32 + self.slope as f32 * length.cast_signed() as f32;
+        (1.0 + self.get_reference_norm()) / (1.0 + norm)
     }
 
     /// Returns `frequency / (frequency + norm)`, which is at most 1.
@@ -56,73 +76,28 @@ impl LengthNorms {
             (f64::from(frequency.cast_signed()), f64::from(length.cast_signed()));
         frequency / (frequency + (self.intercept + self.slope * length))
     }
-}
 
-/// Scores a block of postings in separate passes, which keeps each loop free of branches and lets
-/// the divisions vectorize.
-pub(super) struct BlockScorer<'a> {
-    /// The rows to score, if so few match that removing the others first is faster.
-    filter: Option<&'a RowSet>,
-    selected: [[u32; BLOCK_LENGTH]; 2],
-    length_elements: [u32; BLOCK_LENGTH],
-    scores: [f64; BLOCK_LENGTH],
-}
-
-impl<'a> BlockScorer<'a> {
-    pub(super) fn new(matches: Option<&'a RowSet>) -> Self {
-        Self {
-            filter: matches.filter(|rows| rows.count_rows() < rows.get_capacity() as usize / 2),
-            selected: [[0; _]; _],
-            length_elements: [0; _],
-            scores: [0.0; _],
-        }
-    }
-
-    /// Returns the ordinals and the scores of at least the matching postings that `is_competitive`,
-    /// if given, accepts.
-    fn score_postings<'b>(
-        &'b mut self,
-        mut postings: (&'b [u32], &'b [u32]),
+    /// Scores a block of postings in two passes, which lets the divisions vectorize.
+    fn score_postings(
+        &self,
         weight: f64,
-        norms: &LengthNorms,
-        is_competitive: Option<impl Fn(u32) -> bool>,
-    ) -> (&'b [u32], &'b [f64]) {
-        if let Some(is_competitive) = is_competitive {
-            postings = select_postings(postings, &mut self.selected, is_competitive);
-        } else if let Some(filter) = self.filter {
-            postings = select_postings(postings, &mut self.selected, |row| filter.contains(row));
-        }
-        let (ordinals, frequencies) = postings;
-        norms.lengths.gather_elements(ordinals, &mut self.length_elements);
-        let scores = &mut self.scores[..ordinals.len()];
-        let inputs = frequencies.iter().zip(&self.length_elements);
+        ordinals: &[u32],
+        frequencies: &[u32],
+        scores: &mut [f64],
+    ) {
+        let mut elements = [0; BLOCK_LENGTH];
+        self.lengths.gather_elements(ordinals, &mut elements);
         Simd::detect().vectorize(
             #[inline(always)]
             || {
-                for (score, (&frequency, &element)) in scores.iter_mut().zip(inputs) {
-                    *score =
-                        weight * norms.saturate_frequency(frequency, element.saturating_sub(1));
+                for (score, (&frequency, element)) in
+                    scores.iter_mut().zip(frequencies.iter().zip(&elements))
+                {
+                    *score = weight * self.saturate_frequency(frequency, element.saturating_sub(1));
                 }
             },
         );
-        (ordinals, scores)
     }
-}
-
-/// Copies to `buffers` the ordinals and the frequencies of the postings that `is_selected` accepts.
-#[inline(always)]
-fn select_postings<'a>(
-    (ordinals, frequencies): (&[u32], &[u32]),
-    buffers: &'a mut [[u32; BLOCK_LENGTH]; 2],
-    is_selected: impl Fn(u32) -> bool,
-) -> (&'a [u32], &'a [u32]) {
-    let mut count = 0;
-    for (&ordinal, &frequency) in ordinals.iter().zip(frequencies) {
-        buffers[0][count % BLOCK_LENGTH] = ordinal;
-        buffers[1][count % BLOCK_LENGTH] = frequency;
-        count += usize::from(is_selected(ordinal));
-    }
-    (&buffers[0][..count], &buffers[1][..count])
 }
 
 impl WeightedSum {
@@ -130,7 +105,7 @@ impl WeightedSum {
         clauses.retain(|clause| clause.weight > 0.0 && clause.row_count > 0);
         let compute_priority = |clause: &Clause| clause.weight / clause.row_count as f64;
         clauses.sort_by(|a, b| compute_priority(b).total_cmp(&compute_priority(a)));
-        Self { clauses }
+        Self { clauses, min_score: 0.0 }
     }
 
     pub(super) fn multiply_weights(mut self, factor: f64) -> Self {
@@ -144,6 +119,12 @@ impl WeightedSum {
             let source = clause.sources[segment_index].as_ref()?;
             Some(ClauseCursor {
                 weight: clause.weight,
+                row_count: match source {
+                    Source::Term(postings, _) => postings.get_document_count() as usize,
+                    Source::Rows(rows) => {
+                        (rows.get_capacity() as usize).min(clause.row_count as usize)
+                    }
+                },
                 source,
                 postings: SuspendedCursor::default(),
             })
@@ -168,18 +149,30 @@ impl WeightedSum {
     }
 
     fn score_dense_rows(&self, segment_index: usize, ordinals: &[u32]) -> Result<Vec<f64>> {
-        let (mut totals, mut scorer) = (Vec::with_capacity(ordinals.len()), BlockScorer::new(None));
-        let mut cursors = self.open_cursors(segment_index);
-        let bounds = ScoreBounds { min_score: 0.0, threshold: f64::INFINITY };
-        for rows in ordinals.chunk_by(|a, b| a / WINDOW_ROW_COUNT == b / WINDOW_ROW_COUNT) {
+        let (mut totals, mut window) = (Vec::with_capacity(ordinals.len()), Vec::new());
+        let (mut cursors, mut scores) = (self.open_cursors(segment_index), [0.0; BLOCK_LENGTH]);
+        let get_window = |ordinal: &u32| ordinal / DENSE_WINDOW_ROW_COUNT;
+        for rows in ordinals.chunk_by(|a, b| get_window(a) == get_window(b)) {
             let range = rows[0] - rows[0] % WORD_ROW_COUNT as u32..rows[rows.len() - 1] + 1;
-            PartialScores::with_zeros(range.clone(), |mut scores| {
-                for cursor in &mut cursors {
-                    cursor.scan_rows(range.clone(), &mut scorer, &mut scores, bounds, |_| ())?;
-                }
-                totals.extend(rows.iter().map(|&ordinal| scores.get_score(ordinal)));
-                Result::<_>::Ok(())
-            })?;
+            window.clear();
+            window.resize(range.len(), 0.0);
+            for cursor in &mut cursors {
+                let (weight, norms) = (cursor.weight, cursor.get_norms());
+                cursor.scan_blocks(range.clone(), |ordinals, frequencies, postings| {
+                    let (ordinals, frequencies) =
+                        (&ordinals[postings.clone()], &frequencies[postings]);
+                    match norms {
+                        Some(norms) => {
+                            norms.score_postings(weight, ordinals, frequencies, &mut scores)
+                        }
+                        None => scores.fill(weight),
+                    }
+                    for (&ordinal, score) in ordinals.iter().zip(&scores) {
+                        window[(ordinal - range.start) as usize] += score;
+                    }
+                })?;
+            }
+            totals.extend(rows.iter().map(|&ordinal| window[(ordinal - range.start) as usize]));
         }
         Ok(totals)
     }
@@ -195,60 +188,50 @@ impl Clause {
     }
 }
 
-/// The partial scores that decide what a scan does with a row.
-#[derive(Clone, Copy)]
-pub(super) struct ScoreBounds {
-    /// A row below this score cannot be in the result, so the scan may skip it.
-    pub(super) min_score: f64,
-    /// The scan reports the rows that it lifts above this score.
-    pub(super) threshold: f64,
-}
-
 /// A forward cursor over the rows of a clause in one segment.
 pub(super) struct ClauseCursor<'a> {
     pub(super) weight: f64,
+    /// About the number of the segment's rows that the clause applies to.
+    pub(super) row_count: usize,
     source: &'a Source,
     postings: SuspendedCursor,
 }
 
-impl ClauseCursor<'_> {
-    /// Adds the clause to the `partial_scores` of at least the matching rows of `ordinals` that have
-    /// `min_score`, and calls `visit_leader` with each ordinal that thereby exceeds `threshold`.
-    pub(super) fn scan_rows(
+impl<'a> ClauseCursor<'a> {
+    /// Returns `None` unless the clause is a term.
+    pub(super) fn get_norms(&self) -> Option<&'a LengthNorms> {
+        match self.source {
+            Source::Term(_, norms) => Some(norms),
+            Source::Rows(_) => None,
+        }
+    }
+
+    /// Calls `visit` with blocks of ordinals and frequencies, and the range of each that has the
+    /// clause's rows among `ordinals`. These must start at a multiple of [`WORD_ROW_COUNT`].
+    #[inline]
+    pub(super) fn scan_blocks(
         &mut self,
         ordinals: Range<u32>,
-        scorer: &mut BlockScorer<'_>,
-        partial_scores: &mut PartialScores<'_>,
-        ScoreBounds { min_score, threshold }: ScoreBounds,
-        mut visit_leader: impl FnMut(u32),
+        mut visit: impl FnMut(&BlockValues, &BlockValues, Range<usize>),
     ) -> Result<()> {
-        let weight = self.weight;
-        let (postings, norms) = match self.source {
-            Source::Term(postings, norms) => (postings, norms),
+        let postings = match self.source {
+            Source::Term(..) if self.postings.get_min_ordinal() >= ordinals.end => return Ok(()),
+            Source::Term(postings, _) => postings,
             Source::Rows(rows) => {
-                let mut selected = rows.iter_range(ordinals).peekable();
-                let mut block = Vec::with_capacity(BLOCK_LENGTH);
+                let (mut selected, mut block) = (rows.iter_range(ordinals).peekable(), [0; _]);
                 while selected.peek().is_some() {
-                    block.clear();
-                    block.extend(selected.by_ref().take(BLOCK_LENGTH));
-                    let scores = &[weight; BLOCK_LENGTH][..block.len()];
-                    partial_scores.add_scores((&block, scores), threshold, &mut visit_leader);
+                    let slots = block.iter_mut().zip(&mut selected);
+                    let length = slots.map(|(slot, ordinal)| *slot = ordinal).count();
+                    visit(&block, &[1; _], 0..length);
                 }
                 return Ok(());
             }
         };
         self.postings.resume_at(postings, ordinals.start, |cursor| {
             while cursor.get_ordinal() < ordinals.end {
-                let (block, frequencies) = cursor.get_block();
-                let length = match block.last() {
-                    Some(&last) if last < ordinals.end => block.len(),
-                    _ => block.partition_point(|&ordinal| ordinal < ordinals.end),
-                };
-                let postings = (&block[..length], frequencies);
-                let is_competitive = |ordinal: u32| partial_scores.get_score(ordinal) >= min_score;
-                let is_competitive = (min_score > 0.0).then_some(is_competitive);
-                let scored = scorer.score_postings(postings, weight, norms, is_competitive);
-                partial_scores.add_scores(scored, threshold, &mut visit_leader);
+                let length = cursor.count_postings_before(ordinals.end);
+                let (block, frequencies, position) = cursor.get_buffers();
+                visit(block, frequencies, position..position + length);
                 cursor.advance_by(length)?;
             }
             Ok(())
@@ -267,6 +250,8 @@ impl ClauseCursor<'_> {
                 return Ok(());
             }
         };
+        let start = rows.partition_point(|row| row.0 < self.postings.get_min_ordinal());
+        let rows = &mut rows[start..];
         let Some(&(first_ordinal, _)) = rows.first() else { return Ok(()) };
         self.postings.resume_at(postings, first_ordinal, |cursor| {
             for (ordinal, score) in rows {

@@ -12,6 +12,7 @@ use crate::segment::encoding::{Decoder, create_corruption_error};
 /// A forward cursor over [`Postings`]. Its ordinals ascend and are below the segment's row count.
 #[repr(C, align(64))]
 pub(crate) struct PostingCursor<'a> {
+    /// Padded with [`END_ORDINAL`].
     ordinals: BlockValues,
     frequencies: BlockValues,
     postings: &'a Postings,
@@ -25,9 +26,18 @@ pub(crate) struct PostingCursor<'a> {
 
 /// The block at which a cursor stopped. Unlike the cursor, it has no decoding buffers.
 #[derive(Default)]
-pub(crate) struct SuspendedCursor(Option<Block>);
+pub(crate) struct SuspendedCursor {
+    block: Option<Block>,
+    ordinal: u32,
+}
 
 impl SuspendedCursor {
+    /// Returns an ordinal that no remaining posting precedes.
+    #[inline]
+    pub(crate) fn get_min_ordinal(&self) -> u32 {
+        self.ordinal
+    }
+
     /// Calls `visit` with a cursor of `postings` at the first posting from `target` on, which must
     /// not precede the block at which the previous call stopped.
     #[inline]
@@ -37,12 +47,12 @@ impl SuspendedCursor {
         target: u32,
         visit: impl FnOnce(&mut PostingCursor<'_>) -> Result<T>,
     ) -> Result<T> {
-        let block = self.0.unwrap_or_else(|| postings.get_first_block());
+        let block = self.block.unwrap_or_else(|| postings.get_first_block());
         let mut cursor = PostingCursor::create_undecoded(postings, block);
         cursor.decode_block_of(target)?;
         cursor.seek_ordinal(target)?;
         let result = visit(&mut cursor);
-        self.0 = Some(cursor.block);
+        *self = Self { block: Some(cursor.block), ordinal: cursor.get_ordinal() };
         result
     }
 }
@@ -99,6 +109,28 @@ impl<'a> PostingCursor<'a> {
         (&self.ordinals[range.clone()], &self.frequencies[range])
     }
 
+    /// Returns the buffers of [`Self::get_block`], and the index of the current posting in them.
+    #[inline]
+    pub(crate) fn get_buffers(&mut self) -> (&BlockValues, &BlockValues, usize) {
+        self.unpack_frequencies();
+        (&self.ordinals, &self.frequencies, self.position)
+    }
+
+    /// Counts those of [`Self::get_ordinals`] that are below `target`.
+    #[inline]
+    pub(crate) fn count_postings_before(&self, target: u32) -> usize {
+        if self.block.last_ordinal < target {
+            return self.length - self.position;
+        }
+        // Three steps without a branch, whose loads are independent within each step.
+        let count_steps = |start: usize, step: usize, step_count: usize| {
+            let ends = (1..=step_count)
+                .map(|index| self.ordinals[(start + index * step - 1) % BLOCK_LENGTH]);
+            start + step * ends.map(|end| usize::from(end < target)).sum::<usize>()
+        };
+        count_steps(count_steps(count_steps(0, 32, 3), 8, 3), 1, 8).saturating_sub(self.position)
+    }
+
     /// Moves over `count` of the postings of [`Self::get_block`] and returns the new ordinal.
     #[inline]
     pub(crate) fn advance_by(&mut self, count: usize) -> Result<u32> {
@@ -122,7 +154,7 @@ impl<'a> PostingCursor<'a> {
         if self.block.last_ordinal < target {
             self.decode_block_of(target)?;
         }
-        self.advance_by(self.get_ordinals().partition_point(|&ordinal| ordinal < target))
+        self.advance_by(self.count_postings_before(target))
     }
 
     /// Decodes the first block, from the current one on, that can hold `target`.
@@ -142,7 +174,7 @@ impl<'a> PostingCursor<'a> {
         (self.position, self.length) = (0, remaining.min(BLOCK_LENGTH));
         self.frequency_packing = None;
         if self.length == 0 {
-            (self.ordinals[0], self.frequencies[0]) = (END_ORDINAL, 0);
+            (self.ordinals, self.frequencies[0]) = ([END_ORDINAL; _], 0);
             return Ok(());
         }
         let bytes = Decoder::open_at(&self.postings.bytes, start)?.read_bytes(end - start)?;
@@ -160,6 +192,7 @@ impl<'a> PostingCursor<'a> {
             self.frequency_packing = Some(entry.frequencies);
         } else {
             has_small_gaps = self.decode_varints(bytes, previous_ordinal.unwrap_or(0))?;
+            self.ordinals[self.length..].fill(END_ORDINAL);
         }
         self.validate_ordinals(has_small_gaps)
     }

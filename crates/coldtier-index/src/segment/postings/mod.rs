@@ -44,7 +44,7 @@ pub(crate) const END_ORDINAL: u32 = u32::MAX;
 const PREFETCH_DISTANCE: usize = 768;
 
 /// A value for each posting of a block.
-type BlockValues = [u32; BLOCK_LENGTH];
+pub(crate) type BlockValues = [u32; BLOCK_LENGTH];
 
 /// The occurrences of a term in one row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -234,7 +234,9 @@ fn ranges_of_a_segment_add_up_to_its_counts_and_statistics() {
         let request = QueryRequest { queries: vec![create_count(filter)], fusion: None };
         assert_eq!(parts.run_request(&request).0, whole.run_request(&request).0, "{request:?}");
     }
-    let request = create_request(vec![create_query(Ranking::Score(create_bm25("task a")), None)]);
+    let filter = create_filter("text", Predicate::Regex("k".into()));
+    let ranking = Ranking::Score(create_bm25("task a"));
+    let request = create_request(vec![create_query(ranking, Some(filter))]);
     let request = &BoundRequest::bind(&whole.snapshot.schema, &request, || Ok(())).unwrap();
     let [actual, expected] = [&parts, &whole].map(|namespace| {
         let task = Task::ReadStatistics { query_index: 0, scope: ScoreScope::Ranking };

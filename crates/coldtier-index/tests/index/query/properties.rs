@@ -4,8 +4,8 @@ use coldtier_index::model::*;
 use coldtier_index::query::{Condition, find_matches};
 use rand::Rng;
 
-use super::fixture::create_reader;
 use super::fixture::{Namespace, create_bm25, create_query, create_request, create_schema};
+use super::fixture::{create_reader, create_text_query};
 use super::generator::Generator;
 use super::reference::{Reference, assert_results_match};
 
@@ -68,6 +68,38 @@ fn write_filters_and_conditions_equal_a_linear_scan() {
             actual_ids.sort();
             expected_ids.sort();
             assert_eq!(actual_ids, expected_ids, "seed {seed}: {filter:?}");
+        }
+    }
+}
+
+/// Scans bound a row as if it had the mean length, which these rows and parameters are far from.
+#[test]
+fn pruned_search_equals_exhaustive_scoring_for_extreme_lengths_and_weights() {
+    for (k1, b) in [(1.2, 0.75), (0.0, 1.0), (3.0, 1.0), (1e6, 1.0), (0.01, 0.0)] {
+        let mut generator = Generator::new(1, create_schema(ScalarType::Uint), 200, 12);
+        generator.schema.attributes.retain(|name, _| name != "vector");
+        let options =
+            generator.schema.attributes.get_mut("text").unwrap().full_text.as_mut().unwrap();
+        (options.k1, options.b) = (k1, b);
+        let ids = ["text", "titles"].map(|name| generator.schema.attributes[name].id);
+        let documents = Vec::from_iter((0..4000).map(|number| {
+            let length = [1, 2, 10, 40, 300][number as usize % 5];
+            let text = Value::String(generator.generate_text(length..=length));
+            let titles = Value::Array(vec![Value::String(generator.generate_text(1..=9))]);
+            Document { id: Id::Uint(number), attributes: vec![(ids[0], text), (ids[1], titles)] }
+        }));
+        let mut namespace = Namespace::new(generator.schema.clone());
+        namespace.add_segment(&documents[100..], &documents[..100], true);
+        for weight in [0.0, 1e-9, 0.5, 3.0, 1e9].repeat(6) {
+            let titles =
+                Score::Bm25("titles".into(), create_text_query(&generator.generate_text(1..=3)));
+            let text = create_bm25(&generator.generate_text(1..=20));
+            let score = Score::Sum(vec![text, Score::Product(weight, Box::new(titles))]);
+            let zero = Score::Attribute("size".into());
+            let rankings = [score.clone(), Score::Sum(vec![score, zero])].map(Ranking::Score);
+            let queries = rankings.map(|ranking| create_query(ranking, None));
+            let results = namespace.run_request(&create_request(queries.to_vec())).0.unwrap();
+            assert_eq!(results[0], results[1], "k1 {k1}, b {b}: {:?}", queries[0]);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Queries whose segments are split into units, compared with a single unit.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldtier_index::model::*;
 use coldtier_index::plan::Reader;
@@ -259,6 +260,47 @@ fn namespaces_share_their_statistics_and_order_their_ties() {
     let namespaces = kinds.map(|kind| create_text_namespace(&[(1, "getUser")], kind));
     let error = search_namespaces(&namespaces, "getUser").unwrap_err();
     assert!(error.to_string().contains("the operands and tokens of a score"), "{error}");
+}
+
+/// Counts the rows that its rankings return.
+struct CountingUnit<'a>(RemoteUnit<'a>, AtomicUsize);
+
+impl QueryUnit for CountingUnit<'_> {
+    fn run_task(&self, task: Task) -> BoxFuture<'_, Result<TaskOutput>> {
+        let count_rows = |output: &Result<TaskOutput>| {
+            if let Ok(TaskOutput::Ranking(ranking)) = output {
+                self.1.fetch_add(ranking.rows.len(), Ordering::Relaxed);
+            }
+        };
+        self.0.run_task(task).inspect(count_rows).boxed()
+    }
+}
+
+#[test]
+fn units_share_the_threshold_of_a_keyword_ranking() {
+    let mut generator = Generator::new(0, create_schema(ScalarType::Uint), 300, 12);
+    let mut namespace = Namespace::new(generator.schema.clone());
+    for start in (0..8000).step_by(1000) {
+        let documents = Vec::from_iter((start..start + 1000).map(|id| {
+            let text = Value::String(generator.generate_text(5..=30));
+            create_document(&generator.schema, Id::Uint(id), vec![("text", text)])
+        }));
+        namespace.add_segment(&documents[100..], &documents[..100], false);
+    }
+    let (partition, mut row_count) = (Vec::from_iter((0..8).map(|index| vec![index])), 0);
+    for offset in 0..20 {
+        let ranking = Ranking::Score(create_bm25(&generator.generate_text(9..=9)));
+        let request = create_request(vec![RowQuery { offset, ..create_query(ranking, None) }]);
+        let bound = bind_request(&namespace, &request);
+        let units = create_units(&namespace, &bound, &partition, None).into_iter();
+        let units = Vec::from_iter(units.map(|unit| CountingUnit(unit, AtomicUsize::new(0))));
+        let references = Vec::from_iter(units.iter().map(|unit| unit as &dyn QueryUnit));
+        let response = coordinate_query(&bound, &references).now_or_never().unwrap().unwrap();
+        assert_eq!(Ok(response.results), namespace.run_request(&request).0);
+        row_count += units.into_iter().map(|unit| unit.1.into_inner()).sum::<usize>();
+    }
+    let expected_count: usize = (10..30).sum();
+    assert!(row_count < 2 * expected_count, "{row_count} rows for {expected_count} of the results");
 }
 
 #[test]
