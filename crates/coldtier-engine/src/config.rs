@@ -20,6 +20,8 @@ pub struct EngineConfig {
     pub validate_reads: bool,
     /// The time after which a query stops waiting for storage.
     pub query_timeout: Duration,
+    /// The most rows of a segment. A row above 4 KiB counts as several.
+    pub segment_row_count_max: u64,
     /// The stored rows from which the queries of a namespace run on several nodes.
     pub scattered_row_count_min: u64,
     /// The text that one task of a divided scan reads, up to twice this much.
@@ -36,7 +38,7 @@ pub struct EngineConfig {
     pub segment_count_max: usize,
     /// Scales the compactions that may run at once, within their memory budgets.
     pub compaction_concurrency: usize,
-    /// The time without writes after which a namespace is merged into at most two objects.
+    /// The time without writes after which a namespace is merged into few objects.
     pub idle_compaction_delay: Duration,
     /// The time for which a replaced segment stays readable: longer than the eventual bound plus
     /// `query_timeout`. A shorter time makes readers reload the head, never answer wrongly.
@@ -87,6 +89,7 @@ impl Default for EngineConfig {
             memory_merge_bytes_max: 512 * MIB,
             validate_reads: false,
             query_timeout: Duration::from_secs(30),
+            segment_row_count_max: 1_500_000,
             scattered_row_count_min: 1_500_000,
             scan_part_bytes: 16 * MIB,
             tail_bytes: 512 * KIB,

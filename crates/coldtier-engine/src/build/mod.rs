@@ -6,6 +6,7 @@ pub(crate) mod local;
 pub(crate) mod merge;
 pub(crate) mod policy;
 pub(crate) mod segment_writer;
+pub(crate) mod size_bound;
 
 use std::sync::Arc;
 

@@ -8,7 +8,8 @@
 //! | The latest write added an object | Merges wait for more inputs: 45% of the limit that larger objects leave |
 //! | A merge above 256 MiB | It takes only the largest objects, and the others keep merging |
 //! | The object limit: 12 up to 50,000 rows, 20 at 1M, 31 at 10M; four times that with `disable_backpressure` | Writers that would add one wait, then get 429 |
-//! | 5 s without writes; after a bulk load without pauses, 1 s up to 2 GB | Settle to one base object and at most one small one, with at most 8% deleted |
+//! | 5 s without writes; after a bulk load without pauses, 1 s up to 2 GB | Settle: each object is ten times the smaller ones together, at most one but the largest is under 16 MiB, and at most 8% are deleted |
+//! | A [full](super::size_bound) segment | It is outside the tiers and the limit, and is rewritten alone for its deletions or indexes |
 //! | 120 s without writes, in a namespace under 32 MiB | Merge everything and drop expired receipts, if that saves 3% |
 
 use std::borrow::Borrow;
@@ -16,6 +17,7 @@ use std::collections::BTreeSet;
 
 use coldtier_index::model::Schema;
 
+use super::size_bound::SizeBound;
 use crate::EngineConfig;
 use crate::head::{Contents, Head, HeadSegment};
 use crate::namespace::activity::WriteKind;
@@ -54,8 +56,12 @@ const LONG_MERGE_SIZE_FACTOR: u64 = 512;
 const ACTIVE_DELETED_RATIO_MAX: f64 = 0.3;
 const IDLE_DELETED_RATIO_MAX: f64 = 0.08;
 
-/// An idle namespace rewrites its base once the other segments reach this share of it.
-const SMALL_TO_BASE_RATIO_MAX: f64 = 0.1;
+/// An idle namespace rewrites an object once the smaller segments reach this share of it.
+const SMALLER_SEGMENTS_RATIO_MAX: f64 = 0.1;
+
+/// Below this size, rewriting an object costs less than the requests that a further one adds to
+/// cold queries.
+const IDLE_TIER_BYTES_MIN: u64 = 16 << 20;
 
 type Segments<'a> = Vec<&'a HeadSegment>;
 
@@ -65,7 +71,7 @@ pub(crate) fn select_tail_inputs<'a>(
     compacting_ids: &BTreeSet<u128>,
     config: &EngineConfig,
 ) -> Segments<'a> {
-    let (mut tail, _) = partition_available(contents, compacting_ids);
+    let (mut tail, _) = partition_available(contents, compacting_ids, config);
     let is_overfull = count_stored_bytes(&tail) > config.tail_bytes
         && contents.count_tail_bytes() > 2 * config.tail_bytes;
     if is_overfull || needs_rewrite(&tail, &contents.schema, IDLE_DELETED_RATIO_MAX) {
@@ -90,6 +96,12 @@ pub(crate) fn compute_object_limit(
     if write_kind == WriteKind::Unthrottled { limit * DISABLED_BACKPRESSURE_FACTOR } else { limit }
 }
 
+/// Returns the number of objects that count against [`compute_object_limit`].
+pub(crate) fn count_limited_objects(contents: &Contents, config: &EngineConfig) -> usize {
+    let bound = SizeBound::new(config);
+    contents.segments.iter().filter(|s| !s.is_inline() && !bound.is_full(s)).count()
+}
+
 /// Selects the inputs of a background compaction while the namespace takes writes.
 pub(crate) fn select_active_inputs<'a>(
     contents: &'a Contents,
@@ -97,7 +109,38 @@ pub(crate) fn select_active_inputs<'a>(
     write_kind: WriteKind,
     config: &EngineConfig,
 ) -> Segments<'a> {
-    let (mut tail, mut objects) = partition_available(contents, compacting_ids);
+    let inputs = select_tier_inputs(contents, compacting_ids, write_kind, config);
+    if inputs.is_empty() {
+        return select_full_input(contents, compacting_ids, ACTIVE_DELETED_RATIO_MAX, config);
+    }
+    SizeBound::new(config).limit_inputs(inputs)
+}
+
+/// Selects a full segment that needs a rewrite, unless another one is being rewritten.
+fn select_full_input<'a>(
+    contents: &'a Contents,
+    compacting_ids: &BTreeSet<u128>,
+    deleted_ratio_max: f64,
+    config: &EngineConfig,
+) -> Segments<'a> {
+    let bound = SizeBound::new(config);
+    let mut full_segments = contents.segments.iter().filter(|segment| bound.is_full(segment));
+    if full_segments.clone().any(|segment| compacting_ids.contains(&segment.id)) {
+        return Vec::new();
+    }
+    Vec::from_iter(full_segments.find(|segment| {
+        bound.is_oversized(segment)
+            || needs_rewrite(&[segment], &contents.schema, deleted_ratio_max)
+    }))
+}
+
+fn select_tier_inputs<'a>(
+    contents: &'a Contents,
+    compacting_ids: &BTreeSet<u128>,
+    write_kind: WriteKind,
+    config: &EngineConfig,
+) -> Segments<'a> {
+    let (mut tail, mut objects) = partition_available(contents, compacting_ids, config);
     if count_stored_bytes(&tail) > config.tail_bytes {
         let bytes_max = FLUSH_SIZE_FACTOR_MAX * config.tail_bytes;
         tail.extend(objects.first().filter(|object| object.estimate_live_bytes() <= bytes_max));
@@ -114,15 +157,17 @@ pub(crate) fn select_active_inputs<'a>(
     }
     let object_limit = compute_object_limit(contents, write_kind, config);
     let compute_fan_in = |input: &HeadSegment| {
-        let is_larger =
-            |other: &&HeadSegment| other.estimate_live_bytes() > 2 * input.estimate_live_bytes();
+        let is_larger = |other: &&HeadSegment| {
+            other.estimate_live_bytes() > 2 * input.estimate_live_bytes()
+                && !SizeBound::new(config).is_full(other)
+        };
         let larger_count = contents.segments.iter().filter(is_larger).count();
         LOADING_FAN_IN_SHARE * object_limit.saturating_sub(larger_count) as f64
     };
     let count_long_inputs = |fan_in: f64| TIER_SEGMENT_COUNT_MIN.max(fan_in as usize);
     let is_blocked = has_long_merge
         && compacting_ids.len() <= count_long_inputs(LOADING_FAN_IN_SHARE * object_limit as f64)
-        && contents.count_objects() >= object_limit;
+        && count_limited_objects(contents, config) >= object_limit;
     let doubling_count = count_tier(&objects, |_| GROWTH_FACTOR_MIN);
     let (tier_count, uneven_count_max) = if write_kind == WriteKind::Edit {
         (doubling_count, config.segment_count_max / 2)
@@ -157,10 +202,11 @@ pub(crate) fn select_active_inputs<'a>(
 /// Reports whether a branch keeps sharing its segments until its first write, which needs room.
 pub(crate) fn is_compaction_deferred(contents: &Contents, config: &EngineConfig) -> bool {
     contents.is_unchanged_branch()
-        && contents.count_objects() < compute_object_limit(contents, WriteKind::Edit, config)
+        && count_limited_objects(contents, config)
+            < compute_object_limit(contents, WriteKind::Edit, config)
 }
 
-/// Selects the inputs that leave one base object and at most one small one.
+/// Selects the inputs of the next merge that a namespace without writes needs.
 pub(crate) fn select_idle_inputs<'a>(
     contents: &'a Contents,
     config: &EngineConfig,
@@ -168,26 +214,28 @@ pub(crate) fn select_idle_inputs<'a>(
     if is_compaction_deferred(contents, config) {
         return Vec::new();
     }
-    let (mut inputs, objects) = partition_available(contents, &BTreeSet::new());
+    let (mut inputs, objects) = partition_available(contents, &BTreeSet::new(), config);
     // A commit rebuilds the tail, unless a merge had reserved it.
     let needs_tail_merge = count_stored_bytes(&inputs) > config.tail_bytes
         || inputs.iter().any(|input| !input.live.segment.is_built_for(&contents.schema));
-    let Some((&base, small_objects)) = objects.split_last() else {
-        return if needs_tail_merge { inputs } else { Vec::new() };
+    let absorbs_smaller_segments = |&index: &usize| {
+        let (object, is_largest) = (objects[index], index == objects.len() - 1);
+        let smaller_bytes = count_live_bytes(&inputs) + count_live_bytes(&objects[..index]);
+        let is_small = !is_largest && object.estimate_live_bytes() < IDLE_TIER_BYTES_MIN;
+        needs_rewrite(&[object], &contents.schema, IDLE_DELETED_RATIO_MAX)
+            || is_small && (index > 0 || needs_tail_merge)
+            || index > 0
+                && smaller_bytes as f64
+                    > SMALLER_SEGMENTS_RATIO_MAX * object.estimate_live_bytes() as f64
     };
-    inputs.extend(small_objects);
-    let exceeds_small_share = !small_objects.is_empty()
-        && count_live_bytes(&inputs) as f64
-            > SMALL_TO_BASE_RATIO_MAX * base.estimate_live_bytes() as f64;
-    let is_outdated = |segments: &[&HeadSegment]| {
-        needs_rewrite(segments, &contents.schema, IDLE_DELETED_RATIO_MAX)
-    };
-    if exceeds_small_share || is_outdated(&[base]) {
-        inputs.push(base);
-    } else if !needs_tail_merge && small_objects.len() <= 1 && !is_outdated(small_objects) {
-        inputs.clear();
+    match (0..objects.len()).rfind(absorbs_smaller_segments) {
+        Some(index) => inputs.extend(&objects[..=index]),
+        None if needs_tail_merge => {}
+        None => {
+            return select_full_input(contents, &BTreeSet::new(), IDLE_DELETED_RATIO_MAX, config);
+        }
     }
-    inputs
+    SizeBound::new(config).limit_inputs(inputs)
 }
 
 /// Reports whether `head` needs a merge even if no write follows.
@@ -195,13 +243,16 @@ pub(crate) fn needs_idle_compaction(head: &Head, config: &EngineConfig) -> bool 
     head.contents.as_ref().is_some_and(|contents| !select_idle_inputs(contents, config).is_empty())
 }
 
-/// Returns the inline segments and the objects that no compaction reads, smallest first.
+/// Returns the inline segments and the objects that are not full and that no compaction reads,
+/// smallest first.
 fn partition_available<'a>(
     contents: &'a Contents,
     compacting_ids: &BTreeSet<u128>,
+    config: &EngineConfig,
 ) -> (Segments<'a>, Segments<'a>) {
-    let mut segments: Segments =
-        contents.segments.iter().filter(|segment| !compacting_ids.contains(&segment.id)).collect();
+    let bound = SizeBound::new(config);
+    let is_available = |s: &&HeadSegment| !compacting_ids.contains(&s.id) && !bound.is_full(s);
+    let mut segments: Segments = contents.segments.iter().filter(is_available).collect();
     segments.sort_by_key(|segment| segment.estimate_live_bytes());
     segments.into_iter().partition(|segment| segment.is_inline())
 }

@@ -88,7 +88,7 @@ impl Compactor {
     fn is_at_object_limit(&self, namespace: &Namespace, head: &Head) -> bool {
         let write_kind = namespace.write_activity.lock().latest_kind;
         head.contents.as_ref().is_some_and(|contents| {
-            contents.count_objects()
+            policy::count_limited_objects(contents, &self.config)
                 >= policy::compute_object_limit(contents, write_kind, &self.config)
         })
     }

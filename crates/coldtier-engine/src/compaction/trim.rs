@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Compactor;
-use crate::NamespaceName;
+use crate::build::size_bound::SizeBound;
 use crate::commit::HeadRewrite;
 use crate::context::compute_remaining_time;
 use crate::error::CommitResult;
 use crate::head::{Contents, Head, HeadSegment};
 use crate::namespace::Namespace;
+use crate::{EngineConfig, NamespaceName};
 
 /// Above this size, indexes take a smaller share, which leaves room for what idle compaction keeps.
 const NAMESPACE_BYTES_MAX: u64 = 32 << 20;
@@ -28,12 +29,13 @@ const FRAGMENT_OVERHEAD_PERCENT: u64 = 25;
 const RECEIPT_BYTES: u64 = 40;
 
 /// Returns the bytes that a trim would save, or 0 if that does not justify a rewrite.
-pub(crate) fn estimate_trimmable_bytes(head: &Head) -> u64 {
+pub(crate) fn estimate_trimmable_bytes(head: &Head, config: &EngineConfig) -> u64 {
     let segments = head.get_segments();
     let stored_bytes: u64 = segments.iter().map(HeadSegment::get_stored_bytes).sum();
     let receipt_bytes = head.log.count_receipts() as u64 * RECEIPT_BYTES;
     let saved_bytes = estimate_segment_savings(segments) + receipt_bytes;
     let needs_trim = stored_bytes <= NAMESPACE_BYTES_MAX
+        && SizeBound::new(config).count_outputs(segments) == 1
         && !head.contents.as_ref().is_some_and(Contents::is_unchanged_branch)
         && saved_bytes >= SAVED_BYTES_MIN.max(stored_bytes * SAVED_PERCENT_MIN / 100);
     if needs_trim { saved_bytes } else { 0 }
@@ -51,7 +53,7 @@ impl Compactor {
     /// collected garbage, and its receipt has expired. A large request history expires later.
     pub(crate) fn get_trim_delay(&self, name: &NamespaceName, head: &Head) -> Option<Duration> {
         let read_time = || self.committer.read_receipt_time(name.compute_slot());
-        if estimate_trimmable_bytes(head) == 0 {
+        if estimate_trimmable_bytes(head, &self.config) == 0 {
             let history = head.log.request_history.as_ref();
             let history = history.filter(|history| history.count_bytes() >= SAVED_BYTES_MIN)?;
             return read_time().get_history_expiry_delay(history);
@@ -81,7 +83,7 @@ impl Compactor {
             }
             if let Some(contents) = &head.contents
                 && contents.count_rows() > 0
-                && estimate_trimmable_bytes(head) > 0
+                && estimate_trimmable_bytes(head, &self.config) > 0
                 && estimate_segment_savings(&contents.segments) > 0
             {
                 self.start_compaction(

@@ -10,6 +10,7 @@ use coldtier_storage::{RequestClass, keys};
 use tokio::sync::oneshot;
 
 use super::Collector;
+use crate::build::size_bound::SizeBound;
 use crate::catalog::objects::parse_segment_names;
 use crate::commit::{CommitScope, HeadRewrite, Mutation};
 use crate::context::{
@@ -162,11 +163,10 @@ impl Collector {
             inputs.retain(|segment| !namespace.compacting_ids.lock().contains(&segment.id));
             let has_empty_input = inputs.iter().any(|segment| segment.count_live_rows() == 0);
             if !inputs.is_empty() && !has_empty_input {
-                merge_results.push(self.compactor.spawn_compaction(
-                    namespace,
-                    &contents.schema,
-                    inputs,
-                ));
+                let groups = SizeBound::new(&self.config).group_inputs(inputs).into_iter();
+                merge_results.extend(groups.map(|inputs| {
+                    self.compactor.spawn_compaction(namespace, &contents.schema, inputs)
+                }));
             }
             drop(commit_guard);
             if has_empty_input {

@@ -45,7 +45,7 @@ struct ExtensionRecord {
 }
 
 /// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, which
-/// version 3 omits if it is empty. Version 4 then has the [`LogExtension`].
+/// version 3 omits if it is empty. Version 4 then has the [`LogExtension`] and the search depth level.
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
@@ -118,7 +118,8 @@ impl Head {
         };
         let bytes = match &self.log.index_record {
             index_record if version >= FormatVersion::V4 => {
-                postcard::to_stdvec(&(record, index_record, &self.log.extension))
+                let depth_level = contents.map_or(0, |contents| contents.search_depth_level);
+                postcard::to_stdvec(&(record, index_record, &self.log.extension, depth_level))
             }
             index_record if *index_record == IndexRecord::default() => postcard::to_stdvec(&record),
             index_record => postcard::to_stdvec(&(record, index_record)),
@@ -146,7 +147,7 @@ impl Head {
             return Err(format!("format version is {number}, expected 1 to {latest}").into());
         };
         let mut index_record = IndexRecord::default();
-        let mut latest_extension = LogExtension::default();
+        let (mut latest_extension, mut search_depth_level) = (LogExtension::default(), 0);
         let ((record, extension), log_extension): ((HeadRecord, _), LogExtensionRecord) =
             match version {
                 FormatVersion::V1 => {
@@ -162,7 +163,8 @@ impl Head {
                 }
                 FormatVersion::V4 => {
                     let records;
-                    (records, index_record, latest_extension) = postcard::from_bytes(body)?;
+                    (records, index_record, latest_extension, search_depth_level) =
+                        postcard::from_bytes(body)?;
                     records
                 }
             };
@@ -185,6 +187,7 @@ impl Head {
         if let Some(contents) = &mut contents {
             contents.has_only_inherited_rows = has_only_inherited_rows;
             contents.branch_paths = branch_paths;
+            contents.search_depth_level = search_depth_level;
         }
         let log = Log {
             request_history,
@@ -217,6 +220,7 @@ fn decode_contents(
         deletion_times_ms,
         branch_paths: BTreeMap::new(),
         has_only_inherited_rows: false,
+        search_depth_level: 0,
     })
 }
 

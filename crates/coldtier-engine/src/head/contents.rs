@@ -28,6 +28,8 @@ pub(crate) struct Contents {
     pub(crate) branch_paths: BTreeMap<u128, BranchPath>,
     /// Whether this is a branch whose own writes have changed no row. Stored since version 3.
     pub(crate) has_only_inherited_rows: bool,
+    /// How far the recall audit has deepened vector search. Stored since version 4.
+    pub(crate) search_depth_level: u8,
 }
 
 impl Contents {
@@ -41,6 +43,7 @@ impl Contents {
             deletion_times_ms: BTreeMap::new(),
             branch_paths: BTreeMap::new(),
             has_only_inherited_rows: false,
+            search_depth_level: 0,
         }
     }
 
@@ -130,9 +133,13 @@ impl HeadSegment {
         self.live.segment.get_root_length() as u64 + self.live.segment.get_data_length()
     }
 
+    pub(crate) fn get_mean_row_bytes(&self) -> u64 {
+        self.get_stored_bytes() / self.count_rows().max(1)
+    }
+
     /// Assumes that deleted rows are of average size.
     pub(crate) fn estimate_deleted_bytes(&self) -> u64 {
-        self.get_stored_bytes() / self.count_rows().max(1) * self.live.deleted.len()
+        self.get_mean_row_bytes() * self.live.deleted.len()
     }
 
     pub(crate) fn estimate_live_bytes(&self) -> u64 {

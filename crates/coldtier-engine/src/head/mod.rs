@@ -166,7 +166,11 @@ impl Head {
         let get_id = |segment: &HeadSegment| segment.id;
         self.contents.as_ref().is_some_and(|contents| {
             contents.schema.iter_vector_columns().next().is_some()
-                && contents.segments.iter().map(get_id).ne(base.get_segments().iter().map(get_id))
+                && (contents.segments.iter().map(get_id).ne(base.get_segments().iter().map(get_id))
+                    || base
+                        .contents
+                        .as_ref()
+                        .is_some_and(|base| base.search_depth_level != contents.search_depth_level))
         })
     }
 

@@ -51,7 +51,7 @@ impl QueryService {
                 .map(|(index, segment)| describe_segment(segment, missing_indexes.contains(&index)))
                 .collect(),
             garbage_count: log.garbage.len(),
-            trimmable_bytes: estimate_trimmable_bytes(&stored.head),
+            trimmable_bytes: estimate_trimmable_bytes(&stored.head, &self.config),
         })
     }
 

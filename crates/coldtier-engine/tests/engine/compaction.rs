@@ -1,6 +1,7 @@
 //! The bounds that every committed state keeps, and the settled form.
 
 mod liveness;
+mod size_bound;
 
 use coldtier_engine::{Consistency, EngineConfig, EngineError, NamespaceMetadata};
 use coldtier_index::model::*;
