@@ -1,7 +1,8 @@
-//! The `hot-tenant` workload: the mix on all namespaces but one, while that one misbehaves.
+//! The `hot-tenant` workload: the mix of many tenants, while one misbehaves.
 //!
-//! Sends the traffic of `steady` to all namespaces but the first, while the tenant goes through
-//! `--phases`. The headline is the others' worst p99 over their p99 in `idle`. Use
+//! Sends the traffic of `steady` to all namespaces but the first `--tenant-namespaces` (1), while
+//! their tenant goes through `--phases`. All share one API key.
+//! The headline is the others' worst p99 over their p99 in `idle`. Use
 //! `--cores-per-node`: otherwise the tenant finds spare cores that a real node lacks. The nodes get
 //! the first cores of the affinity mask, and the store and the load generator the rest.
 //!
@@ -11,7 +12,7 @@
 //! | `half` | Sends as many queries and writes as all the others. |
 //! | `saturate` | Keeps `--connections` (32) queries in flight per node, with one write per 500 queries. |
 //! | `expensive` | Keeps as many queries in flight, each with 16 exhaustive searches for 10,000 rows, half of them with text. It retries 50 ms after a 429. |
-//! | `bulk` | Loads a new namespace as `ingest` does. |
+//! | `bulk` | Loads as many new namespaces, as `ingest` does. |
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -33,8 +34,6 @@ use crate::summary::{QuerySummary, WriteSummary, summarize_send_delays};
 use crate::table;
 use crate::traffic::{Traffic, TrafficArgs};
 
-/// The namespace of the hot tenant.
-const TENANT_INDEX: usize = 0;
 /// Only spaces the oracle's samples.
 const EXPECTED_QUERY_RATE_PER_NODE: f64 = 2000.0;
 const BULK_ROW_COUNT: u32 = 1_000_000;
@@ -69,6 +68,10 @@ pub(crate) struct HotTenantArgs {
     #[arg(long, value_enum, value_delimiter = ',')]
     #[arg(default_value = "idle,half,saturate,expensive,bulk")]
     phases: Vec<Phase>,
+    /// The namespaces over which the tenant spreads its requests.
+    #[arg(long, default_value_t = 1)]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    tenant_namespaces: u16,
     /// The tenant's queries in flight, for each node.
     #[arg(long, default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..))]
@@ -104,12 +107,18 @@ pub(super) async fn measure_hot_tenant(
     run: &mut Run,
     arguments: &HotTenantArgs,
 ) -> Result<Measurement> {
-    ensure!(run.corpus.get_row_counts().len() > 1, "hot-tenant needs at least 2 namespaces");
+    let tenant_count = usize::from(arguments.tenant_namespaces);
+    ensure!(
+        run.corpus.get_row_counts().len() > tenant_count,
+        "hot-tenant needs at least {} namespaces",
+        tenant_count + 1
+    );
     ensure!(run.corpus.get_arguments().shard.count == 1, "hot-tenant does not support --shard");
     run.prepare_corpus(&arguments.common).await?;
-    let is_active = run.prepare_traffic(&arguments.traffic).await?.is_active(TENANT_INDEX);
-    ensure!(is_active, "hot-tenant needs a corpus whose first namespace is active");
-    let others = create_traffic(run, &arguments.traffic, |index| index != TENANT_INDEX);
+    let traffic = run.prepare_traffic(&arguments.traffic).await?;
+    let is_active = (0..tenant_count).all(|index| traffic.is_active(index));
+    ensure!(is_active, "hot-tenant needs a corpus whose first namespaces are active");
+    let others = create_traffic(run, &arguments.traffic, |index| index >= tenant_count);
     let mut records = Vec::new();
     for &phase in &arguments.phases {
         let start = run.driver.get_time();
@@ -125,10 +134,14 @@ pub(super) async fn measure_hot_tenant(
         records.push(PhaseRecord { phase, window, busy_core_count, expensive_queries });
     }
     run.check_answers().await;
-    Ok(report_phases(run, &records, arguments.traffic.warmup))
+    Ok(report_phases(run, &records, arguments))
 }
 
-fn create_traffic(run: &Run, arguments: &TrafficArgs, select: fn(usize) -> bool) -> Arc<Traffic> {
+fn create_traffic(
+    run: &Run,
+    arguments: &TrafficArgs,
+    select: impl Fn(usize) -> bool,
+) -> Arc<Traffic> {
     Traffic::for_namespaces(Arc::clone(&run.driver), arguments, select)
 }
 
@@ -140,7 +153,8 @@ async fn run_tenant(
 ) -> Result<ExpensiveCounts> {
     let node_count = run.target.client.get_node_count();
     let connection_count = usize::from(arguments.connections) * node_count;
-    let is_tenant = |index| index == TENANT_INDEX;
+    let namespace_count = usize::from(arguments.tenant_namespaces);
+    let is_tenant = |index| index < namespace_count;
     match phase {
         Phase::Idle => {}
         Phase::Half => {
@@ -153,21 +167,29 @@ async fn run_tenant(
             let traffic = create_traffic(run, &traffic, is_tenant);
             traffic.run_closed_loop(connection_count, query_rate, window.end).await;
         }
-        Phase::Bulk => load_until(run, &arguments.common, window.end).await?,
-        Phase::Expensive => return send_expensive_queries(run, connection_count, window.end).await,
+        Phase::Bulk => load_until(run, &arguments.common, namespace_count, window.end).await?,
+        Phase::Expensive => {
+            return send_expensive_queries(run, connection_count, namespace_count, window.end)
+                .await;
+        }
     }
     Ok(ExpensiveCounts::default())
 }
 
-async fn load_until(run: &Run, arguments: &CommonArgs, end: Duration) -> Result<()> {
+async fn load_until(
+    run: &Run,
+    arguments: &CommonArgs,
+    namespace_count: usize,
+    end: Duration,
+) -> Result<()> {
     let corpus = Corpus::open(
         &CorpusArgs {
             corpus: Shape::Uniform,
             corpus_dir: None,
-            namespaces: Some(1),
+            namespaces: Some(namespace_count as u32),
             sources: None,
             single_owner: false,
-            rows: Some(BULK_ROW_COUNT),
+            rows: Some(BULK_ROW_COUNT / namespace_count as u32),
             first_rows: None,
             max_rows: None,
             scale: None,
@@ -189,9 +211,10 @@ async fn load_until(run: &Run, arguments: &CommonArgs, end: Duration) -> Result<
 async fn send_expensive_queries(
     run: &Run,
     connection_count: usize,
+    namespace_count: usize,
     end: Duration,
 ) -> Result<ExpensiveCounts> {
-    let source = run.corpus.get_source(TENANT_INDEX);
+    let source = run.corpus.get_source(0);
     let create_subquery = |seed| {
         json!({
             "rank_by": ["vector", "kNN", source.generate_query(QueryKind::Prose, seed).vector],
@@ -202,9 +225,10 @@ async fn send_expensive_queries(
     };
     let subqueries = Vec::from_iter((0..SUBQUERY_COUNT_MAX).map(create_subquery));
     let body = Bytes::from(serde_json::to_vec(&json!({"queries": subqueries}))?);
-    let route = format!("/v2/namespaces/{}/query", run.corpus.get_name(TENANT_INDEX));
     let client = &run.target.client;
-    let run_connection = async |_| {
+    let run_connection = async |index| {
+        let route =
+            format!("/v2/namespaces/{}/query", run.corpus.get_name(index % namespace_count));
         let mut counts = ExpensiveCounts::default();
         while run.driver.get_time() < end {
             match client.send_and_discard(&route, body.clone(), EXPENSIVE_QUERY_TIMEOUT).await {
@@ -228,7 +252,9 @@ async fn send_expensive_queries(
 }
 
 /// The others' latency includes each phase's warmup. The tenant's figures do not.
-fn report_phases(run: &mut Run, records: &[PhaseRecord], warmup: Duration) -> Measurement {
+fn report_phases(run: &mut Run, records: &[PhaseRecord], arguments: &HotTenantArgs) -> Measurement {
+    let (warmup, tenant_count) =
+        (arguments.traffic.warmup, usize::from(arguments.tenant_namespaces));
     table::print_header();
     let (mut reports, mut idle_p99_ms, mut worst_p99_ms) = (Vec::new(), f64::NAN, f64::NAN);
     for record @ PhaseRecord { phase, window, busy_core_count, expensive_queries } in records {
@@ -236,9 +262,9 @@ fn report_phases(run: &mut Run, records: &[PhaseRecord], warmup: Duration) -> Me
         let (mut others, mut tenant) =
             (run.history.get_queries(window), run.history.get_queries(&steady_window));
         let mut writes = run.history.get_writes(window);
-        others.retain(|query| query.namespace_index != TENANT_INDEX);
-        writes.retain(|write| write.namespace_index != TENANT_INDEX);
-        tenant.retain(|query| query.namespace_index == TENANT_INDEX);
+        others.retain(|query| query.namespace_index >= tenant_count);
+        writes.retain(|write| write.namespace_index >= tenant_count);
+        tenant.retain(|query| query.namespace_index < tenant_count);
         let send_delay = summarize_send_delays(&others);
         let (others, tenant) = (QuerySummary::new(&others), QuerySummary::new(&tenant));
         let writes = WriteSummary::new(&writes);
