@@ -45,7 +45,7 @@ impl Ticket {
     }
 
     /// Runs a foreground `function`. A pool cannot preempt it, so it gets a thread of low priority if
-    /// its tenant is heavy or half of the foreground threads are taken.
+    /// its tenant is heavy or slow, or if its kind has half of the foreground threads.
     async fn run_function(self: Arc<Self>, function: BoxedFunction) -> BoxedOutput {
         let mut reserved = self.state.lock().next_function.take();
         let permit = loop {
@@ -56,19 +56,27 @@ impl Ticket {
                 break permit;
             }
         };
-        let Admission { read_functions, slow_read_functions, write_functions, config, .. } =
-            &*self.admission;
-        let (running_count, throttled_class) = match self.kind {
-            RequestKind::Read => (
-                read_functions.get_held_amount() + slow_read_functions.get_held_amount(),
-                BlockingClass::ThrottledRead,
-            ),
-            RequestKind::Write => {
-                (write_functions.get_held_amount(), BlockingClass::ThrottledWrite)
+        let Admission { read_functions, foreground_read_threads, config, .. } = &*self.admission;
+        let queue = permit.get_queue();
+        let (class, function): (_, BoxedFunction) = match (self.kind, self.is_heavy()) {
+            (RequestKind::Write, false)
+                if queue.get_held_amount() <= config.core_count.div_ceil(2) as u64 =>
+            {
+                (BlockingClass::Foreground, function)
             }
+            (RequestKind::Write, _) => (BlockingClass::ThrottledWrite, function),
+            (RequestKind::Read, false)
+                if Arc::ptr_eq(queue, read_functions)
+                    && let Ok(thread) = foreground_read_threads.clone().try_acquire_owned() =>
+            {
+                let hold_thread = move || {
+                    let _thread = thread;
+                    function()
+                };
+                (BlockingClass::Foreground, Box::new(hold_thread))
+            }
+            (RequestKind::Read, _) => (BlockingClass::ThrottledRead, function),
         };
-        let is_throttled = self.is_heavy() || running_count > config.core_count.div_ceil(2) as u64;
-        let class = if is_throttled { throttled_class } else { BlockingClass::Foreground };
         self.run_with_permit(class, permit, function).await
     }
 

@@ -3,11 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::load_ranking::find_light_load_max;
 use crate::instant::Instant;
 use crate::moving_rate::MovingRate;
+use crate::queue::Holder;
 
 /// Idle loads are removed once in the time constant of their average.
 const PRUNING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A load below this fraction of the heavy one counts as idle.
+const PRUNED_LOAD_DIVISOR: f64 = 10.0;
+
+const RANKING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A tenant is *slow* after a function on a thread pool has taken this much CPU time. The period
 /// exceeds the wait of such a tenant for its next turn, in which its load decays.
@@ -29,7 +36,7 @@ impl LoadConfig {
         Self { core_count, target_load: core_count as f64 / 3.0 }
     }
 
-    /// Returns the load above which a tenant yields to the others.
+    /// Returns the load above which a tenant yields to the others. On a busy node, less suffices.
     pub fn get_heavy_load(&self) -> f64 {
         self.target_load / 2.0
     }
@@ -52,6 +59,13 @@ pub enum RequestKind {
 pub(super) struct LoadTable {
     config: LoadConfig,
     loads: BTreeMap<(RequestKind, u64), MovingRate<1>>,
+    /// The reads of each API key.
+    key_loads: BTreeMap<u64, MovingRate<1>>,
+    /// The load above which the reads of a tenant are heavy now.
+    heavy_load: f64,
+    /// The reads of an API key below this load do not yield to other light ones.
+    light_key_load_max: f64,
+    next_ranking_at: Instant,
     /// The time until which each slow tenant stays so.
     slow_tenants: BTreeMap<(RequestKind, u64), Instant>,
     /// The reads of all tenants that are not heavy, and all forwarding.
@@ -62,9 +76,18 @@ pub(super) struct LoadTable {
 
 impl LoadTable {
     pub(super) fn new(config: LoadConfig) -> Self {
-        let (loads, slow_tenants, light_read_load, heavy_read_load, next_pruning_at) =
-            Default::default();
-        Self { config, loads, slow_tenants, light_read_load, heavy_read_load, next_pruning_at }
+        Self {
+            config,
+            loads: BTreeMap::new(),
+            key_loads: BTreeMap::new(),
+            heavy_load: config.get_heavy_load(),
+            light_key_load_max: 0.0,
+            next_ranking_at: Instant::default(),
+            slow_tenants: BTreeMap::new(),
+            light_read_load: MovingRate::default(),
+            heavy_read_load: MovingRate::default(),
+            next_pruning_at: Instant::default(),
+        }
     }
 
     pub(super) fn get_load(&self, kind: RequestKind, tenant: u64, now: Instant) -> f64 {
@@ -81,6 +104,33 @@ impl LoadTable {
         let target_load = self.config.target_load;
         self.light_read_load.get_rate(now)
             > self.heavy_read_load.get_rate(now).clamp(target_load / 8.0, target_load)
+    }
+
+    pub(super) fn is_heavy_tenant(&self, kind: RequestKind, tenant: u64, now: Instant) -> bool {
+        self.get_load(kind, tenant, now)
+            > match kind {
+                RequestKind::Read => self.heavy_load,
+                RequestKind::Write => self.config.get_heavy_load(),
+            }
+    }
+
+    /// Returns whether a new read of `holder` lets the ready tasks run first.
+    pub(super) fn should_yield(&self, holder: Holder, now: Instant) -> bool {
+        let key_load = self.key_loads.get(&holder.api_key).map_or(0.0, |load| load.get_rate(now));
+        self.is_heavy_tenant(RequestKind::Read, holder.tenant, now)
+            || key_load >= self.light_key_load_max && self.is_light_load_high(now)
+    }
+
+    fn rank_loads(&mut self, now: Instant) {
+        let (budget, heavy_load) = (self.config.target_load, self.config.get_heavy_load());
+        let is_busy = self.sum_read_loads(now) > self.config.get_busy_load();
+        let tenant_loads = self.loads.range(..(RequestKind::Write, 0)).filter(|_| is_busy);
+        let tenant_loads = tenant_loads.map(|(_, load)| load.get_rate(now));
+        self.heavy_load = find_light_load_max(tenant_loads, budget)
+            .map_or(heavy_load, |load| load.clamp(heavy_load / PRUNED_LOAD_DIVISOR, heavy_load));
+        let key_loads = self.key_loads.values().map(|load| load.get_rate(now));
+        self.light_key_load_max =
+            find_light_load_max(key_loads, budget).map_or(0.0, |load| load.min(heavy_load));
     }
 
     pub(super) fn is_slow_tenant(&self, kind: RequestKind, tenant: u64, now: Instant) -> bool {
@@ -103,24 +153,30 @@ impl LoadTable {
     pub(super) fn charge_time(
         &mut self,
         kind: RequestKind,
-        tenant: u64,
+        Holder { tenant, api_key }: Holder,
         duration: Duration,
         now: Instant,
     ) {
-        let heavy_load = self.config.get_heavy_load();
         if now >= self.next_pruning_at {
             self.next_pruning_at = now + PRUNING_INTERVAL;
-            self.loads.retain(|_, load| load.get_rate(now) > heavy_load / 10.0);
+            let idle_load = self.config.get_heavy_load() / PRUNED_LOAD_DIVISOR;
+            self.loads.retain(|_, load| load.get_rate(now) > idle_load);
+            self.key_loads.retain(|_, load| load.get_rate(now) > idle_load / PRUNED_LOAD_DIVISOR);
             self.slow_tenants.retain(|_, expiry| now < *expiry);
+        }
+        if now >= self.next_ranking_at {
+            self.next_ranking_at = now + RANKING_INTERVAL;
+            self.rank_loads(now);
         }
         let load = self.loads.entry((kind, tenant)).or_default();
         load.add_amount(duration.as_secs_f64(), now);
         if kind == RequestKind::Read {
-            let total_load = match load.get_rate(now) > heavy_load {
+            let total_load = match load.get_rate(now) > self.heavy_load {
                 true => &mut self.heavy_read_load,
                 false => &mut self.light_read_load,
             };
             total_load.add_amount(duration.as_secs_f64(), now);
+            self.key_loads.entry(api_key).or_default().add_amount(duration.as_secs_f64(), now);
         }
     }
 }

@@ -13,6 +13,8 @@
 //! - A new request is refused if it would wait over 750 ms in the queues. The queue is then
 //!   *standing* until it is empty: it serves the newest request first, and refuses at once what it
 //!   cannot serve within 25 ms. Every 4 s it tries the longer wait again.
+//! - On a busy node, only the namespaces with the lowest loads are *light*, up to a third of the cores
+//!   together. The others yield the request threads to them, and compute at a low priority.
 //! - A namespace is *slow* for a minute once a function of it has used 100 ms of CPU time. Slow
 //!   namespaces have their own query threads. If those are taken, and another namespace waits for
 //!   the thread of a query that has just become slow, that query is refused.
@@ -25,6 +27,7 @@
 //!   30`.
 
 mod functions;
+mod load_ranking;
 mod loads;
 mod read_limit;
 mod retry_budget;
@@ -38,6 +41,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use self::loads::LoadTable;
 pub use self::loads::{LoadConfig, RequestKind};
@@ -68,6 +72,8 @@ pub struct Admission {
     read_functions: Arc<FairQueue>,
     /// The same for slow tenants, so that no function holds a permit of `read_functions` for long.
     slow_read_functions: Arc<FairQueue>,
+    /// The half of the foreground threads that reads may take.
+    foreground_read_threads: Arc<Semaphore>,
     write_functions: Arc<FairQueue>,
     write_scans: Arc<FairQueue>,
     memory: MemoryBudgets,
@@ -97,6 +103,7 @@ impl Admission {
             read_forwards: FairQueue::new("forwarding", poll_count, 2 * poll_count),
             read_functions: create_queue("a query thread", READ_FUNCTIONS_PER_CORE),
             slow_read_functions: create_queue("a query thread", READ_FUNCTIONS_PER_CORE),
+            foreground_read_threads: Semaphore::new(config.core_count.div_ceil(2)).into(),
             write_functions: create_queue("a write thread", WRITE_FUNCTIONS_PER_CORE),
             write_scans: create_queue("a scan thread", WRITE_FUNCTIONS_PER_CORE),
             oversized_query_bytes: memory[Budget::Queries].get_capacity() / 4 * 3,
@@ -196,7 +203,7 @@ impl Admission {
         self.loads.lock().get_load(kind, tenant, self.runtime.now())
     }
 
-    fn charge_time(&self, kind: RequestKind, tenant: u64, duration: Duration) {
-        self.loads.lock().charge_time(kind, tenant, duration, self.runtime.now());
+    fn charge_time(&self, kind: RequestKind, holder: impl Into<Holder>, duration: Duration) {
+        self.loads.lock().charge_time(kind, holder.into(), duration, self.runtime.now());
     }
 }

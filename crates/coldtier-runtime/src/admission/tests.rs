@@ -526,3 +526,34 @@ async fn slow_tenants_leave_every_resource_to_the_others_of_their_key() {
         assert_eq!(admission.issue_ticket(0, kind, Duration::ZERO).get_holder(), 0.into());
     }
 }
+
+/// Charges each of `holders` a load of `load` for 5 s, and `light_holder` a fiftieth of a core.
+async fn charge_loads(admission: &Admission, holders: &[Holder], load: f64, light_holder: Holder) {
+    for _ in 0..500 {
+        for (holder, load) in holders.iter().map(|&id| (id, load)).chain([(light_holder, 0.02)]) {
+            admission.charge_time(RequestKind::Read, holder, (10 * MILLISECOND).mul_f64(load));
+        }
+        sleep(10 * MILLISECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_that_saturates_the_node_yields_however_many_namespaces_it_has() {
+    // Under one API key, only their loads distinguish the namespaces.
+    for (namespace_count, api_key) in [(1, 0), (16, 0), (16, 1), (500, 1)] {
+        let admission = start_virtual_node();
+        let holders =
+            Vec::from_iter((1..=namespace_count).map(|tenant| Holder { tenant, api_key }));
+        charge_loads(&admission, &holders, 0.95 / namespace_count as f64, 0.into()).await;
+        let (loads, now) = (admission.loads.lock(), admission.runtime.now());
+        assert!(holders.iter().all(|&holder| loads.should_yield(holder, now)));
+        assert!(!loads.should_yield(0.into(), now), "{namespace_count} namespaces");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_loads_are_not_heavy_on_a_node_with_idle_cores() {
+    let admission = start_virtual_node();
+    charge_loads(&admission, &[1, 2, 3, 4].map(Holder::from), 0.1, 0.into()).await;
+    assert!((0..5).all(|tenant| !issue_ticket(&admission, tenant).is_heavy()));
+}

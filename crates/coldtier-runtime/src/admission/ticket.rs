@@ -279,8 +279,9 @@ impl Ticket {
         let mut handler = pin!(CURRENT_SCHEDULER.scope(self.clone(), handler));
         let signal = Arc::<WakeSignal>::default();
         let waker = Waker::from(signal.clone());
-        self.admission.charge_time(self.kind, self.holder.tenant, REQUEST_OVERHEAD);
-        let mut should_yield = is_read && (self.is_heavy() || self.admission.is_light_load_high());
+        self.admission.charge_time(self.kind, self.holder, REQUEST_OVERHEAD);
+        let mut should_yield =
+            is_read && self.admission.loads.lock().should_yield(self.holder, runtime.now());
         loop {
             if should_yield {
                 runtime.yield_to_ready_tasks().await;
@@ -391,8 +392,8 @@ impl Ticket {
     }
 
     pub(super) fn is_heavy(&self) -> bool {
-        self.admission.get_load(self.kind, self.holder.tenant)
-            > self.admission.config.get_heavy_load()
+        let now = self.admission.runtime.now();
+        self.admission.loads.lock().is_heavy_tenant(self.kind, self.holder.tenant, now)
     }
 
     /// Returns the output of `function` and its CPU time, which counts toward the load of the tenant.
@@ -401,7 +402,7 @@ impl Ticket {
         let start_time = platform.get_thread_cpu_time();
         let output = function();
         let duration = platform.get_thread_cpu_time().saturating_sub(start_time);
-        self.admission.charge_time(self.kind, self.holder.tenant, duration);
+        self.admission.charge_time(self.kind, self.holder, duration);
         self.state.lock().cpu_time += duration;
         (output, duration)
     }
