@@ -7,6 +7,8 @@ use crate::corpus::{Record, get_language};
 
 const FILTER_QUERY_COUNT: usize = 200;
 
+const LISTED_ROW_COUNT: usize = 1000;
+
 const REGEXES: [&str; 6] = [
     r"(?i)deadlock",
     r"return -?\w+;?",
@@ -46,6 +48,21 @@ pub(crate) fn list_classes(
             classes.push((format!("{kind} in a directory"), requests.collect()));
         }
     }
+    let create_ordering = |attribute: &str| {
+        Ranking::Attributes(vec![SortKey { attribute: attribute.into(), descending: false }])
+    };
+    for attribute in ["id", "path"] {
+        let create_page = |filter: &Filter| {
+            create_request(create_ordering(attribute), Some(filter.clone()), LISTED_ROW_COUNT)
+        };
+        classes.push((
+            format!("list rows by {attribute}"),
+            directories[..20].iter().map(create_page).collect(),
+        ));
+    }
+    let listings =
+        directories[..20].iter().map(|filter| create_aggregate(filter.clone(), &["path"]));
+    classes.push(("list files".into(), listings.collect()));
     classes.push(("count, directory".into(), directories.into_iter().map(create_count).collect()));
     classes.push(("count, language".into(), languages.map(create_count).collect()));
     let regexes = REGEXES.iter().filter(|_| has_regex);
@@ -56,8 +73,7 @@ pub(crate) fn list_classes(
     for (name, predicate) in regexes.chain(phrases) {
         let filter = Filter::Attribute("text".into(), predicate);
         classes.push((format!("count, {name}"), vec![create_count(filter.clone())]));
-        let by_id =
-            Ranking::Attributes(vec![SortKey { attribute: "id".into(), descending: false }]);
+        let by_id = create_ordering("id");
         classes.push((format!("first 10, {name}"), vec![create_request(by_id, Some(filter), 10)]));
     }
     classes.retain(|(_, requests)| !requests.is_empty());
@@ -87,11 +103,17 @@ fn create_request(ranking: Ranking, filter: Option<Filter>, limit: usize) -> Que
 }
 
 fn create_count(filter: Filter) -> QueryRequest {
+    create_aggregate(filter, &[])
+}
+
+fn create_aggregate(filter: Filter, keys: &[&str]) -> QueryRequest {
+    let create_key =
+        |&key: &&str| GroupKey { label: key.into(), attribute: key.into(), for_each_unique: false };
     let query = AggregateQuery {
         aggregates: vec![("count".into(), Aggregate::Count)],
         filter: Some(filter),
-        group_by: Vec::new(),
-        limit: 1,
+        group_by: keys.iter().map(create_key).collect(),
+        limit: LISTED_ROW_COUNT,
     };
     QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None }
 }

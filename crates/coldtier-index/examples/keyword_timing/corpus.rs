@@ -48,7 +48,7 @@ pub(crate) fn create_schema(dimension_count: usize, has_regex: bool) -> Schema {
             id: AttributeId(id),
             value_type,
             filterable: id < 2,
-            full_text: (name == "text").then(|| FullTextOptions::new(TokenizerKind::Code)),
+            full_text: (name == "text").then(|| FullTextOptions::new(TokenizerKind::CodeV3)),
             glob: false,
             regex: has_regex && name == "text",
         };

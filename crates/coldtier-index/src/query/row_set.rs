@@ -7,7 +7,7 @@ use fixedbitset::FixedBitSet;
 use roaring::RoaringBitmap;
 
 use crate::model::Result;
-use crate::segment::{ColumnValues, LiveSegment, Postings};
+use crate::segment::{BLOCK_LENGTH, ColumnValues, LiveSegment, Postings};
 use crate::simd::{Simd, compute_mask, iterate_set_bits};
 
 /// The number of rows in a word of a set.
@@ -15,6 +15,9 @@ pub(super) const WORD_ROW_COUNT: usize = 64;
 
 /// The number of elements of a column that are unpacked at once.
 const BATCH_ROW_COUNT: usize = 16 * WORD_ROW_COUNT;
+
+/// A block of postings that lies in this many rows has several in each word.
+const DENSE_SPAN_MAX: usize = 16 * WORD_ROW_COUNT;
 
 /// A set of rows of one segment.
 #[derive(Clone)]
@@ -89,7 +92,36 @@ impl RowSet {
     }
 
     pub(super) fn insert_postings(&mut self, postings: &Postings) -> Result<()> {
-        postings.for_each_block(|ordinals| self.insert_rows(ordinals))
+        postings.for_each_block(|ordinals| match *ordinals {
+            [first, .., last] if (last - first) as usize == ordinals.len() - 1 => {
+                self.0.insert_range(first as usize..last as usize + 1);
+            }
+            [first, .., last]
+                if ordinals.len() == BLOCK_LENGTH
+                    && ((last - first) as usize) < DENSE_SPAN_MAX - WORD_ROW_COUNT =>
+            {
+                self.insert_dense_rows(ordinals);
+            }
+            _ => self.insert_rows(ordinals),
+        })
+    }
+
+    /// Marks each row in a byte of its own, so that no store waits for another, and packs the bytes.
+    fn insert_dense_rows(&mut self, ordinals: &[u32]) {
+        let first_word = ordinals[0] as usize / WORD_ROW_COUNT;
+        let last_word = ordinals[ordinals.len() - 1] as usize / WORD_ROW_COUNT;
+        let (words, simd) = (&mut self.0.as_mut_slice()[first_word..=last_word], Simd::detect());
+        simd.vectorize(
+            #[inline(always)]
+            move || {
+                let mut flags = [0; DENSE_SPAN_MAX];
+                ordinals.iter().for_each(|&ordinal| flags[ordinal as usize % DENSE_SPAN_MAX] = -1);
+                let groups = flags.as_chunks().0;
+                for (word, index) in words.iter_mut().zip(first_word..) {
+                    *word |= simd.pack_sign_bits(groups[index % groups.len()]) as usize;
+                }
+            },
+        );
     }
 
     #[inline]
@@ -167,5 +199,31 @@ impl RowSet {
     pub(super) fn to_bitmap(&self) -> RoaringBitmap {
         let bytes: Vec<_> = self.0.as_slice().iter().flat_map(|word| word.to_le_bytes()).collect();
         RoaringBitmap::from_lsb0_bytes(0, &bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn postings_of_any_density_insert_their_rows(
+            gaps in (1..20u32).prop_flat_map(|gap_max| vec(1..=gap_max, 1..600)),
+            start in 0..2000u32,
+        ) {
+            let advance = |ordinal: &mut u32, gap: &u32| Some(std::mem::replace(ordinal, *ordinal + gap));
+            let expected = Vec::from_iter(gaps.iter().scan(start, advance));
+            let row_count = expected[expected.len() - 1] + 1;
+            let frequencies = BTreeMap::from_iter(expected.iter().map(|&ordinal| (ordinal, 1)));
+            let mut rows = RowSet::create_empty(row_count);
+            rows.insert_postings(&Postings::merge_frequencies(None, frequencies, row_count).unwrap()).unwrap();
+            prop_assert_eq!(rows.list_rows(), expected);
+        }
     }
 }

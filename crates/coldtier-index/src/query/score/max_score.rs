@@ -41,6 +41,9 @@ const SEED_POSTINGS_PER_RESULT: usize = 200;
 /// Beside a larger segment, a smaller one than this does not repay its own seeds.
 const SEEDED_ROW_COUNT_MIN: u32 = 50_000;
 
+/// Without a threshold, scoring this many rows exactly is faster than finding one.
+const EXHAUSTIVE_ROW_COUNT_MAX: u32 = 2048;
+
 /// Survivors are scored once there are this many for each row of the result.
 const SURVIVORS_PER_RESULT: usize = 4;
 
@@ -97,15 +100,19 @@ pub(super) fn find_best_hits(
     let mut searches = Vec::from_iter(matches.iter().enumerate().map(create_search));
     // The largest segment yields the highest threshold for the others.
     searches.sort_by_key(|search| Reverse(search.matches.get_capacity()));
-    let mut all_seeds = Vec::with_capacity(searches.len());
+    let mut unfinished = Vec::with_capacity(searches.len());
     for search in &searches {
         let is_large = search.matches.get_capacity() >= SEEDED_ROW_COUNT_MIN;
         let needs_seeds = sum.min_score == 0.0 && (is_large || collector.hits.len() < count);
+        if needs_seeds && search.matches.get_capacity() <= EXHAUSTIVE_ROW_COUNT_MAX {
+            search.score_rows(&search.matches.list_rows(), &mut collector)?;
+            continue;
+        }
         let seeds = if needs_seeds { search.find_seeds(count)? } else { Vec::new() };
         search.score_rows(&seeds, &mut collector)?;
-        all_seeds.push(seeds);
+        unfinished.push((search, seeds));
     }
-    for (search, seeds) in searches.iter().zip(all_seeds) {
+    for (search, seeds) in unfinished {
         search.search_windows(&seeds, &mut collector)?;
     }
     Ok(collector.into_hits())

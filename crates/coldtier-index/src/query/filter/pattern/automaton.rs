@@ -13,24 +13,27 @@ use rustc_hash::FxHashMap;
 use crate::plan::Reader;
 use crate::segment::{StoredString, SymbolTable};
 
-type State = u16;
+/// The index of the state's first transition.
+type State = u32;
+
+const CODE_COUNT: State = 256;
 
 // Every transition of these states leads to the same state.
 /// The target of a transition that has not been computed.
 const UNKNOWN: State = 0;
-const MATCH: State = 1;
-const MISMATCH: State = 2;
+const MATCH: State = CODE_COUNT;
+const MISMATCH: State = 2 * CODE_COUNT;
 /// An automaton is full, the DFA met a Unicode word boundary, the string is corrupt, or the plan
 /// is cancelled.
-const UNDECIDED: State = 3;
+const UNDECIDED: State = 3 * CODE_COUNT;
 
-/// Limits the transition table to 2 MiB.
+/// Limits the transition table to 4 MiB.
 const STATE_COUNT_MAX: usize = 4096;
 
 const LANE_COUNT: usize = 8;
 
 /// The most steps before the lanes are tested for a final or unknown state.
-const STEP_COUNT_MAX: usize = 64;
+const STEP_COUNT_MAX: usize = 128;
 
 pub(super) struct CodeAutomaton<'a> {
     dfa: &'a DFA,
@@ -38,18 +41,10 @@ pub(super) struct CodeAutomaton<'a> {
     cache: Cache,
     symbols: &'a SymbolTable,
     start: State,
-    transitions: Vec<[State; 256]>,
+    transitions: Vec<State>,
     /// For each state after [`UNDECIDED`], its DFA state and whether it follows an escape code.
     sources: Vec<(LazyStateID, bool)>,
     states_by_source: FxHashMap<(LazyStateID, bool), State>,
-}
-
-/// A string that is being matched.
-#[derive(Clone, Copy)]
-struct Lane<'a> {
-    string_index: usize,
-    state: State,
-    remaining_codes: &'a [u8],
 }
 
 impl<'a> CodeAutomaton<'a> {
@@ -61,7 +56,9 @@ impl<'a> CodeAutomaton<'a> {
             cache: dfa.create_cache(),
             symbols,
             start: UNKNOWN,
-            transitions: (UNKNOWN..=UNDECIDED).map(|state| [state; 256]).collect(),
+            transitions: [UNKNOWN, MATCH, MISMATCH, UNDECIDED]
+                .map(|state| [state; CODE_COUNT as usize])
+                .concat(),
             sources: Vec::new(),
             states_by_source: FxHashMap::default(),
         };
@@ -73,60 +70,84 @@ impl<'a> CodeAutomaton<'a> {
     /// Reports for each string whether it matches, or `None` if the automaton cannot decide.
     pub(super) fn match_strings(&mut self, strings: &[StoredString<'_>]) -> Vec<Option<bool>> {
         let mut results = vec![None; strings.len()];
-        let mut lanes = Vec::with_capacity(LANE_COUNT);
-        for (string_index, string) in strings.iter().enumerate() {
-            if string.decompressed_length.is_none() {
+        let mut order = Vec::with_capacity(strings.len());
+        for (index, string) in strings.iter().enumerate() {
+            if string.decompressed_length.is_some() {
+                order.push((string.bytes.len() as u64) << u32::BITS | index as u64);
+            } else {
                 let codes = string.bytes.iter().flat_map(|&byte| [ESCAPE_CODE, byte]);
                 let state = self.consume_codes(self.start, codes);
-                results[string_index] = self.finish_string(state);
-                continue;
-            }
-            lanes.push(Lane { string_index, state: self.start, remaining_codes: string.bytes });
-            while let Some(all_lanes) = lanes.first_chunk_mut() {
-                self.advance_lanes(all_lanes);
-                let is_finished = |l: &Lane| l.remaining_codes.is_empty() || l.state <= UNDECIDED;
-                if let Some(lane) = lanes.iter().position(is_finished).map(|i| lanes.swap_remove(i))
-                {
-                    results[lane.string_index] = self.finish_string(lane.state);
-                }
+                results[index] = self.finish_string(state);
             }
         }
-        for lane in lanes {
-            let state = self.consume_codes(lane.state, lane.remaining_codes.iter().copied());
-            results[lane.string_index] = self.finish_string(state);
+        // The strings of a group have similar lengths, so few of their codes remain after the shortest.
+        order.sort_unstable();
+        for group in order.rchunks(LANE_COUNT) {
+            let indexes: [_; LANE_COUNT] =
+                std::array::from_fn(|lane| group[lane.min(group.len() - 1)] as u32 as usize);
+            let states = self.advance_lanes(indexes.map(|index| strings[index].bytes));
+            for (index, state) in indexes.into_iter().zip(states) {
+                results[index] = self.finish_string(state);
+            }
         }
         results
     }
 
-    fn advance_lanes(&mut self, lanes: &mut [Lane<'_>; LANE_COUNT]) {
-        let step_count = lanes.iter().fold(STEP_COUNT_MAX, |n, l| n.min(l.remaining_codes.len()));
-        let inputs: [_; LANE_COUNT] =
-            std::array::from_fn(|i| &lanes[i].remaining_codes[..step_count]);
-        let mut states: [_; LANE_COUNT] = std::array::from_fn(|index| lanes[index].state);
-        for step in 0..step_count {
-            for (state, codes) in states.iter_mut().zip(&inputs) {
-                *state = self.transitions[usize::from(*state)][usize::from(codes[step])];
+    /// Returns the state after each of `inputs`.
+    fn advance_lanes(&mut self, inputs: [&[u8]; LANE_COUNT]) -> [State; LANE_COUNT] {
+        let common_length = inputs.iter().fold(usize::MAX, |length, codes| length.min(codes.len()));
+        let (mut states, mut start) = ([self.start; LANE_COUNT], 0);
+        while start < common_length && states.iter().any(|&state| state > UNDECIDED) {
+            let end = common_length.min(start + STEP_COUNT_MAX);
+            let inputs = inputs.map(|codes| &codes[start..end]);
+            let targets = self.follow_transitions(states, inputs);
+            for ((state, target), codes) in states.iter_mut().zip(targets).zip(inputs) {
+                *state = match target {
+                    UNKNOWN => self.consume_codes(*state, codes.iter().copied()),
+                    target => target,
+                };
+            }
+            start = end;
+        }
+        for (state, codes) in states.iter_mut().zip(inputs) {
+            if *state > UNDECIDED && start < codes.len() {
+                *state = self.consume_codes(*state, codes[start..].iter().copied());
             }
         }
-        for ((lane, &state), codes) in lanes.iter_mut().zip(&states).zip(&inputs) {
-            lane.state = match state {
-                UNKNOWN => self.consume_codes(lane.state, codes.iter().copied()),
-                state => state,
-            };
-            lane.remaining_codes = &lane.remaining_codes[step_count..];
+        states
+    }
+
+    /// Follows the known transitions for `inputs`, which have equal lengths.
+    #[inline(never)]
+    fn follow_transitions(
+        &self,
+        mut states: [State; LANE_COUNT],
+        inputs: [&[u8]; LANE_COUNT],
+    ) -> [State; LANE_COUNT] {
+        let step_count = inputs[0].len();
+        assert!(inputs.iter().all(|codes| codes.len() == step_count));
+        for step in 0..step_count {
+            for (state, codes) in states.iter_mut().zip(inputs) {
+                // SAFETY: `step` is below the length of `codes`. Each state comes from
+                // `insert_state` or is a constant, so the table has 256 transitions from it on.
+                *state = unsafe {
+                    let index = *state as usize + usize::from(*codes.get_unchecked(step));
+                    *self.transitions.get_unchecked(index)
+                };
+            }
         }
+        states
     }
 
     /// Returns the state after `codes`, and computes the transitions that are missing.
     #[inline(never)]
     fn consume_codes(&mut self, state: State, codes: impl Iterator<Item = u8>) -> State {
         codes.fold(state, |state, code| {
-            let (row, column) = (usize::from(state), usize::from(code));
-            if self.transitions[row][column] == UNKNOWN {
-                self.transitions[row][column] =
-                    self.compute_target(state, code).unwrap_or(UNDECIDED);
+            let index = state as usize + usize::from(code);
+            if self.transitions[index] == UNKNOWN {
+                self.transitions[index] = self.compute_target(state, code).unwrap_or(UNDECIDED);
             }
-            self.transitions[row][column]
+            self.transitions[index]
         })
     }
 
@@ -152,10 +173,10 @@ impl<'a> CodeAutomaton<'a> {
             Some(&state) => state,
             None if id.is_match() => MATCH,
             None if id.is_dead() => MISMATCH,
-            None if id.is_quit() || self.transitions.len() == STATE_COUNT_MAX => UNDECIDED,
+            None if id.is_quit() || self.sources.len() == STATE_COUNT_MAX => UNDECIDED,
             None => {
                 let state = self.transitions.len() as State;
-                self.transitions.push([UNKNOWN; 256]);
+                self.transitions.extend([UNKNOWN; CODE_COUNT as usize]);
                 self.sources.push((id, is_escaped));
                 self.states_by_source.insert((id, is_escaped), state);
                 state
@@ -173,6 +194,6 @@ impl<'a> CodeAutomaton<'a> {
     }
 
     fn get_source(&self, state: State) -> (LazyStateID, bool) {
-        self.sources[usize::from(state - UNDECIDED - 1)]
+        self.sources[((state - UNDECIDED) / CODE_COUNT - 1) as usize]
     }
 }
