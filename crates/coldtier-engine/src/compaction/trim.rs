@@ -26,6 +26,9 @@ const SAVED_BYTES_MIN: u64 = 4 << 10;
 /// A segment of a few rows is this much larger than the same rows in a segment of a hundred.
 const FRAGMENT_OVERHEAD_PERCENT: u64 = 25;
 
+/// A trim only saves storage, so it yields the link and the cores to the queries after a cache loss.
+const BUSY_DELAY: Duration = Duration::from_secs(60);
+
 const RECEIPT_BYTES: u64 = 40;
 
 /// Returns the bytes that a trim would save, or 0 if that does not justify a rewrite.
@@ -65,7 +68,8 @@ impl Compactor {
                 self.config.garbage_grace_period,
             )
         });
-        idle_delay.max(read_time().get_receipt_expiry_delay(&head.log))
+        let busy_delay = self.block_cache.is_busy().then_some(BUSY_DELAY);
+        idle_delay.max(read_time().get_receipt_expiry_delay(&head.log)).max(busy_delay)
     }
 
     /// If a trim is due, starts to merge all segments or, if they are compact, swaps the head.

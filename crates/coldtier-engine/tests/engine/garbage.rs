@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coldtier_engine::{CloneMode, Consistency, EngineConfig};
 use coldtier_storage::keys;
-use futures::future::{join, join3, try_join_all};
+use futures::future::{join, join_all, join3, try_join_all};
 
 use crate::harness::*;
 
@@ -29,6 +29,25 @@ async fn replaced_segments_are_deleted_after_the_grace_period() {
     sleep_seconds(100).await;
     assert_eq!(node.store.list_segment_keys().len(), 1);
     assert_eq!(node.get_metadata().await.garbage_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn trim_waits_while_many_namespaces_read_storage() {
+    for (namespace_count, is_trimmed) in [(1, true), (8, false)] {
+        let node = TestNode::start_owner().await;
+        node.write_rows(create_upsert(0..3000)).await.unwrap();
+        node.write_rows(create_delete(0..200)).await.unwrap();
+        let keys = node.store.list_segment_keys();
+        for index in 0..1200 {
+            let select = |other_index| node.select_namespace(&format!("{index}-{other_index}"));
+            let others = Vec::from_iter((0..namespace_count).map(select));
+            join_all(others.iter().map(|other| other.query_ids(Consistency::default()))).await;
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        assert_eq!(node.store.list_segment_keys() != keys, is_trimmed);
+        sleep_seconds(70).await;
+        assert_ne!(node.store.list_segment_keys(), keys);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,6 +15,8 @@ use crate::backend::{BodySink, Operation, Response};
 pub(super) struct Progress {
     runtime: Runtime,
     bucket: Arc<BucketClient>,
+    /// The start of the latest attempt.
+    sent_at: Mutex<Instant>,
     received_at: Mutex<Instant>,
     received_bytes: AtomicU64,
     /// Without one, each attempt collects a body of its own.
@@ -61,6 +63,7 @@ impl Progress {
         Arc::new(Self {
             runtime: runtime.clone(),
             bucket: bucket.clone(),
+            sent_at: Mutex::default(),
             received_at: Mutex::default(),
             received_bytes: AtomicU64::new(0),
             shared_body,
@@ -89,6 +92,7 @@ impl Transfer {
             start.min(end - 1)..end
         });
         let sent_at = progress.runtime.now();
+        *progress.sent_at.lock() = sent_at;
         let transfer = Arc::new(Self {
             progress: progress.clone(),
             sent_at,
@@ -102,9 +106,12 @@ impl Transfer {
         }
     }
 
-    /// Completes when this attempt has sent and received nothing for `duration`.
+    /// Completes when this attempt has sent and received nothing for `duration`. It lasts as long as
+    /// its hedges, since a slow store answers it before them.
     pub(super) async fn wait_for_stall(&self, duration: Duration) {
-        wait_for_expiry(&self.progress.runtime, || *self.received_at.lock() + duration).await;
+        let Progress { runtime, sent_at, .. } = &*self.progress;
+        wait_for_expiry(runtime, || (*self.received_at.lock()).max(*sent_at.lock()) + duration)
+            .await;
     }
 
     /// Returns `response` with its whole body, or with none if the body is shared.

@@ -328,14 +328,6 @@ async fn count_failed_reads_of_a_slow_bucket() -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_idle_bucket_fails_at_most_one_read_of_each_node() {
-    let failure_count = count_failed_reads_of_a_slow_bucket().await;
-    assert!(failure_count <= NODE_COUNT, "{failure_count} reads failed");
-}
-
-/// A known issue: the read is cancelled before its response, and the first probe is answered too late.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a slow bucket counts as an outage")]
 async fn slow_idle_bucket_fails_no_read() {
     assert_eq!(count_failed_reads_of_a_slow_bucket().await, 0, "a slow bucket counts as an outage");
 }

@@ -42,7 +42,7 @@ pub(super) use self::residents::ResidentSet;
 use super::object::FillToken;
 use super::planner::{ReadRanges, select_chunk_length};
 use super::shared_read::{Fill, ReadKind};
-use super::{CacheMetrics, CachedObject, Tiers};
+use super::{BlockCache, CacheMetrics, CachedObject, Tiers};
 use crate::object::pages::{BLOCK_SIZE, align_range};
 use crate::object::ranges::{get_length, sum_lengths};
 use crate::scheduler::Permit;
@@ -207,6 +207,13 @@ impl CachedObject {
                 runtime.spawn(runtime.exit_on_panic(run_loader(self.tiers.clone())));
             }
         }
+    }
+}
+
+impl BlockCache {
+    /// Returns whether many namespaces wait for reads of the store, as after a cache loss.
+    pub fn is_busy(&self) -> bool {
+        self.tiers.storage.get_scheduler().is_busy()
     }
 }
 
