@@ -2,6 +2,7 @@
 
 mod connector;
 mod credentials;
+mod http_connection;
 mod pool;
 mod request_body;
 mod response;
@@ -9,7 +10,6 @@ mod spares;
 mod transport;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
@@ -68,7 +68,7 @@ pub struct S3Config {
 /// A [`Backend`] for one S3 bucket.
 pub struct S3Backend {
     data_client: AmazonS3,
-    /// A connection's I/O runs on the executor that opened it. Lease requests come from the control
+    /// The executor that opened a connection reports its events. Lease requests come from the control
     /// thread, so a pool of their own keeps them off the loaded executor.
     lease_client: AmazonS3,
     /// The same for bulk uploads, which come from an executor of low priority.
@@ -97,9 +97,8 @@ impl S3Backend {
             // The library would resend a conditional write that may have applied.
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
         let create_client = |(connector, spares)| {
-            let pool = ConnectionPool::new(connector, spares, config.max_idle_connections);
-            let transport = Transport(Arc::new(pool));
-            builder.clone().with_http_connector(transport).build()
+            let pool = ConnectionPool::start(connector, spares, config.max_idle_connections);
+            builder.clone().with_http_connector(Transport(pool)).build()
         };
         Ok(Self {
             data_client: create_client(add_spares(

@@ -16,7 +16,7 @@ use object_store::client::{
     HttpResponseBody, HttpService,
 };
 
-use super::pool::ConnectionPool;
+use super::pool::{ConnectionPool, SendError};
 use super::response::{ExpectedBody, classify_status};
 use crate::{BackendError, RequestClass};
 
@@ -44,11 +44,12 @@ impl HttpService for Transport {
             request.headers_mut().insert(PRIORITY_HEADER, HeaderValue::from_static(priority));
         }
         let expected_body = ExpectedBody::from_request(&request);
-        let response =
-            self.0.send_request(request).await.map_err(|error| match error.is_connect() {
-                true => wrap_error(BackendError::NotSent(describe_root_cause(&error))),
-                false => wrap_error(error),
-            })?;
+        let response = self.0.send_request(request).await.map_err(|error| match error {
+            SendError::Connect(error) => {
+                wrap_error(BackendError::NotSent(describe_root_cause(&*error)))
+            }
+            SendError::Http(error) => wrap_error(error),
+        })?;
         let status = response.status();
         let response = response.map(|body| HttpResponseBody::new(body.map_err(wrap_error)));
         if expected_body == ExpectedBody::Object
