@@ -1,4 +1,4 @@
-//! Estimates the node's bandwidth from the bytes that it receives while a read is late.
+//! Estimates the node's bandwidth from the bytes that it receives.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,17 +8,43 @@ use parking_lot::Mutex;
 
 /// A read can also be late on an idle link, so an estimate expires this long after the last one.
 const ESTIMATE_DURATION: Duration = Duration::from_secs(1);
+/// The peak rate is a mean over this time, which exceeds the pauses of a busy process.
+const SAMPLE_DURATION: Duration = Duration::from_millis(250);
+/// A peak, and a slow body as evidence that the link has a limit, count for this long.
+const PEAK_DURATION: Duration = Duration::from_secs(60);
+/// A long body is slow below about half of what one connection delivers.
+const SLOW_BODY_BYTES_PER_SECOND: f64 = 50e6;
+const SLOW_BODY_BYTES_MIN: u64 = 2 << 20;
 
 #[derive(Default)]
 pub(super) struct BandwidthEstimator {
     received_bytes: AtomicU64,
-    /// The highest rate in bytes per second, and its expiry.
+    /// The highest rate in bytes per second while a read was late, and its expiry.
     estimate: Mutex<(f64, Instant)>,
+    peak: Mutex<Peak>,
+}
+
+#[derive(Default)]
+struct Peak {
+    /// The start of the current sample, and the bytes received until then.
+    sample: (Instant, u64),
+    rate: f64,
+    expiry: Instant,
+    limited_until: Instant,
 }
 
 impl BandwidthEstimator {
-    pub(super) fn record_received_bytes(&self, byte_count: u64) {
-        self.received_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    pub(super) fn record_received_bytes(&self, byte_count: u64, now: Instant) {
+        let mut peak = self.peak.lock();
+        let total_bytes = self.received_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        let (start, earlier_bytes) = peak.sample;
+        if now - start >= SAMPLE_DURATION {
+            let rate = (total_bytes - earlier_bytes) as f64 / (now - start).as_secs_f64();
+            if rate >= peak.rate || now >= peak.expiry {
+                (peak.rate, peak.expiry) = (rate, now + PEAK_DURATION);
+            }
+            peak.sample = (now, total_bytes);
+        }
     }
 
     pub(super) fn count_received_bytes(&self) -> u64 {
@@ -37,5 +63,20 @@ impl BandwidthEstimator {
     pub(super) fn get_bandwidth(&self, now: Instant) -> Option<f64> {
         let (rate, expiry) = *self.estimate.lock();
         (now < expiry).then_some(rate)
+    }
+
+    /// Records a body of `byte_count` bytes that began at `start` and has ended.
+    pub(super) fn record_body(&self, byte_count: u64, start: Instant, now: Instant) {
+        if byte_count >= SLOW_BODY_BYTES_MIN
+            && (byte_count as f64) < SLOW_BODY_BYTES_PER_SECOND * (now - start).as_secs_f64()
+        {
+            self.peak.lock().limited_until = now + PEAK_DURATION;
+        }
+    }
+
+    /// Returns the highest recent rate in bytes per second, or `None` if no body was slow meanwhile.
+    pub(super) fn get_peak_rate(&self, now: Instant) -> Option<f64> {
+        let peak = self.peak.lock();
+        (now < peak.limited_until).then_some(peak.rate)
     }
 }

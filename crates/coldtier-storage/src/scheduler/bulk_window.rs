@@ -6,7 +6,7 @@
 //!
 //! A window limits the bytes of bulk reads in flight, for each bucket and for the node: from 4 to
 //! 128 MiB. It grows by 16 MB a second, and halves when a read of any class is *late*. On a busy
-//! node it starts at 16 MiB.
+//! node it starts at 16 MiB, and after a slow body it leaves half of the link to queries.
 //!
 //! A read is late when it exceeds the bucket's usual time to the first byte by 25 ms, or its body
 //! arrives at under 25 MB/s. The node learns that time and its spread, so a store with a long
@@ -14,10 +14,12 @@
 //! back off together.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, MovingRate};
 
+use super::bandwidth::BandwidthEstimator;
 use super::semaphore::{FairSemaphore, Permit};
 
 /// One read at a time, about 30 MB/s.
@@ -29,6 +31,9 @@ const GROWTH_BYTES_PER_SECOND: f64 = 16e6;
 /// While the node is busy, its window exceeds the bytes that it recently had in flight by at most
 /// this many, so that a load begins at about 100 MB/s instead of as a burst.
 const BUSY_HEADROOM_BYTES: u64 = 16 << 20;
+/// Nor does it exceed what a limited link carries in this time, which lets loads use about half of it.
+/// Halving alone would keep returning to the limit, and delay the queries of those moments.
+const BUSY_WINDOW_SECONDS: f64 = 0.1;
 /// The duration of a read of 8 MiB, which converts a rate to bytes in flight.
 const READ_SECONDS: f64 = 0.17;
 /// The node is busy if this many tenants sent a foreground read within [`BUSY_INTERVAL`]. Loading
@@ -39,6 +44,7 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) struct BulkController {
     buckets: Vec<Window>,
     node: Window,
+    bandwidth: Arc<BandwidthEstimator>,
     reserved_bytes: MovingRate<1>,
     /// The bucket and the end of the last late read.
     last_late_read: Option<(usize, Instant)>,
@@ -53,10 +59,11 @@ struct Window {
 }
 
 impl BulkController {
-    pub(super) fn new(bucket_count: usize) -> Self {
+    pub(super) fn new(bucket_count: usize, bandwidth: Arc<BandwidthEstimator>) -> Self {
         Self {
             buckets: (0..bucket_count).map(|_| Window::new()).collect(),
             node: Window::new(),
+            bandwidth,
             reserved_bytes: MovingRate::default(),
             last_late_read: None,
             recent_tenants: VecDeque::new(),
@@ -114,7 +121,11 @@ impl BulkController {
     fn update_node_limit(&mut self, now: Instant) {
         let recent_bytes = (self.reserved_bytes.get_rate(now) * READ_SECONDS) as u64;
         let headroom = if self.is_busy(now) { BUSY_HEADROOM_BYTES } else { WINDOW_BYTES_MAX };
-        self.node.increase_limit(WINDOW_BYTES_MAX.min(recent_bytes + headroom), now);
+        let peak_rate = self.bandwidth.get_peak_rate(now).filter(|_| self.is_busy(now));
+        let link_share =
+            peak_rate.map_or(WINDOW_BYTES_MAX, |rate| (rate * BUSY_WINDOW_SECONDS) as u64);
+        let max_limit = link_share.clamp(BUSY_HEADROOM_BYTES, WINDOW_BYTES_MAX);
+        self.node.increase_limit(max_limit.min(recent_bytes + headroom), now);
     }
 
     /// Reserves `max_length` bytes, or a whole window if that is less.

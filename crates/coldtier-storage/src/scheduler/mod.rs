@@ -117,7 +117,7 @@ impl Scheduler {
         };
         Self {
             buckets: (0..backend.count_buckets()).map(create_client).map(Arc::new).collect(),
-            bulk_controller: BulkController::new(backend.count_buckets()).into(),
+            bulk_controller: BulkController::new(backend.count_buckets(), bandwidth.clone()).into(),
             pending_bytes: FairSemaphore::new(u64::MAX),
             metrics: Mutex::default(),
             bandwidth,

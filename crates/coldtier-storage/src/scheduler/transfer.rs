@@ -121,7 +121,10 @@ impl Transfer {
                 self.start_body(bytes.len() as u64, *object_length);
                 self.write_part(bytes);
             }
-            *bytes = std::mem::take(&mut self.body.lock().bytes).into();
+            let (mut body, now) = (self.body.lock(), self.progress.runtime.now());
+            let bandwidth = &self.progress.bucket.bandwidth;
+            bandwidth.record_body(body.length, body.started_at.unwrap_or(now), now);
+            *bytes = std::mem::take(&mut body.bytes).into();
         }
         response
     }
@@ -160,10 +163,10 @@ impl BodySink for Transfer {
 
     fn write_part(&self, part: &[u8]) {
         let previous_arrival = *self.received_at.lock();
-        let interval = self.record_arrival() - previous_arrival;
-        self.progress.bucket.latency.lock().record_part_interval(interval);
+        let now = self.record_arrival();
+        self.progress.bucket.latency.lock().record_part_interval(now - previous_arrival);
         self.progress.received_bytes.fetch_add(part.len() as u64, Ordering::Relaxed);
-        self.progress.bucket.bandwidth.record_received_bytes(part.len() as u64);
+        self.progress.bucket.bandwidth.record_received_bytes(part.len() as u64, now);
         let mut body = self.body.lock();
         let offset = self.start_offset + body.length;
         body.length += part.len() as u64;

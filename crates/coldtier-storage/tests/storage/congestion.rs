@@ -131,3 +131,23 @@ async fn slow_bucket_takes_no_requests_hedges_or_bulk_window_from_another() {
     };
     tokio::join!(join_all((0..3000).map(|_| contains_object(&slow_key))), use_healthy_bucket);
 }
+
+#[tokio::test(start_paused = true)]
+async fn loads_of_a_busy_node_leave_half_of_a_limited_link_to_queries() {
+    let fixture = Fixture::new(128 * MIB).await;
+    fixture.store.limit_bandwidth(200);
+    fixture.client.start_foreground_traffic().await;
+    let cache = fixture.client.create_cache(2048 * MIB, None);
+    (0..12).for_each(|index| fixture.open_copy(&cache, index).prefetch(&[0..128 * MIB]));
+    for _ in 0..30 {
+        time_cold_read(&fixture, &[0..4 * MIB]).await;
+    }
+    let (earlier_bytes, start) = (cache.get_metrics().prefetch_bytes, Instant::now());
+    for _ in 0..30 {
+        // Alone, the read takes 102 ms.
+        let duration = time_cold_read(&fixture, &[0..4 * MIB]).await;
+        assert!(duration < Duration::from_millis(115), "{duration:?}");
+    }
+    let loaded_bytes = cache.get_metrics().prefetch_bytes - earlier_bytes;
+    assert!(loaded_bytes as f64 > 75e6 * start.elapsed().as_secs_f64(), "{loaded_bytes}");
+}
