@@ -312,11 +312,15 @@ async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
     let [request_count, throttle_count, resend_count, byte_count] =
         totals.map(|sum| sum / scenario.seed_count);
     let query_count = samples.len() as f64 / scenario.seed_count as f64;
+    let count_later = |ms_max: f64| {
+        samples.iter().filter(|sample| !sample.is_first && sample.latency_ms <= ms_max).count()
+            as f64
+    };
     let slow_samples =
         samples.iter().filter(|sample| sample.size != Size::SMALL && sample.latency_ms > 1000.0);
     format!(
         "{} | {} | {}; {} errors in all; {request_count} GETs, {throttle_count} throttled, \
-         {resend_count} hedged or timed out, {} MB; a query: {:.2} GETs, {:.2} MB; \
+         {resend_count} hedged or timed out, {} MB; a query: {:.2} GETs, {:.2} MB; {:.1}% of later ones warm; \
          last query over 1 s at {:.0?}",
         format_quantiles(|sample| sample.is_first),
         format_quantiles(|sample| sample.is_first && sample.size != Size::SMALL),
@@ -325,6 +329,7 @@ async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
         byte_count / 1_000_000,
         request_count as f64 / query_count,
         byte_count as f64 / 1e6 / query_count,
+        100.0 * count_later(15.0) / count_later(f64::INFINITY),
         slow_samples.map(|sample| sample.offset).max().unwrap_or_default(),
     )
 }

@@ -206,6 +206,15 @@ impl Scheduler {
         [bucket.acquire(length, caller).await, node.acquire(length, caller).await]
     }
 
+    /// Returns whether [`Self::try_reserve_bulk_read`] may succeed.
+    pub(crate) fn has_bulk_capacity(&self, key: &str, max_length: u64) -> bool {
+        let (bucket_index, now) = (self.backend.select_bucket(key), self.runtime.now());
+        let semaphores = self.bulk_controller.lock().update_semaphores(bucket_index, now);
+        let [bucket, node] = semaphores.map(|semaphore| semaphore.get_usage());
+        let length = max_length.min(bucket.limit).min(node.limit);
+        bucket.has_capacity(length) && node.has_capacity(length)
+    }
+
     /// Reserves up to `max_length` bytes of the bulk windows without waiting, and returns how many.
     pub(crate) fn try_reserve_bulk_read(
         &self,

@@ -37,7 +37,7 @@ pub(crate) struct Permit {
 
 impl Usage {
     /// An unused semaphore grants any weight, so that every request makes progress.
-    fn has_capacity(self, weight: u64) -> bool {
+    pub(super) fn has_capacity(self, weight: u64) -> bool {
         self.used == 0 || self.used + weight <= self.limit
     }
 }

@@ -99,6 +99,8 @@ struct Load {
     position: u64,
     chunks: Vec<Chunk>,
     has_started: bool,
+    /// The key and the length of the chunk that last found the bulk windows full.
+    blocked_chunk: Option<(String, u64)>,
 }
 
 /// One read. It holds its permits until it is on disk, which bounds its memory.
@@ -198,6 +200,7 @@ impl CachedObject {
             position: 0,
             chunks: Vec::new(),
             has_started: false,
+            blocked_chunk: None,
         };
         if load.find_next_chunk().is_none() {
             self.try_make_resident(runtime.now());
@@ -285,7 +288,10 @@ impl Load {
     fn start_chunks(&mut self, now: Instant) {
         let target = self.target.clone();
         let CachedObject { tiers, object } = &target;
-        if self.is_query_running(now) {
+        let scheduler = tiers.storage.get_scheduler();
+        // Most queued loads wait in most passes, and finding a chunk searches every tier.
+        self.blocked_chunk.take_if(|(key, length)| scheduler.has_bulk_capacity(key, *length));
+        if self.blocked_chunk.is_some() || self.is_query_running(now) {
             return;
         }
         let has_failed_disk = tiers.disk.is_some() && tiers.get_writable_disk().is_none();
@@ -295,10 +301,10 @@ impl Load {
                 return;
             }
             let stored_key = object.locate_range(chunk[0].clone()).swap_remove(0).stored_key;
-            let scheduler = tiers.storage.get_scheduler();
             let Some((length, permits)) =
                 scheduler.try_reserve_bulk_read(&stored_key, sum_lengths(&chunk))
             else {
+                self.blocked_chunk = Some((stored_key, sum_lengths(&chunk)));
                 return;
             };
             let is_resident = (self.has_started || target.is_load_allowed(self.policy, now))
