@@ -351,7 +351,7 @@ impl NodeMonitor for Monitor {
             create_counter("unit_retries", "Tasks sent again because a worker failed", retry_count),
             create_counter(
                 "unit_descriptions",
-                "Tasks sent again with the description of their segment",
+                "Descriptions of segments sent to workers",
                 description_count,
             ),
         ]

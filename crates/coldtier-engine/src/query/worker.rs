@@ -152,14 +152,14 @@ impl UnitWorker {
     }
 
     /// Counts a use of `object` if there is a `policy`, which may start its load. Returns the bytes of
-    /// it that are not cached.
-    pub fn load_object(&self, object: &UnitObject, policy: Option<LoadPolicy>) -> u64 {
+    /// it that are not cached, and whether it is being loaded.
+    pub fn load_object(&self, object: &UnitObject, policy: Option<LoadPolicy>) -> (u64, bool) {
         let cached = self.block_cache.open_object(&object.key, object.object.length);
         let ranges = object.object.list_first_ranges(u64::MAX);
         if let Some(policy) = policy {
             cached.record_use(&ranges, policy);
         }
-        cached.count_missing_bytes(&ranges)
+        (cached.count_missing_bytes(&ranges), cached.is_prefetching())
     }
 
     /// Lets other objects take the space of `object`, which a commit has replaced.

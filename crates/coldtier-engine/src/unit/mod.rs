@@ -23,7 +23,7 @@ use crate::{EngineConfig, NamespaceName, SegmentObject};
 /// A segment is a unit if it has at least this part of [`EngineConfig::scattered_row_count_min`].
 const UNIT_SIZE_DIVISOR: u64 = 24;
 
-/// Rows above this size count as several, since a segment of them has fewer.
+/// Rows above this size count as several, as they do in the bound of a segment.
 const ROW_BYTES_MAX: u64 = 4 << 10;
 
 /// Decides which segments are units of their own.

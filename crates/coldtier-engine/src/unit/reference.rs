@@ -97,14 +97,12 @@ pub(super) fn compute_unit_digest(schema_digest: u128, segment: &HeadSegment) ->
     XxHash3_128::oneshot(&bytes)
 }
 
-impl UnitReference {
-    /// Returns the name of the namespace.
-    pub fn get_name(&self) -> &NamespaceName {
-        &self.name
-    }
-}
-
 impl Unit {
+    /// Identifies the schema, the segment and its deletions, in a unit with an object.
+    pub fn get_digest(&self) -> u128 {
+        self.digest
+    }
+
     /// Returns the reference to a unit with an object, for a worker that has reported `unknown`.
     pub fn create_reference(&self, unknown: Option<UnknownUnit>) -> UnitReference {
         let (segment, schema) = (&self.segments[0], &self.snapshot.schema);

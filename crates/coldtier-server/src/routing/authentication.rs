@@ -16,8 +16,8 @@ use http::{HeaderMap, HeaderValue, header};
 use super::forward::{FORWARD_HEADER, create_refusal};
 use crate::api::{ApiError, ErrorKind};
 
-/// The largest message is a list of namespaces to hand over.
-const MESSAGE_BYTES_MAX: usize = 8 << 20;
+/// The largest message is the root of a segment that an earlier release has built without a bound.
+const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
 /// Marks the response to a relayed request that the target did not answer. It stays unsigned, which
 /// tells the sender that the outcome is unknown.

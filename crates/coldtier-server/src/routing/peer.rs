@@ -85,6 +85,9 @@ async fn answer_message(
         PeerMessage::RunTask(task) => {
             encode_message(&Box::pin(routing.scatter.worker.answer_task(task)).await)
         }
+        PeerMessage::DescribeUnit(unit) => {
+            encode_message(&routing.scatter.worker.open_unit(unit).await?)
+        }
         PeerMessage::ReportObjects { objects } => {
             encode_message(&routing.scatter.worker.report_objects(&objects))
         }

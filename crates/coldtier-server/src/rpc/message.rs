@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coldtier_cluster::Incarnation;
-use coldtier_engine::{ActiveNamespace, CheckpointRequest, HeadVersion, NamespaceName};
+use coldtier_engine::{
+    ActiveNamespace, CheckpointRequest, HeadVersion, NamespaceName, UnitReference,
+};
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -53,6 +55,8 @@ pub(crate) enum PeerMessage {
     /// Asks a worker about the objects of units, and may start their loads. The reply is a
     /// `Vec<ObjectReport>`. Since format version 4.
     ReportObjects { objects: Vec<ObjectRequest> },
+    /// Describes a unit whose tasks follow. The reply is `()`. Since format version 4.
+    DescribeUnit(UnitReference),
 }
 
 /// A replica's request for the current head.

@@ -13,7 +13,8 @@ pub(crate) use message::{
     EntryReply, HeadCheck, OwnerRequest, PeerMessage, PolledReply, ReplicaReport, ReportedProof,
 };
 pub(crate) use units::{
-    ObjectDemand, ObjectReport, ObjectRequest, QueryHeader, TaskFailure, TaskMessage, TaskReply,
+    ObjectDemand, ObjectReport, ObjectRequest, QueryHeader, TaskFailure, TaskLimits, TaskMessage,
+    TaskReply,
 };
 
 /// The route of [`PeerMessage`].

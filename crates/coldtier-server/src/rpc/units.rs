@@ -28,9 +28,16 @@ pub(crate) struct TaskMessage {
     /// An encoded `BoundRequest`.
     pub(crate) request: Bytes,
     pub(crate) task: Task,
-    /// The unit has answered an earlier task of this query.
+    pub(crate) limits: TaskLimits,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct TaskLimits {
+    /// The unit has answered an earlier task of this query, so this one is not refused.
     pub(crate) is_continued: bool,
     pub(crate) timeout: Duration,
+    /// The encoded output for which the coordinator has memory.
+    pub(crate) output_bytes_max: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,8 +48,10 @@ pub(crate) struct TaskReply {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum TaskFailure {
-    /// The task must be sent again with a description of its unit.
+    /// The task must be sent again after a description of its unit.
     UnknownUnit(UnknownUnit),
+    /// The task must be sent again with this `output_bytes_max`.
+    LargeOutput(u64),
     /// Every node would refuse the request.
     Refused(IndexError),
     /// The object with this key does not exist.
@@ -76,6 +85,7 @@ pub(crate) struct ObjectRequest {
 pub(crate) struct ObjectReport {
     /// From 0 to 1.
     pub(crate) cached_share: f32,
+    pub(crate) is_loading: bool,
     /// The subqueries a second of all coordinators.
     pub(crate) query_rate: f32,
     /// The cores that they keep busy.

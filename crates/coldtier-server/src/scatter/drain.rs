@@ -10,7 +10,7 @@ use coldtier_runtime::Instant;
 use futures::future::join_all;
 
 use super::Scatter;
-use super::assignment::{self, count_choices};
+use super::assignment::{count_choices, is_warm};
 use crate::rpc::{ObjectDemand, ObjectReport, ObjectRequest, PeerMessage};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -27,15 +27,15 @@ impl Scatter {
             members
         };
         let successors = Vec::from_iter(objects.iter().map(list_successors));
-        let is_warm = async |object, member, demand| {
+        let get_report = async |object, member, demand| {
             let objects = vec![ObjectRequest { object: UnitObject::clone(object), demand }];
             let message = PeerMessage::ReportObjects { objects };
             let reports: Vec<ObjectReport> =
                 self.peers.send_message(member, &message, deadline).await?;
-            reports.first().map(assignment::is_warm)
+            reports.first().copied()
         };
         let surveys = objects.iter().zip(&successors).map(|(object, members)| {
-            join_all(members.iter().map(|&member| is_warm(object, member, ObjectDemand::None)))
+            join_all(members.iter().map(|&member| get_report(object, member, ObjectDemand::None)))
         });
         let surveys = join_all(surveys).await;
 
@@ -43,12 +43,14 @@ impl Scatter {
         for ((object, members), states) in objects.iter().zip(successors).zip(surveys) {
             let available = members.into_iter().zip(&states).filter(|(_, state)| state.is_some());
             let get_count = |member: &&Member| load_counts.get(&member.incarnation).copied();
-            if !states.contains(&Some(true))
+            if !states.iter().flatten().any(is_warm)
                 && let Some(member) = available.map(|(member, _)| member).min_by_key(get_count)
             {
                 *load_counts.entry(member.incarnation).or_default() += 1;
                 loads.push(async move {
-                    while is_warm(object, member, ObjectDemand::Required).await == Some(false)
+                    while get_report(object, member, ObjectDemand::Required)
+                        .await
+                        .is_some_and(|r| r.is_loading)
                         && self.runtime.now() < deadline
                     {
                         self.runtime.sleep(POLL_INTERVAL).await;

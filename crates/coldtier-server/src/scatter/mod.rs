@@ -18,6 +18,7 @@
 //! read replicas for the load of its coordination alone, and those load only its small segments.
 
 mod assignment;
+mod descriptions;
 mod drain;
 mod health;
 mod hedging;
@@ -37,6 +38,7 @@ use coldtier_engine::{
 use coldtier_index::query::{BoundRequest, QueryResponse};
 use coldtier_runtime::{Admission, Instant, Runtime};
 
+use self::descriptions::Descriptions;
 use self::health::WorkerHealth;
 use self::hedging::HedgeBudget;
 use self::placement::Placements;
@@ -55,7 +57,7 @@ pub struct ScatterMetrics {
     pub hedge_count: AtomicU64,
     /// Those that it has sent again because a worker failed or declined.
     pub retry_count: AtomicU64,
-    /// Those that it has sent again with the description of their unit.
+    /// The descriptions of units that it has sent.
     pub description_count: AtomicU64,
 }
 
@@ -66,6 +68,7 @@ pub(crate) struct Scatter {
     pub(crate) worker: Arc<Worker>,
     health: Arc<WorkerHealth>,
     placements: Arc<Placements>,
+    descriptions: Descriptions,
     hedge_budget: HedgeBudget,
     pub(crate) metrics: Arc<ScatterMetrics>,
 }
@@ -90,6 +93,7 @@ impl Scatter {
             peers,
             worker,
             health,
+            descriptions: Descriptions::new(runtime),
             hedge_budget: HedgeBudget::default(),
             metrics: metrics.clone(),
         })

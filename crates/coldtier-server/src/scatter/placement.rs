@@ -237,13 +237,18 @@ impl Placements {
             refresh.await;
             let is_loaded = |object: &UnitObject| {
                 shared.lock().objects.get(&object.key).is_some_and(|tracked| {
-                    tracked.candidates.iter().all(|c| !c.is_assigned || c.is_warm())
+                    // A worker whose cache is too small stops loading before it is warm.
+                    let has_ended =
+                        |c: &Candidate| c.is_warm() || round_index > 0 && !c.report.is_loading;
+                    tracked.candidates.iter().all(|c| !c.is_assigned || has_ended(c))
                 })
             };
             if objects.iter().all(is_loaded) || runtime.now() >= deadline {
                 return;
             }
-            runtime.sleep(STAGING_POLL_INTERVAL).await;
+            if round_index > 0 {
+                runtime.sleep(STAGING_POLL_INTERVAL).await;
+            }
         }
     }
 

@@ -9,13 +9,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use coldtier_cluster::{Member, encode_message};
 use coldtier_engine::{EngineError, ReadMode, ReadStatistics, Result, UnitTask, WorkerRole};
 use coldtier_index::model::IndexError;
+use coldtier_index::model::limits::{RESULT_BYTES_MAX, RESULT_OVERHEAD_BYTES_MAX};
 use coldtier_index::query::{
     BoundRequest, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
 };
@@ -31,9 +31,9 @@ use super::assignment::Candidate;
 use super::health::AssignedUnit;
 use super::hedging::{HEDGE_DELAY_MIN, Phase, PhaseTimes};
 use super::placement::UnitRoute;
-use super::worker::{describe_failure, estimate_request_bytes};
+use super::worker::{create_reply, estimate_request_bytes};
 use crate::rpc::{
-    PeerMessage, QueryHeader, STALL_CHECK_INTERVAL, TaskFailure, TaskMessage, TaskReply,
+    PeerMessage, QueryHeader, STALL_CHECK_INTERVAL, TaskFailure, TaskLimits, TaskMessage, TaskReply,
 };
 
 /// A longer request would not fit a message beside a description. Its units run on this node.
@@ -42,6 +42,14 @@ const SENT_REQUEST_BYTES_MAX: usize = 2 << 20;
 /// The copies of a request in the messages of one phase need a reservation beyond this size.
 const UNRESERVED_MESSAGE_BYTES_MAX: usize = 1 << 20;
 
+/// A worker discards a larger output, and computes it again once this node has reserved its memory.
+/// The API has reserved as much for each row of a long page.
+const UNRESERVED_OUTPUT_BYTES_MAX: u64 = 256 << 10;
+const FETCHED_ROW_BYTES: u64 = 12 << 10;
+
+/// A worker that keeps evicting a unit has failed.
+const DESCRIPTION_COUNT_MAX: usize = 3;
+
 pub(super) struct ScatteredQuery<'a> {
     scatter: &'a Scatter,
     header: QueryHeader,
@@ -49,6 +57,8 @@ pub(super) struct ScatteredQuery<'a> {
     encoded_request: Bytes,
     deadline: Instant,
     state: Mutex<QueryState>,
+    /// The outputs that have needed a reservation. The lock orders the calls of the ticket.
+    reserved_output_bytes: tokio::sync::Mutex<u64>,
 }
 
 #[derive(Default)]
@@ -92,7 +102,8 @@ impl<'a> ScatteredQuery<'a> {
         let api_key = Ticket::get_current().map_or(0, |ticket| ticket.get_holder().api_key);
         let header = QueryHeader { query_id: scatter.runtime.generate_u128(), api_key, mode };
         let encoded_request = encode_message(&request);
-        Self { scatter, header, request, encoded_request, deadline, state: Mutex::default() }
+        let (state, reserved_output_bytes) = Default::default();
+        Self { scatter, header, request, encoded_request, deadline, state, reserved_output_bytes }
     }
 
     pub(super) async fn execute_query(&self, routes: &[UnitRoute]) -> Result<QueryResponse> {
@@ -126,6 +137,23 @@ impl<'a> ScatteredQuery<'a> {
 
     pub(super) fn get_statistics(&self) -> ReadStatistics {
         self.state.lock().statistics
+    }
+
+    /// Reserves the memory of an output that is `size` bytes long when it is encoded.
+    async fn reserve_output(&self, size: u64) -> Result<()> {
+        let mut reserved_bytes = self.reserved_output_bytes.lock().await;
+        *reserved_bytes = reserved_bytes.saturating_add(size);
+        if *reserved_bytes > (RESULT_BYTES_MAX + RESULT_OVERHEAD_BYTES_MAX) as u64 {
+            return Err(EngineError::InvalidRequest(format!(
+                "the returned attributes exceed {RESULT_BYTES_MAX} bytes; lower top_k or limit, or \
+                 return fewer attributes"
+            )));
+        }
+        match Ticket::get_current() {
+            // The reply and its decoded form exist together.
+            Some(ticket) => Ok(ticket.reserve_result_memory(2 * *reserved_bytes).await?),
+            None => Ok(()),
+        }
     }
 
     fn record_reads(&self, statistics: ReadStatistics) {
@@ -191,6 +219,7 @@ impl RoutedUnit<'_> {
     ) -> Result<(TaskOutput, u64)> {
         let Scatter { runtime, health, hedge_budget, metrics, .. } = self.query.scatter;
         let candidates = &*self.route.candidates;
+        let reserved_bytes = &AtomicU64::new(0);
         let (mut tried_indexes, mut attempts) = (Vec::new(), FuturesUnordered::new());
         let (mut next_index, mut error) = (Some(self.worker_index.load(Ordering::Relaxed)), None);
         let mut has_hedged = false;
@@ -198,7 +227,7 @@ impl RoutedUnit<'_> {
         loop {
             if let Some(index) = next_index.take() {
                 tried_indexes.push(index);
-                let attempt = self.run_attempt(&candidates[index], task);
+                let attempt = self.run_attempt(&candidates[index], task, reserved_bytes);
                 attempts.push(attempt.map(move |attempt| (index, attempt)));
             }
             let find_untried = |is_allowed: &dyn Fn(&Candidate) -> bool| {
@@ -282,84 +311,123 @@ impl RoutedUnit<'_> {
             || worker.incarnation == self.query.scatter.peers.cluster.get_incarnation()
     }
 
-    fn get_timeout(&self) -> Duration {
-        self.query.deadline - self.query.scatter.runtime.now()
-    }
-
-    async fn run_attempt(&self, candidate: &Candidate, task: &Task) -> Attempt {
-        let (worker, role) = (&candidate.member, candidate.role);
-        if self.is_local(worker) {
-            return self.run_locally(task, role).await;
-        }
-        let Scatter { runtime, peers, health, metrics, .. } = self.query.scatter;
-        let mut unknown = None;
+    /// Repeats `task` while `candidate` only lacks its unit, or this node memory for its output. All
+    /// attempts share `reserved_bytes`.
+    async fn run_attempt(
+        &self,
+        candidate: &Candidate,
+        task: &Task,
+        reserved_bytes: &AtomicU64,
+    ) -> Attempt {
+        let (query, worker, role) = (self.query, &candidate.member, candidate.role);
+        let Scatter { runtime, health, .. } = query.scatter;
+        let row_count = if let Task::Fetch { rows, .. } = task { rows.len() as u64 } else { 0 };
+        let mut output_bytes_max = UNRESERVED_OUTPUT_BYTES_MAX.max(row_count * FETCHED_ROW_BYTES);
+        let (mut description_count, mut round_count) = (0, 0);
         loop {
-            let message = PeerMessage::RunTask(TaskMessage {
-                header: self.query.header,
-                unit: self.route.unit.create_reference(unknown),
-                part: self.route.part,
-                role,
-                request: self.query.encoded_request.clone(),
-                task: task.clone(),
-                is_continued: self.has_answered.load(Ordering::Relaxed),
-                timeout: self.get_timeout(),
-            });
-            let Some(TaskReply { result, statistics }) = peers.fetch_reply(worker, &message).await
-            else {
+            let is_continued = self.has_answered.load(Ordering::Relaxed);
+            let sent_at = runtime.now();
+            let timeout = query.deadline - sent_at;
+            let limits = TaskLimits { is_continued, timeout, output_bytes_max };
+            let (reply, local_error) = match self.is_local(worker) {
+                true => self.run_locally(task, role, limits).await,
+                false => (self.send_task(worker, task, role, limits).await, None),
+            };
+            let Some(TaskReply { result, statistics }) = reply else {
                 health.record_failure(worker.incarnation, runtime.now());
                 return Attempt::Failed(None);
             };
-            self.query.record_reads(statistics);
-            let result = match result {
-                Ok(output) => Ok(output),
-                Err(TaskFailure::UnknownUnit(lacking)) if Some(lacking) > unknown => {
-                    metrics.description_count.fetch_add(1, Ordering::Relaxed);
-                    unknown = Some(lacking);
+            query.record_reads(statistics);
+            round_count += statistics.storage_round_trips;
+            let error = match result {
+                Ok(output) => return Attempt::Finished(Ok(output), round_count),
+                Err(TaskFailure::UnknownUnit(unknown)) => {
+                    description_count += 1;
+                    if description_count > DESCRIPTION_COUNT_MAX
+                        || !query
+                            .scatter
+                            .describe_unit(worker, &self.route.unit, unknown, sent_at)
+                            .await
+                    {
+                        return Attempt::Failed(None);
+                    }
                     continue;
                 }
-                Err(TaskFailure::Refused(error)) => Err(error.into()),
-                Err(TaskFailure::MissingObject(key)) => Err(StorageError::NotFound { key }.into()),
-                Err(TaskFailure::NotCached) if role == WorkerRole::OptionalHelper => {
-                    return Attempt::Declined;
+                Err(TaskFailure::LargeOutput(size)) => {
+                    match query
+                        .reserve_output(
+                            size.saturating_sub(reserved_bytes.fetch_max(size, Ordering::Relaxed)),
+                        )
+                        .boxed()
+                        .await
+                    {
+                        Ok(()) => {
+                            output_bytes_max = size;
+                            continue;
+                        }
+                        Err(error) => error,
+                    }
                 }
-                Err(TaskFailure::NotCached) => Err(EngineError::NotCached),
-                Err(TaskFailure::Overloaded) => return Attempt::Declined,
-                Err(TaskFailure::UnknownUnit(_)) => return Attempt::Failed(None),
+                Err(TaskFailure::Refused(error)) => error.into(),
+                Err(TaskFailure::MissingObject(key)) => StorageError::NotFound { key }.into(),
+                Err(TaskFailure::NotCached) if role != WorkerRole::OptionalHelper => {
+                    EngineError::NotCached
+                }
+                Err(TaskFailure::NotCached | TaskFailure::Overloaded) => return Attempt::Declined,
                 Err(TaskFailure::Failed(cause)) => {
                     tracing::debug!(worker = worker.name, cause, "a worker has failed a task");
-                    return Attempt::Failed(None);
+                    return Attempt::Failed(local_error);
                 }
             };
-            return Attempt::Finished(result, statistics.storage_round_trips);
+            return Attempt::Finished(Err(error), round_count);
         }
     }
 
+    async fn send_task(
+        &self,
+        worker: &Member,
+        task: &Task,
+        role: WorkerRole,
+        limits: TaskLimits,
+    ) -> Option<TaskReply> {
+        let message = PeerMessage::RunTask(TaskMessage {
+            header: self.query.header,
+            unit: self.route.unit.create_reference(None),
+            part: self.route.part,
+            role,
+            request: self.query.encoded_request.clone(),
+            task: task.clone(),
+            limits,
+        });
+        self.query.scatter.peers.fetch_reply(worker, &message).await
+    }
+
     /// Uses a task of the runtime, so that units run in parallel and each is charged once.
-    async fn run_locally(&self, task: &Task, role: WorkerRole) -> Attempt {
+    async fn run_locally(
+        &self,
+        task: &Task,
+        role: WorkerRole,
+        limits: TaskLimits,
+    ) -> (Option<TaskReply>, Option<EngineError>) {
         let ScatteredQuery { scatter, header, request, encoded_request, .. } = self.query;
         let task = UnitTask {
             unit: self.route.unit.clone(),
+            part: self.route.part,
             query_id: header.query_id,
             request: request.clone(),
             request_bytes: estimate_request_bytes(encoded_request.len()),
             task: task.clone(),
             mode: header.mode,
-            part: self.route.part,
             role,
         };
         let holder =
             Holder { tenant: task.unit.get_name().compute_tenant(), api_key: header.api_key };
-        let (worker, timeout) = (scatter.worker.clone(), self.get_timeout());
-        let is_continued = self.has_answered.load(Ordering::Relaxed);
-        let run =
-            async move { worker.run_task(holder, is_continued, timeout, 0, || Ok(task)).await };
-        let (result, statistics) = scatter.runtime.spawn_scoped(TaskClass::Normal, run).await;
-        self.query.record_reads(statistics);
-        match result.as_ref().err().cloned().map(describe_failure) {
-            Some(TaskFailure::Overloaded) => Attempt::Declined,
-            Some(TaskFailure::NotCached) if role == WorkerRole::OptionalHelper => Attempt::Declined,
-            Some(TaskFailure::Failed(_)) => Attempt::Failed(result.err()),
-            _ => Attempt::Finished(result, statistics.storage_round_trips),
-        }
+        let worker = scatter.worker.clone();
+        let run = async move {
+            let (result, statistics) = worker.run_task(holder, limits, 0, || Ok(task)).await;
+            let error = result.as_ref().err().cloned();
+            (Some(create_reply(result, statistics, limits)), error)
+        };
+        scatter.runtime.spawn_scoped(TaskClass::Normal, run).await
     }
 }

@@ -5,18 +5,21 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_engine::{
-    EngineError, ReadStatistics, Result, UnitObject, UnitTask, UnitWorker, WorkerRole,
+    EngineError, ReadStatistics, Result, UnitObject, UnitReference, UnitTask, UnitWorker,
+    WorkerRole,
 };
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{Task, TaskOutput};
 use coldtier_runtime::{
-    Admission, ExpiringMap, Holder, MovingRate, Runtime, UnitPhase, catch_panic,
+    Admission, BlockingClass, ExpiringMap, Holder, MovingRate, Runtime, UnitPhase, catch_panic,
 };
 use coldtier_storage::{LoadPolicy, StorageError};
 
 use super::assignment::is_warm;
 use super::{EngineWorker, ScatterMetrics};
-use crate::rpc::{ObjectDemand, ObjectReport, ObjectRequest, TaskFailure, TaskMessage, TaskReply};
+use crate::rpc::{
+    ObjectDemand, ObjectReport, ObjectRequest, TaskFailure, TaskLimits, TaskMessage, TaskReply,
+};
 
 /// Turns the tenant of a namespace into that of its tasks.
 const WORKER_TENANT_MASK: u64 = 0x5555_5555_5555_5555;
@@ -73,27 +76,27 @@ impl Worker {
         worker.ok_or(IndexError::Cancelled.into())
     }
 
+    /// Implements [`PeerMessage::DescribeUnit`](crate::rpc::PeerMessage).
+    pub(crate) async fn open_unit(&self, unit: UnitReference) -> Result<()> {
+        let engine_worker = self.get_engine_worker()?;
+        let open_unit = move || engine_worker.open_unit(unit).map(drop);
+        self.runtime.run_blocking(BlockingClass::Foreground, open_unit).await
+    }
+
     /// Implements [`PeerMessage::RunTask`](crate::rpc::PeerMessage).
     pub(crate) async fn answer_task(self: &Arc<Self>, message: TaskMessage) -> TaskReply {
         let reply = catch_panic(self.run_message(message)).await.unwrap_or_else(|e| Err(e.into()));
-        reply.unwrap_or_else(|error| TaskReply {
-            result: Err(describe_failure(error)),
-            statistics: ReadStatistics::default(),
-        })
+        reply.unwrap_or_else(|error| create_failure(describe_failure(error)))
     }
 
     async fn run_message(self: &Arc<Self>, message: TaskMessage) -> Result<TaskReply> {
-        let TaskMessage { header, unit, part, role, request, task, is_continued, timeout } =
-            message;
+        let TaskMessage { header, unit, part, role, request, task, limits } = message;
         let unit = match self.get_engine_worker()?.open_unit(unit)? {
             Ok(unit) => unit,
-            Err(unknown) => {
-                let result = Err(TaskFailure::UnknownUnit(unknown));
-                return Ok(TaskReply { result, statistics: ReadStatistics::default() });
-            }
+            Err(unknown) => return Ok(create_failure(TaskFailure::UnknownUnit(unknown))),
         };
-        let (name, request_bytes) =
-            (unit.get_name().clone(), estimate_request_bytes(request.len()));
+        let holder = Holder { tenant: unit.get_name().compute_tenant(), api_key: header.api_key };
+        let request_bytes = estimate_request_bytes(request.len());
         let create_task = || {
             let request = postcard::from_bytes(&request).map_err(|error| {
                 IndexError::Corrupt(format!("cannot decode the request of a task: {error}"))
@@ -101,10 +104,8 @@ impl Worker {
             let (query_id, mode) = (header.query_id, header.mode);
             Ok(UnitTask { unit, part, query_id, request, request_bytes, task, mode, role })
         };
-        let holder = Holder { tenant: name.compute_tenant(), api_key: header.api_key };
-        let (result, statistics) =
-            self.run_task(holder, is_continued, timeout, request_bytes, create_task).await;
-        Ok(TaskReply { result: result.map_err(describe_failure), statistics })
+        let (result, statistics) = self.run_task(holder, limits, request_bytes, create_task).await;
+        Ok(create_reply(result, statistics, limits))
     }
 
     /// Runs the result of `create_task`, which needs `reserved_bytes`. An optional helper that declines
@@ -112,8 +113,7 @@ impl Worker {
     pub(super) async fn run_task(
         self: &Arc<Self>,
         holder: Holder,
-        is_continued: bool,
-        timeout: Duration,
+        limits: TaskLimits,
         reserved_bytes: u64,
         create_task: impl FnOnce() -> Result<UnitTask>,
     ) -> (Result<TaskOutput>, ReadStatistics) {
@@ -123,13 +123,12 @@ impl Worker {
             optional_task = (task.role == WorkerRole::OptionalHelper).then(|| task.clone());
             Ok(task)
         };
-        let reply =
-            self.run_with_ticket(holder, is_continued, timeout, reserved_bytes, create_task).await;
+        let reply = self.run_with_ticket(holder, limits, reserved_bytes, create_task).await;
         if let (Some(task), (Err(EngineError::NotCached), _)) = (optional_task, &reply) {
             let (worker, task) = (self.clone(), UnitTask { role: WorkerRole::Helper, ..task });
+            let limits = TaskLimits { is_continued: false, ..limits };
             self.runtime.spawn(async move {
-                let run =
-                    worker.run_with_ticket(holder, false, timeout, reserved_bytes, || Ok(task));
+                let run = worker.run_with_ticket(holder, limits, reserved_bytes, || Ok(task));
                 drop(catch_panic(run).await);
             });
         }
@@ -139,8 +138,7 @@ impl Worker {
     async fn run_with_ticket(
         &self,
         holder: Holder,
-        is_continued: bool,
-        timeout: Duration,
+        TaskLimits { is_continued, timeout, .. }: TaskLimits,
         reserved_bytes: u64,
         create_task: impl FnOnce() -> Result<UnitTask>,
     ) -> (Result<TaskOutput>, ReadStatistics) {
@@ -195,12 +193,18 @@ impl Worker {
                 return ObjectReport::default();
             }
         };
-        let (missing_bytes, now) = (engine_worker.load_object(object, policy), self.runtime.now());
+        let ((missing_bytes, is_loading), now) =
+            (engine_worker.load_object(object, policy), self.runtime.now());
         let rates = self.usages.visit_value(&object.key, |usage| {
             (usage.query_rate.get_rate(now) as f32, usage.load.get_rate(now) as f32)
         });
         let (query_rate, load) = rates.unwrap_or_default();
-        ObjectReport { cached_share: compute_share(object, missing_bytes), query_rate, load }
+        ObjectReport {
+            cached_share: compute_share(object, missing_bytes),
+            is_loading,
+            query_rate,
+            load,
+        }
     }
 
     /// Returns the cached objects that tasks have used recently.
@@ -215,7 +219,27 @@ fn compute_share(object: &UnitObject, missing_bytes: u64) -> f32 {
     (1.0 - missing_bytes as f64 / object.object.length.max(1) as f64) as f32
 }
 
-pub(super) fn describe_failure(error: EngineError) -> TaskFailure {
+fn create_failure(failure: TaskFailure) -> TaskReply {
+    TaskReply { result: Err(failure), statistics: ReadStatistics::default() }
+}
+
+/// Discards an output that exceeds `limits`.
+pub(super) fn create_reply(
+    result: Result<TaskOutput>,
+    statistics: ReadStatistics,
+    limits: TaskLimits,
+) -> TaskReply {
+    let result = result.map_err(describe_failure).and_then(|output| {
+        let size = postcard::serialize_with_flavor(&output, postcard::ser_flavors::Size::default());
+        match size.map_or(u64::MAX, |size: usize| size as u64) {
+            size if size > limits.output_bytes_max => Err(TaskFailure::LargeOutput(size)),
+            _ => Ok(output),
+        }
+    });
+    TaskReply { result, statistics }
+}
+
+fn describe_failure(error: EngineError) -> TaskFailure {
     match error {
         EngineError::Index(
             error @ (IndexError::InvalidRequest(_) | IndexError::IndexNotReady { .. }),

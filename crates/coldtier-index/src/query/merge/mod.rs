@@ -9,6 +9,10 @@ mod rankings;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
+
 use super::memory::check_result_bytes;
 use super::rank::RankedRow;
 use super::response::{QueryResponse, QueryResult, ResultRow};
@@ -139,7 +143,7 @@ impl<'a> Coordinator<'a> {
     /// Returns the output of each unit.
     async fn broadcast_task(&self, task: Task) -> Result<Vec<TaskOutput>> {
         let tasks = self.units.iter().zip(std::iter::repeat_n(task, self.units.len()));
-        try_join_all(Vec::from_iter(tasks.map(|(unit, task)| unit.run_task(task)))).await
+        join_tasks(Vec::from_iter(tasks.map(|(unit, task)| unit.run_task(task)))).await
     }
 
     /// Runs the task, if any, that `create_task` returns for each unit's index and its part of `rows`.
@@ -157,7 +161,7 @@ impl<'a> Coordinator<'a> {
                 outputs.push(self.units[unit_index].run_task(task));
             }
         }
-        let outputs = try_join_all(outputs).await?;
+        let outputs = join_tasks(outputs).await?;
         let mut elements = Vec::from_iter(self.units.iter().map(|_| Vec::new().into_iter()));
         for (unit_index, output) in unit_indexes.into_iter().zip(outputs) {
             elements[unit_index] = extract_elements(output)?.into_iter();
@@ -181,6 +185,19 @@ impl<'a> Coordinator<'a> {
     fn count_result_bytes(&self, size: usize) -> Result<()> {
         check_result_bytes(self.result_bytes.fetch_add(size, Ordering::Relaxed) + size)
     }
+}
+
+/// Polls a task only when it is woken, and fails with the first error. `try_join_all` would poll every
+/// task for each reply.
+async fn join_tasks(tasks: Vec<BoxFuture<'_, Result<TaskOutput>>>) -> Result<Vec<TaskOutput>> {
+    if tasks.len() <= 2 {
+        return try_join_all(tasks).await;
+    }
+    let tasks = (0..).zip(tasks).map(|(index, task)| task.map_ok(move |output| (index, output)));
+    let tasks = FuturesUnordered::from_iter(tasks);
+    let mut outputs: Vec<(usize, _)> = tasks.try_collect().await?;
+    outputs.sort_unstable_by_key(|&(index, _)| index);
+    Ok(outputs.into_iter().map(|(_, output)| output).collect())
 }
 
 fn reject_output<T>() -> Result<T> {

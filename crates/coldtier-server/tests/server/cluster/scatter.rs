@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coldtier_engine::{Consistency, NamespaceName};
+use coldtier_index::model::{Aggregate, AggregateQuery, Query, QueryRequest};
 use coldtier_server::NodeConfig;
 use coldtier_storage::RequestClass;
 use coldtier_storage::backend::{self, Operation};
@@ -19,14 +21,14 @@ use crate::cluster::environment::{ProcessState, StorageFault};
 use crate::cluster::harness::{Client, TestCluster};
 
 const NODE_COUNT: usize = 5;
-const SEGMENT_COUNT: u64 = 3;
-const SEGMENT_ROW_COUNT: u64 = 300;
+const SEGMENT_COUNT: u64 = 6;
+const SEGMENT_ROW_COUNT: u64 = 200;
 const ROW_COUNT: u64 = SEGMENT_COUNT * SEGMENT_ROW_COUNT;
 
 fn configure_units(config: &mut NodeConfig) {
     config.engine.scan_part_bytes = 512;
     config.engine.tail_bytes = 8 << 10;
-    config.engine.idle_compaction_delay = Duration::from_secs(1 << 20);
+    config.engine.segment_row_count_max = SEGMENT_ROW_COUNT * 3 / 2;
     config.engine.scattered_row_count_min = 2 * SEGMENT_ROW_COUNT;
 }
 
@@ -443,4 +445,67 @@ async fn recall_is_measured_on_the_workers() {
     let request = request.body(json!({"num": 3}).to_string().into()).unwrap();
     assert_eq!(fixture.owner.send_request(request).await.1["avg_recall"], 1.0);
     assert_eq!(fixture.cluster.get_counter(0, "scattered_queries").await, 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_cold_queries_describes_each_unit_once_and_adds_no_storage_round() {
+    let fixture = Fixture::start().await;
+    fixture.drop_caches().await;
+    let queries = (0..8).map(|_| fixture.owner.send_query(create_hybrid_query()));
+    for response in join_all(queries).await {
+        assert_eq!(response.unwrap()["performance"]["storage_round_trips"], 2);
+    }
+    let unit_count = BTreeSet::from_iter(fixture.take_segment_keys()).len() as u64;
+    let description_count = fixture.cluster.get_counter(0, "unit_descriptions").await;
+    assert!(description_count <= unit_count, "{description_count} for {unit_count} units");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_rows_arrive_after_a_reservation() {
+    let fixture = Fixture::start().await;
+    let text = "x".repeat(100_000);
+    let rows = (ROW_COUNT..ROW_COUNT + 30)
+        .map(|id| json!({"id": id, "vector": [0, 0, 0, 0], "body": format!("{id}{text}")}));
+    let schema = json!({"body": {"type": "string", "filterable": false}});
+    fixture.send_write(json!({"upsert_rows": Vec::from_iter(rows), "schema": schema})).await;
+    let query = json!({"rank_by": ["id", "desc"], "top_k": 40, "include_attributes": true});
+    fixture.assert_equal_answer(&fixture.owner, query).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_does_not_wait_for_a_worker_that_cannot_cache_its_segment() {
+    let fixture = Fixture::start_configured(|config| config.cache.memory_capacity = 0).await;
+    fixture.run_queries(3).await;
+    let rows = Vec::from_iter((ROW_COUNT..ROW_COUNT + 150).map(|id| create_row(id, 0)));
+    let started_at = Instant::now();
+    fixture.owner.send_write(json!({"upsert_rows": rows})).await.unwrap();
+    assert!(started_at.elapsed() < Duration::from_millis(500), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_restarts_on_a_newer_head_if_a_worker_finds_its_object_collected() {
+    let fixture = Fixture::start_configured(|config| {
+        config.engine.garbage_grace_period = Duration::from_millis(100);
+    })
+    .await;
+    let (engine, name) = (fixture.cluster.get_node(1).get_engine(), &fixture.name);
+    let name = NamespaceName::parse(name).unwrap();
+    let query = AggregateQuery {
+        aggregates: vec![("total".into(), Aggregate::Sum("size".into()))],
+        filter: None,
+        group_by: Vec::new(),
+        limit: 1,
+    };
+    let request = QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None };
+    engine.drop_caches().await;
+    let stale_version = engine.get_metadata(&name).await.unwrap().snapshot_version;
+    fixture.send_write(json!({"delete_by_filter": ["size", "Lt", 12]})).await;
+    sleep(Duration::from_secs(20)).await;
+    let max_staleness = Some(Duration::from_secs(60));
+    let consistency = Consistency { max_staleness, ..Consistency::default() };
+    let outcome = engine.execute_query(&name, request.clone(), consistency).await.unwrap();
+    let expected = engine.execute_query(&name, request, Consistency::default()).await.unwrap();
+    assert!(outcome.snapshot_version > stale_version);
+    assert_eq!(outcome.response, expected.response);
+    assert_eq!(fixture.cluster.get_counter(1, "scattered_queries").await, 3);
 }
