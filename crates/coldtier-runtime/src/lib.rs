@@ -7,6 +7,7 @@ mod admission;
 mod connect;
 mod connection_budget;
 mod expiring_map;
+mod function_pool;
 mod instant;
 mod memory;
 mod moving_rate;

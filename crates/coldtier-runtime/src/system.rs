@@ -9,6 +9,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::function_pool::FunctionPool;
 use crate::instant::Instant;
 use crate::platform::{
     BlockingClass, CpuClock, Platform, READ_FUNCTIONS_PER_CORE, TaskClass,
@@ -47,11 +48,11 @@ pub struct SystemPlatform {
     normal_executor: Handle,
     control_executor: OwnedExecutor,
     bulk_executor: OwnedExecutor,
-    foreground_pool: ThreadPool,
+    foreground_pool: FunctionPool,
     bulk_pool: ThreadPool,
     flush_pool: ThreadPool,
-    throttled_read_pool: ThreadPool,
-    throttled_write_pool: ThreadPool,
+    throttled_read_pool: FunctionPool,
+    throttled_write_pool: FunctionPool,
     scan_pool: ThreadPool,
     background_pool: ThreadPool,
     long_running_pool: ThreadPool,
@@ -102,22 +103,23 @@ impl SystemPlatform {
             pool.build().map_err(io::Error::other)
         };
         // Each function that its queue admits, from the capacity or the reserve, gets a thread at once.
-        let create_throttled_pool = |name, queue_count: usize, functions_per_core: usize| {
+        let count_permits = |functions_per_core: usize| {
             let capacity = thread_count * functions_per_core;
-            let pool = configure_pool(name)
-                .num_threads(queue_count * (capacity + capacity.div_ceil(RESERVE_DIVISOR as usize)))
-                .start_handler(|_| lower_thread_priority(THROTTLED_NICE_VALUE));
-            pool.build().map_err(io::Error::other)
+            capacity + capacity.div_ceil(RESERVE_DIVISOR as usize)
         };
+        let (read_count, write_count) =
+            (count_permits(READ_FUNCTIONS_PER_CORE), count_permits(WRITE_FUNCTIONS_PER_CORE));
+        let throttle_thread = || lower_thread_priority(THROTTLED_NICE_VALUE);
         Ok(Self {
             normal_executor: Handle::current(),
             control_executor: OwnedExecutor::start("control", &mut Builder::new_current_thread())?,
             bulk_executor: OwnedExecutor::start("bulk-io", &mut bulk_builder)?,
             // Reads and writes may each take half of `thread_count`, rounded up.
-            foreground_pool: configure_pool("foreground")
-                .num_threads(thread_count.next_multiple_of(2))
-                .build()
-                .map_err(io::Error::other)?,
+            foreground_pool: FunctionPool::start(
+                "foreground",
+                thread_count.next_multiple_of(2),
+                || {},
+            )?,
             background_pool: create_low_priority_pool("background", BACKGROUND_NICE_VALUE)?,
             bulk_pool: create_low_priority_pool("bulk", BULK_NICE_VALUE)?,
             flush_pool: configure_pool("flush")
@@ -126,13 +128,18 @@ impl SystemPlatform {
                 .build()
                 .map_err(io::Error::other)?,
             long_running_pool: create_low_priority_pool("long-running", BACKGROUND_NICE_VALUE)?,
-            throttled_read_pool: create_throttled_pool("throttled", 2, READ_FUNCTIONS_PER_CORE)?,
-            throttled_write_pool: create_throttled_pool(
+            // It serves the queues of ordinary and of slow tenants.
+            throttled_read_pool: FunctionPool::start("throttled", 2 * read_count, throttle_thread)?,
+            throttled_write_pool: FunctionPool::start(
                 "throttled-write",
-                1,
-                WRITE_FUNCTIONS_PER_CORE,
+                write_count,
+                throttle_thread,
             )?,
-            scan_pool: create_throttled_pool("scan", 1, WRITE_FUNCTIONS_PER_CORE)?,
+            scan_pool: configure_pool("scan")
+                .num_threads(write_count)
+                .start_handler(move |_| throttle_thread())
+                .build()
+                .map_err(io::Error::other)?,
         })
     }
 }
@@ -231,13 +238,13 @@ impl Platform for SystemPlatform {
 
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
         match class {
-            BlockingClass::Foreground => self.foreground_pool.spawn_fifo(function),
+            BlockingClass::Foreground => self.foreground_pool.spawn(function),
             BlockingClass::Bulk => self.bulk_pool.spawn_fifo(function),
             BlockingClass::Flush => self.flush_pool.spawn_fifo(function),
             BlockingClass::LongRunning => self.long_running_pool.spawn_fifo(function),
             BlockingClass::WriteScan => self.scan_pool.spawn_fifo(function),
-            BlockingClass::ThrottledRead => self.throttled_read_pool.spawn_fifo(function),
-            BlockingClass::ThrottledWrite => self.throttled_write_pool.spawn_fifo(function),
+            BlockingClass::ThrottledRead => self.throttled_read_pool.spawn(function),
+            BlockingClass::ThrottledWrite => self.throttled_write_pool.spawn(function),
             BlockingClass::Background => self.background_pool.spawn_fifo(function),
             BlockingClass::Disk => drop(self.normal_executor.spawn_blocking(function)),
             BlockingClass::BulkDisk => drop(self.bulk_executor.handle.spawn_blocking(function)),
