@@ -76,6 +76,14 @@ impl Store {
         is_admitted
     }
 
+    /// With a latency tail, requests also differ in their bytes per second, as on the `s3` profile.
+    fn sample_rate(&self) -> f64 {
+        match self.has_latency_tail {
+            true => self.random.lock().random_range(25e6..95e6),
+            false => CONNECTION_BYTES_PER_SECOND,
+        }
+    }
+
     /// The tail is log-normal with a p99 of 200 ms.
     fn sample_latency(&self) -> Duration {
         let [first, second]: [f64; 2] = self.random.lock().random();
@@ -94,7 +102,7 @@ pub(crate) struct Path {
 
 impl Path {
     /// Sends `byte_count` bytes from `ready_time` on, and returns their arrival time.
-    async fn transfer_bytes(&self, byte_count: u64, mut ready_time: Instant) -> Instant {
+    async fn transfer_bytes(&self, byte_count: u64, rate: f64, mut ready_time: Instant) -> Instant {
         let (is_stalled, exponent) = {
             let mut random = self.store.random.lock();
             (random.random_bool(self.stall_probability), random.random::<u32>().trailing_zeros())
@@ -103,7 +111,7 @@ impl Path {
             ready_time += RETRANSMISSION_TIMEOUT * (1 << exponent.min(6));
             sleep_until(ready_time).await;
         }
-        let duration = Duration::from_secs_f64(byte_count as f64 / CONNECTION_BYTES_PER_SECOND);
+        let duration = Duration::from_secs_f64(byte_count as f64 / rate);
         let link_times =
             self.links.iter().map(|link| link.reserve_transfer(byte_count, ready_time));
         let arrival_time = link_times.fold(ready_time + duration, Instant::max);
@@ -129,10 +137,11 @@ impl Backend for Path {
         let object_length = contents.len() as u64;
         let range = range.unwrap_or(0..object_length);
         let bytes = contents.slice(range.start as usize..range.end as usize);
-        let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, Instant::now()).await;
+        let rate = self.store.sample_rate();
+        let mut time = self.transfer_bytes(RESPONSE_OVERHEAD_BYTES, rate, Instant::now()).await;
         sink.start_body(bytes.len() as u64, object_length);
         for unit in bytes.chunks(TRANSFER_UNIT_LENGTH) {
-            time = self.transfer_bytes(unit.len() as u64, time).await;
+            time = self.transfer_bytes(unit.len() as u64, rate, time).await;
             sink.write_part(unit);
         }
         Ok(Response::Object { bytes: Bytes::new(), etag: ETag::new("1".to_owned()), object_length })
