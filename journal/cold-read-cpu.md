@@ -1,0 +1,36 @@
+# The CPU time of a cache loss
+
+## Problem
+
+A node took 9 to 12 ms of CPU time for each query of the fleet after a cache loss, against a target of 5.
+
+## Where it goes
+
+`perf record -g` of three release nodes on the keyword mix, which then had the bytes and GETs that the whole mix should have: 2.06 MB and 8.5 requests a query.
+The machine was idle and had 32 cores. The total was 8.3 ms with the profiler, and 7.1 and 7.5 ms in two runs without it.
+
+| Part | ms a query | Grows with |
+|---|--:|---|
+| Tasks of storage connections, of which `recvfrom` 0.65 | 1.8 | Requests and bytes |
+| Serving and forwarding the query | 1.1 | |
+| Parking and waking threads | 0.9 | Requests |
+| The query's plan | 0.9 | |
+| Verifying pages and copying them to blocks, of which page faults 0.27 | 0.8 | Bytes |
+| The S3 client; its signatures | 0.7; 0.3 | Requests |
+| Disk cache writes | 0.5 | Bytes |
+| Cache; scheduler | 0.3; 0.3 | Requests |
+| Builds | 0.3 | |
+| Decoding heads | 0.1 | |
+
+So a GET costs about 0.4 ms and a megabyte 1 ms. That is far above the roofline of `read-path.md`, because a node at 67 queries a second is mostly idle: each response wakes a thread, and runs from cold caches.
+
+## Changes
+
+| Change | Gain |
+|---|---|
+| **Trims wait while the node is busy.** A fence or a copy schedules one, and it rewrites a whole namespace of up to 32 MiB to save 3% of its bytes | 6 of 14.3 ms in the first run after a restart, on a loaded machine. The next run, with nothing left to trim, took 7.5 |
+| **The task of a request drives its connection,** instead of a task for each connection. A waker absorbs the wake-ups between the connection and its channels, each of which would otherwise wake another thread | About 0.9 ms. The two profiles had different machine loads, so this is the transport's time relative to the unchanged signing and scheduling: a third less of 2.8 ms |
+| **A waiting load remembers its next chunk.** Each pass searched all tiers for every queued load, 100 times a second, under the lock that queries take to record a use | 0.56 of 9.9 ms were in that pass once the queue was long |
+| A separate pool with buffers of 400 KiB for loads | None: 8.3 ms against 7.5 without, in single runs of which the first was profiled. Not kept |
+
+Not built: signing with a cached key and building ranged GETs without `object_store` would save about 0.5 ms, and vectored disk writes 0.1.

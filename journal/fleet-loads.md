@@ -1,0 +1,43 @@
+# Loads beside queries on a limited link
+
+## Problem
+
+On links of 200 MB/s, the slowest 1% of first keyword queries took 306 to 316 ms. The `tail` section of the `cache-loss` report, which is built from the store's log, shows why:
+they read 2 MB, while their node received 14 MB for other queries and 38 to 41 MB for loads. They waited 47 to 52 ms for the link, and 7 to 16 ms for the node.
+
+The bulk window grew until a read was late, and a read is late only below 25 MB/s, with eight or more streams on the link. So it returned to congestion about once a second.
+
+## Change
+
+Once a body of 2 MiB or more has arrived at under 50 MB/s, a busy node's window is at most what its peak rate delivers in 0.1 s, and at least 16 MiB. At 200 MB/s that is two chunks, or about 90 MB/s.
+
+| Real nodes on an idle machine, keyword mix, 40 s, one run each | First queries, p99 ms | Loaded MB beside the slowest 1% | Later p50, ms | Requests; MB a query |
+|---|--:|--:|--:|---|
+| Halving alone | 304.5 | 37.5 | 3.2 | 8.47; 2.06 |
+| A window of at most 20 MiB | 287.8 | 21.5 | 3.3 | 8.79; 1.90 |
+
+The cost: a busy node on a fast link with slow connections also loads at only 100 to 200 MB/s. Idle nodes are not affected.
+**Wrong guess:** that a late read could be the evidence. Loads alone settle at four to six streams, which is never late, and on a store with a latency tail reads are late on any link.
+
+## What does not help
+
+`cargo bench -p coldtier-storage --bench cache_loss -- 'fleet$' --restart --striped`, two seeds of 60 s in virtual time. `experiments/read-path/loader-switches.patch` has the variants, for `a36f09bd`.
+
+| Variant | First queries, p99 ms | Later queries that are warm | GETs; MB a query |
+|---|--:|--:|---|
+| **Chosen** | 320 | 58.6% | 8.03; 1.67 |
+| Three chunks at once | 327 | 60.2% | 7.93; 1.95 |
+| The first use does not count for the priority, as the estimate under a Zipf prior says | 320 | 59.1% | 7.98; 1.69 |
+| Also priority by the remaining bytes | 323 | 59.7% | 7.98; 1.70 |
+| Both, and one more use before a load | 321 | 59.7% | 8.01; 1.60 |
+| Both, and a write and its burst count once | 324 | 58.3% | 8.11; 1.70 |
+| Both, and two chunks of 16 MiB | 320 | 58.5% | 7.93; 1.59 |
+| Both, and displacement at 1.3 times the priority | 323 | 59.6% | 7.98; 1.72 |
+
+The order of the loader is at its plateau, because the disk is the limit. With 11 GB resident, the best choice of namespaces has 61% of the queries, or about 75% of the later ones, if it were known and loaded at once.
+
+Two designs were rejected on paper or in the model:
+
+- **Pacing the first round of a query whose head is cached,** so that bursts yield to first queries. Without any bursts the model's p99 falls by only 6 to 9 ms.
+- **Loading only the indexes of less popular namespaces.** An index is a ninth of the bytes and half of the GETs. But those namespaces get two or three more queries in the minute,
+  which saves about as many GETs as the displaced whole loads would.
