@@ -14,6 +14,7 @@ mod cli;
 pub mod client;
 pub mod consistency;
 pub mod corpus;
+mod delay_proxy;
 mod driver;
 pub mod history;
 mod loader;

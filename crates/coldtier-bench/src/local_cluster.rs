@@ -14,6 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::affinity::{CoreAssignment, NodeCores};
+use crate::delay_proxy::DelayProxy;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -30,6 +31,10 @@ pub struct LocalClusterConfig {
     pub initial_executable: Option<PathBuf>,
     /// The number of nodes.
     pub node_count: usize,
+    /// With several, a node's `--zone` is named after its index modulo this count.
+    pub zone_count: usize,
+    /// Whether peers reach node 0 through a proxy, for [`LocalCluster::set_peer_delay`].
+    pub has_peer_proxy: bool,
     /// Holds the store, caches and logs, and is kept. If absent, a temporary directory is used.
     pub data_directory: Option<PathBuf>,
     /// Further arguments of `coldtier simstore`, such as `--profile=instant`.
@@ -51,6 +56,8 @@ impl LocalClusterConfig {
             executable: executable.into(),
             initial_executable: None,
             node_count,
+            zone_count: 1,
+            has_peer_proxy: false,
             data_directory: None,
             store_arguments: Vec::new(),
             node_arguments: Vec::new(),
@@ -82,6 +89,8 @@ pub struct LocalCluster {
     cores: Option<CoreAssignment>,
     data_directory: PathBuf,
     http: reqwest::Client,
+    /// The proxy of node 0, and the lock on its port.
+    peer_proxy: Option<(DelayProxy, UdpSocket)>,
     _temporary_directory: Option<TempDir>,
 }
 
@@ -107,8 +116,14 @@ impl LocalCluster {
             config,
             data_directory,
             http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?,
+            peer_proxy: None,
             _temporary_directory: temporary_directory,
         };
+        if cluster.config.has_peer_proxy {
+            let port_lock = reserve_port()?;
+            let proxy = DelayProxy::start(port_lock.local_addr()?.port(), cluster.nodes[0].port);
+            cluster.peer_proxy = Some((proxy.await?, port_lock));
+        }
         cluster.restart_store().await?;
         cluster.restart_all_nodes(Disk::Kept).await?;
         cluster.config.initial_executable = None;
@@ -153,6 +168,26 @@ impl LocalCluster {
     /// Sends SIGCONT to a node.
     pub fn resume_node(&self, node_index: usize) -> Result<()> {
         self.nodes[node_index].send_signal(Signal::CONT)
+    }
+
+    /// Delays the connections from peers to node 0 in each direction, if it has a proxy.
+    pub fn set_peer_delay(&self, delay: Duration) {
+        self.peer_proxy.iter().for_each(|(proxy, _)| proxy.set_delay(delay));
+    }
+
+    /// Starts `count` processes that keep a node's cores busy until the result is dropped.
+    pub(crate) fn start_competitors(
+        &self,
+        node_index: usize,
+        count: usize,
+    ) -> Result<Vec<Competitor>> {
+        let cores = self.cores.as_ref().context("the nodes have no cores of their own")?;
+        let start_competitor = |_| {
+            let mut command = cores.create_node_command(node_index, Path::new("sh"));
+            // The loop also ends with this process.
+            Ok(Competitor(command.args(["-c", "while kill -0 $PPID; do :; done"]).spawn()?))
+        };
+        (0..count).map(start_competitor).collect()
     }
 
     /// Sends SIGTERM to a node and waits until it has drained and exited.
@@ -258,8 +293,25 @@ impl LocalCluster {
             ("AWS_REGION", "us-east-1"),
             ("AWS_ALLOW_HTTP", "true"),
         ]);
+        if self.config.zone_count > 1 {
+            command.arg(format!("--zone=zone-{}", node_index % self.config.zone_count));
+        }
+        let port_lock = self.peer_proxy.as_ref().filter(|_| node_index == 0).map(|proxy| &proxy.1);
+        if let Some(Ok(address)) = port_lock.map(UdpSocket::local_addr) {
+            command.arg(format!("--advertise={address}"));
+        }
         command.envs(self.config.node_environment.iter().cloned());
         command
+    }
+}
+
+/// A child process that only uses CPU time. Dropping this kills it.
+pub(crate) struct Competitor(Child);
+
+impl Drop for Competitor {
+    fn drop(&mut self) {
+        // Both calls fail only if the process is already gone.
+        let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 

@@ -40,6 +40,13 @@ pub(crate) struct TargetArgs {
     #[arg(long, default_value_t = 3, conflicts_with = "url")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     pub nodes: u16,
+    /// Zones of the local cluster. The nodes take turns in them.
+    #[arg(long, default_value_t = 1, conflicts_with = "url")]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    pub zones: u16,
+    /// See [`LocalClusterConfig::has_peer_proxy`].
+    #[arg(skip)]
+    pub has_peer_proxy: bool,
     /// Argument for each local node, such as --node-arg=--threads=2; may repeat.
     #[arg(long, allow_hyphen_values = true, conflicts_with = "url")]
     pub node_arg: Vec<String>,
@@ -108,6 +115,8 @@ impl Target {
                 data_directory: arguments.data_dir.clone(),
                 store_arguments: arguments.store_arg.clone(),
                 stores: arguments.buckets.iter().map(|name| format!("s3://{name}")).collect(),
+                zone_count: arguments.zones.into(),
+                has_peer_proxy: arguments.has_peer_proxy,
                 node_arguments: arguments.node_arg.clone(),
                 node_cores: (arguments.cores_per_node.map(usize::from).map(NodeCores::PerNode))
                     .or(arguments.shared_cores.map(usize::from).map(NodeCores::Shared)),

@@ -16,6 +16,7 @@
 //! | `placement` | The algorithm that balances slots over nodes |
 //! | `map` | The routing map, its edits and its stored format |
 //! | `lease` | The rules for ownership terms and for pauses |
+//! | `slowness` | The comparison of this node's delays with those of its peers |
 //! | `view` | This node's latest map, leases and phase, and waiting for their changes |
 //! | `peer` | Messages, their authentication and their transport |
 //! | `health` | One state for each peer and each bucket, and the checks that drive it |
@@ -34,6 +35,7 @@ mod membership;
 mod peer;
 mod periodic;
 mod placement;
+mod slowness;
 mod timing;
 mod view;
 mod wire;
@@ -50,6 +52,7 @@ pub use peer::{
     CONTROL_PATH, ControlOptions, ControlToken, PeerRejection, PeerRequest, PeerTransport,
     REJECTION_HEADER, SIGNATURE_HEADER, TransportError, compute_control_token, sign_request,
 };
+pub use slowness::SlowResource;
 pub use timing::LEASE_DURATION;
 pub use view::WriteRefusal;
 pub use wire::{

@@ -77,8 +77,14 @@ pub(crate) const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 /// that ordinary overload does not refuse writes.
 pub(crate) const STALL_THRESHOLD: Duration = Duration::from_secs(5);
 
-/// The interval between ticks on the request threads.
-pub(crate) const STALL_TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The mean interval between ticks on the request threads.
+pub(crate) const REQUEST_TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An edit that only changes which slots are busy follows the previous edit by at least this much.
+pub(crate) const BUSY_SLOT_EDIT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A move of slots that the map does not show after this long has been refused or lost.
+pub(crate) const MOVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// After a pause or a stall, new writes are refused for this long: they may have waited in a
 /// socket buffer while their clients retried elsewhere.

@@ -76,8 +76,7 @@ pub struct Node {
     storage: Storage,
     block_cache: BlockCache,
     health_checks: Arc<HealthChecks>,
-    _join_task: RemoteHandle<()>,
-    _announcement_task: RemoteHandle<()>,
+    _handover_task: RemoteHandle<()>,
     _load_task: RemoteHandle<()>,
     _erasure_task: RemoteHandle<()>,
 }
@@ -151,6 +150,10 @@ impl Node {
             peers: peers.clone(),
             resumed_reads: resumed_reads.clone(),
             timeout: config.handover_timeout,
+            admission: admission.clone(),
+            block_cache: block_cache.clone(),
+            slot_loads: Default::default(),
+            standbys: Default::default(),
             inherited_read_count: metrics.inherited_read_count.clone(),
         });
         let routing = Arc::new(Routing {
@@ -173,10 +176,9 @@ impl Node {
         let spawn_task =
             |task| runtime.spawn_scoped(TaskClass::Normal, runtime.exit_on_panic(task));
         Self {
-            _join_task: spawn_task(handover.clone().preload_and_join().boxed()),
+            _handover_task: spawn_task(handover.run_tasks().boxed()),
             _load_task: spawn_task(replicator.measure_process_load().boxed()),
             _erasure_task: spawn_task(routing.clone().erase_missed_purges().boxed()),
-            _announcement_task: spawn_task(handover.announce_lost_namespaces().boxed()),
             router: NodeService(routing.clone()),
             routing,
             storage,
@@ -293,6 +295,7 @@ impl NodeMonitor for Monitor {
         let (map, incarnation) = (self.cluster.get_map(), self.cluster.get_incarnation());
         let owned_slots = map.get_slots().iter().filter(|slot| slot.owner == Some(incarnation));
         let lease_age = self.cluster.get_lease_age().as_secs_f64();
+        let slow_count = map.get_members().iter().filter(|member| member.is_slow).count() as f64;
         let create_counter = |name, help, counter: &AtomicU64| {
             Metric::new_counter(name, help, counter.load(Ordering::Relaxed) as f64)
         };
@@ -324,6 +327,16 @@ impl NodeMonitor for Monitor {
             ),
             Metric::new_gauge("members", "Members of the cluster", map.get_members().len() as f64),
             Metric::new_gauge("owned_slots", "Slots of this node", owned_slots.count() as f64),
+            Metric::new_gauge(
+                "slow_members",
+                "Members without slots because they are slow",
+                slow_count,
+            ),
+            Metric::new_counter(
+                "cross_zone_bytes",
+                "Bytes of this node's requests to other zones, and of their responses",
+                self.cluster.count_cross_zone_bytes() as f64,
+            ),
             create_counter("forwarded_requests", "Requests sent to an owner", forward_count),
             create_counter(
                 "read_fallbacks",

@@ -23,6 +23,7 @@
 //! | Disk | Intact, empty, old or corrupt at a restart |
 //! | Network | One-way and two-way partitions, which hold packets until they end; delays; resets |
 //! | Storage | Outage; refused, lost, failed, throttled, conflicting and slow requests; a lost response to a write that applied; a write that applies up to 30 s late; corrupt bodies |
+//! | Placement | Slow threads, peer links or store link; the loss of a zone; unequal capacities; exchanges of slots |
 //! | Buckets | Half of the runs have two or four. One fails for a node or for all; an owner keeps only a mirror of the map, whose writes fail |
 //! | Handover | An owner that loses the map just as it is replaced; two failovers in a row; a write stuck in a paused node |
 //! | Routing map | Its epoch jumps to the expiry of a join; its ETag changes without an edit |
@@ -44,6 +45,7 @@
 //! | A request fails | An injected fault explains the error code | `UnexpectedError` |
 //! | A map or a head is stored | Every member permits its format version, which never falls | `IncompatibleFormat` |
 //! | A converged cluster has had one isolated node, or a fault of the map's bucket | No other node was evicted | `UnjustifiedEviction` |
+//! | One node of a converged cluster has been slow for 5 s, or all have | Exactly that one has given up its slots, or none | `UnjustifiedEviction` |
 //! | One bucket of a converged cluster is unreachable | Every node stays ready, and writes to the other buckets succeed | `NoRecovery` |
 //! | Faults have stopped | Within 40 s membership converges and writes succeed; within 90 s sweeps leave no unused object; every node answers its first read; within 30 s more, every index is rebuilt | `NoRecovery` |
 //!
@@ -152,6 +154,7 @@ async fn run_phases(world: Arc<World>) -> violation::Check {
     clients::start_clients(&world);
     world.spawn_task(faults::run_sweeps(world.clone()));
     stability::check_bucket_independence(&world).await?;
+    stability::check_demotion(&world).await?;
     stability::check_stability(&world).await?;
     faults::inject_faults(&world).await;
     // The traffic goes on for a moment, because a repair releases what was held up.

@@ -5,6 +5,7 @@ use std::num::NonZeroU16;
 use std::path::Path;
 use std::time::Duration;
 
+use coldtier_cluster::MemberProfile;
 use coldtier_engine::{EngineConfig, NamespaceName};
 use coldtier_server::{LoadConfig, NodeConfig};
 use coldtier_storage::{DiskCacheConfig, StorageConfig};
@@ -38,6 +39,10 @@ pub(crate) struct Scenario {
     pub(crate) storage_latency: Duration,
     pub(crate) has_disks: bool,
     pub(crate) bucket_count: usize,
+    /// The nodes take turns in the zones.
+    pub(crate) zone_count: usize,
+    /// The capacities that a process may have. With the lowest, a few queries cause an exchange.
+    capacities: [u32; 2],
     /// The share of the processes that permit only format version 3, until the cluster has left it.
     pub(crate) old_version_probability: f64,
     /// Whether all the first processes do so, unless that share is 0.
@@ -79,6 +84,8 @@ impl Scenario {
             storage_latency: Duration::from_millis(random.choose_item(&[2, 10, 40, 40, 100])),
             has_disks: random.sample_bool(0.15),
             bucket_count: random.choose_item(&[1, 1, 2, 4]),
+            zone_count: random.choose_item(&[1, 2, 3, 3]),
+            capacities: random.choose_item(&[[1000, 1000], [1000, 1000], [1, 1], [1, 3]]),
             old_version_probability: random.choose_item(&[0.0, 0.0, 0.3, 0.6]),
             starts_with_old_version: random.choose_item(&[false, true]),
             schema_change_probability: random.choose_item(&[0.0, 0.0, 0.05, 0.3]),
@@ -128,6 +135,11 @@ impl Scenario {
         config.cache.disk = disk
             .map(|path| DiskCacheConfig { directory: path.into(), capacity: self.disk_capacity });
         config
+    }
+
+    pub(crate) fn sample_profile(&self, node_index: usize, random: &Random) -> MemberProfile {
+        let zone = format!("zone-{}", node_index % self.zone_count);
+        MemberProfile { zone, millicores: random.choose_item(&self.capacities) }
     }
 
     pub(crate) fn sample_timing(&self, random: &Random) -> Timing {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use coldtier_cluster::LEASE_DURATION;
 use coldtier_storage::keys::get_head_key;
+use futures::future::join_all;
 
 use crate::faults::incident::Incident;
 use crate::recovery::{CONVERGENCE_TIMEOUT, wait_for_convergence, wait_for_write};
@@ -15,6 +16,9 @@ use crate::world::host::parse_address;
 
 /// Covers an eviction and a takeover.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(13);
+
+/// A slow node has given up its slots after this long.
+const DEMOTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A write that begins after the leases of the map's bucket have expired ends within this time.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,13 +51,48 @@ pub(crate) async fn check_bucket_independence(world: &Arc<World>) -> Check {
                 result = wait_for_write(world, index, deadline).await;
             }
         }
-        if result.is_ok() {
-            result = wait_for_convergence(world, executor.get_time()).await;
+        let mut nodes = world.hosts.iter().filter_map(|host| host.get_node());
+        if let Some(error) = nodes.find_map(|node| node.node.get_cluster().check_readiness().err())
+        {
+            result = ViolationKind::NoRecovery.fail(format!("a node is not ready: {error}"));
         }
     };
     let incident = Incident { world, namespace_index: 0, node_index: 0, duration: Duration::ZERO };
     incident.apply_rule_during(incident.create_outage_rule(bucket_index, None), check_writes).await;
     result
+}
+
+/// In some runs, slows one node or all, and checks that only a single slow one loses its slots.
+pub(crate) async fn check_demotion(world: &Arc<World>) -> Check {
+    let World { random, scenario, executor, .. } = &**world;
+    let is_applicable = scenario.node_count >= 3 && scenario.message_fault_probability == 0.0;
+    if !(is_applicable && random.sample_bool(0.2)) {
+        return Ok(());
+    }
+    wait_for_convergence(world, executor.get_time() + CONVERGENCE_TIMEOUT).await?;
+    let (node_index, is_shared) = (world.sample_node_index(), random.sample_bool(0.3));
+    let incident = Incident { world, namespace_index: 0, node_index, duration: DEMOTION_TIMEOUT };
+    let (slowness, map) =
+        (incident.sample_slowness(), world.read_map().expect("the cluster has a map"));
+    let capacities = map.get_members().iter().map(|member| member.profile.millicores);
+    if !map.has_profiles() || capacities.clone().min() != capacities.max() {
+        return Ok(());
+    }
+    world.count_event("demotion checks");
+    let indexes = if is_shared { 0..scenario.node_count } else { node_index..node_index + 1 };
+    join_all(
+        indexes.map(|node_index| Incident { node_index, ..incident }.slow_down_node(slowness)),
+    )
+    .await;
+    let map = world.read_map().expect("the cluster has a map");
+    let slow_members = map.get_members().iter().filter(|member| member.is_slow);
+    let slow_indexes = Vec::from_iter(slow_members.map(|member| parse_address(&member.address)));
+    match slow_indexes == Vec::from_iter((!is_shared).then_some(node_index)) {
+        true => Ok(()),
+        false => ViolationKind::UnjustifiedEviction.fail(format!(
+            "{slow_indexes:?} are slow after {slowness:?} of node {node_index}; is_shared is {is_shared}"
+        )),
+    }
 }
 
 /// In some runs, injects one such fault and checks that at most its target is evicted.

@@ -313,7 +313,9 @@ impl Client {
     pub async fn is_balanced(&self) -> Result<bool, RequestError> {
         for body in self.send_to_all_nodes(Method::GET, "/admin/status").await? {
             let node = &serde_json::from_slice::<serde_json::Value>(&body)?["node"];
-            let member_count = node["members"].as_array().map_or(0, Vec::len);
+            let member_count = (node["members"].as_array().into_iter().flatten())
+                .filter(|member| member["is_slow"] != true)
+                .count();
             let is_complete = member_count >= self.get_node_count();
             if !(is_complete && node["is_ready"] == true && node["is_balanced"] == true) {
                 return Ok(false);
@@ -349,7 +351,7 @@ impl Client {
     }
 
     /// A metric that the node does not export is NaN.
-    async fn get_metrics<const N: usize>(
+    pub(crate) async fn get_metrics<const N: usize>(
         &self,
         node_index: usize,
         names: [&str; N],

@@ -4,6 +4,7 @@ mod cache_loss;
 mod cold;
 mod coordination;
 mod deploy;
+mod failure;
 mod hot_tenant;
 mod ingest;
 mod monorepo;
@@ -50,6 +51,8 @@ pub(crate) enum Workload {
     CacheLoss(cache_loss::CacheLossArgs),
     /// The mix and a recorded history while nodes and the store fail.
     NodeLoss(node_loss::NodeLossArgs),
+    /// The mix while a node is slow, or a node, a zone or a bucket is lost.
+    Failure(failure::FailureArgs),
     /// The mix while every node is replaced in turn.
     Deploy(deploy::DeployArgs),
     /// The mix while one tenant sends half of all traffic, overloads the cluster or bulk-loads.
@@ -207,6 +210,7 @@ impl Workload {
             Self::Steady(arguments) => ("steady", &arguments.common),
             Self::CacheLoss(arguments) => ("cache-loss", &arguments.common),
             Self::NodeLoss(arguments) => ("node-loss", &arguments.common),
+            Self::Failure(arguments) => ("failure", &arguments.common),
             Self::Deploy(arguments) => ("deploy", &arguments.common),
             Self::HotTenant(arguments) => ("hot-tenant", &arguments.common),
             Self::Overload(arguments) => ("overload", &arguments.common),
@@ -221,7 +225,9 @@ impl Workload {
 pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
     let (name, arguments) = workload.get_name_and_arguments();
     let corpus = Arc::new(Corpus::open(&arguments.corpus, arguments.target.count_nodes())?);
-    let target = Target::open(&arguments.target).await?;
+    let has_peer_proxy =
+        matches!(workload, Workload::Failure(failure) if failure.needs_peer_proxy());
+    let target = Target::open(&TargetArgs { has_peer_proxy, ..arguments.target.clone() }).await?;
     let driver = Arc::new(Driver::new(target.client.clone(), Arc::clone(&corpus)));
     let report_file = Arc::new(ReportFile {
         path: arguments.output.clone().unwrap_or_else(|| format!("bench-{name}.json").into()),
@@ -248,6 +254,7 @@ pub(crate) async fn run_workload(workload: &Workload) -> Result<()> {
             cache_loss::measure_cache_loss(&mut run, arguments).await?
         }
         Workload::NodeLoss(arguments) => node_loss::measure_node_loss(&mut run, arguments).await?,
+        Workload::Failure(arguments) => failure::measure_failures(&mut run, arguments).await?,
         Workload::Deploy(arguments) => deploy::measure_deploy(&mut run, arguments).await?,
         Workload::HotTenant(arguments) => {
             hot_tenant::measure_hot_tenant(&mut run, arguments).await?

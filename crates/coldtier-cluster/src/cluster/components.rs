@@ -1,6 +1,7 @@
 //! Connects a node's components, and runs their background tasks.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use coldtier_runtime::{Runtime, TaskClass};
 use coldtier_storage::Storage;
@@ -9,7 +10,9 @@ use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 
 use crate::forwarded_writes::ForwardedWrites;
-use crate::health::{BucketMonitor, ConnectionChecker, Links, NodeHealth, PeerClient, PeerTable};
+use crate::health::{
+    BucketMonitor, ConnectionChecker, DelayMonitor, Links, NodeHealth, PeerClient, PeerTable,
+};
 use crate::map::SuccessorCache;
 use crate::map_sync::MapSync;
 use crate::membership::{
@@ -17,7 +20,6 @@ use crate::membership::{
     TakeoverProtocol,
 };
 use crate::peer::{PeerTransport, SigningClient, StoreProofs};
-use crate::timing::STALL_TICK_INTERVAL;
 use crate::view::View;
 
 /// The components that the facade calls. Dropping this stops every task.
@@ -34,6 +36,7 @@ pub(super) struct Components {
     pub(super) sweeper: Arc<RecordSweeper>,
     pub(super) forwarded_writes: Arc<ForwardedWrites>,
     pub(super) successors: Mutex<SuccessorCache>,
+    pub(super) cross_zone_bytes: AtomicU64,
     _tasks: Vec<RemoteHandle<()>>,
 }
 
@@ -81,6 +84,12 @@ impl Components {
             peers: peers.clone(),
             buckets: buckets.clone(),
             format_version_max,
+        });
+
+        let delay_monitor = Arc::new(DelayMonitor {
+            runtime: runtime.clone(),
+            storage: storage.clone(),
+            view: view.clone(),
         });
 
         let map_sync = Arc::new(MapSync {
@@ -169,10 +178,11 @@ impl Components {
             buckets.clone().check_buckets().boxed(),
             proofs.clone().maintain_proof().boxed(),
             sweeper.clone().sweep_proofs_periodically().boxed(),
+            delay_monitor.clone().compare_delays().boxed(),
             health.clone().log_unreadiness().boxed(),
         ];
         let tasks = (control_tasks.into_iter().map(|task| (TaskClass::Control, task)))
-            .chain([(TaskClass::Normal, detect_stalls(runtime.clone(), view.clone()).boxed())])
+            .chain([(TaskClass::Normal, delay_monitor.run_request_timer().boxed())])
             .map(|(class, task)| runtime.spawn_scoped(class, runtime.exit_on_panic(task)))
             .collect();
         Self {
@@ -188,15 +198,8 @@ impl Components {
             sweeper,
             forwarded_writes,
             successors: Mutex::default(),
+            cross_zone_bytes: AtomicU64::new(0),
             _tasks: tasks,
         }
-    }
-}
-
-/// Runs on the request threads, and so is blocked whenever they are.
-async fn detect_stalls(runtime: Runtime, view: Arc<View>) {
-    loop {
-        view.write_state().pauses.record_request_tick(runtime.now());
-        runtime.sleep(STALL_TICK_INTERVAL).await;
     }
 }

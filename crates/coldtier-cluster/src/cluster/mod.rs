@@ -3,6 +3,7 @@
 mod components;
 mod failover;
 mod lifecycle;
+mod load;
 mod ownership;
 mod peer_requests;
 

@@ -1,8 +1,10 @@
 //! Sends, verifies, relays and handles the requests between nodes.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use http::request::Parts;
-use http::{Request, Response};
+use http::{HeaderMap, Request, Response};
 
 use super::Cluster;
 use super::components::Components;
@@ -13,7 +15,7 @@ use crate::peer::{
     compute_control_token, select_control_options,
 };
 use crate::timing::{LEASE_DURATION, LINK_CHECK_TIMEOUT};
-use crate::wire::{PADDED_BYTES, UnknownMessage, decode_message, encode_message, pad_message};
+use crate::wire::{PADDED_BYTES, UnknownMessage, decode_message, pad_message};
 
 impl Cluster {
     /// Sends `request` at most once, and returns the response of the incarnation of `member`.
@@ -22,7 +24,24 @@ impl Cluster {
         member: &Member,
         request: Request<Bytes>,
     ) -> Result<Response<Bytes>, TransportError> {
-        self.components.links.send_request(&self.get_map(), member, request).await
+        let Components { view, links, cross_zone_bytes, .. } = &*self.components;
+        let is_remote = view.read_state().identity.profile.zone != member.profile.zone
+            && member.profile.millicores > 0;
+        let count_bytes = |headers: &HeaderMap, body: &Bytes| {
+            if is_remote {
+                let lengths = headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+                cross_zone_bytes
+                    .fetch_add((lengths.sum::<usize>() + body.len()) as u64, Ordering::Relaxed);
+            }
+        };
+        count_bytes(request.headers(), request.body());
+        let result = links.send_request(&self.get_map(), member, request).await;
+        result.inspect(|response| count_bytes(response.headers(), response.body()))
+    }
+
+    /// Returns the bytes of [`Self::send_request`] and its responses with members of other zones.
+    pub fn count_cross_zone_bytes(&self) -> u64 {
+        self.components.cross_zone_bytes.load(Ordering::Relaxed)
     }
 
     /// Sends a verified request on to its target. Returns `None` if it is for this node.
@@ -104,9 +123,12 @@ impl Cluster {
             Message::Join(member, profile) => {
                 inbox.receive_change(Change::Join(Member { profile, ..member })).await
             }
+            Message::Observe { observer, round_trip } => {
+                view.write_state().delays.record_observation(observer, round_trip, runtime.now())
+            }
             Message::Report { observer, suspects } => inbox.receive_report(observer, &suspects),
         }
-        let reply = encode_message(&health.get_status());
+        let reply = health.get_status().encode(&view.get_map());
         Ok(Some(if request.body().len() == PADDED_BYTES { pad_message(&reply) } else { reply }))
     }
 

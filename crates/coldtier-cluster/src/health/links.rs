@@ -159,7 +159,9 @@ impl Links {
                 Ok(
                     Message::TestConnection | Message::Submit(Change::Join(_)) | Message::Join(..),
                 ) => true,
-                Ok(Message::Heartbeat) => self.requires_connection_test(map, member),
+                Ok(Message::Heartbeat | Message::Observe { .. }) => {
+                    self.requires_connection_test(map, member)
+                }
                 _ => false,
             };
         if is_test { request.map(|body| pad_message(&body)) } else { request }

@@ -9,6 +9,7 @@
 //! | `links` | A late reply | The route to the peer, or that it is unreachable |
 //! | `connection_check` | A failed request that may need a new connection | Whether the peer refuses connections |
 //! | `peer_client` | A caller that needs the peer's status | A probe that callers share |
+//! | `delay_monitor` | Every heartbeat interval | Whether this node is much slower than its peers |
 //! | `bucket_check` | A failed storage request | Whether this node alone cannot write to the bucket |
 //!
 //! [`NodeHealth`] derives this node's status and readiness from them. Membership acts on the statuses.
@@ -16,6 +17,7 @@
 mod bucket_check;
 mod bucket_state;
 mod connection_check;
+mod delay_monitor;
 mod links;
 mod node;
 mod peer_client;
@@ -25,6 +27,7 @@ mod readiness;
 
 pub(crate) use bucket_check::{BucketMonitor, find_test_prefix};
 pub(crate) use connection_check::ConnectionChecker;
+pub(crate) use delay_monitor::DelayMonitor;
 pub(crate) use links::Links;
 pub(crate) use node::NodeHealth;
 pub(crate) use peer_client::{FAN_OUT_BATCH_SIZE, PeerClient};

@@ -36,6 +36,7 @@ impl NodeHealth {
             incarnation: state.identity.incarnation,
             lease_age: now - state.confirmed_at,
             active_epoch: if state.leases.is_fully_active(now) { state.map.epoch } else { 0 },
+            delays: Some(state.delays.report),
             format_version: self.format_version_max,
         }
     }

@@ -82,7 +82,7 @@ impl PeerClient {
             if result.is_err() {
                 result = runtime.run_until(sent_at + timeout, exchange).await;
             }
-            Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?)
+            Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?, &map)
                 .filter(|status| status.incarnation == member.incarnation)
         }
     }
@@ -97,14 +97,14 @@ impl PeerClient {
     }
 
     /// Like [`Self::probe`], but ends once `member` has been silent for [`AVAILABILITY_TIMEOUT`].
-    pub(crate) async fn probe_availability(
+    pub(crate) fn probe_availability(
         &self,
         map: &Arc<RoutingMap>,
         member: &Member,
-    ) -> Option<Status> {
+    ) -> impl Future<Output = Option<Status>> + use<'_> {
         let Probe { unanswered_since, result, .. } = self.start_probe(map, member);
         let timeout = AVAILABILITY_TIMEOUT + self.links.get_round_trip(member);
-        self.runtime.run_until(unanswered_since + timeout, result).await.ok()?
+        self.runtime.run_until(unanswered_since + timeout, result).map(|result| result.ok()?)
     }
 
     fn start_probe(&self, map: &Arc<RoutingMap>, member: &Member) -> Probe {
@@ -185,13 +185,30 @@ impl PeerClient {
     pub(crate) async fn find_healthy<'a>(
         &self,
         map: &Arc<RoutingMap>,
+        candidates: &[&'a Member],
+    ) -> Option<&'a Member> {
+        self.find_first_healthy(candidates, |member| self.probe(map, member)).await
+    }
+
+    /// Like [`Self::find_healthy`], but passes at once over members that have been silent for long.
+    pub(crate) async fn find_available<'a>(
+        &self,
+        map: &Arc<RoutingMap>,
+        candidates: &[&'a Member],
+    ) -> Option<&'a Member> {
+        self.find_first_healthy(candidates, |member| self.probe_availability(map, member)).await
+    }
+
+    async fn find_first_healthy<'a, F: Future<Output = Option<Status>>>(
+        &self,
         mut candidates: &[&'a Member],
+        start_probe: impl Fn(&Member) -> F,
     ) -> Option<&'a Member> {
         let mut group_size = 1;
         while !candidates.is_empty() {
             let group;
             (group, candidates) = candidates.split_at(candidates.len().min(group_size));
-            let probes: Vec<_> = group.iter().map(|member| self.probe(map, member)).collect();
+            let probes: Vec<_> = group.iter().map(|member| start_probe(member)).collect();
             for (member, probe) in group.iter().zip(probes) {
                 if probe.await.is_some_and(|status| status.is_operational()) {
                     return Some(member);

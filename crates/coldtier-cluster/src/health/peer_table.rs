@@ -116,6 +116,12 @@ impl PeerTable {
         suspects
     }
 
+    /// Returns whether one of `observed` is more than half way to becoming a suspect.
+    pub(crate) fn has_silent_peer(&self, observed: &[Incarnation], now: Instant) -> bool {
+        let get_silence = |&peer| self.update_peer(peer, |health| health.continue_observation(now));
+        observed.iter().map(get_silence).any(|silence| silence > SUSPICION_TIMEOUT / 2)
+    }
+
     pub(super) fn get_successors_healthy_since(&self) -> Option<Instant> {
         *self.successors_healthy_since.read()
     }

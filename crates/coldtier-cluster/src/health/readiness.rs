@@ -6,6 +6,7 @@ use coldtier_runtime::Instant;
 
 use super::node::NodeHealth;
 use crate::map::OutdatedCluster;
+use crate::slowness::SlowResource;
 use crate::timing::{LEASE_DURATION, UNREADY_LOG_INTERVAL, WRITE_FAULT_TIMEOUT};
 use crate::view::{Phase, ViewState, WriteRefusal};
 
@@ -42,6 +43,9 @@ pub enum ReadinessError {
     /// The node's initial terms are not active yet.
     #[error("it waits for the leases of its slots' previous owners to expire")]
     Activating,
+    /// The node has given up its slots, and would also delay the requests that it forwards.
+    #[error("it is much slower than its peers: {0}")]
+    Slow(SlowResource),
 }
 
 impl NodeHealth {
@@ -94,7 +98,12 @@ impl NodeHealth {
                 StoreUnwritable(error.unwrap_or_default())
             }
             Phase::Starting => Preloading,
-            Phase::Serving if state.is_established(now) => return Ok(()),
+            Phase::Serving if state.is_established(now) => {
+                let member = state.map.find_member(state.identity.incarnation);
+                let cause = state.demotion.get_forwarding_delay_cause(now);
+                let cause = cause.filter(|_| member.is_some_and(|member| member.is_slow));
+                return cause.map_or(Ok(()), |cause| Err(Slow(cause)));
+            }
             Phase::Serving if state.is_member() => Activating,
             Phase::Serving if state.is_superseded() => Superseded,
             Phase::Serving if state.is_isolated => Isolated,

@@ -27,6 +27,12 @@ impl RoutingMap {
         next.map_or_else(Vec::new, |next| next.group_slots(joiner.incarnation, self, &next))
     }
 
+    /// Returns the slots that the slow `member` would take if it recovered.
+    pub(crate) fn predict_promotion(&self, member: Incarnation) -> Vec<SlotTransfer> {
+        let next = self.apply_changes(member, &[Change::SetSlow(member, false)], |_, _| true);
+        next.map_or_else(Vec::new, |next| next.group_slots(member, self, &next))
+    }
+
     /// Returns the slots of `drainer` by their next owner.
     pub(crate) fn predict_drain(&self, drainer: Incarnation) -> Vec<SlotTransfer> {
         let next = self.apply_changes(drainer, &[Change::Drain(drainer)], |_, _| false);

@@ -10,6 +10,7 @@ use super::MapSync;
 use crate::map::{InsufficientPrefix, MapDecodeError, POLL_BYTES, RoutingMap};
 use crate::peer::create_request_context;
 use crate::periodic::run_periodically;
+use crate::slowness::SlowResource;
 use crate::timing::{
     DOWNLOAD_TIMEOUT, HEDGED_DOWNLOAD_DURATION_MAX, LEASE_DURATION, POLL_INTERVAL,
 };
@@ -44,7 +45,13 @@ impl MapSync {
     /// Reads the map unless a download is in flight. Success renews the lease.
     async fn poll_map(&self) {
         if self.download_lock.try_lock().is_ok() {
-            self.record_read_error(self.try_read_map(false).await);
+            let sent_at = self.runtime.now();
+            let (result, now) = (self.try_read_map(false).await, self.runtime.now());
+            if result.is_ok() {
+                let seconds = (now - sent_at).as_secs_f32();
+                self.view.write_state().delays.add_sample(SlowResource::StoreLink, seconds, now);
+            }
+            self.record_read_error(result);
         }
     }
 

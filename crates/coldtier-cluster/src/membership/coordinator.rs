@@ -11,7 +11,7 @@ use crate::health::{FAN_OUT_BATCH_SIZE, NodeHealth};
 use crate::map::{Change, Incarnation, RoutingMap, Slot};
 use crate::map_sync::MapSync;
 use crate::peer::Status;
-use crate::timing::{PROBE_TIMEOUT, VETO_TIMEOUT};
+use crate::timing::{BUSY_SLOT_EDIT_INTERVAL, PROBE_TIMEOUT, VETO_TIMEOUT};
 use crate::view::View;
 
 /// The rounds of probes before a rebalancing. Each replaces the owners that the last ruled out.
@@ -59,7 +59,10 @@ impl Coordinator {
         if changes.is_empty() && now < self.view.read_state().propagated_at {
             return;
         }
-        changes.extend(self.inbox.take_changes());
+        let installed_at = self.view.read_state().installed_at;
+        if self.inbox.has_urgent_change() || now - installed_at >= BUSY_SLOT_EDIT_INTERVAL {
+            changes.extend(self.inbox.take_changes());
+        }
 
         // An eviction does not wait for the probes that rebalancing needs.
         let statuses = if !is_evicting && self.needs_rebalancing(&map, member_index, &changes) {
@@ -73,7 +76,7 @@ impl Coordinator {
         self.commit_changes(&changes, &statuses).await;
     }
 
-    /// A join rebalances at once. The first member finishes what was not movable then, and does so
+    /// A join or a promotion rebalances at once. The first member finishes what was not movable then, and does so
     /// alone while many members wait for slots.
     fn needs_rebalancing(
         &mut self,
@@ -81,7 +84,8 @@ impl Coordinator {
         member_index: usize,
         changes: &[Change],
     ) -> bool {
-        let has_joiner = list_joiners(changes).any(|joiner| !map.has_member(joiner));
+        let has_joiner = list_joiners(changes).any(|joiner| !map.has_member(joiner))
+            || changes.iter().any(|change| matches!(change, Change::SetSlow(_, false)));
         if has_joiner && (member_index == 0 || !map.has_many_pending_members()) {
             return true;
         }

@@ -49,15 +49,25 @@ impl FailureDetector {
         let report = async {
             if may_report && !suspects.is_empty() {
                 self.inbox.submit_report(observer, &suspects).await;
+            } else if may_report && self.peer_table.has_silent_peer(&incarnations, now) {
+                // The first voters may have failed together with that peer.
+                self.inbox.find_coordinator(&map, &[]).await;
             }
         };
         join(heartbeats, report).await;
     }
 
     async fn send_heartbeat(&self, map: &Arc<RoutingMap>, member: &Member) {
-        let reply = self.peers.send(map, member, &Message::Heartbeat, SUSPICION_TIMEOUT);
+        let (observer, sent_at) = (self.view.get_incarnation(), self.runtime.now());
+        let message = match self.view.read_state().delays.get_round_trip(member.incarnation) {
+            Some(round_trip) if map.has_profiles() => Message::Observe { observer, round_trip },
+            _ => Message::Heartbeat,
+        };
+        let reply = self.peers.send(map, member, &message, SUSPICION_TIMEOUT);
         let Some(status) = reply.await else { return };
         let now = self.runtime.now();
+        let (peer, round_trip) = (member.incarnation, now - sent_at);
+        self.view.write_state().delays.record_heartbeat(peer, round_trip, status.delays, now);
         if status.is_operational() {
             self.peer_table.record_healthy_reply(member.incarnation, now);
         } else if !status.write_failure_duration.is_zero() {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::health::{NodeHealth, PeerClient};
-use crate::map::{Change, Incarnation, RoutingMap};
+use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::peer::Message;
 use crate::timing::{PROBE_TIMEOUT, SUSPICION_TIMEOUT};
 use crate::view::View;
@@ -46,7 +46,7 @@ impl Inbox {
         Self { runtime, view, peers, health, changes, reports, request_added }
     }
 
-    pub(super) async fn submit_change(&self, change: Change) {
+    pub(crate) async fn submit_change(&self, change: Change) {
         if !self.send_to_coordinator(&[], &Message::Submit(change.clone())).await {
             self.receive_change(change).await;
         }
@@ -59,20 +59,30 @@ impl Inbox {
         }
     }
 
-    /// Sends `message` to the first healthy voter outside `suspects`. Returns false if that is this
-    /// node, which comes last while its writes fail.
+    /// Returns false if this node is the coordinator.
     async fn send_to_coordinator(&self, suspects: &[Incarnation], message: &Message) -> bool {
-        let (map, incarnation) = (self.view.get_map(), self.view.get_incarnation());
-        let can_write = self.health.get_status().write_failure_duration.is_zero();
-        let candidates: Vec<_> = (map.get_voters().iter())
-            .take_while(|member| member.incarnation != incarnation || !can_write)
-            .filter(|member| {
-                member.incarnation != incarnation && !suspects.contains(&member.incarnation)
-            })
-            .collect();
-        let Some(member) = self.peers.find_healthy(&map, &candidates).await else { return false };
+        let map = self.view.get_map();
+        let Some(member) = self.find_coordinator(&map, suspects).await else { return false };
         self.peers.send(&map, member, message, PROBE_TIMEOUT).await;
         true
+    }
+
+    /// Returns the first healthy voter outside `suspects`, or `None` if that is this node, which comes
+    /// last while its writes fail or it is slow.
+    pub(super) async fn find_coordinator<'a>(
+        &self,
+        map: &'a Arc<RoutingMap>,
+        suspects: &[Incarnation],
+    ) -> Option<&'a Member> {
+        let incarnation = self.view.get_incarnation();
+        let is_fit = self.health.get_status().write_failure_duration.is_zero()
+            && !self.view.read_state().demotion.is_demoted();
+        let candidates: Vec<_> = (map.get_voters().iter())
+            .take_while(|member| member.incarnation != incarnation || !is_fit)
+            .filter(|member| member.incarnation != incarnation && !member.is_slow)
+            .filter(|member| !suspects.contains(&member.incarnation))
+            .collect();
+        self.peers.find_available(map, &candidates).await
     }
 
     /// Queues `change` for the next edit.
@@ -102,6 +112,11 @@ impl Inbox {
         let now = self.runtime.now();
         self.reports.lock().extend(suspects.iter().map(|&suspect| ((suspect, observer), now)));
         self.request_added.notify_one();
+    }
+
+    /// Returns whether a queued change should not wait for further ones.
+    pub(super) fn has_urgent_change(&self) -> bool {
+        self.changes.lock().iter().any(|change| !matches!(change, Change::SetBusySlots { .. }))
     }
 
     pub(super) fn take_changes(&self) -> Vec<Change> {

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::transport::ControlOptions;
 use crate::lease::OwnershipTerm;
-use crate::map::{Change, Incarnation, Member, MemberProfile};
+use crate::map::{Change, Incarnation, Member, MemberProfile, RoutingMap};
+use crate::slowness::DelayReport;
 use crate::timing::LEASE_DURATION;
 use crate::view::ProcessStart;
+use crate::wire::encode_message;
 
 /// The route of membership messages, whose handler is
 /// [`Cluster::handle_message`](crate::Cluster::handle_message).
@@ -56,6 +59,11 @@ pub(crate) enum Message {
     },
     /// Like the submission of a [`Change::Join`], which lacks the profile. Since format version 4.
     Join(Member, MemberProfile),
+    /// A heartbeat that states the duration of the sender's previous one. Since format version 4.
+    Observe {
+        observer: Incarnation,
+        round_trip: Duration,
+    },
 }
 
 /// Returns how a request with `body` is sent to its first recipient.
@@ -66,7 +74,7 @@ pub(crate) fn select_control_options(body: &[u8], is_relayed: bool) -> ControlOp
         is_repeatable: matches!(
             message,
             Ok(Heartbeat | Refresh { .. } | Submit(_) | Join(..) | Report { .. })
-                | Ok(TestConnection | RequestConnection { .. })
+                | Ok(TestConnection | RequestConnection { .. } | Observe { .. })
         ),
         is_relayed,
         requires_new_connection: !is_relayed && matches!(message, Ok(TestConnection)),
@@ -93,11 +101,21 @@ pub(crate) struct Status {
     pub(crate) process_start: Option<ProcessStart>,
     /// The node's wall clock. Only release 0.3.0 reads it, and pads its further fields with zeros.
     pub(crate) unix_time_ms: Option<i64>,
+    /// Follows the other fields from format version 4 on.
+    #[serde(skip)]
+    pub(crate) delays: Option<DelayReport>,
 }
 
 impl Status {
-    pub(crate) fn decode(reply: &[u8]) -> Option<Self> {
-        postcard::from_bytes(reply).ok()
+    pub(crate) fn encode(&self, map: &RoutingMap) -> Bytes {
+        if map.has_profiles() { encode_message(&(self, self.delays)) } else { encode_message(self) }
+    }
+
+    /// The sender may not have seen the format version of `map` yet.
+    pub(crate) fn decode(reply: &[u8], map: &RoutingMap) -> Option<Self> {
+        let (status, rest) = postcard::take_from_bytes(reply).ok()?;
+        let delays = postcard::from_bytes(rest).ok().flatten().filter(|_| map.has_profiles());
+        Some(Self { delays, ..status })
     }
 
     /// Returns whether the node reaches its peers, and reads and writes the store.

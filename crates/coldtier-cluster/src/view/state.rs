@@ -11,6 +11,7 @@ use super::proven_peers::ProvenPeers;
 use crate::lease::{LeaseTable, OwnershipTerm, PauseDetector};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::placement::SlotPin;
+use crate::slowness::{DelayRecorder, Demotion};
 use crate::timing::{EDIT_DELAY_MAX, LEASE_DURATION, TAKEOVER_BACKOFF};
 
 /// The reason why a node refuses a new write.
@@ -78,6 +79,8 @@ pub(crate) struct ViewState {
     /// The current incarnation has had all its terms active at some time.
     was_fully_active: bool,
     pub(crate) pauses: PauseDetector,
+    pub(crate) delays: DelayRecorder,
+    pub(crate) demotion: Demotion,
     /// After an own pause or storage failure, this node suspects nobody until this instant.
     pub(crate) suspicion_resumes_at: Instant,
     /// Since when this node has seen the map's takeover request without interruption.
@@ -85,6 +88,8 @@ pub(crate) struct ViewState {
     pub(crate) takeover_allowed_at: Instant,
     /// When all members are expected to have read the edits so far.
     pub(crate) propagated_at: Instant,
+    /// When this node installed `map`.
+    pub(crate) installed_at: Instant,
 }
 
 impl ViewState {
@@ -111,10 +116,13 @@ impl ViewState {
             was_evicted: false,
             was_fully_active: false,
             pauses: PauseDetector::new(now),
+            delays: DelayRecorder::default(),
+            demotion: Demotion::default(),
             suspicion_resumes_at: now,
             takeover_seen_at: now,
             takeover_allowed_at: now,
             propagated_at: now,
+            installed_at: now,
         }
     }
 
@@ -161,6 +169,7 @@ impl ViewState {
         }
         let duration = map.estimate_propagation_duration(self.map.epoch).min(EDIT_DELAY_MAX);
         self.propagated_at = self.propagated_at.max(now + duration);
+        self.installed_at = now;
         self.leases.apply_map(&map, self.identity.incarnation, now);
         self.previous_map = Some(std::mem::replace(&mut self.map, Arc::new(map)));
     }
@@ -259,6 +268,24 @@ impl ViewState {
             && (self.was_fully_active || self.leases.is_fully_active(now))
     }
 
+    /// Returns whether this node is slow, and the others can take its slots. Only active terms can be
+    /// released.
+    pub(crate) fn may_demote(&self, now: Instant) -> bool {
+        self.demotion.get_cause().is_some()
+            && !self.demotion.is_demoted()
+            && self.is_established(now)
+            && self.leases.is_fully_active(now)
+            && self.map.may_become_slow(self.identity.incarnation)
+    }
+
+    pub(crate) fn demote_if_slow(&mut self, now: Instant) {
+        if let Some(cause) = self.demotion.get_cause().filter(|_| self.may_demote(now)) {
+            let report = self.delays.report;
+            tracing::warn!(%cause, ?report, "giving up the slots: this node is slower than its peers");
+            self.demotion.demote_node(now);
+        }
+    }
+
     /// Returns the latest term of the slot of `key_slot`, whoever owns it.
     pub(crate) fn get_term(&self, key_slot: u16) -> OwnershipTerm {
         let slot_index = self.map.get_slot_index(key_slot);
@@ -274,6 +301,10 @@ impl ViewState {
                 if self.map.has_profiles() && member.profile != self.identity.profile =>
             {
                 Some(Change::SetProfile(incarnation, self.identity.profile.clone()))
+            }
+            (Phase::Serving, Some(member)) if member.is_slow != self.demotion.is_demoted() => {
+                (member.is_slow || self.map.may_become_slow(incarnation))
+                    .then_some(Change::SetSlow(incarnation, !member.is_slow))
             }
             (Phase::Draining, Some(member)) if !member.is_draining => {
                 Some(Change::Drain(incarnation))

@@ -61,6 +61,11 @@ impl Engine {
         self.replicator.list_active_namespaces()
     }
 
+    /// Returns the bytes of the objects that an owner caches of `name`, according to the cached head.
+    pub fn count_local_bytes(&self, name: &NamespaceName) -> u64 {
+        self.replicator.count_local_bytes(name)
+    }
+
     /// Adopts the query rate that another node has measured, for this node's own handover.
     pub fn adopt_query_rate(&self, active: &ActiveNamespace) {
         self.replicator.adopt_query_rate(active)

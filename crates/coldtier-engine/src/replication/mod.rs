@@ -22,7 +22,7 @@ use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
-use crate::{ClusterFormat, EngineConfig, EngineError, NamespaceName, Result};
+use crate::{ClusterFormat, EngineConfig, EngineError, NamespaceName, Result, SegmentObject};
 
 /// The most bytes of objects in one update. They are those that were not staged, as when a commit
 /// itself flushes the tail, and would stall the receiver's queries for a storage round trip.
@@ -116,6 +116,14 @@ impl Replicator {
     ) -> Result<HeadUpdate> {
         self.registry.open_namespace(name).query_rate.lock().add_amount(1.0, self.runtime.now());
         Ok(self.create_update(name, &*self.head_cache.get_current_head(name).await?, known))
+    }
+
+    /// Implements [`crate::Engine::count_local_bytes`].
+    pub(crate) fn count_local_bytes(&self, name: &NamespaceName) -> u64 {
+        let stored = self.registry.open_namespace(name).get_cached_head().stored;
+        let segments = self.segment_reader.list_local_segments(stored.head.get_segments());
+        let objects = segments.filter_map(SegmentObject::from_segment);
+        objects.map(|object| object.length).sum()
     }
 
     /// Implements [`crate::Engine::confirm_head`].

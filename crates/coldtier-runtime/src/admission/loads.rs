@@ -16,6 +16,9 @@ const PRUNED_LOAD_DIVISOR: f64 = 10.0;
 
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A tenant's group is its remainder by this number, and so the slot of its namespace.
+const TENANT_GROUP_COUNT: usize = 16_384;
+
 /// A tenant is *slow* after a function on a thread pool has taken this much CPU time. The period
 /// exceeds the wait of such a tenant for its next turn, in which its load decays.
 pub(super) const SLOW_FUNCTION_TIME_MIN: Duration = Duration::from_millis(100);
@@ -72,6 +75,8 @@ pub(super) struct LoadTable {
     pub(super) light_read_load: MovingRate<1>,
     pub(super) heavy_read_load: MovingRate<1>,
     next_pruning_at: Instant,
+    /// The CPU seconds of each group of tenants since they were last taken. Empty while all are zero.
+    pub(super) group_seconds: Vec<f32>,
 }
 
 impl LoadTable {
@@ -87,6 +92,7 @@ impl LoadTable {
             light_read_load: MovingRate::default(),
             heavy_read_load: MovingRate::default(),
             next_pruning_at: Instant::default(),
+            group_seconds: Vec::new(),
         }
     }
 
@@ -157,6 +163,8 @@ impl LoadTable {
         duration: Duration,
         now: Instant,
     ) {
+        self.group_seconds.resize(TENANT_GROUP_COUNT, 0.0);
+        self.group_seconds[tenant as usize % TENANT_GROUP_COUNT] += duration.as_secs_f32();
         if now >= self.next_pruning_at {
             self.next_pruning_at = now + PRUNING_INTERVAL;
             let idle_load = self.config.get_heavy_load() / PRUNED_LOAD_DIVISOR;

@@ -169,6 +169,11 @@ impl Admission {
         self.get_load(RequestKind::Read, tenant)
     }
 
+    /// Returns the CPU seconds since the previous call, by the tenants' remainder modulo 16,384.
+    pub fn take_group_times(&self) -> Vec<f32> {
+        std::mem::take(&mut self.loads.lock().group_seconds)
+    }
+
     /// Returns the load of the reads of all tenants.
     pub fn sum_read_loads(&self) -> f64 {
         self.loads.lock().sum_read_loads(self.runtime.now())

@@ -2,8 +2,15 @@
 //!
 //! Nothing here affects an answer: if a message is lost, the first queries are cold. Other joins
 //! and drains change which slots move, so a node repeats its prediction until the map is unchanged.
+//!
+//! Besides joins and drains, slots move away from a node that is slow ([`slowness`]), has failed
+//! ([`standby`]) or has more than its share of the load ([`exchange`]).
 
+mod exchange;
 mod inheritance;
+mod slot_loads;
+mod slowness;
+mod standby;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,10 +19,15 @@ use std::time::Duration;
 
 use coldtier_cluster::{Cluster, Member, SlotTransfer};
 use coldtier_engine::{ActiveNamespace, Engine, NamespaceName};
-use coldtier_runtime::{FairQueue, Instant, Runtime, catch_panic};
+use coldtier_runtime::{Admission, FairQueue, Instant, Runtime, catch_panic};
+use coldtier_storage::BlockCache;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 
+use self::slot_loads::SlotLoads;
+use self::standby::StandbyTable;
 use crate::rpc::{PeerClient, PeerMessage};
 
 /// Bounds a message to about 4 MiB. The least queried namespaces are left out.
@@ -53,12 +65,33 @@ pub(crate) struct Handover {
     /// The longest preload before a join or a drain.
     pub(crate) timeout: Duration,
     pub(crate) inherited_read_count: Arc<AtomicU64>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) block_cache: BlockCache,
+    pub(crate) slot_loads: Mutex<SlotLoads>,
+    pub(crate) standbys: Mutex<StandbyTable>,
 }
 
 impl Handover {
+    /// Runs every task of this module.
+    pub(crate) async fn run_tasks(self: Arc<Self>) {
+        let tasks = [
+            self.clone().preload_and_join().boxed(),
+            self.clone().announce_lost_namespaces().boxed(),
+            self.clone().follow_demotions().boxed(),
+            self.clone().measure_disk_reads().boxed(),
+            self.clone().measure_core_wait().boxed(),
+            self.clone().nominate_standbys().boxed(),
+            self.clone().load_standby_namespaces().boxed(),
+            self.clone().adopt_standby_namespaces().boxed(),
+            self.clone().measure_slot_loads().boxed(),
+            self.clone().exchange_slots().boxed(),
+        ];
+        FuturesUnordered::from_iter(tasks).collect().await
+    }
+
     /// Joins the cluster, and again after each eviction. It first caches the namespaces that this
     /// node is going to own.
-    pub(crate) async fn preload_and_join(self: Arc<Self>) {
+    async fn preload_and_join(self: Arc<Self>) {
         loop {
             let mut transfers = self.cluster.predict_join().await;
             let deadline = self.runtime.now() + self.timeout;
@@ -121,7 +154,7 @@ impl Handover {
 
     /// Tells the new owner of every slot that this node loses which namespaces are active. That
     /// covers the moves that nobody has predicted.
-    pub(crate) async fn announce_lost_namespaces(self: Arc<Self>) {
+    async fn announce_lost_namespaces(self: Arc<Self>) {
         let mut map = self.cluster.get_map();
         loop {
             self.cluster.wait_for_newer_map(map.get_epoch()).await;

@@ -35,10 +35,10 @@ impl ServerList {
         self.servers.contains(&node)
     }
 
-    /// Returns the servers that are members of `map` and are not draining.
+    /// Returns the servers that are members of `map` and are neither draining nor slow.
     pub(crate) fn iter_members<'a>(&self, map: &'a RoutingMap) -> impl Iterator<Item = &'a Member> {
         let members = self.servers.iter().filter_map(|&server| map.find_member(server));
-        members.filter(|member| !member.is_draining)
+        members.filter(|member| !member.is_draining && !member.is_slow)
     }
 }
 

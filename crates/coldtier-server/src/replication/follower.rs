@@ -234,7 +234,8 @@ impl Replicator {
         let is_valid = !state.working_set.is_invalidated();
         let servers = reply.servers.filter(|_| is_valid);
         self.replicas.directory.set_list(name, servers, self.runtime.now());
-        let is_leaving = map.find_member(replica).is_none_or(|member| member.is_draining);
+        let is_leaving =
+            map.find_member(replica).is_none_or(|member| member.is_draining || member.is_slow);
         state.is_removed |=
             reply.is_removed || !is_valid || is_leaving || owner.incarnation == replica;
         state.is_loaded = is_valid && state.load_head_objects(&received_names);

@@ -51,6 +51,14 @@ async fn answer_message(
             routing.handover.preload_namespaces(namespaces, routing.runtime.now() + timeout).await;
             encode_message(&())
         }
+        PeerMessage::KeepOnStandby { namespaces } => {
+            routing.handover.keep_on_standby(namespaces);
+            encode_message(&())
+        }
+        PeerMessage::GetNodeLoad => encode_message(&routing.handover.get_node_load()),
+        PeerMessage::ReserveSlots { count } => {
+            encode_message(&routing.handover.reserve_slots(count))
+        }
         PeerMessage::InheritHead { name, known, epoch } => {
             encode_message(&routing.handover.export_term_head(&name, &known, epoch))
         }

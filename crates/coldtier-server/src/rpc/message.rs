@@ -57,6 +57,14 @@ pub(crate) enum PeerMessage {
     ReportObjects { objects: Vec<ObjectRequest> },
     /// Describes a unit whose tasks follow. The reply is `()`. Since format version 4.
     DescribeUnit(UnitReference),
+    /// Asks the receiver to keep the sender's `namespaces` cached, each of the given bytes. The
+    /// reply is `()`. Since format version 4.
+    KeepOnStandby { namespaces: Vec<(ActiveNamespace, u64)> },
+    /// Asks for the receiver's load. The reply is an `Option<NodeLoad>`. Since format version 4.
+    GetNodeLoad,
+    /// Asks for `count` of the receiver's lightest slots, which it then offers to no other node. The
+    /// reply is a `Vec<SlotLoad>`. Since format version 4.
+    ReserveSlots { count: usize },
 }
 
 /// A replica's request for the current head.

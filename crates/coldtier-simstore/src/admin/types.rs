@@ -287,6 +287,8 @@ pub struct Fault {
     /// The operations that match; all if empty.
     #[serde(default)]
     pub operations: Vec<Operation>,
+    /// The bucket that matches; all if absent.
+    pub bucket: Option<String>,
     /// A substring that the key must contain.
     pub key_contains: Option<String>,
     /// The access key id that must have signed the request; isolates one client from the store.
@@ -302,6 +304,7 @@ impl Fault {
             kind,
             probability: None,
             operations: Vec::new(),
+            bucket: None,
             key_contains: None,
             access_key_id: None,
             remaining_count: None,
@@ -330,6 +333,7 @@ impl Fault {
     pub(crate) fn matches_request(
         &self,
         operation: Operation,
+        bucket: &str,
         key: &str,
         access_key_id: Option<&str>,
     ) -> bool {
@@ -340,6 +344,7 @@ impl Fault {
         };
         is_applicable
             && (self.operations.is_empty() || self.operations.contains(&operation))
+            && self.bucket.as_deref().is_none_or(|name| name == bucket)
             && self.key_contains.as_deref().is_none_or(|substring| key.contains(substring))
             && self.access_key_id.as_deref().is_none_or(|id| access_key_id == Some(id))
     }

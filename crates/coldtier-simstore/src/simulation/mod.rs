@@ -62,7 +62,7 @@ impl Simulation {
         let fault = self
             .faults
             .iter_mut()
-            .filter(|fault| fault.matches_request(operation, key, access_key_id))
+            .filter(|fault| fault.matches_request(operation, bucket, key, access_key_id))
             .find_map(Fault::try_trigger);
         let reaches_partition = !matches!(fault, Some(FaultKind::Outage | FaultKind::Error { .. }));
         let is_throttled = reaches_partition

@@ -3,6 +3,7 @@
 mod buckets;
 mod handover;
 pub(crate) mod incident;
+pub(crate) mod slowness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,13 +35,16 @@ const STORAGE_FAULTS: [StorageFault; 12] = {
     ]
 };
 
-const FAULTS: [Fault; 17] = {
+const FAULTS: [Fault; 20] = {
     use Fault::*;
     [
         Crash,
         CrashAll,
         Pause,
         Starve,
+        Slow,
+        ZoneLoss,
+        SlotExchange,
         StuckWrite,
         Drain,
         Partition,
@@ -64,6 +68,10 @@ enum Fault {
     Pause,
     /// Pauses request handling, while heartbeats and lease renewal go on.
     Starve,
+    /// Slows the threads or the links of a node.
+    Slow,
+    ZoneLoss,
+    SlotExchange,
     /// Pauses a node just as a write reaches it. The client retries elsewhere without a key.
     StuckWrite,
     Drain,
@@ -90,6 +98,9 @@ impl Fault {
         match self {
             Self::Crash | Self::CrashAll => "crashes",
             Self::Pause | Self::Starve => "pauses",
+            Self::Slow => "slow nodes",
+            Self::ZoneLoss => "zone losses",
+            Self::SlotExchange => "slot exchanges",
             Self::StuckWrite => "stuck writes",
             Self::Drain => "drains",
             Self::Partition | Self::Isolate | Self::TwoFailovers | Self::EvictSuccessor => {
@@ -157,6 +168,9 @@ async fn inject_fault(world: Arc<World>, fault: Fault) {
         }
         Fault::Pause => incident.pause_node(PauseScope::AllTasks).await,
         Fault::Starve => incident.pause_node(PauseScope::NormalTasks).await,
+        Fault::Slow => incident.slow_down_node(incident.sample_slowness()).await,
+        Fault::ZoneLoss => incident.fail_zone().await,
+        Fault::SlotExchange => incident.exchange_slots().await,
         Fault::StuckWrite => incident.pause_during_write().await,
         Fault::ClockStep => incident.step_wall_clock(),
         Fault::Drain => incident.drain_under_load().await,

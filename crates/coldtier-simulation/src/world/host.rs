@@ -36,6 +36,8 @@ pub(crate) struct Host {
     pub(crate) process_lock: tokio::sync::Mutex<()>,
     /// Signaled when the node starts a storage request for a namespace, or gets its response.
     pub(crate) storage_activity: Notify,
+    /// The delay of each packet between this node and its peers.
+    pub(crate) link_delay: Mutex<Option<Duration>>,
 }
 
 pub(crate) struct RunningNode {
@@ -86,6 +88,7 @@ impl Host {
             disk: Mutex::new(disk),
             process_lock: tokio::sync::Mutex::default(),
             storage_activity: Notify::new(),
+            link_delay: Mutex::default(),
         }
     }
 
@@ -102,6 +105,7 @@ impl Host {
         let address = format_address(node_index);
         let mut config =
             world.scenario.create_node_config(&address, disk.as_ref().map(Disk::get_path));
+        config.cluster.profile = world.scenario.sample_profile(node_index, random);
         let probability = world.scenario.old_version_probability;
         let starts_with_old_version = world.scenario.starts_with_old_version && probability > 0.0;
         if random.sample_bool(probability) || starts_with_old_version && world.read_map().is_none()

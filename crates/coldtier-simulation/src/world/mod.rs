@@ -168,6 +168,12 @@ impl World {
             self.map_changed.notify_waiters();
             let map = self.read_map().expect("a node stores only valid maps");
             self.checker.lock().record_map(&map, now);
+            if map.get_members().iter().any(|member| member.is_slow) {
+                self.count_event("maps with slow members");
+            }
+            if !map.get_busy_slots().is_empty() {
+                self.count_event("maps with busy slots");
+            }
             let old_map = old_object.and_then(|bytes| RoutingMap::decode(&bytes).ok());
             return self.check_format_version(&map, old_map);
         }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use coldtier_cluster::{PeerTransport, TransportError};
 use coldtier_runtime::{Platform, TaskClass};
 use coldtier_server::{ClientConnection, NodeService};
-use futures::future::{FutureExt, pending};
+use futures::future::{FutureExt, OptionFuture, pending};
 use http::{Request, Response};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -117,6 +117,10 @@ impl Connection {
             let link = if is_reply { (self.target, source) } else { (source, self.target) };
             if self.world.sample_message_fault() {
                 executor.sleep_for(random.sample_duration(5.0..=3000.0)).await;
+            }
+            for index in [source, self.target] {
+                let delay = *self.world.hosts[index].link_delay.lock();
+                OptionFuture::from(delay.map(|delay| executor.sleep_for(delay))).await;
             }
             while network.blocked_links.lock().contains(&link) {
                 network.links_repaired.notified().await;

@@ -40,6 +40,8 @@ pub(crate) enum StorageFault {
     /// The connection breaks at once, and the request applies up to 30 s later.
     ApplyLate,
     DelayResponse,
+    /// Every response takes 700 ms longer.
+    SlowLink,
     /// A GET returns a flipped bit or a truncated body.
     CorruptBody,
 }
@@ -196,6 +198,7 @@ async fn serve_request(
 
     let response_delay = match fault {
         Some(DelayResponse) => sample_delay(world),
+        Some(SlowLink) => world.sample_storage_latency() + Duration::from_millis(700),
         _ => world.sample_storage_latency(),
     };
     world.executor.sleep_for(response_delay).await;

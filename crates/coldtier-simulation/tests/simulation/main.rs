@@ -34,12 +34,20 @@ fn quick_seeds_keep_every_guarantee() {
         "epoch skips",
         "bucket incidents",
         "mirror swaps",
+        "slow nodes",
+        "zone losses",
+        "slot exchanges",
+        "maps with slow members",
+        "maps with busy slots",
+        "scattered queries",
+        "described units",
+        "retried tasks",
         "head swaps with several stripes",
         "head swaps with checkpoint pages",
     ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
     }
-    for name in ["stability checks", "format upgrades", "reads during rebuilds"] {
+    for name in ["stability checks", "format upgrades", "reads during rebuilds", "hedged tasks"] {
         assert!(event_counts[name] > 10, "{event_counts:?}");
     }
 }

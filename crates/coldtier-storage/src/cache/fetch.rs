@@ -225,7 +225,14 @@ impl CachedObject {
     ) -> Vec<Range<u64>> {
         let Some(disk) = &self.tiers.disk else { return ranges };
         let pool = context.class.select_disk_pool();
+        let runtime = self.tiers.storage.get_runtime();
+        let started_at = runtime.now();
         let found = disk.read_blocks(self.object.id, &ranges, deadline, pool).await;
+        let now = runtime.now();
+        if pool == BlockingClass::Disk && (!found.is_empty() || now >= deadline) {
+            let mut totals = self.tiers.disk_reads.lock();
+            *totals = (totals.0 + 1, totals.1 + (now - started_at));
+        }
         context
             .counters
             .record_disk_bytes(found.iter().map(|block| block.bytes.len() as u64).sum());

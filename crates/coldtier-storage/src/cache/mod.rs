@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::BlockingClass;
+use parking_lot::Mutex;
 
 use self::disk::{DiskCache, delete_blocks};
 pub use self::loader::LoadPolicy;
@@ -57,6 +58,10 @@ pub struct CacheMetrics {
     pub disk_bytes: u64,
     /// Bytes read from the disk cache.
     pub disk_read_bytes: u64,
+    /// The reads of the disk cache that clients have waited for.
+    pub disk_read_count: u64,
+    /// Their total duration.
+    pub disk_read_micros: u64,
     /// Failed or corrupt disk reads, failed disk writes and failures to open the files.
     pub disk_error_count: u64,
     /// Bytes read from the store by prefetch.
@@ -86,6 +91,8 @@ struct Tiers {
     stale_directory: Option<PathBuf>,
     objects: ObjectRegistry,
     loader: Loader,
+    /// The count and the total duration of the foreground reads of the disk.
+    disk_reads: Mutex<(u64, Duration)>,
 }
 
 /// How many bytes of one object an upload may add, or a load to the memory in front of a disk. Half
@@ -139,6 +146,7 @@ impl BlockCache {
             stale_directory,
             objects: ObjectRegistry::default(),
             loader: Loader::new(residents),
+            disk_reads: Mutex::default(),
         };
         Self { tiers: Arc::new(tiers) }
     }
@@ -257,6 +265,11 @@ impl BlockCache {
         self.tiers.memory.get_capacity()
     }
 
+    /// Returns the bytes of the objects that the loader may keep cached.
+    pub fn get_resident_capacity(&self) -> u64 {
+        self.tiers.get_resident_capacity()
+    }
+
     /// Keeps the memory tier within `limit_bytes` as well as its capacity, until the next call.
     pub fn set_memory_limit(&self, limit_bytes: u64) {
         self.tiers.memory.set_limit(limit_bytes);
@@ -267,6 +280,9 @@ impl BlockCache {
         let disk = self.tiers.disk.as_ref();
         let mut metrics = disk.map(|disk| disk.get_metrics()).unwrap_or_default();
         metrics.memory_bytes = self.tiers.memory.get_used_bytes();
+        let (read_count, duration) = *self.tiers.disk_reads.lock();
+        (metrics.disk_read_count, metrics.disk_read_micros) =
+            (read_count, duration.as_micros() as u64);
         self.tiers.loader.add_metrics(&mut metrics);
         metrics
     }

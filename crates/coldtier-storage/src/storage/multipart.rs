@@ -1,12 +1,14 @@
 //! The requests of one multipart upload.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::TaskClass;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 
 use crate::backend::{Operation, Response};
 use crate::{BackendError, ETag, RequestClass, RequestContext, Storage, StorageError};
@@ -32,18 +34,24 @@ pub(super) struct OpenUploads {
     /// The key and the id of each.
     ids: BTreeSet<(String, String)>,
     is_stopped: bool,
+    /// Shared while a request that creates an upload is in flight.
+    creation_lock: Arc<RwLock<()>>,
 }
 
 impl Storage {
     /// Aborts every multipart upload, and refuses further ones. A process calls it before it exits,
     /// since nothing else deletes their parts.
     pub async fn stop_uploads(&self) {
-        let ids = {
+        let creation_lock = {
             let mut uploads = self.open_uploads.lock();
             uploads.is_stopped = true;
-            uploads.ids.clone()
+            uploads.creation_lock.clone()
         };
-        let deadline = self.get_runtime().now() + BACKGROUND_ABORT_INTERVAL;
+        // The store may have opened an upload whose id has not arrived yet.
+        let runtime = self.get_runtime();
+        drop(runtime.run_until(runtime.now() + ABORT_TIMEOUT_MIN, creation_lock.write()).await);
+        let ids = self.open_uploads.lock().ids.clone();
+        let deadline = runtime.now() + BACKGROUND_ABORT_INTERVAL;
         let context = &RequestContext::new(RequestClass::Foreground, 0, deadline);
         join_all(ids.iter().map(|(key, upload_id)| send_abort(self, key, upload_id, context)))
             .await;
@@ -75,6 +83,8 @@ impl<'a> MultipartUpload<'a> {
         key: String,
         context: &'a RequestContext,
     ) -> Result<Self, StorageError> {
+        let creation_lock = storage.open_uploads.lock().creation_lock.clone();
+        let _creation = creation_lock.read().await;
         match storage.execute_operation(&key, Operation::CreateUpload, context).await? {
             Response::UploadCreated(upload_id) => {
                 let mut uploads = storage.open_uploads.lock();

@@ -68,7 +68,7 @@ async fn assert_newer_write_survives(
 #[tokio::test(start_paused = true)]
 async fn clock_step_within_the_delay_of_a_link_does_not_reorder_an_abandoned_write() {
     for (delay_ms, step_ms, interval_ms) in [(300, 280, 150), (100, 80, 40), (20, 15, 5)] {
-        let cluster = TestCluster::start(3).await;
+        let cluster = TestCluster::start_with_large_first_node(3).await;
         delay_owner_link(&cluster, delay_ms, delay_ms);
         sleep(Duration::from_secs(5)).await;
         cluster.set_wall_clock_offset(1, Duration::from_millis(step_ms));

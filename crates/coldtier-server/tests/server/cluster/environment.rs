@@ -82,6 +82,7 @@ pub(crate) struct Process {
     state_changed: Notify,
     pub(crate) storage_fault: Mutex<Option<StorageFault>>,
     pub(crate) wall_clock_offset: Mutex<Duration>,
+    pub(crate) disk_delay: Mutex<Duration>,
 }
 
 impl Process {
@@ -136,7 +137,12 @@ impl Platform for ProcessPlatform {
     }
 
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
-        self.0.spawn_blocking(class, function);
+        match *self.1.disk_delay.lock() {
+            delay if class == BlockingClass::Disk && !delay.is_zero() => {
+                self.spawn(TaskClass::Normal, sleep(delay).map(|()| function()).boxed())
+            }
+            _ => self.0.spawn_blocking(class, function),
+        }
     }
 }
 
@@ -175,6 +181,8 @@ pub(crate) struct Environment {
     pub(crate) narrow_links: Mutex<BTreeSet<(String, String)>>,
     /// The extra time that a forwarded request takes, as when its packets are retransmitted.
     pub(crate) forwarding_delay: Mutex<Duration>,
+    /// The extra time that each request takes, by source and target address.
+    pub(crate) link_delays: Mutex<BTreeMap<(String, String), Duration>>,
     /// For a source and a target address, the number of membership messages that will be lost.
     pub(crate) lost_message_counts: Mutex<BTreeMap<(String, String), usize>>,
 }
@@ -257,6 +265,10 @@ impl PeerTransport for Endpoint {
         }
         if request.uri().path() == CONTROL_PATH && self.environment.lose_message(&link) {
             return pending().await;
+        }
+        let link_delay = self.environment.link_delays.lock().get(&link).copied();
+        if let Some(delay) = link_delay {
+            sleep(delay).await;
         }
         let delay = *self.environment.forwarding_delay.lock();
         if !delay.is_zero() && request.uri().path() != CONTROL_PATH {

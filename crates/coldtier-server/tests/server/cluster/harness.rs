@@ -56,6 +56,16 @@ impl TestCluster {
         Self::start_configured(node_count, |_| ()).await
     }
 
+    /// Like [`Self::start`]. Node 0 has most of the capacity, and so keeps its slots if it is slow.
+    pub(crate) async fn start_with_large_first_node(node_count: usize) -> Self {
+        Self::start_configured(node_count, move |config| {
+            if config.cluster.name == format_address(0) {
+                config.cluster.profile.millicores *= node_count as u32;
+            }
+        })
+        .await
+    }
+
     pub(crate) async fn start_configured(
         node_count: usize,
         configure_node: impl Fn(&mut NodeConfig) + 'static,
@@ -118,6 +128,11 @@ impl TestCluster {
     /// Sets the wall clock of a node ahead by `offset`, without changing its monotonic clock.
     pub(crate) fn set_wall_clock_offset(&self, index: usize, offset: Duration) {
         *self.nodes[&index].1.wall_clock_offset.lock() = offset;
+    }
+
+    /// Makes each operation of a node's disk cache take `delay`.
+    pub(crate) fn set_disk_delay(&self, index: usize, delay: Duration) {
+        *self.nodes[&index].1.disk_delay.lock() = delay;
     }
 
     /// Kills all nodes and starts them again with empty memory.

@@ -79,7 +79,7 @@ async fn node_joins_although_one_member_cannot_reach_it() {
 #[tokio::test(start_paused = true)]
 async fn slow_links_fail_no_write_and_evict_nobody() {
     for (slow_count, round_trip_ms) in [(1, 300), (1, 600), (3, 600), (3, 700)] {
-        let mut cluster = TestCluster::start(3).await;
+        let mut cluster = TestCluster::start_with_large_first_node(3).await;
         let map = cluster.read_map();
         for index in 0..slow_count {
             add_proxy(&cluster, index, move |request: Request, next: Next| async move {

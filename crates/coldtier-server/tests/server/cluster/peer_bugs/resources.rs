@@ -82,14 +82,24 @@ async fn small_concurrent_writes_neither_conflict_nor_accumulate() {
 #[tokio::test(start_paused = true)]
 async fn warm_queries_and_idle_namespaces_send_no_storage_request() {
     for layout in Layout::ALL {
-        let (mut cluster, client) = layout.start_cluster().await;
+        let mut cluster = TestCluster::start_configured(NODE_COUNT, move |config| {
+            layout.configure_node(config);
+            // The first listing of the sweep follows the end of this test.
+            config.engine.sweep_interval *= 2;
+        })
+        .await;
+        let client = cluster.create_client(0, NAMESPACE);
         client.send_write(build_upsert([1])).await.unwrap();
         layout.prepare_queries(&mut cluster).await;
         // The second query of an ownership term fences the head.
         for _ in 0..2 {
             assert_eq!(client.list_ids().await, [1]);
         }
-        sleep(Duration::from_secs(1)).await;
+        // The standby of a busy namespace loads it once.
+        for _ in 0..100 {
+            assert_eq!(client.list_ids().await, [1]);
+        }
+        sleep(Duration::from_secs(20)).await;
         let map_epoch = cluster.read_map().get_epoch();
         cluster.take_requested_keys();
         for index in 0..1000 {

@@ -1,0 +1,189 @@
+//! Collects the samples of this node's delays, and the reports of its peers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+
+use super::comparison::{Delay, DelayReport, SlowResource};
+use crate::map::Incarnation;
+
+/// Samples and reports are kept for this long.
+const RETENTION: Duration = Duration::from_secs(2);
+
+/// The samples of one delay.
+#[derive(Default)]
+struct Samples(VecDeque<(Instant, f32)>);
+
+impl Samples {
+    fn add_sample(&mut self, value: f32, now: Instant) {
+        self.0.push_front((now, value));
+        self.0.retain(|&(time, _)| now - time < RETENTION);
+    }
+
+    /// Returns a quantile in each of the last two periods. A single pause raises only one of them.
+    fn compute_delay(&self, resource: SlowResource, now: Instant) -> Option<Delay> {
+        // The store's latency has a long tail, so all of three consecutive polls must be slow.
+        let (period, quantile) = match resource {
+            SlowResource::StoreLink => (Duration::from_millis(750), 0.0),
+            _ => (RETENTION / 2, 0.7),
+        };
+        let compute_quantile = |ages: std::ops::Range<Duration>| {
+            let samples = self.0.iter().filter(|&&(time, _)| ages.contains(&(now - time)));
+            let mut values = Vec::from_iter(samples.map(|&(_, value)| value));
+            values.sort_by(f32::total_cmp);
+            values.get((values.len() as f32 * quantile) as usize).copied()
+        };
+        let [recent, earlier] = [Duration::ZERO..period, period..period * 2].map(compute_quantile);
+        // A long delay can leave a period without a sample.
+        let higher = recent.into_iter().chain(earlier).reduce(f32::max)?;
+        Some(Delay { lower: recent.unwrap_or(0.0).min(earlier.unwrap_or(0.0)), higher })
+    }
+}
+
+/// Returns the shortest round trip of `links`. A slow peer lengthens only its own.
+fn find_shortest<'a>(links: impl Iterator<Item = &'a Samples>, now: Instant) -> Option<Delay> {
+    let delays = links.filter_map(|link| link.compute_delay(SlowResource::PeerLinks, now));
+    delays.reduce(|left, right| left.combine(right, f32::min))
+}
+
+/// Counters since the start of the process.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct UsageTotals {
+    /// The CPU time of the process, divided by its capacity in cores.
+    pub(crate) busy_time: Duration,
+    pub(crate) store_bytes: u64,
+    pub(crate) throttle_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct DelayRecorder {
+    /// By [`SlowResource`]. The links have theirs in `peers` and `observers`.
+    samples: [Samples; SlowResource::ALL.len()],
+    /// The round trips to each observed peer, and its latest report.
+    peers: BTreeMap<Incarnation, (Samples, Option<DelayReport>)>,
+    /// The round trips from each observer. A fault may affect only the connections to this node.
+    observers: BTreeMap<Incarnation, Samples>,
+    /// The newest is first, with the bytes that the disk has read.
+    totals: VecDeque<(Instant, UsageTotals, u64)>,
+    pub(crate) disk_bytes: u64,
+    /// When the timer of the request threads is due, and the busy time at its start.
+    timer: Option<(Instant, Duration)>,
+    pub(crate) report: DelayReport,
+}
+
+impl DelayRecorder {
+    pub(crate) fn add_sample(&mut self, resource: SlowResource, value: f32, now: Instant) {
+        self.samples[resource as usize].add_sample(value, now);
+    }
+
+    pub(crate) fn record_heartbeat(
+        &mut self,
+        peer: Incarnation,
+        round_trip: Duration,
+        report: Option<DelayReport>,
+        now: Instant,
+    ) {
+        let entry = self.peers.entry(peer).or_default();
+        entry.0.add_sample(round_trip.as_secs_f32(), now);
+        entry.1 = report;
+    }
+
+    /// Returns the duration of the latest heartbeat to `peer`.
+    pub(crate) fn get_round_trip(&self, peer: Incarnation) -> Option<Duration> {
+        Some(Duration::from_secs_f32(self.peers.get(&peer)?.0.0.front()?.1))
+    }
+
+    pub(crate) fn record_observation(
+        &mut self,
+        observer: Incarnation,
+        round_trip: Duration,
+        now: Instant,
+    ) {
+        self.observers.entry(observer).or_default().add_sample(round_trip.as_secs_f32(), now);
+    }
+
+    /// Records the delay of the request threads' timer, and starts one that is due at `due_at`.
+    pub(crate) fn restart_timer(&mut self, due_at: Instant, busy_time: Duration, now: Instant) {
+        self.sample_timer(busy_time, now);
+        self.timer = Some((due_at, busy_time));
+    }
+
+    fn sample_timer(&mut self, busy_time: Duration, now: Instant) {
+        if let Some((due_at, old_busy_time)) = self.timer.filter(|&(due_at, _)| due_at <= now) {
+            let delay = (now - due_at).saturating_sub(busy_time.saturating_sub(old_busy_time));
+            self.add_sample(SlowResource::Threads, delay.as_secs_f32(), now);
+        }
+    }
+
+    /// Updates this node's report, and compares it with those of the peers that `is_comparable` accepts.
+    pub(crate) fn find_slow_resource(
+        &mut self,
+        totals: UsageTotals,
+        is_comparable: impl Fn(Incarnation) -> bool,
+        now: Instant,
+    ) -> Option<SlowResource> {
+        // Threads that have stopped record nothing themselves.
+        self.sample_timer(totals.busy_time, now);
+        self.peers.retain(|_, (samples, _)| now - samples.0[0].0 < RETENTION);
+        self.observers.retain(|_, samples| now - samples.0[0].0 < RETENTION);
+        self.totals.retain(|&(time, ..)| now - time <= RETENTION);
+        self.totals.push_front((now, totals, self.disk_bytes));
+        let (started_at, old_totals, old_disk_bytes) = *self.totals.back()?;
+        let seconds = (now - started_at).as_secs_f32().max(0.1);
+        let compute_delay = |resource: SlowResource| match resource {
+            SlowResource::PeerLinks => {
+                let outbound = find_shortest(self.peers.values().map(|entry| &entry.0), now);
+                let inbound = find_shortest(self.observers.values(), now);
+                outbound
+                    .into_iter()
+                    .chain(inbound)
+                    .reduce(|left, right| left.combine(right, f32::max))
+            }
+            // Throttling hits random nodes.
+            SlowResource::StoreLink if totals.throttle_count > old_totals.throttle_count => None,
+            _ => self.samples[resource as usize].compute_delay(resource, now),
+        };
+        self.report = DelayReport {
+            delays: SlowResource::ALL.map(compute_delay),
+            utilization: totals.busy_time.saturating_sub(old_totals.busy_time).as_secs_f32()
+                / seconds,
+            store_bytes_per_second: (totals.store_bytes - old_totals.store_bytes) as f32 / seconds,
+            disk_bytes_per_second: (self.disk_bytes - old_disk_bytes) as f32 / seconds,
+        };
+        let peers = self.peers.iter().filter(|&(&peer, _)| is_comparable(peer));
+        self.report.find_slow_resource(&Vec::from_iter(peers.filter_map(|(_, entry)| entry.1)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs 3 s in which the timer is 50 ms late from `onset_ms` on, and the process uses `busy_share`.
+    fn find_slow_resource(onset_ms: u64, busy_share: f64) -> Option<SlowResource> {
+        let (mut recorder, mut result) = (DelayRecorder::default(), None);
+        let peer_report = DelayReport {
+            delays: [Some(Delay { lower: 0.001, higher: 0.001 }); 5],
+            ..DelayReport::default()
+        };
+        for time_ms in (100..=3000).step_by(100) {
+            let elapsed = Duration::from_millis(time_ms);
+            let (now, busy_time) = (Instant::from_origin(elapsed), elapsed.mul_f64(busy_share));
+            let sleep = Duration::from_millis(if time_ms >= onset_ms { 50 } else { 100 });
+            recorder.restart_timer(now + sleep, busy_time, now);
+            let peer = Incarnation::from_bits(1);
+            recorder.record_heartbeat(peer, Duration::ZERO, Some(peer_report), now);
+            let totals = UsageTotals { busy_time, ..UsageTotals::default() };
+            result = recorder.find_slow_resource(totals, |_| true, now);
+        }
+        result
+    }
+
+    #[test]
+    fn late_timer_counts_if_it_lasts_and_the_process_has_not_computed() {
+        assert_eq!(find_slow_resource(1000, 0.1), Some(SlowResource::Threads));
+        assert_eq!(find_slow_resource(2000, 0.1), None);
+        assert_eq!(find_slow_resource(1000, 0.9), None);
+    }
+}
