@@ -49,6 +49,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: The p99 of uncached queries is above 600 ms }
 
+      - alert: ColdtierRecallLow
+        expr: sum(rate(coldtier_audited_recall_sum[30m])) / sum(rate(coldtier_audited_recall_count[30m])) < 0.93 and sum(increase(coldtier_audited_recall_count[30m])) >= 200
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: The recall of audited vector queries is below 0.93 }
+
       - alert: ColdtierNodeDown
         expr: up{job="coldtier"} == 0 or coldtier_owned_slots == 0
         for: 5m

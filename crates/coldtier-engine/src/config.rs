@@ -20,6 +20,10 @@ pub struct EngineConfig {
     pub validate_reads: bool,
     /// The time after which a query stops waiting for storage.
     pub query_timeout: Duration,
+    /// The shortest time between two recall audits of a node.
+    pub recall_audit_interval: Duration,
+    /// A namespace whose audited recall is lower searches deeper.
+    pub audited_recall_min: f64,
     /// The most rows of a segment. A row above 4 KiB counts as several.
     pub segment_row_count_max: u64,
     /// The stored rows from which the queries of a namespace run on several nodes.
@@ -89,6 +93,8 @@ impl Default for EngineConfig {
             memory_merge_bytes_max: 512 * MIB,
             validate_reads: false,
             query_timeout: Duration::from_secs(30),
+            recall_audit_interval: Duration::from_millis(250),
+            audited_recall_min: 0.93,
             segment_row_count_max: 1_500_000,
             scattered_row_count_min: 1_500_000,
             scan_part_bytes: 16 * MIB,

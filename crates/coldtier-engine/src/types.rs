@@ -290,8 +290,27 @@ pub struct RecallSample {
     pub exact_rows: Vec<(Id, Option<f64>)>,
 }
 
+/// A distribution of recalls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct RecallHistogram {
+    /// For each of [`Self::UPPER_BOUNDS`], the recalls up to it and above the previous one.
+    pub counts: [u64; Self::UPPER_BOUNDS.len()],
+    /// The sum of all recalls.
+    pub sum: f64,
+}
+
+impl RecallHistogram {
+    /// The inclusive bounds of the buckets.
+    pub const UPPER_BOUNDS: [f64; 7] = [0.25, 0.5, 0.7, 0.8, 0.9, 0.95, 1.0];
+
+    pub(crate) fn add_recall(&mut self, recall: f64) {
+        self.counts[Self::UPPER_BOUNDS.partition_point(|&bound| bound < recall)] += 1;
+        self.sum += recall;
+    }
+}
+
 /// A node's gauges and counters.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct EngineMetrics {
     /// Cached heads.
     pub cached_head_count: u64,
@@ -301,6 +320,8 @@ pub struct EngineMetrics {
     pub compaction_backlog: u64,
     /// Bytes of segments that compaction has written.
     pub compacted_bytes: u64,
+    /// The recall of the audited vector queries.
+    pub audited_recalls: RecallHistogram,
     /// Owned slots whose heads and markers this process has not all swept. They may hold further
     /// outdated namespaces.
     pub unchecked_slot_count: u64,

@@ -95,8 +95,14 @@ impl Engine {
             Committer::new(&environment, &catalog, &head_cache, &write_order, &segment_writer);
         let retention = Retention::new(&environment, &catalog, &head_cache, &committer);
         let compactor = Compactor::new(&environment, &head_cache, &segment_writer, &committer);
-        let query_service =
-            QueryService::new(&environment, &head_cache, &segment_reader, &retention, &compactor);
+        let query_service = QueryService::new(
+            &environment,
+            &head_cache,
+            &segment_reader,
+            &retention,
+            &compactor,
+            &committer,
+        );
         let writer = Writer::new(
             &environment,
             &catalog,
@@ -187,6 +193,7 @@ impl Engine {
             cached_head_bytes,
             compaction_backlog,
             compacted_bytes,
+            audited_recalls: self.query_service.get_recall_histogram(),
             unchecked_slot_count: upgrades.unchecked_slot_count,
             outdated_namespace_count: upgrades.namespace_count,
             outdated_bytes: upgrades.live_bytes,

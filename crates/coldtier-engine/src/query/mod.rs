@@ -1,5 +1,6 @@
 //! The query path: load a head, then run the query's plan on its snapshot.
 
+mod audit;
 pub(crate) mod cost;
 mod explain;
 pub(crate) mod metadata;
@@ -12,10 +13,13 @@ use std::sync::Arc;
 
 use coldtier_index::model::{IndexError, QueryRequest};
 use coldtier_index::query::{self, QueryResponse};
-use coldtier_runtime::{BlockingClass, Runtime, Ticket};
+use coldtier_runtime::{BlockingClass, MemoryBudgets, Runtime, Ticket};
 use coldtier_storage::{RequestContext, Storage};
+use parking_lot::Mutex;
 
+use self::audit::{AuditState, apply_depth_level};
 use self::cost::is_expensive;
+use crate::commit::Committer;
 use crate::compaction::Compactor;
 use crate::environment::Environment;
 use crate::head::StoredHead;
@@ -27,8 +31,8 @@ use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::snapshot::visibility::VisibleHead;
 use crate::{
-    Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome, ReadMode,
-    ReadStatistics, Result, ScatteredHead,
+    ClusterFormat, Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome,
+    ReadMode, ReadStatistics, Result, ScatteredHead,
 };
 
 /// One execution of a query on one head.
@@ -51,6 +55,10 @@ pub(crate) struct QueryService {
     segment_reader: Arc<SegmentReader>,
     retention: Arc<Retention>,
     compactor: Arc<Compactor>,
+    committer: Arc<Committer>,
+    format: Arc<dyn ClusterFormat>,
+    memory: MemoryBudgets,
+    audit_state: Mutex<AuditState>,
 }
 
 impl QueryService {
@@ -60,6 +68,7 @@ impl QueryService {
         segment_reader: &Arc<SegmentReader>,
         retention: &Arc<Retention>,
         compactor: &Arc<Compactor>,
+        committer: &Arc<Committer>,
     ) -> Arc<Self> {
         Arc::new(Self {
             config: environment.config.clone(),
@@ -72,12 +81,16 @@ impl QueryService {
             segment_reader: segment_reader.clone(),
             retention: retention.clone(),
             compactor: compactor.clone(),
+            committer: committer.clone(),
+            format: environment.format.clone(),
+            memory: environment.memory.clone(),
+            audit_state: Mutex::default(),
         })
     }
 
     /// Implements [`crate::Engine::execute_query`].
     pub(crate) async fn execute_query(
-        &self,
+        self: &Arc<Self>,
         name: &NamespaceName,
         request: QueryRequest,
         mut consistency: Consistency,
@@ -122,6 +135,9 @@ impl QueryService {
                 Ok(response) => {
                     self.compactor.upgrade_after_request(&namespace, &contents.segments);
                     statistics.add_statistics(ReadStatistics::new(0, &context.counters));
+                    if statistics.storage_round_trips == 0 {
+                        self.start_audit(name, &stored, &request);
+                    }
                     return Ok(QueryOutcome {
                         response,
                         snapshot_version: stored.head.log.snapshot_version,
@@ -191,6 +207,7 @@ impl QueryService {
         statistics: &mut ReadStatistics,
     ) -> Result<QueryResponse> {
         let contents = stored.head.get_contents(name)?;
+        let request = &*apply_depth_level(request, contents.search_depth_level);
         if self.may_scatter(contents, request) {
             let query =
                 self.scatter_query((name, stored), request, (mode, context.deadline), statistics);

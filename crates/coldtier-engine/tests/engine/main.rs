@@ -16,6 +16,7 @@ mod lifecycle;
 mod lost_checkpoints;
 mod markers;
 mod oracle;
+mod recall_audit;
 mod receipts;
 mod refusals;
 mod repeated_swaps;

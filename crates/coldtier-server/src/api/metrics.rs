@@ -3,10 +3,11 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use coldtier_engine::ReadStatistics;
+use coldtier_engine::{ReadStatistics, RecallHistogram};
 use coldtier_storage::{ClassMetrics, OperationMetrics, StorageMetrics};
 use http::StatusCode;
-use prometheus_client::encoding::EncodeLabelSet;
+use prometheus_client::encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -92,6 +93,26 @@ impl RequestMetrics {
     }
 }
 
+#[derive(Debug)]
+struct RecallMetric(RecallHistogram);
+
+impl EncodeMetric for RecallMetric {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let RecallHistogram { counts, sum } = self.0;
+        let buckets = RecallHistogram::UPPER_BOUNDS.into_iter().zip(counts).chain([(f64::MAX, 0)]);
+        encoder.encode_histogram::<NoLabelSet>(
+            sum,
+            counts.iter().sum(),
+            &Vec::from_iter(buckets),
+            None,
+        )
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
 /// Returns every metric of the node in the OpenMetrics text format.
 pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
     let mut registry = Registry::with_prefix("coldtier");
@@ -106,6 +127,12 @@ pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
     registry.register("query_duration_seconds", "Time to execute a query", query_duration.clone());
     let help = "Sequential storage round trips of a query";
     registry.register("query_round_trips", help, query_round_trips.clone());
+    let help = "Recall of sampled vector queries against the full scan";
+    registry.register(
+        "audited_recall",
+        help,
+        RecallMetric(api.engine.get_metrics().audited_recalls),
+    );
 
     register_usage(&mut registry, api);
     let storage = api.storage.get_metrics();

@@ -125,6 +125,7 @@ fn describe_query() -> Value {
         "exclude_attributes": names,
         "compute_attributes": describe_map(array.clone()),
         "distance_metric": refer_to("DistanceMetric"),
+        "full_scan": describe_type("boolean"),
         "aggregate_by": describe_map(array.clone()),
         "group_by": array,
         "queries": describe_array(refer_to("QueryRequest")),

@@ -6,7 +6,7 @@ use coldtier_engine::RecallRequest;
 use coldtier_index::model::limits::RESULT_ROW_COUNT_MAX;
 use coldtier_index::model::{
     Aggregate, AggregateQuery, DistanceMetric, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
-    Query, QueryRequest, RankFusion, Ranking, RowQuery, SortKey, quote_text,
+    Query, QueryRequest, RankFusion, Ranking, RowQuery, SearchDepth, SortKey, quote_text,
 };
 use serde::Deserialize;
 
@@ -49,6 +49,7 @@ struct QueryBody {
     exclude_attributes: Option<List<String>>,
     compute_attributes: Option<Members<Expression>>,
     distance_metric: Option<DistanceMetric>,
+    full_scan: Option<bool>,
     aggregate_by: Option<Members<List<Json>>>,
     group_by: Option<List<Json>>,
     queries: Option<List<QueryBody>>,
@@ -156,7 +157,14 @@ impl QueryBody {
             self.reject_remaining_fields("a query with aggregate_by")?;
             return Ok(Query::Aggregate(query));
         }
-        let query = self.take_row_query()?;
+        let mut query = self.take_row_query()?;
+        if let Some(is_full_scan) = self.full_scan.take() {
+            let Ranking::ApproximateNearest(target) = &mut query.ranking else {
+                return Err(ApiError::reject_value("full_scan requires rank_by with ANN"));
+            };
+            target.depth =
+                if is_full_scan { SearchDepth::WHOLE_SCAN } else { SearchDepth::DEFAULT };
+        }
         if let (Some(metric), Ranking::ApproximateNearest(target) | Ranking::ExactNearest(target)) =
             (self.distance_metric.take(), &query.ranking)
         {
@@ -277,6 +285,7 @@ impl QueryBody {
             ("exclude_attributes", self.exclude_attributes.is_some()),
             ("compute_attributes", self.compute_attributes.is_some()),
             ("distance_metric", self.distance_metric.is_some()),
+            ("full_scan", self.full_scan.is_some()),
             ("aggregate_by", self.aggregate_by.is_some()),
             ("group_by", self.group_by.is_some()),
             ("queries", self.queries.is_some()),

@@ -239,3 +239,13 @@ async fn orders_by_an_attribute_with_the_name_of_an_operator() {
     let query = json!({"rank_by": ["Attribute", "asc"], "top_k": 1});
     node.post(QUERY_PATH, query).await.assert_error(400, "ambiguous");
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_scan_is_an_option_of_ann_only() {
+    let node = TestNode::start_with_documents().await;
+    let query = json!({"rank_by": ["vector", "ANN", [3.0, 2.5]], "top_k": 2, "full_scan": true});
+    assert_eq!(collect_ids(&node.query(query).await["rows"]), json!([4, 3]));
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 2, "full_scan": true});
+    let response = node.post(QUERY_PATH, query).await;
+    response.assert_error(400, "full_scan requires rank_by with ANN");
+}
