@@ -42,6 +42,8 @@ pub struct EngineConfig {
     pub segment_count_max: usize,
     /// Scales the compactions that may run at once, within their memory budgets.
     pub compaction_concurrency: usize,
+    /// The size from which another node may run a merge.
+    pub delegated_merge_bytes_min: u64,
     /// The time without writes after which a namespace is merged into few objects.
     pub idle_compaction_delay: Duration,
     /// The time for which a replaced segment stays readable: longer than the eventual bound plus
@@ -103,6 +105,7 @@ impl Default for EngineConfig {
             striped_segment_bytes_min: 64 * MIB,
             segment_count_max: 12,
             compaction_concurrency: 2,
+            delegated_merge_bytes_min: 16 * MIB,
             idle_compaction_delay: Duration::from_secs(5),
             garbage_grace_period: Duration::from_secs(120),
             swap_id_count_max: 128,

@@ -5,7 +5,7 @@ use coldtier_storage::{BlockCache, Storage};
 
 use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
-use crate::{ClusterFormat, EngineConfig, Ownership, ReplicaClient, RetentionClient};
+use crate::{BuildClient, ClusterFormat, EngineConfig, Ownership, ReplicaClient, RetentionClient};
 
 /// The services of a node, from which each component takes those that it uses.
 pub(crate) struct Environment {
@@ -18,6 +18,7 @@ pub(crate) struct Environment {
     pub(crate) format: Arc<dyn ClusterFormat>,
     pub(crate) retention_client: Arc<dyn RetentionClient>,
     pub(crate) replica_client: Arc<dyn ReplicaClient>,
+    pub(crate) build_client: Option<Arc<dyn BuildClient>>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) maintenance: MaintenanceNotifier,
 }

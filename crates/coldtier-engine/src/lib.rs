@@ -54,6 +54,7 @@ mod unit;
 mod write;
 
 pub use build::local::documents::SPLIT_UPSERTS_HINT;
+pub use cluster::builders::{BuildClient, Builder, MergeJob, MergeOutput};
 pub use cluster::ownership::{CommitPermit, Ownership, WriteGuard};
 pub use cluster::peers::{CheckpointReply, CheckpointRequest, ReplicaClient, RetentionClient};
 pub use cluster::units::UnitClient;

@@ -125,6 +125,7 @@ impl MaintenanceScheduler {
             let inputs = policy::select_active_inputs(
                 contents,
                 &namespace.compacting_ids.lock(),
+                &namespace.delegated_ids.lock(),
                 namespace.write_activity.lock().latest_kind,
                 &self.config,
             );

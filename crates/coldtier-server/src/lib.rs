@@ -5,6 +5,7 @@
 //! `scatter` runs one query of a large namespace on many nodes.
 
 pub mod api;
+mod builders;
 mod handover;
 mod health_checks;
 mod memory_governor;

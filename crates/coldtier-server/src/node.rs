@@ -17,6 +17,7 @@ use futures::future::{FutureExt, RemoteHandle};
 use serde_json::json;
 
 use crate::api::{ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
+use crate::builders::Builders;
 use crate::handover::Handover;
 use crate::health_checks::HealthChecks;
 use crate::memory_governor::read_resident_bytes;
@@ -99,6 +100,14 @@ impl Node {
         let replicas = Arc::<Replicas>::default();
         let scatter_metrics = Arc::<ScatterMetrics>::default();
         let scatter = Scatter::new(&runtime, &cluster, &admission, &scatter_metrics);
+        let peers = PeerClient { runtime: runtime.clone(), cluster: cluster.clone() };
+        let core_count = config.load.core_count;
+        let builders = Arc::new(Builders {
+            peers: peers.clone(),
+            replicas: replicas.clone(),
+            core_count,
+            job_count: 0.into(),
+        });
         let engine = Engine::start(
             config.engine,
             runtime.clone(),
@@ -110,6 +119,7 @@ impl Node {
                 cluster: cluster.clone(),
                 replicas: replicas.clone(),
                 scatter: scatter.clone(),
+                builders: builders.clone(),
             }
             .into_services(),
         );
@@ -130,9 +140,9 @@ impl Node {
                 cluster: cluster.clone(),
                 metrics: metrics.clone(),
                 scatter_metrics,
+                builders: builders.clone(),
             }),
         });
-        let peers = PeerClient { runtime: runtime.clone(), cluster: cluster.clone() };
         let resumed_reads = routing::create_resumed_read_queue();
         let replicator = Arc::new(Replicator {
             runtime: runtime.clone(),
@@ -162,6 +172,7 @@ impl Node {
             peers,
             replicator: replicator.clone(),
             scatter,
+            builders,
             handover: handover.clone(),
             resumed_reads,
             pending_reads: Default::default(),
@@ -247,6 +258,7 @@ struct Monitor {
     cluster: Cluster,
     metrics: Arc<RoutingMetrics>,
     scatter_metrics: Arc<ScatterMetrics>,
+    builders: Arc<Builders>,
 }
 
 impl NodeMonitor for Monitor {
@@ -357,6 +369,11 @@ impl NodeMonitor for Monitor {
                 "unanswered_forwarded_writes",
                 "Forwarded writes whose outcome is unknown",
                 unknown_outcome_count,
+            ),
+            create_counter(
+                "remote_merges",
+                "Merges started here for other owners",
+                &self.builders.job_count,
             ),
             create_counter("scattered_queries", "Queries sent from here to workers", query_count),
             create_counter("unit_tasks", "Tasks of scattered queries run here", task_count),

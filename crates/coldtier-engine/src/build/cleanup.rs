@@ -65,11 +65,29 @@ impl ObjectCleaner {
         delay: Duration,
         token: Arc<()>,
     ) {
+        self.start_cleanup_after(name, keys, std::future::ready(()), delay, token);
+    }
+
+    /// Waits for the running cleanups of namespace `name`.
+    pub(crate) async fn wait_for_cleanups(&self, name: &NamespaceName) {
+        self.cleanups.wait_for_tokens(name, &self.runtime).await;
+    }
+
+    /// Like [`Self::start_cleanup`], with `delay` counted from the end of `upload_end`.
+    pub(crate) fn start_cleanup_after(
+        &self,
+        name: &NamespaceName,
+        keys: Vec<String>,
+        upload_end: impl Future<Output = ()> + Send + 'static,
+        delay: Duration,
+        token: Arc<()>,
+    ) {
         self.cleanups.register_token(name, &token);
         keys.iter().for_each(|key| self.block_cache.evict_object(key));
         let (storage, runtime, name) = (self.storage.clone(), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
             let _token = token;
+            upload_end.await;
             if !delay.is_zero() {
                 runtime.sleep(delay).await;
             }

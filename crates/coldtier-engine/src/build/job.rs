@@ -45,6 +45,7 @@ pub(crate) struct BuildOptions {
 }
 
 /// Names the output of one attempt of a build. No other attempt may use it.
+#[derive(Clone)]
 pub(crate) struct OutputName {
     pub(crate) namespace: NamespaceName,
     /// Has the upload generation that the commit checks. The runner adds the object's layout.

@@ -1,4 +1,4 @@
-//! Rewrites the live rows of some segments as few, and substitutes those for them in a head.
+//! Rewrites the live rows of several segments as one, and substitutes it for them in a head.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,6 @@ use super::job::BuildInputs;
 use super::local::output::MEMORY_OUTPUT_BYTES_MAX;
 use super::policy::count_live_bytes;
 use super::segment_writer::NewSegment;
-use super::size_bound::{SizeBound, weigh_row};
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
@@ -25,46 +24,22 @@ const OUTPUT_COUNT_MAX: u64 = 8;
 
 /// The inputs of a merge, as they were when it began, and its outputs.
 pub(crate) struct Merge {
-    inputs: Vec<HeadSegment>,
+    pub(crate) inputs: Vec<HeadSegment>,
     /// Each has the next live rows of `inputs`.
     pub(crate) outputs: Vec<NewSegment>,
+    /// The only input omits live rows of its segment, which stays in the head with those.
+    pub(crate) is_partial: bool,
 }
 
 impl SegmentWriter {
-    /// Builds and stores the live rows of `inputs`, of which there must be some, as the fewest
-    /// segments within the size bound.
+    /// Builds and stores a segment of the live rows of `inputs`, of which there must be some. If the
+    /// scratch disk fails, it builds as many as are needed for each to fit in memory, or merges only
+    /// the inputs that fit.
     pub(crate) async fn merge_segments(
         &self,
         namespace: &Namespace,
         schema: Arc<Schema>,
-        inputs: Vec<HeadSegment>,
-        pool: BlockingClass,
-        context: &RequestContext,
-    ) -> Result<Merge> {
-        let part_count = SizeBound::new(&self.config).count_outputs(&inputs);
-        // The tail is bounded by its bytes.
-        if part_count == 1 || inputs.iter().all(HeadSegment::is_inline) {
-            return self.merge_part(namespace, schema, inputs, true, pool, context).await;
-        }
-        let mut outputs = scopeguard::guard(Vec::<NewSegment>::new(), |outputs| {
-            let segments = Vec::from_iter(outputs.into_iter().map(|output| output.segment));
-            self.discard_segments(&namespace.name, &segments);
-        });
-        for part in partition_rows(&inputs, part_count, weigh_row) {
-            let merge = self.merge_part(namespace, schema.clone(), part, false, pool, context);
-            outputs.extend(merge.await?.outputs);
-        }
-        Ok(Merge { inputs, outputs: scopeguard::ScopeGuard::into_inner(outputs) })
-    }
-
-    /// Builds one segment. If the scratch disk fails, it builds as many as are needed for each to fit
-    /// in memory or, with `may_omit_inputs`, merges only the inputs that fit.
-    async fn merge_part(
-        &self,
-        namespace: &Namespace,
-        schema: Arc<Schema>,
         mut inputs: Vec<HeadSegment>,
-        may_omit_inputs: bool,
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<Merge> {
@@ -89,9 +64,6 @@ impl SegmentWriter {
         match run_merge(&inputs, may_spill).await {
             Err(error) if may_spill && is_scratch_failure(&error) => {
                 if output_count > output_count_max {
-                    if !may_omit_inputs {
-                        return Err(error);
-                    }
                     inputs = select_smallest_inputs(inputs, self.config.memory_merge_bytes_max);
                     output_count = 1;
                     if inputs.len() < 2 || count_live_bytes(&inputs) == 0 {
@@ -99,13 +71,13 @@ impl SegmentWriter {
                     }
                 }
                 tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
-                for part in partition_rows(&inputs, output_count, HeadSegment::get_mean_row_bytes) {
+                for part in partition_rows(&inputs, output_count) {
                     outputs.push(run_merge(&part, false).await?);
                 }
             }
             result => outputs.push(result?),
         }
-        Ok(Merge { inputs, outputs })
+        Ok(Merge { inputs, outputs, is_partial: false })
     }
 }
 
@@ -118,21 +90,16 @@ fn select_smallest_inputs(mut inputs: Vec<HeadSegment>, bytes_max: u64) -> Vec<H
     inputs
 }
 
-/// Splits the live rows of `inputs` into at most `part_count` consecutive parts of similar weight.
-fn partition_rows(
-    inputs: &[HeadSegment],
-    part_count: u64,
-    weigh_row: impl Fn(&HeadSegment) -> u64,
-) -> Vec<Vec<HeadSegment>> {
-    let weights = inputs.iter().map(|input| input.count_live_rows() * weigh_row(input));
-    let part_weight = weights.sum::<u64>().div_ceil(part_count).max(1);
+/// Splits the live rows of `inputs` into at most `part_count` consecutive parts of similar size.
+fn partition_rows(inputs: &[HeadSegment], part_count: u64) -> Vec<Vec<HeadSegment>> {
+    let part_bytes = count_live_bytes(inputs).div_ceil(part_count);
     let (mut parts, mut offset) = (BTreeMap::<u64, Vec<_>>::new(), 0);
     for input in inputs {
         let live_ordinals = input.list_live_ordinals();
         let mut ordinals_by_part = BTreeMap::<u64, RoaringBitmap>::new();
         for ordinal in &live_ordinals {
-            ordinals_by_part.entry(offset / part_weight).or_default().insert(ordinal);
-            offset += weigh_row(input);
+            ordinals_by_part.entry(offset / part_bytes).or_default().insert(ordinal);
+            offset += input.get_stored_bytes() / input.count_rows();
         }
         for (part_index, ordinals) in ordinals_by_part {
             let mut subset = input.clone();
@@ -172,7 +139,14 @@ impl Merge {
             }
             input_offset += input.count_live_rows();
         }
-        head.remove_segments(now_ms, |old| self.inputs.iter().any(|input| input.id == old.id));
+        if self.is_partial {
+            let segments = head.contents.iter_mut().flat_map(|contents| &mut contents.segments);
+            for segment in segments.filter(|segment| segment.id == self.inputs[0].id) {
+                segment.delete_rows(&self.inputs[0].list_live_ordinals());
+            }
+        } else {
+            head.remove_segments(now_ms, |old| self.inputs.iter().any(|input| input.id == old.id));
+        }
         let mut output_offset = 0;
         for NewSegment { mut segment, ordinals } in self.outputs.iter().cloned() {
             let find_ordinal = |rank: &usize| ordinals.get(rank.checked_sub(output_offset)?);

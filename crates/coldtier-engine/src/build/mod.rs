@@ -1,6 +1,7 @@
 //! Builds, uploads and discards segments.
 
 pub(crate) mod cleanup;
+pub(crate) mod delegation;
 pub(crate) mod job;
 pub(crate) mod local;
 pub(crate) mod merge;
@@ -17,7 +18,7 @@ use self::job::BuildRunner;
 use self::local::LocalBuildRunner;
 use crate::environment::Environment;
 use crate::snapshot::segment_reader::SegmentReader;
-use crate::{ClusterFormat, EngineConfig, Ownership, ReplicaClient};
+use crate::{BuildClient, ClusterFormat, EngineConfig, Ownership, ReplicaClient};
 
 /// The owner's side of builds: it names their outputs, and discards those that no commit will add.
 pub(crate) struct SegmentWriter {
@@ -26,6 +27,7 @@ pub(crate) struct SegmentWriter {
     ownership: Arc<dyn Ownership>,
     format: Arc<dyn ClusterFormat>,
     replica_client: Arc<dyn ReplicaClient>,
+    build_client: Option<Arc<dyn BuildClient>>,
     segment_reader: Arc<SegmentReader>,
     /// Runs merges and bulk upserts.
     runner: Arc<dyn BuildRunner>,
@@ -50,6 +52,7 @@ impl SegmentWriter {
             ownership: environment.ownership.clone(),
             format: environment.format.clone(),
             replica_client: environment.replica_client.clone(),
+            build_client: environment.build_client.clone(),
             segment_reader: segment_reader.clone(),
             runner: local_runner.clone(),
             local_runner,

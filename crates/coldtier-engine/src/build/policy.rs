@@ -103,28 +103,40 @@ pub(crate) fn count_limited_objects(contents: &Contents, config: &EngineConfig) 
 }
 
 /// Selects the inputs of a background compaction while the namespace takes writes.
+/// Other nodes merge `delegated_ids`, which are among `compacting_ids`.
 pub(crate) fn select_active_inputs<'a>(
     contents: &'a Contents,
     compacting_ids: &BTreeSet<u128>,
+    delegated_ids: &BTreeSet<u128>,
     write_kind: WriteKind,
     config: &EngineConfig,
 ) -> Segments<'a> {
-    let inputs = select_tier_inputs(contents, compacting_ids, write_kind, config);
+    let inputs = select_tier_inputs(contents, compacting_ids, delegated_ids, write_kind, config);
     if inputs.is_empty() {
-        return select_full_input(contents, compacting_ids, ACTIVE_DELETED_RATIO_MAX, config);
+        return select_full_input(
+            contents,
+            compacting_ids,
+            delegated_ids,
+            ACTIVE_DELETED_RATIO_MAX,
+            config,
+        );
     }
     SizeBound::new(config).limit_inputs(inputs)
 }
 
-/// Selects a full segment that needs a rewrite, unless another one is being rewritten.
+/// Selects a full segment that needs a rewrite, unless this node is rewriting another one.
 fn select_full_input<'a>(
     contents: &'a Contents,
     compacting_ids: &BTreeSet<u128>,
+    delegated_ids: &BTreeSet<u128>,
     deleted_ratio_max: f64,
     config: &EngineConfig,
 ) -> Segments<'a> {
     let bound = SizeBound::new(config);
-    let mut full_segments = contents.segments.iter().filter(|segment| bound.is_full(segment));
+    let mut full_segments = contents
+        .segments
+        .iter()
+        .filter(|segment| bound.is_full(segment) && !delegated_ids.contains(&segment.id));
     if full_segments.clone().any(|segment| compacting_ids.contains(&segment.id)) {
         return Vec::new();
     }
@@ -137,6 +149,7 @@ fn select_full_input<'a>(
 fn select_tier_inputs<'a>(
     contents: &'a Contents,
     compacting_ids: &BTreeSet<u128>,
+    delegated_ids: &BTreeSet<u128>,
     write_kind: WriteKind,
     config: &EngineConfig,
 ) -> Segments<'a> {
@@ -149,9 +162,12 @@ fn select_tier_inputs<'a>(
     let is_long_merge = |inputs: &[&HeadSegment]| {
         count_live_bytes(inputs) > LONG_MERGE_SIZE_FACTOR * config.tail_bytes
     };
-    let compacting = contents.segments.iter().filter(|s| compacting_ids.contains(&s.id));
+    let compacting = contents
+        .segments
+        .iter()
+        .filter(|s| compacting_ids.contains(&s.id) && !delegated_ids.contains(&s.id));
     let has_long_merge = is_long_merge(&compacting.collect::<Segments>());
-    // A second long merge would only queue, with inputs that count against the limit.
+    // A second long merge on this node would only queue, with inputs that count against the limit.
     while has_long_merge && is_long_merge(&objects) {
         objects.pop();
     }
@@ -232,7 +248,13 @@ pub(crate) fn select_idle_inputs<'a>(
         Some(index) => inputs.extend(&objects[..=index]),
         None if needs_tail_merge => {}
         None => {
-            return select_full_input(contents, &BTreeSet::new(), IDLE_DELETED_RATIO_MAX, config);
+            return select_full_input(
+                contents,
+                &BTreeSet::new(),
+                &BTreeSet::new(),
+                IDLE_DELETED_RATIO_MAX,
+                config,
+            );
         }
     }
     SizeBound::new(config).limit_inputs(inputs)

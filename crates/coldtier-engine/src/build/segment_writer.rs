@@ -27,7 +27,7 @@ pub(crate) struct NewSegment {
 }
 
 impl NewSegment {
-    fn open(namespace: &Namespace, output: BuildOutput) -> Result<Self> {
+    pub(super) fn open(namespace: &Namespace, output: BuildOutput) -> Result<Self> {
         let segment = output.descriptor.open_segment(&namespace.name)?;
         Ok(Self { segment, ordinals: output.ordinals.into() })
     }
@@ -86,7 +86,7 @@ impl SegmentWriter {
         }
     }
 
-    fn create_output_name(&self, namespace: &Namespace) -> OutputName {
+    pub(super) fn create_output_name(&self, namespace: &Namespace) -> OutputName {
         OutputName {
             namespace: namespace.name.clone(),
             segment: self.create_segment_name(namespace),

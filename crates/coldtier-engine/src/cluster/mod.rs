@@ -1,5 +1,6 @@
 //! What the engine needs from the cluster, as one trait for each service.
 
+pub(crate) mod builders;
 pub(crate) mod ownership;
 pub(crate) mod peers;
 pub(crate) mod units;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 
 use coldtier_index::format::FormatVersion;
 
-use crate::{Ownership, ReplicaClient, RetentionClient, UnitClient};
+use crate::{BuildClient, Ownership, ReplicaClient, RetentionClient, UnitClient};
 
 /// The cluster's side of an [`crate::Engine`].
 pub struct ClusterServices {
@@ -22,6 +23,8 @@ pub struct ClusterServices {
     pub replica_client: Arc<dyn ReplicaClient>,
     /// The workers of large namespaces. Without it, each query is one unit.
     pub unit_client: Option<Arc<dyn UnitClient>>,
+    /// The nodes that can take merges. Without it, the owner runs them all.
+    pub build_client: Option<Arc<dyn BuildClient>>,
 }
 
 /// Selects the format of new heads and segments.

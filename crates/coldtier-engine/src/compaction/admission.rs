@@ -60,13 +60,7 @@ impl MergeAdmission {
         live_bytes: u64,
         write_blocked: impl Future<Output = ()>,
     ) -> (MergePermit<'_>, BlockingClass) {
-        let (permits, budget, pool) = if live_bytes <= SMALL_MERGE_BYTES_MAX {
-            (&self.small_permits, Budget::SmallMerges, BlockingClass::Flush)
-        } else if live_bytes <= MEDIUM_MERGE_BYTES_MAX {
-            (&self.medium_permits, Budget::MediumMerges, BlockingClass::Background)
-        } else {
-            (&self.large_permits, Budget::LargeMerges, BlockingClass::LongRunning)
-        };
+        let (permits, budget, pool) = self.select_class(live_bytes);
         self.waiter_count.fetch_add(1, Ordering::Relaxed);
         scopeguard::defer! { self.waiter_count.fetch_sub(1, Ordering::Relaxed); }
         let acquire_reserved = write_blocked.then(|()| {
@@ -80,6 +74,20 @@ impl MergeAdmission {
                 let has_large_merge = self.large_permits.available_permits() == 0;
                 (permit, if has_large_merge { pool } else { BlockingClass::LongRunning })
             }
+        }
+    }
+
+    pub(crate) fn has_free_permit(&self, live_bytes: u64) -> bool {
+        !self.has_waiters() && self.select_class(live_bytes).0.available_permits() > 0
+    }
+
+    fn select_class(&self, live_bytes: u64) -> (&Semaphore, Budget, BlockingClass) {
+        if live_bytes <= SMALL_MERGE_BYTES_MAX {
+            (&self.small_permits, Budget::SmallMerges, BlockingClass::Flush)
+        } else if live_bytes <= MEDIUM_MERGE_BYTES_MAX {
+            (&self.medium_permits, Budget::MediumMerges, BlockingClass::Background)
+        } else {
+            (&self.large_permits, Budget::LargeMerges, BlockingClass::LongRunning)
         }
     }
 

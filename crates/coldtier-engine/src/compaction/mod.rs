@@ -2,12 +2,14 @@
 //! tasks flush the tail and merge objects by size tier.
 
 pub(crate) mod admission;
+mod builder;
 mod task;
 pub(crate) mod trim;
 mod upgrade;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use coldtier_index::model::Schema;
 use coldtier_runtime::{Runtime, catch_panic};
@@ -16,8 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use self::admission::MergeAdmission;
+use self::builder::RunningJobs;
 use self::task::Compaction;
 use self::upgrade::UpgradeBacklog;
+use crate::build::size_bound::SizeBound;
 use crate::build::{SegmentWriter, policy};
 use crate::commit::Committer;
 use crate::environment::Environment;
@@ -28,6 +32,9 @@ use crate::namespace::observer::{MaintenanceEvent, MaintenanceNotifier};
 use crate::namespace::registry::Registry;
 use crate::snapshot::HeadCache;
 use crate::{EngineConfig, Ownership};
+
+/// Exceeds any computation. Each storage request of a merge fails by itself if it makes no progress.
+const MERGE_TIMEOUT: Duration = Duration::from_hours(30 * 24);
 
 /// Runs the background merges of a node.
 pub(crate) struct Compactor {
@@ -41,6 +48,7 @@ pub(crate) struct Compactor {
     committer: Arc<Committer>,
     registry: Arc<Registry>,
     admission: MergeAdmission,
+    running_jobs: RunningJobs,
     upgrade_backlog: Mutex<UpgradeBacklog>,
 }
 
@@ -62,6 +70,7 @@ impl Compactor {
             committer: committer.clone(),
             registry: environment.registry.clone(),
             upgrade_backlog: Mutex::default(),
+            running_jobs: RunningJobs::default(),
             admission: MergeAdmission::new(environment),
         })
     }
@@ -93,7 +102,8 @@ impl Compactor {
         })
     }
 
-    /// Starts a background compaction of `inputs`. The caller holds the namespace's commit lock.
+    /// Starts a background compaction of as much of `inputs` as fits one segment. The caller holds the
+    /// namespace's commit lock.
     pub(crate) fn start_compaction(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -111,13 +121,18 @@ impl Compactor {
         inputs: Vec<&HeadSegment>,
     ) -> oneshot::Receiver<CommitResult<()>> {
         let (reply, receiver) = oneshot::channel();
+        let bound = SizeBound::new(&self.config);
+        let inputs = bound.limit_inputs(inputs);
+        let first_part = bound.select_first_part(inputs[0]);
         namespace.compacting_ids.lock().extend(inputs.iter().map(|input| input.id));
         self.admission.backlog.fetch_add(1, Ordering::Relaxed);
         let mut compaction = Compaction {
             compactor: self.clone(),
             namespace: namespace.clone(),
             schema: schema.clone(),
-            inputs: inputs.into_iter().cloned().collect(),
+            is_partial: first_part.is_some(),
+            inputs: first_part
+                .map_or_else(|| inputs.into_iter().cloned().collect(), |part| vec![part]),
         };
         self.runtime.spawn(async move {
             let result =

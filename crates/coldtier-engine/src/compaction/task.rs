@@ -7,23 +7,27 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::model::Schema;
+use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestClass, StorageError};
 use futures::future::join;
 
-use super::{Compactor, admission};
+use super::{Compactor, MERGE_TIMEOUT, admission};
+use crate::build::delegation::Delegation;
 use crate::build::merge::Merge;
 use crate::build::policy;
 use crate::build::policy::count_live_bytes;
+use crate::build::size_bound::SizeBound;
 use crate::commit::{CommitScope, HeadRewrite, Mutation, check_generation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment, ObjectName};
 use crate::namespace::Namespace;
 use crate::namespace::activity::WriteKind;
+use crate::namespace::observer::MaintenanceEvent;
 use crate::{EngineError, OwnershipError, WriteOutcome};
 
-/// Exceeds any computation. Each storage request of a merge fails by itself if it makes no progress.
-const MERGE_TIMEOUT: Duration = Duration::from_hours(30 * 24);
+/// The interval at which a queued merge looks for another node.
+const BUILDER_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The longest wait of a merge for the lease.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -43,6 +47,14 @@ pub(super) struct Compaction {
     pub(super) namespace: Arc<Namespace>,
     pub(super) schema: Arc<Schema>,
     pub(super) inputs: Vec<HeadSegment>,
+    /// See [`Merge::is_partial`].
+    pub(super) is_partial: bool,
+}
+
+/// Where a merge runs.
+enum Placement<'a> {
+    Local(admission::MergePermit<'a>, BlockingClass),
+    Remote(Delegation),
 }
 
 impl Compaction {
@@ -56,26 +68,7 @@ impl Compaction {
                 .await
                 .map(drop);
         }
-        let merge = {
-            let (live_bytes, write_blocked) =
-                (count_live_bytes(&self.inputs), self.wait_for_blocked_write());
-            let (_permit, pool) = tokio::select! {
-                biased;
-                admission = compactor.admission.admit_merge(live_bytes, write_blocked) => admission,
-                error = self.wait_until_obsolete() => return Err(error),
-            };
-            self.extend_inputs();
-            let now = compactor.runtime.now();
-            compactor.ownership.acquire_commit_permit(namespace.slot, now + LEASE_TIMEOUT).await?;
-            let context = create_context(&namespace.name, RequestClass::Bulk, now + MERGE_TIMEOUT);
-            let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
-            tokio::select! {
-                biased;
-                merge = compactor.segment_writer.merge_segments(namespace, schema, inputs, pool, &context) => Arc::new(merge?),
-                error = self.wait_until_obsolete() => return Err(error),
-                error = self.wait_for_outage() => return Err(error.into()),
-            }
-        };
+        let merge = Arc::new(Merge { is_partial: self.is_partial, ..self.build_outputs().await? });
         let outputs = Vec::from_iter(merge.outputs.iter().map(|output| output.segment.clone()));
         compactor
             .admission
@@ -90,6 +83,81 @@ impl Compaction {
             compactor.committer.wait_for_fence(namespace).await;
         }
         result.map(|()| self.evict_loaded_segments(&outputs))
+    }
+
+    /// Merges the inputs on the first node that has capacity, and here if that node fails.
+    async fn build_outputs(&mut self) -> CommitResult<Merge> {
+        let (compactor, namespace) = (&self.compactor.clone(), &self.namespace.clone());
+        let mut may_delegate = compactor.segment_writer.may_delegate(&self.inputs);
+        let (_permit, pool) = loop {
+            let placement = tokio::select! {
+                biased;
+                placement = self.place_merge(compactor, may_delegate) => placement,
+                error = self.wait_until_obsolete() => return Err(error),
+            };
+            let delegation = match placement {
+                Placement::Local(permit, pool) => break (permit, pool),
+                Placement::Remote(delegation) => delegation,
+            };
+            match self.delegate_merge(delegation).await? {
+                Ok(merge) => return Ok(merge),
+                Err(cause) => {
+                    tracing::warn!(namespace = %namespace.name, cause, "a remote merge failed, merging here")
+                }
+            }
+            may_delegate = false;
+        };
+        self.extend_inputs();
+        let now = compactor.runtime.now();
+        compactor.ownership.acquire_commit_permit(namespace.slot, now + LEASE_TIMEOUT).await?;
+        let context = create_context(&namespace.name, RequestClass::Bulk, now + MERGE_TIMEOUT);
+        let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
+        tokio::select! {
+            biased;
+            merge = compactor.segment_writer.merge_segments(namespace, schema, inputs, pool, &context) => Ok(merge?),
+            error = self.wait_until_obsolete() => Err(error),
+            error = self.wait_for_outage() => Err(error.into()),
+        }
+    }
+
+    async fn place_merge<'a>(&self, compactor: &'a Compactor, may_delegate: bool) -> Placement<'a> {
+        let (Self { namespace, inputs, .. }, writer) = (self, &compactor.segment_writer);
+        let write_blocked = self.wait_for_blocked_write();
+        if may_delegate
+            && writer.should_delegate(namespace, inputs)
+            && let Some(delegation) = writer.find_builder(namespace, inputs).await
+        {
+            return Placement::Remote(delegation);
+        }
+        let wait_for_builder = async {
+            loop {
+                if let Some(delegation) = writer.find_builder(namespace, inputs).await {
+                    return delegation;
+                }
+                compactor.runtime.sleep(BUILDER_SEARCH_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            (permit, pool) = compactor.admission.admit_merge(count_live_bytes(inputs), write_blocked) => Placement::Local(permit, pool),
+            delegation = wait_for_builder, if may_delegate => Placement::Remote(delegation),
+        }
+    }
+
+    /// The inner error is the builder's.
+    async fn delegate_merge(&self, delegation: Delegation) -> CommitResult<Result<Merge, String>> {
+        let Self { compactor, namespace, schema, inputs, .. } = self;
+        namespace.delegated_ids.lock().extend(inputs.iter().map(|input| input.id));
+        scopeguard::defer! {
+            namespace.delegated_ids.lock().retain(|id| inputs.iter().all(|input| input.id != *id));
+        }
+        // The next long merge can start now.
+        compactor.maintenance.send_event(MaintenanceEvent::WorkPending(&namespace.name));
+        tokio::select! {
+            biased;
+            merge = compactor.segment_writer.delegate_merge(namespace, delegation, schema, inputs.clone()) => Ok(merge),
+            error = self.wait_until_obsolete() => Err(error),
+        }
     }
 
     /// Completes when the merge can no longer commit. Its output may then have purged rows.
@@ -178,17 +246,27 @@ impl Compaction {
         let Ok(_commit_guard) = self.namespace.commit_lock.try_lock() else { return };
         let write_kind = self.namespace.write_activity.lock().latest_kind;
         let stored = self.namespace.get_cached_head().stored;
-        let contents = stored.head.contents.as_ref().filter(|_| write_kind != WriteKind::Edit);
+        let contents = stored
+            .head
+            .contents
+            .as_ref()
+            .filter(|_| write_kind != WriteKind::Edit && !self.is_partial);
         let Some(contents) = contents.filter(|contents| contents.schema == self.schema) else {
             return;
         };
         let mut compacting_ids = self.namespace.compacting_ids.lock();
         let own_ids = BTreeSet::from_iter(self.inputs.iter().map(|input| input.id));
         let other_ids = &*compacting_ids - &own_ids;
-        let inputs =
-            policy::select_active_inputs(contents, &other_ids, write_kind, &self.compactor.config);
+        let inputs = policy::select_active_inputs(
+            contents,
+            &other_ids,
+            &self.namespace.delegated_ids.lock(),
+            write_kind,
+            &self.compactor.config,
+        );
         let input_ids = BTreeSet::from_iter(inputs.iter().map(|input| input.id));
         if input_ids.is_superset(&own_ids)
+            && SizeBound::new(&self.compactor.config).count_outputs(&inputs) == 1
             && admission::fits_permit(count_live_bytes(&self.inputs), count_live_bytes(&inputs))
         {
             compacting_ids.extend(input_ids);
@@ -205,7 +283,9 @@ impl Compaction {
             let names = own.filter_map(HeadSegment::get_name);
             Vec::from_iter(names.map(|name| ObjectName::Segment(name).get_key(&namespace.name)))
         };
-        list_keys(inputs).iter().for_each(|key| compactor.block_cache.release_object(key));
+        if !self.is_partial {
+            list_keys(inputs).iter().for_each(|key| compactor.block_cache.release_object(key));
+        }
         let is_loading = {
             let activity = namespace.write_activity.lock();
             activity.latest_kind != WriteKind::Edit && !activity.is_idle()

@@ -178,20 +178,25 @@ impl Compactor {
 
     async fn upgrade_namespace(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {
         let namespace = self.registry.open_namespace(name);
-        for _ in 0..ATTEMPT_COUNT_MAX {
+        let mut failure_count = 0;
+        while failure_count < ATTEMPT_COUNT_MAX {
             let context = create_sweep_context(&self.runtime);
             self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
             let stored = self.head_cache.read_head(&namespace, &context).await?;
             if !is_outdated(&stored) {
                 return Ok(());
             }
+            let has_outdated_segment = select_outdated(stored.head.get_segments()).next().is_some();
             match self.rewrite_outdated_data(&namespace).await {
                 Ok(()) if !is_outdated(&namespace.get_cached_head().stored) => return Ok(()),
                 Err(CommitError::Failed(error)) if !error.is_transient() => {
                     return Err(error.into());
                 }
-                _ => self.runtime.sleep(RETRY_DELAY).await,
+                // A large namespace takes one merge for each new segment.
+                Ok(()) if has_outdated_segment => {}
+                _ => failure_count += 1,
             }
+            self.runtime.sleep(RETRY_DELAY).await;
         }
         Err(CommitError::Backpressure)
     }

@@ -12,13 +12,15 @@ impl Engine {
     }
 
     /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`. It
-    /// first waits for the merges that this node began as the namespace's owner.
+    /// first cancels the merges that this node runs for the owner, and waits for those that it began
+    /// as the owner.
     pub async fn erase_cached_objects(
         &self,
         name: &NamespaceName,
         stored_keys: &[String],
     ) -> std::io::Result<()> {
         self.unit_worker.remove_units(Some(name));
+        self.compactor.cancel_merge_jobs(name, None).await;
         self.collector.erase_cached_objects(name, stored_keys).await
     }
 

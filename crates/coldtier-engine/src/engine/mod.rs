@@ -1,5 +1,6 @@
 //! The public API, and the construction of the components behind it.
 
+mod builder;
 mod catalog;
 mod gc;
 mod ordering;
@@ -77,6 +78,7 @@ impl Engine {
             format: cluster.format,
             retention_client: cluster.retention_client,
             replica_client: cluster.replica_client,
+            build_client: cluster.build_client,
             maintenance: MaintenanceNotifier::default(),
         };
         let catalog = Catalog::new(&environment);

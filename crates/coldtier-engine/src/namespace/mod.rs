@@ -60,6 +60,8 @@ pub(crate) struct Namespace {
     pub(crate) commit_lock: tokio::sync::Mutex<()>,
     /// The ids of the inputs of running compactions.
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
+    /// Those of them that other nodes are merging.
+    pub(crate) delegated_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
     /// Held while the checkpoint pages are replaced.
     pub(crate) checkpoint_page_lock: Arc<tokio::sync::Mutex<()>>,
@@ -146,6 +148,7 @@ impl Namespace {
             commit_queue: ComponentState::default(),
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
+            delegated_ids: Mutex::default(),
             write_activity: Mutex::default(),
             checkpoint_page_lock: Arc::default(),
             marker_progress: Mutex::default(),

@@ -59,7 +59,7 @@ async fn sweep_upgrades_every_head_segment_and_marker() {
         for (name, ids) in NAMESPACES {
             let node = reader.select_namespace(name);
             assert_eq!(get_head_version(&node), write_version.get_number(), "{name}");
-            assert_eq!(list_segment_versions(&node).await, [3], "{name}");
+            assert_eq!(list_segment_versions(&node).await, [write_version.get_number()], "{name}");
             assert_eq!(objects.get_object(&keys::get_marker_key(name, "0")).unwrap(), "1");
             node.assert_ids(ids).await;
         }
@@ -104,7 +104,7 @@ async fn query_write_or_clone_starts_the_upgrade_before_the_sweep() {
         copy.clone_namespace(&queried.select_namespace("large-1"), CloneMode::Copy).await.unwrap();
         sleep_seconds(20).await;
         for (node, expected) in
-            [(&queried, 3), (&written, 3), (&branch, 3), (&copy, 3), (&idle, version)]
+            [(&queried, 4), (&written, 4), (&branch, 4), (&copy, 4), (&idle, version)]
         {
             assert_eq!(list_segment_versions(node).await, [expected], "{}", node.name);
         }
@@ -127,7 +127,7 @@ async fn upgrades_keep_to_their_byte_rate_and_prefer_namespaces_in_use() {
         "{namespace_count} {byte_count}"
     );
     sleep_seconds(3).await;
-    assert_eq!(list_segment_versions(&queried).await, [3]);
+    assert_eq!(list_segment_versions(&queried).await, [4]);
     assert_eq!(get_progress(&queried)[1..], [0, 0]);
 }
 

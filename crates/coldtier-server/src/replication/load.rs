@@ -33,7 +33,7 @@ impl Replicator {
 
     /// Returns the cores that this process keeps busy.
     pub(super) fn get_process_load(&self) -> f64 {
-        self.admission.sum_read_loads().max(*self.replicas.process_load.lock())
+        self.admission.sum_read_loads().max(self.replicas.get_process_load())
     }
 
     /// Returns the cores that the reads of namespace `name` keep busy.

@@ -84,3 +84,10 @@ pub(crate) struct Replicas {
     /// The cores that this process kept busy in the last measurement.
     process_load: Mutex<f64>,
 }
+
+impl Replicas {
+    /// Returns the cores that this process has recently kept busy.
+    pub(crate) fn get_process_load(&self) -> f64 {
+        *self.process_load.lock()
+    }
+}

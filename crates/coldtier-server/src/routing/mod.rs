@@ -34,6 +34,7 @@ use http::{Method, header};
 use tower::Service;
 
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route};
+use crate::builders::Builders;
 use crate::handover::Handover;
 use crate::net::listener::RequestService;
 use crate::replication::{PendingReads, Replicator};
@@ -68,6 +69,7 @@ pub(crate) struct Routing {
     pub(crate) peers: PeerClient,
     pub(crate) replicator: Arc<Replicator>,
     pub(crate) scatter: Arc<Scatter>,
+    pub(crate) builders: Arc<Builders>,
     pub(crate) handover: Arc<Handover>,
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,

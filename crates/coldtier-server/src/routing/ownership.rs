@@ -16,6 +16,7 @@ use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 
+use crate::builders::Builders;
 use crate::replication::Replicas;
 use crate::rpc::{PEER_PATH, PeerClient, PeerMessage};
 use crate::scatter::Scatter;
@@ -27,6 +28,7 @@ pub(crate) struct ClusterOwnership {
     pub(crate) cluster: Cluster,
     pub(crate) replicas: Arc<Replicas>,
     pub(crate) scatter: Arc<Scatter>,
+    pub(crate) builders: Arc<Builders>,
 }
 
 impl ClusterOwnership {
@@ -37,6 +39,7 @@ impl ClusterOwnership {
             format: adapter.clone(),
             retention_client: adapter.clone(),
             unit_client: Some(adapter.scatter.clone()),
+            build_client: Some(adapter.builders.clone()),
             replica_client: adapter,
         }
     }

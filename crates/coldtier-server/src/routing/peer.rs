@@ -99,6 +99,16 @@ async fn answer_message(
         PeerMessage::ReportObjects { objects } => {
             encode_message(&routing.scatter.worker.report_objects(&objects))
         }
+        PeerMessage::OfferMerge { live_bytes } => {
+            encode_message(&routing.builders.answer_offer(&routing.engine, live_bytes))
+        }
+        PeerMessage::RunMerge { owner, job } => {
+            encode_message(&Box::pin(routing.builders.run_job(&routing.engine, owner, *job)).await)
+        }
+        PeerMessage::CancelMerge { name, output_name } => {
+            routing.engine.cancel_merge_job(&name, output_name).await;
+            encode_message(&())
+        }
         PeerMessage::GetLoad => encode_message(&routing.replicator.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.replicator.start_follower(name)),
         PeerMessage::CheckHead(check) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coldtier_cluster::Incarnation;
 use coldtier_engine::{
-    ActiveNamespace, CheckpointRequest, HeadVersion, NamespaceName, UnitReference,
+    ActiveNamespace, CheckpointRequest, HeadVersion, MergeJob, NamespaceName, UnitReference,
 };
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -65,6 +65,13 @@ pub(crate) enum PeerMessage {
     /// Asks for `count` of the receiver's lightest slots, which it then offers to no other node. The
     /// reply is a `Vec<SlotLoad>`. Since format version 4.
     ReserveSlots { count: usize },
+    /// Asks whether the receiver could start a merge at once. The reply is a `bool`. Since format
+    /// version 4, like the next two.
+    OfferMerge { live_bytes: u64 },
+    /// Runs a merge for `owner`. The reply is a `Result<MergeOutput, String>`.
+    RunMerge { owner: Incarnation, job: Box<MergeJob> },
+    /// Cancels a merge. The reply is `()`, and is sent when the merge uploads nothing more.
+    CancelMerge { name: NamespaceName, output_name: SegmentName },
 }
 
 /// A replica's request for the current head.

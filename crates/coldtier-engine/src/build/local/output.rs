@@ -115,7 +115,7 @@ impl LocalBuildRunner {
     }
 
     /// Returns the new `name` with the page seed and stripe length of an object of `data_length` bytes.
-    fn select_layout(&self, name: OutputName, data_length: u64) -> OutputName {
+    pub(crate) fn select_layout(&self, name: OutputName, data_length: u64) -> OutputName {
         let is_striped = data_length >= self.config.striped_segment_bytes_min;
         let segment = name
             .segment

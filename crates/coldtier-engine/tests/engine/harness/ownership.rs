@@ -104,6 +104,7 @@ impl TestOwnership {
             retention_client: adapter.clone(),
             replica_client: adapter,
             unit_client: None,
+            build_client: None,
         }
     }
 }

@@ -16,6 +16,7 @@ mod outage;
 mod overload;
 mod peer_bugs;
 mod placement;
+mod remote_merges;
 mod replay;
 mod replicas;
 mod retries;

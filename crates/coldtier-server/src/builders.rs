@@ -1,0 +1,130 @@
+//! Sends merges to other nodes, and runs theirs.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_cluster::{Cluster, Incarnation, Member, RoutingMap};
+use coldtier_engine::{BuildClient, Builder, Engine, MergeJob, MergeOutput, NamespaceName};
+use coldtier_index::plan::SegmentName;
+
+use crate::replication::Replicas;
+use crate::rpc::{PeerClient, PeerMessage};
+
+/// A node offers its merges above this share of its cores, and takes those of others below it.
+const BUSY_CORE_SHARE: f64 = 0.7;
+
+const OFFER_TIMEOUT: Duration = Duration::from_millis(250);
+const CANCELLATION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// After this, the output of an unreachable member is left to the sweep. No purge succeeds meanwhile.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Both sides of remote merges.
+pub(crate) struct Builders {
+    pub(crate) peers: PeerClient,
+    pub(crate) replicas: Arc<Replicas>,
+    pub(crate) core_count: usize,
+    /// The jobs that this node has started for others.
+    pub(crate) job_count: AtomicU64,
+}
+
+impl Builders {
+    /// Reports whether this node takes a merge of `live_bytes`.
+    pub(crate) fn answer_offer(&self, engine: &Engine, live_bytes: u64) -> bool {
+        !self.is_busy() && engine.has_merge_capacity(live_bytes)
+    }
+
+    /// Runs `job` while `owner` owns its namespace and this node stays in the cluster. So a job
+    /// delays no drain, and none of a former owner outlives a purge.
+    pub(crate) async fn run_job(
+        &self,
+        engine: &Engine,
+        owner: Incarnation,
+        job: MergeJob,
+    ) -> Result<MergeOutput, String> {
+        self.job_count.fetch_add(1, Ordering::Relaxed);
+        let (cluster, slot) = (&self.peers.cluster, job.get_name().compute_slot());
+        let is_obsolete = |map: &RoutingMap| {
+            map.get_slot(slot).owner != Some(owner)
+                || map.find_member(cluster.get_incarnation()).is_none_or(|own| own.is_draining)
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_map(cluster, is_obsolete) => Err("the owner or the builder has changed".into()),
+            output = engine.run_merge_job(job) => output,
+        }
+    }
+}
+
+#[async_trait]
+impl BuildClient for Builders {
+    fn is_busy(&self) -> bool {
+        self.replicas.get_process_load() > BUSY_CORE_SHARE * self.core_count as f64
+    }
+
+    async fn find_builder(&self, key: &str, live_bytes: u64) -> Option<Arc<dyn Builder>> {
+        let PeerClient { runtime, cluster } = &self.peers;
+        let member = cluster.get_map().select_workers(key, 1).into_iter().next()?.clone();
+        if member.incarnation == cluster.get_incarnation() {
+            return None;
+        }
+        let (offer, deadline) =
+            (PeerMessage::OfferMerge { live_bytes }, runtime.now() + OFFER_TIMEOUT);
+        let is_accepted: bool = self.peers.send_message(&member, &offer, deadline).await?;
+        is_accepted.then(|| Arc::new(RemoteBuilder { peers: self.peers.clone(), member }) as _)
+    }
+}
+
+struct RemoteBuilder {
+    peers: PeerClient,
+    member: Member,
+}
+
+impl RemoteBuilder {
+    async fn wait_for_departure(&self) {
+        wait_for_map(&self.peers.cluster, |map| !map.has_member(self.member.incarnation)).await;
+    }
+}
+
+#[async_trait]
+impl Builder for RemoteBuilder {
+    async fn run_merge(&self, job: MergeJob) -> Result<MergeOutput, String> {
+        let message = PeerMessage::RunMerge {
+            owner: self.peers.cluster.get_incarnation(),
+            job: Box::new(job),
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = self.peers.fetch_reply(&self.member, &message) => reply,
+            () = self.wait_for_departure() => None,
+        };
+        reply.unwrap_or_else(|| Err(format!("{} does not answer", self.member.address)))
+    }
+
+    async fn cancel_merge(&self, name: &NamespaceName, output_name: SegmentName) {
+        let (message, runtime) =
+            (PeerMessage::CancelMerge { name: name.clone(), output_name }, &self.peers.runtime);
+        let deadline = runtime.now() + CANCELLATION_TIMEOUT;
+        let cancel = async {
+            while self.peers.send_message::<()>(&self.member, &message, deadline).await.is_none()
+                && runtime.now() < deadline
+            {
+                runtime.sleep(CANCELLATION_RETRY_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = cancel => {}
+            () = self.wait_for_departure() => {}
+        }
+    }
+}
+
+async fn wait_for_map(cluster: &Cluster, condition: impl Fn(&RoutingMap) -> bool) {
+    let mut map = cluster.get_map();
+    while !condition(&map) {
+        cluster.wait_for_newer_map(map.get_epoch()).await;
+        map = cluster.get_map();
+    }
+}
