@@ -28,6 +28,8 @@ pub struct EngineConfig {
     pub segment_row_count_max: u64,
     /// The stored rows from which the queries of a namespace run on several nodes.
     pub scattered_row_count_min: u64,
+    /// The largest new root that the head of a scattered namespace holds. A larger one is in its segment.
+    pub inline_root_bytes_max: u64,
     /// The text that one task of a divided scan reads, up to twice this much.
     pub scan_part_bytes: u64,
     /// The size at which the tail is flushed to an object. A head holds at most twice as much.
@@ -99,6 +101,7 @@ impl Default for EngineConfig {
             audited_recall_min: 0.93,
             segment_row_count_max: 1_500_000,
             scattered_row_count_min: 1_500_000,
+            inline_root_bytes_max: 32 * KIB,
             scan_part_bytes: 16 * MIB,
             tail_bytes: 512 * KIB,
             stripe_bytes: None,

@@ -89,6 +89,7 @@ impl SegmentWriter {
             schema: schema.clone(),
             inference: schema.inference.clone(),
             format_version: self.format.get_write_version().get_number(),
+            root_bytes_max: self.get_root_bytes_max(namespace),
         };
         let cleanup =
             scopeguard::guard((builder.clone(), output_name), |(builder, output_name)| {

@@ -40,6 +40,8 @@ pub(crate) struct BuildOptions {
     pub(crate) format_version: FormatVersion,
     /// A segment up to this size stays uncompressed.
     pub(crate) uncompressed_bytes_max: u64,
+    /// A larger root is stored in the segment's data.
+    pub(crate) root_bytes_max: u64,
     /// Whether rows may be staged in scratch files.
     pub(crate) may_spill: bool,
 }

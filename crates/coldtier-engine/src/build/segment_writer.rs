@@ -14,6 +14,7 @@ use super::job::{BuildInputs, BuildJob, BuildOptions, BuildOutput, OutputName};
 use super::local::documents::StagedDocuments;
 use crate::head::HeadSegment;
 use crate::namespace::Namespace;
+use crate::unit::UnitRule;
 use crate::{Result, SegmentObject};
 
 const UNCOMPRESSED_SHARE_DIVISOR: u64 = 32;
@@ -82,8 +83,16 @@ impl SegmentWriter {
         BuildOptions {
             format_version: self.format.get_write_version(),
             uncompressed_bytes_max: self.get_uncompressed_bytes_max(namespace),
+            root_bytes_max: self.get_root_bytes_max(namespace),
             may_spill,
         }
+    }
+
+    /// Only a scattered namespace has so many roots that they would slow its commits.
+    pub(super) fn get_root_bytes_max(&self, namespace: &Namespace) -> u64 {
+        let stored = namespace.get_cached_head().stored;
+        let rule = UnitRule::select(&self.config, stored.head.get_segments());
+        rule.map_or(u64::MAX, |_| self.config.inline_root_bytes_max)
     }
 
     pub(super) fn create_output_name(&self, namespace: &Namespace) -> OutputName {

@@ -41,6 +41,7 @@ pub struct MergeJob {
     pub(crate) schema: Arc<Schema>,
     pub(crate) inference: InferenceState,
     pub(crate) format_version: u8,
+    pub(crate) root_bytes_max: u64,
 }
 
 impl MergeJob {

@@ -39,8 +39,16 @@ impl Compactor {
 
     /// Implements [`crate::Engine::run_merge_job`].
     pub(crate) async fn run_merge_job(&self, job: MergeJob) -> Result<MergeOutput, String> {
-        let MergeJob { name, output_name, inputs, live_bytes, schema, inference, format_version } =
-            job;
+        let MergeJob {
+            name,
+            output_name,
+            inputs,
+            live_bytes,
+            schema,
+            inference,
+            format_version,
+            root_bytes_max,
+        } = job;
         let ((cancellation, cancelled), (_end_sender, end)) =
             (oneshot::channel(), oneshot::channel());
         {
@@ -56,6 +64,7 @@ impl Compactor {
                 format_version: FormatVersion::from_number(format_version)
                     .ok_or_else(|| format!("format_version {format_version} is unknown"))?,
                 uncompressed_bytes_max: 0,
+                root_bytes_max,
                 may_spill: live_bytes > MEMORY_OUTPUT_BYTES_MAX,
             },
             output_name: OutputName { namespace: name, segment: output_name },

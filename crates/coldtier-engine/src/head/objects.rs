@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::plan::{SegmentCache, SegmentName};
+use coldtier_index::segment::Segment;
 use coldtier_storage::CachedObject;
 use serde::{Deserialize, Serialize};
 
@@ -43,8 +45,11 @@ impl SegmentObject {
     }
 }
 
-/// The cached objects of one snapshot.
-pub(crate) struct SegmentObjects(pub(crate) BTreeMap<SegmentName, CachedObject>);
+/// The cached objects of one snapshot, and those of its segments whose root is in their object.
+pub(crate) struct SegmentObjects(
+    pub(crate) BTreeMap<SegmentName, CachedObject>,
+    pub(crate) Vec<(SegmentName, Arc<Segment>)>,
+);
 
 impl SegmentCache for SegmentObjects {
     fn get_ranges(&self, name: SegmentName, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {

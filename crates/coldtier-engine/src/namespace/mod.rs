@@ -234,8 +234,11 @@ fn estimate_memory(stored: &StoredHead) -> u64 {
         stored.head.contents.as_ref().map_or(0, |c| c.schema.attributes.len() as u64);
     let segment_bytes = SEGMENT_OVERHEAD_BYTES + attribute_count * ATTRIBUTE_OVERHEAD_BYTES;
     let object_count = stored.head.contents.as_ref().map_or(0, |c| c.count_objects() as u64);
+    let segments = stored.head.get_segments().iter();
+    let external_root_bytes: u64 =
+        segments.map(|s| s.live.segment.get_external_root_length()).sum();
     OVERHEAD_BYTES
         + segment_count * segment_bytes
         + object_count * OBJECT_HANDLE_BYTES
-        + stored.encoded_length * 5 / 4
+        + (stored.encoded_length + external_root_bytes) * 5 / 4
 }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use coldtier_index::model::IndexError;
 use coldtier_index::plan::{
-    CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round, SegmentCache,
+    CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round, SegmentCache, SegmentName,
 };
+use coldtier_index::segment::{RootLocation, Segment};
 use coldtier_runtime::{BlockingClass, Runtime, Ticket};
 use coldtier_storage::RequestContext;
-use futures::future::{poll_immediate, try_join_all};
+use futures::future::{BoxFuture, poll_immediate, try_join_all};
 
 use crate::head::SegmentObjects;
 use crate::{EngineError, ReadMode, Result};
@@ -30,6 +31,8 @@ pub(crate) struct Executor {
     ticket: Option<Arc<Ticket>>,
     /// Fails a plan that needs object storage.
     pub(crate) is_cache_only: bool,
+    /// Reads the vector directories of a segment in the round of its root.
+    prefetches_directories: bool,
     /// The rounds that waited for object storage.
     pub(crate) round_trip_count: u64,
 }
@@ -48,8 +51,13 @@ impl Executor {
             pool,
             ticket: Ticket::get_current(),
             is_cache_only: false,
+            prefetches_directories: false,
             round_trip_count: 0,
         }
+    }
+
+    pub(super) fn with_directory_prefetch(self) -> Self {
+        Self { prefetches_directories: true, ..self }
     }
 
     pub(crate) fn set_mode(&mut self, mode: ReadMode) {
@@ -125,9 +133,12 @@ impl Executor {
 
     /// Runs the first computation of `plan`, which may be refused.
     async fn start_plan<T: Send + 'static>(
-        &self,
+        &mut self,
         mut plan: Plan<'static, Result<T, IndexError>>,
     ) -> Result<(PlanStep<T>, CancellationGuard)> {
+        if self.objects.1.iter().any(|(_, segment)| !segment.is_root_loaded()) {
+            self.load_roots().await?;
+        }
         if let Some(ticket) = &self.ticket
             && self.pool == Some(BlockingClass::Foreground)
         {
@@ -135,6 +146,43 @@ impl Executor {
         }
         let guard = plan.create_cancellation_guard();
         Ok((self.run_computation(|| (plan.advance_to_round(), plan)).await, guard))
+    }
+
+    /// Reads the roots that are not in the head, in one round.
+    async fn load_roots(&mut self) -> Result<()> {
+        let earlier_wait_count = self.context.counters.count_storage_waits();
+        let loads = self.objects.1.iter().map(|(name, segment)| self.load_root(*name, segment));
+        try_join_all(Vec::from_iter(loads)).await?;
+        if self.context.counters.count_storage_waits() > earlier_wait_count {
+            self.round_trip_count += 1;
+        }
+        Ok(())
+    }
+
+    /// The box ends the compiler's recursion through the futures of every caller.
+    fn load_root<'a>(
+        &'a self,
+        name: SegmentName,
+        segment: &'a Segment,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let location = segment.get_root_location().filter(|_| !segment.is_root_loaded());
+            let Some(RootLocation { root, directories }) = location else { return Ok(()) };
+            let mut ranges = vec![root.clone()];
+            if self.prefetches_directories {
+                ranges.extend_from_slice(directories);
+            }
+            let object = &self.objects.0[&name];
+            if self.is_cache_only && object.count_missing_bytes(&ranges) > 0 {
+                return Err(EngineError::NotCached);
+            }
+            let blocks = object.fetch_ranges(&ranges, &self.context).await?;
+            // A concurrent plan may have loaded it meanwhile.
+            if !segment.is_root_loaded() {
+                segment.load_root(&blocks[0])?;
+            }
+            Ok(())
+        })
     }
 
     async fn finish_plan<T: Send + 'static>(

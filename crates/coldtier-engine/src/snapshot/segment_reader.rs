@@ -88,7 +88,7 @@ impl SegmentReader {
         pool: Option<BlockingClass>,
     ) -> Executor {
         let objects = unit.objects.get_or_init(|| self.open_objects(&unit.name, &unit.segments));
-        Executor::new(&self.runtime, objects.clone(), context, pool)
+        Executor::new(&self.runtime, objects.clone(), context, pool).with_directory_prefetch()
     }
 
     pub(crate) fn create_executor(
@@ -111,12 +111,14 @@ impl SegmentReader {
     ) -> Executor {
         let objects =
             stored.objects.get_or_init(|| self.open_objects(name, stored.head.get_segments()));
-        Executor::new(&self.runtime, objects.clone(), context, pool)
+        Executor::new(&self.runtime, objects.clone(), context, pool).with_directory_prefetch()
     }
 
     fn open_objects(&self, name: &NamespaceName, segments: &[HeadSegment]) -> Arc<SegmentObjects> {
         let objects = segments.iter().filter_map(|segment| self.open_object(name, segment));
-        Arc::new(SegmentObjects(objects.collect()))
+        let stubs = segments.iter().filter(|segment| !segment.live.segment.is_root_loaded());
+        let stubs = stubs.filter_map(|stub| Some((stub.get_name()?, stub.live.segment.clone())));
+        Arc::new(SegmentObjects(objects.collect(), stubs.collect()))
     }
 
     pub(crate) fn open_object(

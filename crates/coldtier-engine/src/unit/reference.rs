@@ -210,7 +210,9 @@ fn open_description(
 /// The root, and two bitmaps of the rows for each version.
 fn estimate_memory(segment: &HeadSegment) -> u64 {
     let bitmap_bytes = segment.count_rows() / 8;
-    segment.live.segment.get_root_length() as u64 + 2 * VERSION_COUNT_MAX as u64 * bitmap_bytes
+    segment.live.segment.get_root_length() as u64
+        + segment.live.segment.get_external_root_length()
+        + 2 * VERSION_COUNT_MAX as u64 * bitmap_bytes
 }
 
 impl HeadSegment {

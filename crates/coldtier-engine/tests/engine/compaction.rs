@@ -1,5 +1,6 @@
 //! The bounds that every committed state keeps, and the settled form.
 
+mod external_roots;
 mod liveness;
 mod size_bound;
 

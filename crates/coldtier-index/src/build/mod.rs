@@ -51,6 +51,7 @@ use crate::model::{
 use crate::segment::field::EMPTY_FIELD;
 use crate::segment::postings::END_ORDINAL;
 use crate::segment::root::{Root, VectorSection, needs_value_field};
+use crate::segment::root_stub::create_stub;
 use crate::segment::row::Row;
 use crate::segment::token_pairs::CommonTokens;
 use crate::vector::invert_permutation;
@@ -62,7 +63,7 @@ const ROWS_PER_THREAD_MIN: u32 = 1024;
 /// The result of [`SegmentBuilder::write_segment`].
 #[derive(Clone, Debug)]
 pub struct BuiltSegment {
-    /// The encoded root.
+    /// The encoded root, or its stub.
     pub root: Bytes,
     /// The number of bytes written.
     pub data_length: u64,
@@ -76,6 +77,7 @@ pub struct SegmentBuilder {
     schema: Arc<Schema>,
     version: FormatVersion,
     scratch_directory: Option<PathBuf>,
+    root_bytes_max: u64,
     /// For each attribute of the schema.
     value_totals: BTreeMap<AttributeId, ValueTotals>,
     /// For each `glob` or `regex` attribute.
@@ -118,6 +120,7 @@ impl SegmentBuilder {
             schema,
             version: version.get_segment_version(),
             scratch_directory,
+            root_bytes_max: u64::MAX,
         }
     }
 
@@ -132,6 +135,12 @@ impl SegmentBuilder {
     /// compressor takes as long as building 40 rows.
     pub fn skip_compression_up_to(&mut self, byte_count: u64) {
         self.rows.uncompressed_size_max = byte_count;
+    }
+
+    /// Stores a root above `byte_count` bytes in the data, and returns its stub instead. That takes
+    /// format version 4, and costs a cold read one more round.
+    pub fn limit_root_size(&mut self, byte_count: u64) {
+        self.root_bytes_max = byte_count;
     }
 
     /// Adds a document, without the attributes that the schema lacks.
@@ -242,9 +251,14 @@ impl SegmentBuilder {
             root.attributes.entry(attribute_id).or_default().vector = Some(section);
         }
         indexes.copy_to(&mut output)?;
-        output.flush()?;
         root.data_length = output.get_offset();
-        Ok(BuiltSegment { root: root.encode_root(), data_length: root.data_length, ordinals })
+        let mut encoded_root = root.encode_root();
+        if self.version >= FormatVersion::V4 && encoded_root.len() as u64 > self.root_bytes_max {
+            output.write_all(&encoded_root)?;
+            encoded_root = create_stub(root, encoded_root.len() as u64)?;
+        }
+        output.flush()?;
+        Ok(BuiltSegment { root: encoded_root, data_length: output.get_offset(), ordinals })
     }
 
     /// `first_clustered` is the first column that is not empty.

@@ -10,9 +10,11 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout, TERM_BATCH_SIZE};
 use super::key::{KeyConversion, convert_to_id, decode_key, encode_id_key};
+use super::opened_root::OpenedRoot;
 use super::patterns::PatternLayout;
 use super::prefetch::request_uncached_range;
-use super::root::{AttributeLayout, Root};
+use super::root::AttributeLayout;
+use super::root_stub::RootLocation;
 use super::row::Row;
 use super::row_block::{BlockOffsets, RowSection};
 use super::term_block::Term;
@@ -32,8 +34,7 @@ const SCATTERED_ROW_COST: u64 = 32 << 10;
 /// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
 pub struct Segment {
     root_length: usize,
-    pub(crate) root: Root,
-    vector_indexes: Vec<(AttributeId, VectorIndex)>,
+    pub(crate) root: OpenedRoot,
     location: DataLocation,
     omitted_word_scans: Mutex<BTreeMap<AttributeId, OmittedWordScan>>,
 }
@@ -49,35 +50,43 @@ impl fmt::Debug for Segment {
 }
 
 impl Segment {
-    /// Validates `root` and opens the segment whose data is at `location`.
+    /// Validates `root`, which may be a stub, and opens the segment whose data is at `location`.
     pub fn open(root: Bytes, location: DataLocation) -> Result<Self> {
-        let (root_length, root) = (root.len(), Root::decode(&root)?);
-        let mut vector_indexes = Vec::new();
-        for (&id, attribute) in &root.attributes {
-            if let Some(section) = &attribute.vector {
-                vector_indexes.push((
-                    id,
-                    VectorIndex::open(section.root.clone(), root.version, section.start)?,
-                ));
+        let (root_length, root) = (root.len(), OpenedRoot::decode(&root)?);
+        let segment = Self { root_length, root, location, omitted_word_scans: Mutex::default() };
+        if let DataLocation::Inline(data) = &segment.location {
+            if data.len() as u64 != segment.get_data_length() {
+                return Err(create_corruption_error(format!(
+                    "inline data has {} bytes, expected {}",
+                    data.len(),
+                    segment.get_data_length()
+                )));
+            }
+            if let Some(RootLocation { root, .. }) = segment.root.get_location() {
+                segment.load_root(&data[root.start as usize..root.end as usize])?;
             }
         }
-        let segment = Self {
-            root_length,
-            root,
-            vector_indexes,
-            location,
-            omitted_word_scans: Mutex::default(),
-        };
-        if let DataLocation::Inline(data) = &segment.location
-            && data.len() as u64 != segment.get_data_length()
-        {
-            return Err(create_corruption_error(format!(
-                "inline data has {} bytes, expected {}",
-                data.len(),
-                segment.get_data_length()
-            )));
-        }
         Ok(segment)
+    }
+
+    /// Returns where the root is in the data, if the segment was opened from a stub.
+    pub fn get_root_location(&self) -> Option<&RootLocation> {
+        self.root.get_location()
+    }
+
+    /// Reports whether the data can be read. Otherwise call [`Self::load_root`] first.
+    pub fn is_root_loaded(&self) -> bool {
+        self.root.is_loaded()
+    }
+
+    /// Supplies the bytes at [`RootLocation::root`].
+    pub fn load_root(&self, bytes: &[u8]) -> Result<()> {
+        self.root.load(bytes)
+    }
+
+    /// Returns the size of the root that [`Self::load_root`] takes, or 0.
+    pub fn get_external_root_length(&self) -> u64 {
+        self.get_root_location().map_or(0, |location| location.root.end - location.root.start)
     }
 
     /// Returns the version of the format in which the segment is stored.
@@ -100,14 +109,14 @@ impl Segment {
         self.root.rows.size / u64::from(self.get_row_count().max(1))
     }
 
-    /// Returns the size of the encoded root in bytes.
+    /// Returns the size in bytes of the root or stub from which the segment was opened.
     pub fn get_root_length(&self) -> usize {
         self.root_length
     }
 
     /// Returns the bytes from which the segment was opened. Keeping them would double its memory.
     pub fn encode_root(&self) -> Bytes {
-        self.root.encode_root()
+        self.root.encode()
     }
 
     /// Returns the location of the data.
@@ -149,6 +158,7 @@ impl Segment {
 
     /// Returns a reader of the data.
     pub(crate) fn open_data<'a>(&'a self, reader: &'a Reader) -> SegmentReader<'a> {
+        assert!(self.is_root_loaded(), "the root is loaded before any read");
         reader.open_segment(&self.location)
     }
 
@@ -209,7 +219,7 @@ impl Segment {
 
     /// Returns the index of a vector column, or `None` if no row has the attribute.
     pub(crate) fn get_vector_index(&self, attribute_id: AttributeId) -> Option<&VectorIndex> {
-        self.vector_indexes.iter().find(|(id, _)| *id == attribute_id).map(|(_, index)| index)
+        self.root.find_vector_index(attribute_id)
     }
 
     /// Adds all the data to the next round, so that no later read needs a round.

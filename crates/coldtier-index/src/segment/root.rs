@@ -145,6 +145,13 @@ impl Root {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        let root = Self::decode_unvalidated(bytes)?;
+        root.validate_layout()?;
+        Ok(root)
+    }
+
+    /// No data may be read by the result.
+    pub(crate) fn decode_unvalidated(bytes: &[u8]) -> Result<Self> {
         let mut decoder = Decoder::new(bytes);
         let [number] = decoder.read_array()?;
         let latest = FormatVersion::LATEST;
@@ -155,10 +162,8 @@ impl Root {
         if u64::from_le_bytes(decoder.read_array()?) != XxHash3_64::oneshot(decoder.remaining) {
             return Err(create_corruption_error("the root does not match its checksum"));
         }
-        let root = Self::decode_body(version, decoder.remaining)
-            .map_err(|error| create_corruption_error(format!("cannot decode the root: {error}")))?;
-        root.validate_layout()?;
-        Ok(root)
+        Self::decode_body(version, decoder.remaining)
+            .map_err(|error| create_corruption_error(format!("cannot decode the root: {error}")))
     }
 
     fn decode_body(version: FormatVersion, body: &[u8]) -> postcard::Result<Self> {

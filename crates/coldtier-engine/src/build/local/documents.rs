@@ -55,6 +55,7 @@ impl LocalBuildRunner {
         let (mut builder, is_spilled) =
             create_builder(&self.runtime, schema, version, documents, scratch_directory)?;
         builder.skip_compression_up_to(options.uncompressed_bytes_max);
+        builder.limit_root_size(options.root_bytes_max);
         Ok(if builder.estimate_column_length() > builder.estimate_data_length() as u64 {
             StagedDocuments::Sparse(Box::new(builder), reservation)
         } else if is_spilled {

@@ -43,6 +43,7 @@ impl LocalBuildRunner {
             || SegmentBuilder::new(schema.clone(), version, scratch_directory.clone());
         let mut builder = create_builder();
         builder.skip_compression_up_to(options.uncompressed_bytes_max);
+        builder.limit_root_size(options.root_bytes_max);
 
         let executor = self.segment_reader.create_executor(&namespace, inputs, context, Some(pool));
         let batches = split_batches(inputs);

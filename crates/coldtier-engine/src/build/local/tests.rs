@@ -49,6 +49,7 @@ async fn run_job(
         options: BuildOptions {
             format_version: FormatVersion::LATEST,
             uncompressed_bytes_max: 0,
+            root_bytes_max: u64::MAX,
             may_spill: false,
         },
         output_name: OutputName { namespace: namespace.clone(), segment },
