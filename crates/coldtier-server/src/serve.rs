@@ -111,6 +111,10 @@ pub struct ServeArgs {
     /// 64MiB].
     #[arg(long, value_name = "SIZE")]
     pub stripe_threshold: Option<ByteSize>,
+    /// The most rows of a segment, and those from which a namespace is scattered. It lets tests use
+    /// small namespaces, and must be equal on all nodes.
+    #[arg(long, value_name = "N", hide = true)]
+    pub max_segment_rows: Option<u64>,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -234,6 +238,10 @@ impl ServeArgs {
             Some(self.stripe_size.unwrap_or(stripe_size)).filter(|&size| size > 0);
         config.engine.striped_segment_bytes_min =
             self.stripe_threshold.map_or(stripe_threshold, |size| size.as_u64());
+        if let Some(row_count) = self.max_segment_rows {
+            config.engine.segment_row_count_max = row_count;
+            config.engine.scattered_row_count_min = row_count;
+        }
         config.cluster.format_version_max = self.max_format_version;
         let capacity = self.capacity.unwrap_or(self.get_thread_count() as f64);
         config.cluster.profile = MemberProfile {

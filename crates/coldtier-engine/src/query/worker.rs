@@ -55,7 +55,7 @@ pub struct UnitTask {
 pub enum WorkerRole {
     /// It should load the unit's objects.
     Holder,
-    /// It scans one part, and caches only what it reads.
+    /// It scans one part or stands in for the holders, and caches only what it reads.
     Helper,
     /// Likewise, and it fails with [`EngineError::NotCached`](crate::EngineError) instead of reading
     /// storage.

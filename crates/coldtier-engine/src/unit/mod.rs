@@ -15,7 +15,7 @@ use coldtier_index::segment::SegmentId;
 use coldtier_index::segment::Snapshot;
 
 pub(crate) use self::reference::KnownUnits;
-use self::reference::{Predecessor, compute_schema_digest, compute_unit_digest};
+use self::reference::{Predecessor, compute_schema_digest, compute_unit_digest, sum_row_digests};
 pub use self::reference::{UnitReference, UnknownUnit};
 use crate::head::{HeadSegment, SegmentObjects, StoredHead};
 use crate::{EngineConfig, NamespaceName, SegmentObject};
@@ -83,6 +83,7 @@ pub struct Unit {
     /// Identifies the schema, the segment and its deletions. 0 without `object`.
     digest: u128,
     schema_digest: u128,
+    deletion_digest: u128,
     predecessor: Option<Predecessor>,
 }
 
@@ -98,18 +99,36 @@ impl Unit {
             object: None,
             digest: 0,
             schema_digest: 0,
+            deletion_digest: 0,
             predecessor: None,
         }
     }
 
+    /// `earlier` is any unit of the same segment.
     fn from_segment(
         name: &NamespaceName,
         (schema, schema_digest): (&Arc<Schema>, u128),
         segment: HeadSegment,
+        earlier: Option<&Arc<Self>>,
     ) -> Self {
         let object = UnitObject::from_segment(name, &segment);
-        let digest = compute_unit_digest(schema_digest, &segment);
-        Self { object, digest, schema_digest, ..Self::new(name, schema, vec![segment]) }
+        let deleted = &*segment.live.deleted;
+        let deletion_digest = earlier.map_or_else(
+            || sum_row_digests(deleted),
+            |unit| {
+                let earlier_rows = &*unit.segments[0].live.deleted;
+                (unit.deletion_digest.wrapping_add(sum_row_digests(&(deleted - earlier_rows))))
+                    .wrapping_sub(sum_row_digests(&(earlier_rows - deleted)))
+            },
+        );
+        let digest = compute_unit_digest(schema_digest, segment.id, deletion_digest);
+        Self {
+            object,
+            digest,
+            schema_digest,
+            deletion_digest,
+            ..Self::new(name, schema, vec![segment])
+        }
     }
 
     /// Returns the name of the namespace.
@@ -184,7 +203,7 @@ impl ScatteredHead {
                 }
                 _ => Arc::new(Unit {
                     predecessor: earlier.and_then(|unit| Predecessor::new(unit, segment)),
-                    ..Unit::from_segment(&self.name, schema, segment.clone())
+                    ..Unit::from_segment(&self.name, schema, segment.clone(), earlier)
                 }),
             }
         };

@@ -89,12 +89,14 @@ pub(super) fn compute_schema_digest(schema: &Schema) -> u128 {
     XxHash3_128::oneshot(&encoded.expect("a Vec accepts any schema"))
 }
 
-/// Hashes the ordinals, since equal bitmaps may have different encodings.
-pub(super) fn compute_unit_digest(schema_digest: u128, segment: &HeadSegment) -> u128 {
-    let mut bytes = [schema_digest, segment.id].map(u128::to_le_bytes).concat();
-    bytes.reserve(size_of::<u32>() * segment.live.deleted.len() as usize);
-    segment.live.deleted.iter().for_each(|ordinal| bytes.extend(ordinal.to_le_bytes()));
-    XxHash3_128::oneshot(&bytes)
+/// A sum follows a save in time that does not depend on the earlier deletions.
+pub(super) fn sum_row_digests(ordinals: &RoaringBitmap) -> u128 {
+    let digests = ordinals.iter().map(|ordinal| XxHash3_128::oneshot(&ordinal.to_le_bytes()));
+    digests.fold(0, u128::wrapping_add)
+}
+
+pub(super) fn compute_unit_digest(schema_digest: u128, id: u128, deletion_digest: u128) -> u128 {
+    XxHash3_128::oneshot([schema_digest, id, deletion_digest].map(u128::to_le_bytes).as_flattened())
 }
 
 impl Unit {
@@ -150,7 +152,12 @@ impl KnownUnits {
         {
             let mut segment = base.segments[0].clone();
             segment.delete_rows(&RoaringBitmap::from_iter(predecessor.deleted_ordinals));
-            Unit::from_segment(&key.0, (&base.snapshot.schema, base.schema_digest), segment)
+            Unit::from_segment(
+                &key.0,
+                (&base.snapshot.schema, base.schema_digest),
+                segment,
+                Some(base),
+            )
         } else if let Some(description) = description
             && let Some(unit) = open_description(&key.0, *description, &versions)?
         {
@@ -204,7 +211,12 @@ fn open_description(
         }
     };
     let schema = Arc::new(Schema { inference, ..Arc::unwrap_or_clone(schema) });
-    Ok(Some(Unit::from_segment(name, (&schema, compute_schema_digest(&schema)), segment)))
+    Ok(Some(Unit::from_segment(
+        name,
+        (&schema, compute_schema_digest(&schema)),
+        segment,
+        versions.front(),
+    )))
 }
 
 /// The root, and two bitmaps of the rows for each version.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use coldtier_cluster::{Incarnation, Member, RoutingMap};
 use coldtier_engine::{
-    NamespaceName, ReadMode, ScanPart, ScatteredHead, Unit, UnitObject, UnitSet,
+    NamespaceName, ReadMode, ScanPart, ScatteredHead, Unit, UnitObject, UnitSet, WorkerRole,
 };
 use coldtier_runtime::{ExpiringMap, Instant};
 use futures::FutureExt;
@@ -382,7 +382,10 @@ impl Placements {
         let local_member = self.peers.cluster.get_identity();
         let warm_members = tracked.reports.keys().filter_map(|&node| map.find_member(node));
         for member in warm_members.chain([&local_member]) {
-            let candidate = create_candidate(member, false);
+            let mut candidate = create_candidate(member, false);
+            if !candidate.is_warm() && candidates.iter().any(|other| other.is_eligible) {
+                candidate.role = WorkerRole::Helper;
+            }
             if (candidate.is_warm() || member.incarnation == local_member.incarnation)
                 && candidates.iter().all(|other| other.member.incarnation != member.incarnation)
             {

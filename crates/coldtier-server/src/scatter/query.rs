@@ -36,15 +36,17 @@ use crate::rpc::{
     PeerMessage, QueryHeader, STALL_CHECK_INTERVAL, TaskFailure, TaskLimits, TaskMessage, TaskReply,
 };
 
-/// A longer request would not fit a message beside a description. Its units run on this node.
-const SENT_REQUEST_BYTES_MAX: usize = 2 << 20;
+/// The copies of a request in the messages of one phase have at most this many bytes. Beyond it, its
+/// units run on this node, where they share it.
+const MESSAGE_BYTES_MAX: usize = 48 << 20;
 
 /// The copies of a request in the messages of one phase need a reservation beyond this size.
 const UNRESERVED_MESSAGE_BYTES_MAX: usize = 1 << 20;
 
 /// A worker discards a larger output, and computes it again once this node has reserved its memory.
-/// The API has reserved as much for each row of a long page.
-const UNRESERVED_OUTPUT_BYTES_MAX: u64 = 256 << 10;
+/// The ranking and the ids of the longest page fit, and the API has reserved that page's rows.
+const UNRESERVED_OUTPUT_BYTES_MAX: u64 = 1 << 20;
+const UNRESERVED_FETCH_BYTES_MAX: u64 = 256 << 10;
 const FETCHED_ROW_BYTES: u64 = 12 << 10;
 
 /// A worker that keeps evicting a unit has failed.
@@ -75,6 +77,8 @@ struct QueryState {
 struct RoutedUnit<'a> {
     query: &'a ScatteredQuery<'a>,
     route: &'a UnitRoute,
+    /// Other nodes may run the unit's tasks.
+    is_sent: bool,
     _assignment: AssignedUnit<'a>,
     /// The candidate that has answered last, and so has the session and the bytes of the rows.
     worker_index: AtomicUsize,
@@ -110,7 +114,9 @@ impl<'a> ScatteredQuery<'a> {
         let Scatter { runtime, health, .. } = self.scatter;
         let subquery_count = self.request.get_request().queries.len();
         let message_bytes = self.encoded_request.len() * routes.len() * subquery_count;
+        let is_sent = message_bytes <= MESSAGE_BYTES_MAX;
         if message_bytes > UNRESERVED_MESSAGE_BYTES_MAX
+            && is_sent
             && let Some(ticket) = Ticket::get_current()
         {
             ticket.reserve_miss_memory(ticket.get_held_bytes() + message_bytes as u64).await?;
@@ -122,6 +128,7 @@ impl<'a> ScatteredQuery<'a> {
             RoutedUnit {
                 query: self,
                 route,
+                is_sent: is_sent && route.unit.get_object().is_some(),
                 worker_index: assignment.index.into(),
                 _assignment: assignment,
                 has_answered: false.into(),
@@ -306,9 +313,7 @@ impl RoutedUnit<'_> {
     }
 
     fn is_local(&self, worker: &Member) -> bool {
-        self.route.unit.get_object().is_none()
-            || self.query.encoded_request.len() > SENT_REQUEST_BYTES_MAX
-            || worker.incarnation == self.query.scatter.peers.cluster.get_incarnation()
+        !self.is_sent || worker.incarnation == self.query.scatter.peers.cluster.get_incarnation()
     }
 
     /// Repeats `task` while `candidate` only lacks its unit, or this node memory for its output. All
@@ -319,10 +324,16 @@ impl RoutedUnit<'_> {
         task: &Task,
         reserved_bytes: &AtomicU64,
     ) -> Attempt {
-        let (query, worker, role) = (self.query, &candidate.member, candidate.role);
+        let (query, worker) = (self.query, &candidate.member);
+        let stands_in = !self.is_sent && self.route.unit.get_object().is_some();
+        let role = if stands_in { WorkerRole::Helper } else { candidate.role };
         let Scatter { runtime, health, .. } = query.scatter;
-        let row_count = if let Task::Fetch { rows, .. } = task { rows.len() as u64 } else { 0 };
-        let mut output_bytes_max = UNRESERVED_OUTPUT_BYTES_MAX.max(row_count * FETCHED_ROW_BYTES);
+        let mut output_bytes_max = match task {
+            Task::Fetch { rows, .. } => {
+                UNRESERVED_FETCH_BYTES_MAX.max(rows.len() as u64 * FETCHED_ROW_BYTES)
+            }
+            _ => UNRESERVED_OUTPUT_BYTES_MAX,
+        };
         let (mut description_count, mut round_count) = (0, 0);
         loop {
             let is_continued = self.has_answered.load(Ordering::Relaxed);

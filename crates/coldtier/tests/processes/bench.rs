@@ -273,3 +273,18 @@ async fn overload_workload_offers_each_multiple_of_the_capacity() {
         assert_eq!(overload["time_series"].as_array().unwrap().len(), 3);
     }
 }
+
+#[tokio::test]
+async fn scattered_monorepo_answers_every_query_when_its_busiest_node_is_killed() {
+    let _reservation = reserve_cluster_cores().await;
+    let report = run_workload(
+        "monorepo --namespaces 1 --first-rows 6000 --batch-rows 1000 --nodes 3 \
+         --node-arg=--max-segment-rows=1500 --store-arg=--profile=instant --warmup 1s --duration 2s \
+         --monorepo-rate 40 --save-rate 0 --branch-switch-rows 0 --fault kill --fault-duration 3s",
+    )
+    .await;
+    for phase in report["results"]["phases"].as_array().unwrap() {
+        assert_eq!(phase["errors"], serde_json::json!([]), "{phase}");
+    }
+    assert!(report["results"]["phases"][1]["ordinary_queries"]["sample_count"].as_u64() > Some(0));
+}
