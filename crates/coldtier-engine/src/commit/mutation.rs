@@ -44,6 +44,9 @@ pub(crate) trait PreparedMutation: Mutation {
         Vec::new()
     }
 
+    /// Does optional work that shortens the commit. It ends by the deadline of `context`.
+    async fn prepare_commit(&self, _namespace: &Namespace, _context: &RequestContext) {}
+
     /// Does the work that [`CommitError::Unprepared`] asked for, and may extend the deadline for it.
     async fn continue_preparation(
         &self,

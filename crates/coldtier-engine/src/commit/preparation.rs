@@ -57,6 +57,9 @@ impl Committer {
         } else {
             let mutation = Arc::new(prepare(stored).await?);
             self.segment_writer.stage_segments(namespace, &mutation.get_new_segments()).await;
+            // After a move, the commit refuses the mutation.
+            let preparation = mutation.prepare_commit(namespace, context);
+            self.run_until_moved(&namespace.name, options, preparation).await.ok();
             let result = self.commit_with_backpressure(namespace, &mutation, options).await;
             if result.as_ref().is_err_and(CommitError::is_definite) {
                 self.segment_writer.discard_segments(&namespace.name, &mutation.get_new_segments());

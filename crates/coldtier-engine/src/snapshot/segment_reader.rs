@@ -1,8 +1,10 @@
 //! Opens the objects of segments, and creates the executors that read them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use coldtier_index::format::FormatVersion;
+use coldtier_index::model::AttributeId;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{BlockingClass, Runtime};
 use coldtier_storage::{BlockCache, CachedObject, LoadPolicy, RequestContext};
@@ -172,7 +174,24 @@ impl SegmentReader {
             .for_each(|segment| record_use(segment, executor, policy));
     }
 
-    /// Likewise for all segments of `unit`.
+    /// Likewise for the other `segments`, of which a write needs only the indexes of the ids and of
+    /// `attribute_ids`.
+    pub(crate) fn record_lookup_use(
+        &self,
+        segments: &[HeadSegment],
+        executor: &Executor,
+        attribute_ids: &BTreeSet<AttributeId>,
+    ) {
+        let Some((rule, _)) = self.select_workers(segments) else { return };
+        for segment in segments.iter().filter(|segment| rule.is_unit(segment)) {
+            let ranges = segment.live.segment.list_lookup_ranges(attribute_ids);
+            if let Some(name) = segment.get_name() {
+                executor.objects.0[&name].record_partial_use(&ranges, LoadPolicy::Speculative);
+            }
+        }
+    }
+
+    /// Like [`Self::record_segment_use`], for all segments of `unit`.
     pub(crate) fn record_unit_use(&self, unit: &Unit, executor: &Executor) {
         unit.segments.iter().for_each(|s| record_use(s, executor, LoadPolicy::Speculative));
     }

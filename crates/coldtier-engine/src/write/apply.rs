@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use coldtier_index::model::IndexError;
 use coldtier_runtime::BlockingClass;
+use coldtier_storage::RequestContext;
 
 use super::dropped_vectors::VectorDrop;
 use super::resolve::Resolution;
@@ -22,6 +23,10 @@ impl PreparedMutation for PreparedWrite {
     fn get_new_segments(&self) -> Vec<HeadSegment> {
         let upserts = self.upserts.iter().map(|upserts| upserts.segment.clone());
         upserts.chain(self.prebuild.lock().rows.segments.iter().cloned()).collect()
+    }
+
+    async fn prepare_commit(&self, namespace: &Namespace, context: &RequestContext) {
+        self.look_up_rows(namespace, context).await;
     }
 
     async fn continue_preparation(
@@ -48,10 +53,7 @@ impl Mutation for PreparedWrite {
     }
 
     fn check_preparation(&self, head: &Head) -> CommitResult<()> {
-        let current_schema = head.contents.as_ref().map(|contents| &contents.schema);
-        let is_schema_valid =
-            current_schema == self.base_schema.as_ref() || current_schema == Some(&self.schema);
-        if !is_schema_valid || head.log.incarnation != self.incarnation {
+        if !self.is_schema_valid(head) || head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
         check_generation(head, &self.get_new_segments())
@@ -59,6 +61,11 @@ impl Mutation for PreparedWrite {
 }
 
 impl PreparedWrite {
+    pub(super) fn is_schema_valid(&self, head: &Head) -> bool {
+        let current_schema = head.contents.as_ref().map(|contents| &contents.schema);
+        current_schema == self.base_schema.as_ref() || current_schema == Some(&self.schema)
+    }
+
     async fn check_widened_types(&self, scope: &CommitScope<'_>, head: &Head) -> Result<()> {
         let CommitScope { namespace, context, .. } = *scope;
         let Some(Contents { schema, segments, .. }) = &head.contents else { return Ok(()) };

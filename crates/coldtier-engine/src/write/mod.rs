@@ -1,9 +1,10 @@
 //! The write path. Upserts are bound, built and uploaded concurrently with other writes; only the
-//! lookup of the rows that they replace runs inside the commit.
+//! lookup of the rows that they replace, in the segments that are new by then, runs inside the commit.
 
 mod ambiguous_retry;
 mod apply;
 mod dropped_vectors;
+mod early_lookup;
 mod prebuild;
 mod prepare;
 mod resolve;
@@ -12,10 +13,10 @@ mod serial;
 mod staging;
 mod widen;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use coldtier_index::model::{IndexError, Schema, WriteRequest};
-use coldtier_index::segment::Snapshot;
+use coldtier_index::segment::{SegmentId, Snapshot};
 use coldtier_runtime::Runtime;
 use coldtier_storage::RequestClass;
 use futures::future::ready;
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 
 use self::prebuild::PrebuildState;
 use self::prepare::WriteInput;
+use self::resolve::lookups::Lookups;
 use self::resolve::operations::RowOperations;
 use self::resolve::unchanged_rows::UnchangedRowCache;
 use self::serial::SerialWrite;
@@ -57,6 +59,8 @@ struct PreparedWrite {
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
     prebuild: Mutex<PrebuildState>,
+    /// The lookups from before the commit.
+    lookups: OnceLock<Arc<Lookups>>,
 }
 
 /// Prepares and commits writes of rows.
@@ -188,7 +192,10 @@ impl Writer {
 }
 
 fn create_snapshot(schema: &Arc<Schema>, segments: &[HeadSegment]) -> Snapshot {
-    let segments = segments.iter().map(|segment| segment.live.clone()).collect();
+    let segments = segments
+        .iter()
+        .map(|segment| segment.live.clone().with_id(SegmentId(segment.id)))
+        .collect();
     Snapshot { schema: schema.clone(), segments }
 }
 

@@ -1,6 +1,6 @@
 //! Binds a write to the schema and stores its upserts, which can precede its commit.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::bind::{bind_write, bind_write_and_free_upserts};
@@ -149,6 +149,7 @@ impl Writer {
             has_condition,
             incarnation,
             prebuild: Mutex::default(),
+            lookups: OnceLock::new(),
         })
     }
 }

@@ -74,9 +74,8 @@ impl PreparedWrite {
         scope: &CommitScope<'_>,
         segments: &[HeadSegment],
     ) -> CommitResult<Arc<Targets>> {
-        let row_count = segments.iter().map(HeadSegment::count_rows).sum();
-        let stored_bytes = segments.iter().map(HeadSegment::get_stored_bytes).sum();
-        let pool = self.adjust_pool(self.operations.select_lookup_pool(row_count, stored_bytes));
+        let pool = self.select_lookup_pool(segments);
+        let lookups = self.lookups.get().cloned().unwrap_or_default();
         let prebuilt = self.view_prebuilt_rows(segments);
         let needs_matches = scope.position.is_some_and(|position| position.needs_matches());
         let search = ChangeSearch {
@@ -87,7 +86,8 @@ impl PreparedWrite {
             deadline: scope.compute_intermediate_deadline(READ_TIME_SHARE),
         };
         let find = |snapshot, reader, operations: Arc<_>| async move {
-            let targets = find_targets(&snapshot, &reader, &operations, prebuilt, &search).await?;
+            let targets =
+                find_targets(&snapshot, &reader, &operations, &lookups, prebuilt, &search).await?;
             let matches = needs_matches.then(|| targets.collect_matches());
             let ids = match matches.filter(|rows| count_rows(rows) <= COMPARED_MATCH_COUNT_MAX) {
                 Some(rows) => Some(read_ids(&snapshot, &reader, &rows).await?),
@@ -95,7 +95,8 @@ impl PreparedWrite {
             };
             Ok((Arc::new(targets), ids))
         };
-        let (targets, ids) = self.run_plan(scope, segments, pool, true, find).await?;
+        let is_first_plan = self.lookups.get().is_none();
+        let (targets, ids) = self.run_plan(scope, segments, pool, is_first_plan, find).await?;
         scope.position.map_or(Ok(()), |position| position.check_matches(ids.as_deref()))?;
         self.check_patch_size(scope, segments, &targets)?;
         Ok(targets)
@@ -177,7 +178,7 @@ impl PreparedWrite {
     }
 
     /// Keeps the short steps of a bulk write off the threads of queries.
-    fn adjust_pool(&self, pool: Option<BlockingClass>) -> Option<BlockingClass> {
+    pub(super) fn adjust_pool(&self, pool: Option<BlockingClass>) -> Option<BlockingClass> {
         match (self.get_kind(), pool) {
             (WriteKind::Edit, _) | (_, Some(BlockingClass::WriteScan)) => pool,
             _ => Some(BlockingClass::BulkDisk),

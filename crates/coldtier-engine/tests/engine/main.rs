@@ -21,6 +21,7 @@ mod receipts;
 mod refusals;
 mod repeated_swaps;
 mod replication;
+mod saves;
 mod snapshot_pins;
 mod stripes;
 mod upgrade;

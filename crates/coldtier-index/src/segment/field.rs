@@ -92,7 +92,7 @@ impl FieldLayout {
     }
 
     /// Returns the range of the term blocks and the column, which are adjacent in either order.
-    fn get_byte_range(&self) -> Range<u64> {
+    pub(super) fn get_byte_range(&self) -> Range<u64> {
         let blocks = self.blocks.get_byte_range(0..self.blocks.block_count);
         let column = self.column.get_byte_range();
         blocks.start.min(column.start)..blocks.end.max(column.end)

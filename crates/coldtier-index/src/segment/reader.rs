@@ -1,6 +1,6 @@
 //! An opened segment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
@@ -131,6 +131,13 @@ impl Segment {
         let ends = patterns.map(|patterns| patterns.trigrams.column.get_byte_range().end);
         let rows_end = ends.fold(self.root.rows.size, u64::max);
         vec![rows_end..self.get_data_length(), 0..rows_end]
+    }
+
+    /// Returns the ranges of the id field, and of the value fields of `attribute_ids`.
+    pub fn list_lookup_ranges(&self, attribute_ids: &BTreeSet<AttributeId>) -> Vec<Range<u64>> {
+        let fields =
+            attribute_ids.iter().filter_map(|id| self.root.attributes.get(id)?.values.as_ref());
+        [&self.root.ids].into_iter().chain(fields).map(|field| field.get_byte_range()).collect()
     }
 
     /// Returns the indexes of `schema` whose use fails with [`IndexError::IndexNotReady`]: the id of

@@ -2,6 +2,7 @@
 //!
 //! Writes pay for these lookups so that a query never has to ask whether an id was overwritten.
 
+pub(super) mod lookups;
 pub(super) mod operations;
 pub(super) mod targets;
 pub(super) mod unchanged_rows;

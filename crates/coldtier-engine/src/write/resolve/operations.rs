@@ -40,7 +40,11 @@ impl RowOperations {
     ) -> Self {
         let mut compared_ids = BTreeSet::new();
         if let Some(condition) = &bound.conditions.upsert {
-            collect_compared_attributes(condition, schema, &mut compared_ids);
+            visit_predicates(condition, &mut |_, predicate| {
+                if let Predicate::CompareWithNew(_, name) = predicate {
+                    compared_ids.extend(schema.attributes.get(name).map(|attribute| attribute.id));
+                }
+            });
         }
         let copy_upsert = |document: &Document| {
             let attributes = document.attributes.iter().filter(|(id, _)| compared_ids.contains(id));
@@ -73,7 +77,7 @@ impl RowOperations {
         {
             return Some(BlockingClass::WriteScan);
         }
-        (self.list_ids().nth(INLINE_ID_COUNT_MAX).is_some() || self.get_patch_filter().is_some())
+        (self.has_many_ids() || self.get_patch_filter().is_some())
             .then_some(BlockingClass::Foreground)
     }
 
@@ -94,6 +98,24 @@ impl RowOperations {
         let has_many_ids = targets.addresses.len() > INLINE_OPERATION_COUNT_MAX;
         (has_condition || has_many_ids || targets.document_bytes > 0)
             .then_some(BlockingClass::Foreground)
+    }
+
+    pub(in crate::write) fn has_many_ids(&self) -> bool {
+        self.list_ids().nth(INLINE_ID_COUNT_MAX).is_some()
+    }
+
+    /// Returns the attributes that `delete_by_filter` and `patch_by_filter` read.
+    pub(in crate::write) fn list_filtered_attributes(
+        &self,
+        schema: &Schema,
+    ) -> BTreeSet<AttributeId> {
+        let mut ids = BTreeSet::new();
+        for filter in self.bound.delete_by_filter.iter().chain(self.get_patch_filter()) {
+            visit_predicates(filter, &mut |name, _| {
+                ids.extend(schema.attributes.get(name).map(|attribute| attribute.id));
+            });
+        }
+        ids
     }
 
     pub(in crate::write) fn has_patches(&self) -> bool {
@@ -154,20 +176,13 @@ pub(super) enum Operation<'a> {
     Delete(&'a Id),
 }
 
-/// Adds the attributes of the incoming row that `condition` reads to `ids`.
-fn collect_compared_attributes(
-    condition: &Filter,
-    schema: &Schema,
-    ids: &mut BTreeSet<AttributeId>,
-) {
-    match condition {
+/// Calls `visit` with the attribute name and the predicate of each leaf of `filter`.
+fn visit_predicates(filter: &Filter, visit: &mut impl FnMut(&str, &Predicate)) {
+    match filter {
         Filter::And(filters) | Filter::Or(filters) => {
-            filters.iter().for_each(|filter| collect_compared_attributes(filter, schema, ids));
+            filters.iter().for_each(|filter| visit_predicates(filter, visit));
         }
-        Filter::Not(filter) => collect_compared_attributes(filter, schema, ids),
-        Filter::Attribute(_, Predicate::CompareWithNew(_, name)) => {
-            ids.extend(schema.attributes.get(name).map(|attribute| attribute.id));
-        }
-        Filter::Attribute(..) => {}
+        Filter::Not(filter) => visit_predicates(filter, visit),
+        Filter::Attribute(name, predicate) => visit(name, predicate),
     }
 }

@@ -2,17 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use coldtier_index::model::{BoundWrite, Id, Result, Value};
+use coldtier_index::model::{BoundWrite, Result, Value};
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
-use futures::future::{try_join, try_join3};
+use futures::future::try_join;
 use roaring::RoaringBitmap;
 
+use super::lookups::{LiveMatches, Lookups};
 use super::operations::RowOperations;
 use super::unchanged_rows::ChangeSearch;
-use crate::snapshot::rows::{
-    RowAddress, RowSet, count_rows, find_rows, limit_rows, locate_ids, split_rows,
-};
+use crate::snapshot::rows::{RowAddress, RowSet, count_rows, limit_rows, split_rows};
 use crate::write::prebuild::PrebuiltView;
 
 const DELETE_BY_FILTER_ROW_COUNT_MAX: u64 = 5_000_000;
@@ -66,17 +65,13 @@ pub(in crate::write) async fn find_targets(
     snapshot: &Snapshot,
     reader: &Reader,
     operations: &RowOperations,
+    lookups: &Lookups,
     prebuilt: PrebuiltView,
     search: &ChangeSearch,
 ) -> Result<Targets> {
     let bound = &operations.bound;
-    let ids: Vec<Id> = operations.list_ids().map(|(id, _)| id.clone()).collect();
-    let (mut deleted_rows, mut patched_rows, mut addresses) = try_join3(
-        find_rows(snapshot, reader, bound.delete_by_filter.as_ref()),
-        find_rows(snapshot, reader, operations.get_patch_filter()),
-        locate_ids(snapshot, reader, &ids),
-    )
-    .await?;
+    let LiveMatches { mut deleted_rows, mut patched_rows, mut addresses } =
+        lookups.find_live_matches(snapshot, reader, operations).await?;
 
     // Each step sees the effect of the earlier ones: delete by filter, patch by filter, then ids.
     let (row_count_max, allow_partial) =

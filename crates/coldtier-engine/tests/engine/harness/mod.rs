@@ -79,13 +79,17 @@ impl TestNode {
         let cache =
             BlockCache::new(storage.clone(), CacheConfig { memory_capacity: 64 << 20, disk });
         let ownership = TestOwnership::default();
+        let mut services = ownership.create_services();
+        if config.scattered_row_count_min < EngineConfig::default().scattered_row_count_min {
+            services.unit_client = Some(Arc::new(ownership.clone()));
+        }
         let engine = Engine::start(
             config,
             runtime.clone(),
             MemoryBudgets::new(512 << 20),
             storage,
             cache,
-            ownership.create_services(),
+            services,
         );
         Self {
             engine,

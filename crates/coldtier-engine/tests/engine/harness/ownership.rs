@@ -6,10 +6,11 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use coldtier_engine::{
     CheckpointReply, CheckpointRequest, ClusterFormat, ClusterServices, CommitPermit, Engine,
-    NamespaceName, Ownership, OwnershipError, ReplicaClient, RetentionClient, SegmentObject,
-    WriteGuard,
+    NamespaceName, Ownership, OwnershipError, ReadMode, ReadStatistics, ReplicaClient,
+    RetentionClient, ScatteredHead, SegmentObject, UnitClient, UnitObject, WriteGuard,
 };
 use coldtier_index::format::FormatVersion;
+use coldtier_index::query::{BoundRequest, QueryResponse};
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
@@ -93,6 +94,25 @@ impl RetentionClient for TestOwnership {
 #[async_trait]
 impl ReplicaClient for TestOwnership {
     async fn stage_object(&self, _: &NamespaceName, _: SegmentObject) {}
+}
+
+/// No worker answers, so only writes reach a scattered namespace.
+#[async_trait]
+impl UnitClient for TestOwnership {
+    async fn scatter_query(
+        &self,
+        _: ScatteredHead,
+        _: Arc<BoundRequest>,
+        _: ReadMode,
+        _: Instant,
+        _: &mut ReadStatistics,
+    ) -> coldtier_engine::Result<QueryResponse> {
+        Err(OwnershipError::Unavailable("the test has no worker".into()).into())
+    }
+
+    async fn prefetch_units(&self, _: ScatteredHead) {}
+
+    async fn stage_units(&self, _: ScatteredHead, _: Vec<UnitObject>) {}
 }
 
 impl TestOwnership {

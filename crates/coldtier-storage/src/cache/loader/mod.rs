@@ -126,6 +126,18 @@ impl CachedObject {
         }
     }
 
+    /// Like [`Self::record_use`], and keeps the ranges of the earlier uses.
+    pub fn record_partial_use(&self, ranges: &[Range<u64>], policy: LoadPolicy) {
+        let mut all_ranges = self.object.demand.lock().ranges.clone();
+        for range in ranges {
+            if !all_ranges.iter().any(|other| other.start <= range.start && range.end <= other.end)
+            {
+                all_ranges.push(range.clone());
+            }
+        }
+        self.record_use(&all_ranges, policy);
+    }
+
     /// Loads `ranges` unconditionally. See [`Self::record_use`].
     pub fn prefetch(&self, ranges: &[Range<u64>]) {
         self.record_use(ranges, LoadPolicy::Unconditional);

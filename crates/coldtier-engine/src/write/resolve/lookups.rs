@@ -1,0 +1,98 @@
+//! Looks up the ids and the filters of a write in each segment.
+//!
+//! A segment never changes, and its deletions only accumulate. So a lookup stays valid for every later
+//! head once the newer deletions are subtracted, and a commit searches only the segments that are new.
+
+use std::collections::BTreeMap;
+
+use coldtier_index::model::{Id, Result};
+use coldtier_index::plan::{Reader, try_join_all};
+use coldtier_index::segment::{LiveSegment, SegmentId, Snapshot};
+use futures::future::try_join3;
+use roaring::RoaringBitmap;
+
+use super::operations::RowOperations;
+use crate::snapshot::rows::{RowAddress, RowSet, find_rows};
+
+/// The rows of one segment that a write addresses. They may have been deleted since the lookup.
+struct SegmentLookup {
+    /// The matches of `delete_by_filter` and of `patch_by_filter`.
+    deleted_rows: RoaringBitmap,
+    patched_rows: RoaringBitmap,
+    /// The index in [`RowOperations::list_ids`] and the ordinal of each id that the segment has.
+    id_rows: Vec<(usize, u32)>,
+}
+
+/// The lookups of one write.
+#[derive(Default)]
+pub(in crate::write) struct Lookups(BTreeMap<SegmentId, SegmentLookup>);
+
+/// The live rows of a snapshot that a write addresses.
+pub(super) struct LiveMatches {
+    pub(super) deleted_rows: RowSet,
+    pub(super) patched_rows: RowSet,
+    /// The row of each id of [`RowOperations::list_ids`].
+    pub(super) addresses: Vec<Option<RowAddress>>,
+}
+
+impl Lookups {
+    /// Looks up `operations` in every segment of `snapshot`.
+    pub(in crate::write) async fn search_segments(
+        snapshot: &Snapshot,
+        reader: &Reader,
+        operations: &RowOperations,
+    ) -> Result<Self> {
+        let ids: &Vec<Id> = &operations.list_ids().map(|(id, _)| id.clone()).collect();
+        let find_ids = async |live: &LiveSegment| -> Result<Vec<(usize, u32)>> {
+            let ordinals = live.segment.find_ids(reader, ids).await?.into_iter().enumerate();
+            Ok(ordinals.filter_map(|(index, ordinal)| Some((index, ordinal?))).collect())
+        };
+        let (deleted_rows, patched_rows, id_rows) = try_join3(
+            find_rows(snapshot, reader, operations.bound.delete_by_filter.as_ref()),
+            find_rows(snapshot, reader, operations.get_patch_filter()),
+            try_join_all(Vec::from_iter(snapshot.segments.iter().map(find_ids))),
+        )
+        .await?;
+        let lookups = deleted_rows.into_iter().zip(patched_rows).zip(id_rows).map(
+            |((deleted_rows, patched_rows), id_rows)| SegmentLookup {
+                deleted_rows,
+                patched_rows,
+                id_rows,
+            },
+        );
+        Ok(Self(snapshot.segments.iter().map(|live| live.id).zip(lookups).collect()))
+    }
+
+    pub(in crate::write) fn contains_segment(&self, id: SegmentId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// Returns the matches in `snapshot`. It searches the segments that these lookups lack.
+    pub(super) async fn find_live_matches(
+        &self,
+        snapshot: &Snapshot,
+        reader: &Reader,
+        operations: &RowOperations,
+    ) -> Result<LiveMatches> {
+        let segments = snapshot.segments.iter().filter(|live| !self.contains_segment(live.id));
+        let remainder =
+            Snapshot { schema: snapshot.schema.clone(), segments: segments.cloned().collect() };
+        let new_lookups = Self::search_segments(&remainder, reader, operations).await?;
+        let mut matches = LiveMatches {
+            deleted_rows: Vec::new(),
+            patched_rows: Vec::new(),
+            addresses: vec![None; operations.list_ids().count()],
+        };
+        for (index, live) in snapshot.segments.iter().enumerate() {
+            let lookup = self.0.get(&live.id).unwrap_or_else(|| &new_lookups.0[&live.id]);
+            matches.deleted_rows.push(&lookup.deleted_rows - &*live.deleted);
+            matches.patched_rows.push(&lookup.patched_rows - &*live.deleted);
+            for &(id_index, ordinal) in &lookup.id_rows {
+                if !live.deleted.contains(ordinal) {
+                    matches.addresses[id_index] = Some((index, ordinal));
+                }
+            }
+        }
+        Ok(matches)
+    }
+}

@@ -1,0 +1,91 @@
+//! The cost of a save: a delete by path with a few upserts. All durations are virtual.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use coldtier_engine::{EngineConfig, RowCounts};
+use coldtier_index::model::*;
+use coldtier_storage::backend::Operation;
+use futures::future::join_all;
+use rand::prelude::*;
+use tokio::time::Instant;
+
+use crate::harness::*;
+
+const FILE_ROW_COUNT: u64 = 10;
+
+/// Each revision of a file has new ids, which are unordered like hashes.
+fn create_rows(files: Range<u64>, revision: u64, payload_bytes: usize) -> Vec<UntypedRow> {
+    let create_row = |index: u64| {
+        let random = &mut StdRng::seed_from_u64(revision << 32 | index);
+        let (id, mut payload) = (random.random(), vec![0; payload_bytes]);
+        random.fill_bytes(&mut payload);
+        let path = Value::String(format!("src/{}.rs", index / FILE_ROW_COUNT));
+        let attributes = vec![("path".into(), path), ("payload".into(), Value::Bytes(payload))];
+        UntypedRow { id: Value::Uint(id), attributes }
+    };
+    (files.start * FILE_ROW_COUNT..files.end * FILE_ROW_COUNT).map(create_row).collect()
+}
+
+fn create_save(file: u64, revision: u64, payload_bytes: usize) -> WriteRequest {
+    let predicate = Predicate::In(vec![Value::String(format!("src/{file}.rs"))]);
+    WriteRequest {
+        delete_by_filter: Some(Filter::Attribute("path".into(), predicate)),
+        upserts: create_rows(file..file + 1, revision, payload_bytes),
+        ..Default::default()
+    }
+}
+
+async fn load_files(node: &TestNode, files: Range<u64>, payload_bytes: usize) {
+    let upserts = create_rows(files, 0, payload_bytes);
+    node.write_rows(WriteRequest { upserts, ..Default::default() }).await.unwrap();
+}
+
+async fn save_file(node: &TestNode, file: u64, revision: u64, payload_bytes: usize) {
+    let outcome = node.write_rows(create_save(file, revision, payload_bytes)).await.unwrap();
+    let RowCounts { deleted, upserted, .. } = outcome.row_counts;
+    assert_eq!((deleted, upserted), (FILE_ROW_COUNT, FILE_ROW_COUNT));
+}
+
+/// Returns a cold owner of a scattered namespace with 6,000 files in three full segments.
+async fn start_scattered_owner() -> TestNode {
+    let config = EngineConfig {
+        segment_row_count_max: 30_000,
+        scattered_row_count_min: 30_000,
+        ..EngineConfig::default()
+    };
+    let loader = TestNode::start_owner().await.start_peer(config.clone()).activate().await;
+    for first_file in [0, 2000, 4000] {
+        load_files(&loader, first_file..first_file + 2000, 400).await;
+    }
+    loader.revoke_lease();
+    loader.start_peer(config).activate().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_cold_saves_share_their_storage_rounds() {
+    let (node, start) = (start_scattered_owner().await, Instant::now());
+    // Both saves of a file find its first revision before their commits. Only one deletes that.
+    join_all((0..20).map(|index| save_file(&node, index / 2 * 599, index + 1, 400))).await;
+    assert!(start.elapsed() < Duration::from_millis(560), "{:?}", start.elapsed());
+    assert_eq!(node.get_metadata().await.row_count, 60_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_of_a_scattered_namespace_loads_only_the_indexes_of_its_saves() {
+    let node = start_scattered_owner().await;
+    node.store.take_requests();
+    save_file(&node, 0, 1, 400).await;
+    sleep_seconds(2).await;
+    let read_bytes =
+        node.store.take_requests().into_iter().map(|request| match request.operation {
+            Operation::Get { range: Some(range), .. } => range.end - range.start,
+            _ => 0,
+        });
+    let read_bytes: u64 = read_bytes.sum();
+    assert!(read_bytes < 60_000 * 400 / 10, "{read_bytes}");
+    for file in (1..6000).step_by(300) {
+        save_file(&node, file, 1, 400).await;
+        assert_eq!(node.store.take_requests().len(), 1);
+    }
+}
