@@ -44,6 +44,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [How `import` chooses types](import-types.md)
 - [Types that the first write cannot determine](inferred-types.md)
 - [Rows and postings in format version 2](keyword-layout.md)
+- [Pruning keyword queries in large namespaces](keyword-pruning.md)
 - [Keyword search](keyword-search.md)
 - [Leases: strong reads without a storage request](lease.md)
 - [Load shedding](load-shedding.md)

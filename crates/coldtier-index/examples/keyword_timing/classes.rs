@@ -23,6 +23,7 @@ const PHRASES: [&str; 3] = ["if not", "is not the same as", "the number of"];
 pub(crate) fn list_classes(
     chunks: &[Record],
     queries: &[Record],
+    query_vectors: &[Vec<f32>],
     has_regex: bool,
 ) -> Vec<(String, Vec<QueryRequest>)> {
     let mut random = StdRng::seed_from_u64(0);
@@ -43,6 +44,11 @@ pub(crate) fn list_classes(
         if matches!(kind, "prose" | "code") {
             let requests = texts().map(|text| create_search(text, None, 100));
             classes.push((format!("{kind}, top 100"), requests.collect()));
+            let inputs = queries.iter().zip(query_vectors).filter(|(query, _)| query.kind == kind);
+            let requests = inputs.clone().map(|(_, vector)| create_vector_search(vector));
+            classes.push((format!("vector, {kind}"), requests.collect()));
+            let requests = inputs.map(|(query, vector)| create_hybrid_search(&query.text, vector));
+            classes.push((format!("hybrid, {kind}"), requests.collect()));
             let pairs = texts().zip(directories.clone());
             let requests = pairs.map(|(text, filter)| create_search(text, Some(filter), 10));
             classes.push((format!("{kind} in a directory"), requests.collect()));
@@ -87,6 +93,19 @@ fn create_text_query(text: &str) -> TextQuery {
 fn create_search(text: &str, filter: Option<Filter>, limit: usize) -> QueryRequest {
     let score = Score::Bm25("text".into(), create_text_query(text));
     create_request(Ranking::Score(score), filter, limit)
+}
+
+fn create_vector_search(vector: &[f32]) -> QueryRequest {
+    let query = VectorQuery::new("vector".into(), vector.to_vec());
+    create_request(Ranking::ApproximateNearest(query), None, 10)
+}
+
+fn create_hybrid_search(text: &str, vector: &[f32]) -> QueryRequest {
+    let queries =
+        [create_vector_search(vector).queries, create_search(text, None, 10).queries].concat();
+    let fusion =
+        RankFusion { rank_constant: 60.0, weights: vec![1.0; 2], limit: Some(10), offset: 0 };
+    QueryRequest { queries, fusion: Some(fusion) }
 }
 
 fn create_request(ranking: Ranking, filter: Option<Filter>, limit: usize) -> QueryRequest {

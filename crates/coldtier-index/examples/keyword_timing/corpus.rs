@@ -11,6 +11,7 @@ use coldtier_index::build::SegmentBuilder;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use half::f16;
+use half::slice::HalfFloatSliceExt;
 use serde::Deserialize;
 use twox_hash::XxHash3_64;
 
@@ -92,7 +93,12 @@ pub(crate) fn build_segments(
     records.chunks(records.len().div_ceil(segment_count)).map(build_segment).collect()
 }
 
-/// The vectors only determine the order of the rows.
+/// Returns the vector of each of `queries`.
+pub(crate) fn read_query_vectors(directory: &Path, queries: &[Record]) -> Result<Vec<Vec<f32>>> {
+    let mut vectors = VectorSource::open(&directory.join("queries.npy"), queries.len())?;
+    queries.iter().map(|query| Ok(vectors.read_vector(&query.text)?.to_f32_vec())).collect()
+}
+
 enum VectorSource {
     File { reader: BufReader<File>, dimension_count: usize },
     HashedWords,

@@ -16,14 +16,14 @@ use std::time::Instant;
 use anyhow::Result;
 use bytes::Bytes;
 use clap::Parser;
-use coldtier_index::model::QueryRequest;
+use coldtier_index::model::{QueryRequest, Schema};
 use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Round, SegmentName};
 use coldtier_index::query::{QueryResponse, execute_query};
 use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use rand::prelude::*;
 use twox_hash::XxHash3_64;
 
-use self::corpus::{Record, build_segments, create_schema, read_records};
+use self::corpus::{Record, build_segments, create_schema, read_query_vectors, read_records};
 
 #[derive(Parser)]
 struct Arguments {
@@ -59,8 +59,10 @@ fn main() -> Result<()> {
     let chunks = read_records(&arguments.corpus_directory.join("chunks.jsonl"))?;
     let queries = read_records(&arguments.corpus_directory.join("queries.jsonl"))?;
     let segments = load_segments(&arguments, &chunks)?;
-    let classes = classes::list_classes(&chunks, &queries, arguments.regex);
-    let open_snapshot = |is_cached| open_snapshot(&arguments, &segments, is_cached);
+    let vectors = read_query_vectors(&arguments.corpus_directory, &queries)?;
+    let schema = Arc::new(create_schema(vectors[0].len(), arguments.regex));
+    let classes = classes::list_classes(&chunks, &queries, &vectors, arguments.regex);
+    let open_snapshot = |is_cached| open_snapshot(&arguments, &schema, &segments, is_cached);
     let root_size: usize = segments.iter().map(|(root, _)| root.len()).sum();
     let data_size: usize = segments.iter().map(|(_, data)| data.len()).sum();
     println!("{root_size} bytes of roots, {data_size} of data");
@@ -102,7 +104,7 @@ fn main() -> Result<()> {
             format!("{:.2} / {:.2} / {gets:.1}", needed / 1e6, bytes / 1e6)
         });
         println!(
-            "{name:<42} {:>7.0} {:>7.0} {:>6.2} {first:>22} {later:>22} {:08x}",
+            "{name:<42} {:>7.0} {:>7.0} {:>6.3} {first:>22} {later:>22} {:08x}",
             durations.iter().sum::<f64>() / count,
             durations[durations.len() * 99 / 100],
             round_count as f64 / count,
@@ -133,6 +135,7 @@ fn load_segments(arguments: &Arguments, chunks: &[Record]) -> Result<Vec<(Bytes,
 /// A segment's index is the generation of its name.
 fn open_snapshot(
     arguments: &Arguments,
+    schema: &Arc<Schema>,
     segments: &[(Bytes, Bytes)],
     is_cached: bool,
 ) -> Result<Snapshot> {
@@ -149,7 +152,7 @@ fn open_snapshot(
         Ok(LiveSegment::new(SegmentId(generation.into()), Arc::new(segment), deleted))
     };
     let segments = segments.iter().zip(0..).map(open_segment).collect::<Result<_>>()?;
-    Ok(Snapshot { schema: Arc::new(create_schema(1, arguments.regex)), segments })
+    Ok(Snapshot { schema: schema.clone(), segments })
 }
 
 fn run_request(
