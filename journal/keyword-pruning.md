@@ -68,6 +68,14 @@ The earlier search added exact scores in windows of 65,536 rows, each of which s
 | Linux, 1M | 618, 581 | 765, 570 | 1,571, 1,341 | 1,017, 1,008 |
 | Synthetic, 1M | 1,017, 999 | 907, 845 | 2,877, 2,731 | 2,071, 2,101 |
 
+Linux with real embeddings was not tuned on. All three versions ran at the same time, three times:
+
+| Microseconds at 1M rows | Prose | Code |
+|---|---|---|
+| Before | 730, 724, 1,117 | 1,591, 2,246, 1,748 |
+| After | 590, 856, 633 | 1,060, 1,485, 1,114 |
+| After, with the portable selection in place of `vpcompressw` | 703, 700, 724 | 1,127, 1,113, 1,291 |
+
 **Wrong guess:** that this would be five times faster. A synthetic code query at 1M rows has 4.0M postings, scans 0.72M, and looks up 11,000. That decodes
 11,500 blocks, half of them for lookups, at about 190 ns each with all other work; the estimate had been 80. The profile is flat: unpacking 20%, adding 10%, prefix sums 7%.
 Other costs of a lookup from 4 to 32 postings, and four times more seed postings, changed the scanned postings by at most 25% and the time by no more than the noise.

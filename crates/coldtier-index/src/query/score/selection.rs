@@ -34,6 +34,10 @@ fn iterate_indexes(
         || {
             let mut count = 0;
             for (group_index, (group, &word)) in groups.iter().zip(words).enumerate() {
+                // Most groups have no such sum, and a mask is slow on processors without one instruction for it.
+                if group.iter().fold(0, |max, &sum| sum.max(max)) < min_sum {
+                    continue;
+                }
                 let mut flags = [0; WORD_ROW_COUNT];
                 for (flag, &sum) in flags.iter_mut().zip(group) {
                     *flag = -i8::from(sum >= min_sum);
