@@ -102,7 +102,7 @@ own ties, after which the rows of the result took another round:
 | Shared threshold | 2.12, 9.1 | 2.17, 10.8 |
 | **Each unit also reads the rows of its few hits while it ranks** | 2.00, 21.4 | 2.04, 11.9 |
 
-The last 0.04 is the earlier tokenizer's verification. In one simultaneous run at a load average of 50, the ten units took 3.2 and 8.8 ms with their own thresholds,
+The last 0.04 is probably the earlier tokenizer's verification: with the current one, the mean on 280,000 rows fell from 2.02 rounds to 2.00. In one simultaneous run at a load average of 50, the ten units took 3.2 and 8.8 ms with their own thresholds,
 and 1.9 and 5.8 ms with the shared one.
 
 ## Scans and filters
