@@ -163,8 +163,11 @@ impl Ranker<'_> {
         let Some(limit_per_key) = &query.limit_per_key else {
             let hits = self.find_first_hits(None, count, id_source, prefetch_range.clone()).await?;
             // Another unit may take a round for its ties, and all units together have few hits.
-            if self.scorer.as_ref().is_some_and(Scorer::has_shared_threshold) {
-                hits::prefetch_rows(context, slice_hits(&hits, prefetch_range)).await?;
+            // Reading only some of them would delay the round for the ties between units.
+            if prefetch_range == (0..count)
+                && self.scorer.as_ref().is_some_and(Scorer::has_shared_threshold)
+            {
+                hits::prefetch_rows(context, &hits).await?;
             }
             return Ok(hits);
         };
