@@ -128,15 +128,17 @@ impl LoadTable {
     }
 
     fn rank_loads(&mut self, now: Instant) {
-        let (budget, heavy_load) = (self.config.target_load, self.config.get_heavy_load());
-        let is_busy = self.sum_read_loads(now) > self.config.get_busy_load();
+        // The handlers may get only half of a saturated node, so the budgets follow their total. One
+        // tenant with a third of it is the only heavy one. Light keys never yield, so they get less.
+        let (total_load, heavy_load) = (self.sum_read_loads(now), self.config.get_heavy_load());
+        let is_busy = total_load > self.config.target_load;
         let tenant_loads = self.loads.range(..(RequestKind::Write, 0)).filter(|_| is_busy);
         let tenant_loads = tenant_loads.map(|(_, load)| load.get_rate(now));
-        self.heavy_load = find_light_load_max(tenant_loads, budget)
+        self.heavy_load = find_light_load_max(tenant_loads, total_load * 2.0 / 3.0)
             .map_or(heavy_load, |load| load.clamp(heavy_load / PRUNED_LOAD_DIVISOR, heavy_load));
-        let key_loads = self.key_loads.values().map(|load| load.get_rate(now));
-        self.light_key_load_max =
-            find_light_load_max(key_loads, budget).map_or(0.0, |load| load.min(heavy_load));
+        let key_loads = self.key_loads.values().filter(|_| is_busy).map(|load| load.get_rate(now));
+        self.light_key_load_max = find_light_load_max(key_loads, total_load / 3.0)
+            .map_or(0.0, |load| load.min(heavy_load));
     }
 
     pub(super) fn is_slow_tenant(&self, kind: RequestKind, tenant: u64, now: Instant) -> bool {

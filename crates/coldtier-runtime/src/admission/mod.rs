@@ -13,7 +13,7 @@
 //! - A new request is refused if it would wait over 750 ms in the queues. The queue is then
 //!   *standing* until it is empty: it serves the newest request first, and refuses at once what it
 //!   cannot serve within 25 ms. Every 4 s it tries the longer wait again.
-//! - On a busy node, only the namespaces with the lowest loads are *light*, up to a third of the cores
+//! - On a busy node, only the namespaces with the lowest loads are *light*, up to two thirds of the load
 //!   together. The others yield the request threads to them, and compute at a low priority.
 //! - A namespace is *slow* for a minute once a function of it has used 100 ms of CPU time. Slow
 //!   namespaces have their own query threads. If those are taken, and another namespace waits for

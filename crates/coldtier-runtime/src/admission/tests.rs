@@ -540,11 +540,12 @@ async fn charge_loads(admission: &Admission, holders: &[Holder], load: f64, ligh
 #[tokio::test(start_paused = true)]
 async fn tenant_that_saturates_the_node_yields_however_many_namespaces_it_has() {
     // Under one API key, only their loads distinguish the namespaces.
-    for (namespace_count, api_key) in [(1, 0), (16, 0), (16, 1), (500, 1)] {
+    let cases = [(1, 0, 0.95), (16, 0, 0.95), (8, 0, 0.45), (16, 1, 0.95), (500, 1, 0.95)];
+    for (namespace_count, api_key, load) in cases {
         let admission = start_virtual_node();
         let holders =
             Vec::from_iter((1..=namespace_count).map(|tenant| Holder { tenant, api_key }));
-        charge_loads(&admission, &holders, 0.95 / namespace_count as f64, 0.into()).await;
+        charge_loads(&admission, &holders, load / namespace_count as f64, 0.into()).await;
         let (loads, now) = (admission.loads.lock(), admission.runtime.now());
         assert!(holders.iter().all(|&holder| loads.should_yield(holder, now)));
         assert!(!loads.should_yield(0.into(), now), "{namespace_count} namespaces");
@@ -554,6 +555,17 @@ async fn tenant_that_saturates_the_node_yields_however_many_namespaces_it_has() 
 #[tokio::test(start_paused = true)]
 async fn small_loads_are_not_heavy_on_a_node_with_idle_cores() {
     let admission = start_virtual_node();
-    charge_loads(&admission, &[1, 2, 3, 4].map(Holder::from), 0.1, 0.into()).await;
+    charge_loads(&admission, &[1, 2, 3, 4].map(Holder::from), 0.07, 0.into()).await;
     assert!((0..5).all(|tenant| !issue_ticket(&admission, tenant).is_heavy()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tenant_with_half_of_the_load_is_the_only_heavy_one() {
+    let admission = start_virtual_node();
+    let (hot, others) = ([Holder::from(1)], [2, 3, 4].map(Holder::from));
+    tokio::join!(
+        charge_loads(&admission, &hot, 0.3, 0.into()),
+        charge_loads(&admission, &others, 0.1, 0.into()),
+    );
+    assert!((0..5).all(|tenant| issue_ticket(&admission, tenant).is_heavy() == (tenant == 1)));
 }
