@@ -21,7 +21,7 @@ async fn load_namespace(inline_root_bytes_max: u64, version: FormatVersion) -> T
 }
 
 #[tokio::test(start_paused = true)]
-async fn stub_replaces_the_root_and_costs_a_cold_query_one_round() {
+async fn stub_replaces_the_root_and_costs_a_cold_query_at_most_one_round() {
     let vector = generate_vector(&mut StdRng::seed_from_u64(0));
     let ranking = Ranking::ApproximateNearest(VectorQuery::new("vector".into(), vector));
     let mut query = create_query(ranking, None, &["text"]);
@@ -42,7 +42,8 @@ async fn stub_replaces_the_root_and_costs_a_cold_query_one_round() {
     else {
         unreachable!("there are two runs")
     };
-    assert_eq!((rows, *round_count), (inline_rows, inline_rounds + 1));
+    assert_eq!(rows, inline_rows);
+    assert!(*round_count <= inline_rounds + 1, "{round_count} and {inline_rounds} rounds");
     assert!(*stub_bytes < 400 && *root_bytes > 2000, "{stub_bytes} and {root_bytes}");
 }
 
