@@ -37,3 +37,27 @@ With 40 short regex queries of the second tenant under the same key, on a busy m
 
 **Wrong guess:** that the first slow query of each namespace would not matter. Until it ends, the namespace counts as ordinary and competes for the reserve, which probably explains the second row.
 Closing that gap needs queries that yield their thread. Saves do not depend on this rule: all 40 succeed from the start, with either key.
+
+## The first slow query of each namespace
+
+A function of a read is now measured while it runs, through the CPU clock of its thread. At 100 ms its namespace becomes slow, and it exchanges its permit for one of a second queue,
+which has its own threads. The waiting functions of that namespace follow it. So a permit of the ordinary queue returns after 100 ms of CPU time, whatever the others send.
+
+| If the second queue is full | Verdict |
+|---|---|
+| Park the thread | Not built. Each parked query keeps a thread and its working memory, so some number of namespaces would still exhaust them |
+| Restart the plan later | Not built. Every driver of a plan would need it, and the restart would wait in the same full queue |
+| **Refuse the query, but only once another namespace waits for its thread** | Chosen. Dropping the handler cancels the plan |
+
+The wall clock would have been simpler, but a saturated node would then refuse ordinary queries. `tests/faults/slow_queries_refuse_other_namespaces.py` answered 0 of 20 short queries before, and 20 of 20 in both runs after.
+Each new namespace can still cost the others 100 ms of one thread, once a minute.
+
+## Light tenants
+
+A tenant was heavy above a sixth of the cores, so one with 16 namespaces never was. The threshold now follows the ranking of the loads: it is half of the load at which the running sum passes two thirds
+of the total. API keys are ranked too, and a light key does not yield to the light namespaces of a heavy one.
+
+**Two wrong settings,** both found before any gain was measured. A ranking from half of the cores on never started on small namespaces, whose handlers get half of a saturated node's time.
+And a budget of a third of the total made the busiest ordinary namespace heavy beside a tenant with half of the load.
+
+Under one key, a namespace below a sixtieth of the cores is always light, so a tenant with over 60 equal ones is not separated from the others. It then gets its turns by namespace.

@@ -72,6 +72,7 @@ FIXED_SCRIPTS = [
     "put_fault_in_second_bucket_blocks_writes.py",
     "column_names_exceed_memory_bound.py",
     "pipelined_writes_overtake_each_other.py",
+    "slow_queries_refuse_other_namespaces.py",
     "backlog_of_recreations_reaches_deadline.py",
     "waiting_uploads_exceed_memory_bound.py",
     "mixed_overload_exceeds_memory_bound.py",
