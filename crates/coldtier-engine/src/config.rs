@@ -62,6 +62,11 @@ pub struct EngineConfig {
     pub inline_checkpoint_count_max: usize,
     /// The time within which deleted data leaves the store and the disk cache.
     pub erasure_deadline: Duration,
+    /// The time for which a restore point is kept: at most half of `erasure_deadline`. With zero, none
+    /// is created.
+    pub restore_point_retention: Duration,
+    /// The time between periodic restore points during writes. `None` gives 24 per retention.
+    pub restore_point_interval: Option<Duration>,
 }
 
 impl EngineConfig {
@@ -69,12 +74,21 @@ impl EngineConfig {
     pub(crate) fn fit_erasure_deadline(mut self) -> Self {
         self.sweep_interval = self.sweep_interval.min(self.erasure_deadline / 16);
         self.garbage_grace_period = self.garbage_grace_period.min(self.erasure_deadline / 32);
+        self.restore_point_retention = self.restore_point_retention.min(self.erasure_deadline / 2);
         self
     }
 
-    /// Returns the age of a deletion at which the sweep rewrites its segment.
+    /// Returns the age of a deletion at which the sweep rewrites its segment. A restore point
+    /// from before the rewrite then expires before [`Self::get_pin_age_max`].
     pub(crate) fn get_rewrite_delay(&self) -> Duration {
-        self.erasure_deadline / 2
+        let retained_time = self.restore_point_retention + self.sweep_interval;
+        (self.erasure_deadline / 2).min(self.get_pin_age_max().saturating_sub(retained_time))
+    }
+
+    /// Returns the time between periodic restore points, which gives at most 96 per retention.
+    pub(crate) fn get_restore_point_interval(&self) -> Duration {
+        let retention = self.restore_point_retention;
+        self.restore_point_interval.unwrap_or(retention / 24).max(retention / 96)
     }
 
     /// Returns the age of a deletion at which a pin that retains its row ends. The collection and
@@ -117,6 +131,8 @@ impl Default for EngineConfig {
             // Not 24 h, or a cluster that stops every night would always miss the same slots.
             sweep_interval: Duration::from_hours(23),
             erasure_deadline: Duration::from_hours(30 * 24),
+            restore_point_retention: Duration::from_hours(24),
+            restore_point_interval: None,
         }
     }
 }

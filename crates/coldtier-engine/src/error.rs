@@ -1,7 +1,7 @@
 use coldtier_index::model::IndexError;
 use coldtier_storage::{StorageError, keys};
 
-use crate::NamespaceName;
+use crate::{NamespaceName, SnapshotSelector};
 
 /// The result of an engine operation.
 pub type Result<T, E = EngineError> = std::result::Result<T, E>;
@@ -33,6 +33,9 @@ pub enum EngineError {
     /// A query of a pinned snapshot needs an index that only later snapshots get.
     #[error("snapshot_version {0} predates the index of attribute {1:?}; pin a new snapshot")]
     SnapshotLacksIndex(u64, String),
+    /// The namespace has no such restore point.
+    #[error("the namespace has no restore point {0}; its route restore_points lists them")]
+    NoRestorePoint(SnapshotSelector),
     /// Compaction did not make room for the write before its deadline.
     #[error("namespace '{0}' has too many writes awaiting compaction")]
     CompactionBehind(NamespaceName),
@@ -101,6 +104,7 @@ impl EngineError {
             self,
             Self::InvalidRequest(_)
                 | Self::NamespaceNotFound(_)
+                | Self::NoRestorePoint(_)
                 | Self::ReadOnly(_)
                 | Self::Index(IndexError::InvalidRequest(_) | IndexError::IndexNotReady { .. })
         )

@@ -9,7 +9,7 @@
 //!
 //! | Module | Component | Responsibility |
 //! |---|---|---|
-//! | `name`, `config`, `context`, `error`, `types` | | Parameters and results |
+//! | `name`, `config`, `context`, `error`, `types`, `recovery_types` | | Parameters and results |
 //! | `head` | | The stored state of a namespace |
 //! | `unit` | | The division of a large namespace for its queries |
 //! | `cluster` | | What the engine needs from the cluster |
@@ -46,6 +46,7 @@ mod name;
 mod namespace;
 mod ordering;
 mod query;
+mod recovery_types;
 mod replication;
 mod retention;
 mod snapshot;
@@ -69,6 +70,7 @@ pub use ordering::{
     WriteOrigin, WritePosition,
 };
 pub use query::worker::{UnitTask, UnitWorker, WorkerRole};
+pub use recovery_types::*;
 pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};

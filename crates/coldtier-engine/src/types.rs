@@ -10,7 +10,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::RequestCounters;
 use serde::{Deserialize, Serialize};
 
-use crate::NamespaceName;
+use crate::{NamespaceName, RestorePointReason, SnapshotSelector};
 
 /// The longest time by which an eventual query lags.
 pub const STALENESS_MAX: Duration = Duration::from_secs(60);
@@ -44,6 +44,8 @@ pub enum CloneMode {
     Copy,
     /// It shares them until compaction replaces them.
     Branch,
+    /// It shares those of a restore point.
+    BranchAsOf(SnapshotSelector),
 }
 
 /// Identifies a write across a client's retries.
@@ -126,6 +128,8 @@ pub struct WriteOutcome {
     pub row_counts: RowCounts,
     /// The changed ids; empty when an `Idempotency-Key` is repeated.
     pub affected_ids: AffectedIds,
+    /// What the write has destroyed, if that calls for a restore point; `None` for a repeat.
+    pub destruction: Option<RestorePointReason>,
     /// The schema after the write.
     pub schema: Arc<Schema>,
 }
@@ -322,6 +326,8 @@ pub struct EngineMetrics {
     pub compacted_bytes: u64,
     /// The recall of the audited vector queries.
     pub audited_recalls: RecallHistogram,
+    /// Restore points that commits have created.
+    pub restore_point_count: u64,
     /// Owned slots whose heads and markers this process has not all swept. They may hold further
     /// outdated namespaces.
     pub unchecked_slot_count: u64,

@@ -11,6 +11,7 @@ mod health_checks;
 mod memory_governor;
 mod net;
 mod node;
+mod recovery_args;
 mod reload;
 mod replication;
 mod routing;

@@ -23,6 +23,7 @@ use crate::net::address::{bind_socket, format_peer_address, parse_advertised_add
 use crate::net::listener::Listener;
 use crate::net::socket::ConnectionLimits;
 use crate::net::transport::HttpTransport;
+use crate::recovery_args::{RecoveryArgs, RecoveryError};
 use crate::routing::build_control_router;
 use crate::{LoadConfig, Node, NodeConfig, TlsArgs, TlsError};
 
@@ -115,6 +116,9 @@ pub struct ServeArgs {
     /// small namespaces, and must be equal on all nodes.
     #[arg(long, value_name = "N", hide = true)]
     pub max_segment_rows: Option<u64>,
+    /// The restore points and the backup.
+    #[command(flatten)]
+    pub recovery: RecoveryArgs,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -143,6 +147,9 @@ pub enum ServeError {
     /// A certificate or its key is unusable.
     #[error(transparent)]
     Tls(#[from] TlsError),
+    /// The options of restore points or of the backup are unusable.
+    #[error(transparent)]
+    Recovery(#[from] RecoveryError),
     /// The store is unusable.
     #[error(transparent)]
     Store(#[from] SetupError),
@@ -260,6 +267,7 @@ impl ServeArgs {
                 capacity: self.disk_cache_size.as_u64(),
             }),
         };
+        self.recovery.configure_engine(self.garbage_grace_period.is_some(), &mut config.engine)?;
         Ok(config)
     }
 }

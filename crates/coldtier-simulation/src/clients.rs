@@ -9,6 +9,7 @@ use http::HeaderValue;
 
 use crate::model::{Query, Read, Reply, RowWrite, Write};
 use crate::polling::{is_polling_active, send_polled_write};
+use crate::violation::ViolationKind;
 use crate::world::World;
 use crate::world::network::{ATTEMPT_HEADER, send_request};
 
@@ -45,6 +46,9 @@ impl Target {
 pub(crate) fn start_clients(world: &Arc<World>) {
     (0..world.scenario.writer_count).for_each(|_| world.spawn_task(run_writer(world.clone())));
     (0..world.scenario.reader_count).for_each(|_| world.spawn_task(run_reader(world.clone())));
+    if !world.scenario.engine.restore_point_retention.is_zero() {
+        world.spawn_task(run_restore_client(world.clone()));
+    }
     if world.scenario.has_branch_client {
         world.spawn_task(run_branch_client(world.clone()));
     }
@@ -90,6 +94,54 @@ async fn run_branch_client(world: Arc<World>) {
             source_index = index;
         }
     }
+}
+
+/// Queries, branches and restores the restore points of the stored heads.
+async fn run_restore_client(world: Arc<World>) {
+    while wait_think_time(&world).await {
+        let source_index = world.sample_namespace_index();
+        let points = world.checker.lock().get_head(source_index).restore_points.clone();
+        if points.is_empty() {
+            continue;
+        }
+        let version = points[world.random.sample_range(0..points.len())].0;
+        world.spawn_task(query_restore_point(world.clone(), source_index, version));
+        let index = world.random.choose_item(&[source_index, world.sample_namespace_index()]);
+        let target = Target {
+            timeout: world.random.sample_duration(200.0..=8000.0),
+            is_polling: world.random.sample_bool(0.5),
+            ..Target::new(index, world.sample_node_index())
+        };
+        if index != source_index {
+            send_write(&world, target, &Write::DeleteNamespace, None).await;
+        }
+        let write = Write::Restore { source_index, version };
+        if let Some(Reply::Success(_)) = send_write(&world, target, &write, None).await {
+            world.count_event(if index == source_index { "restores" } else { "restored branches" });
+        }
+    }
+}
+
+async fn query_restore_point(world: Arc<World>, namespace_index: usize, version: u64) {
+    let mut request = Read::new(Query::Scan).encode(&world.scenario.namespaces[namespace_index]);
+    let uri = format!("{}?as_of={version}", request.uri());
+    *request.uri_mut() = uri.parse().expect("a version is a valid parameter");
+    let Ok(response) = send_request(&world, None, world.sample_node_index(), request).await else {
+        return;
+    };
+    let checker = world.checker.lock();
+    world.enforce_check(Reply::decode(&response).and_then(|reply| match reply {
+        Reply::Error(error) if matches!(&*error.code, "snapshot_expired" | "not_found") => Ok(()),
+        Reply::Error(error) => checker.check_transient_error(&error),
+        Reply::Success(body) => {
+            world.count_event("reads of restore points");
+            let rows = checker.get_rows(namespace_index, version);
+            if rows.is_some_and(|rows| Query::Scan.is_answered_by(rows, &body.rows)) {
+                return Ok(());
+            }
+            ViolationKind::WrongResult.fail(format!("version {version} has {rows:?}, not {body:?}"))
+        }
+    }));
 }
 
 async fn run_reader(world: Arc<World>) {

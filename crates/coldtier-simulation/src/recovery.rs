@@ -129,6 +129,10 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         keys.remove(&get_head_record_key(name.as_str()));
         remove_branch_index_keys(world, &mut keys, &get_branch_index_key(name.as_str()));
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
+        let records = head.restore_points.iter().map(|(_, key)| key);
+        for key in head.restore_point_keys.iter().chain(records) {
+            keys.remove(key);
+        }
         keys.extend(head.garbage_keys.iter().cloned());
     }
     let get_object = |key: &str| world.store.get_object(key);

@@ -56,6 +56,13 @@ impl ObjectCleaner {
         })
     }
 
+    /// Returns a token that makes a purge of namespace `name` wait until it is dropped.
+    pub(crate) fn register_upload(&self, name: &NamespaceName) -> Arc<()> {
+        let token = Arc::new(());
+        self.cleanups.register_token(name, &token);
+        token
+    }
+
     /// Deletes the objects `keys` of namespace `name` after `delay`. No head may ever reference
     /// them. What this misses is left to the sweep.
     pub(crate) fn start_cleanup(

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use coldtier_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::head::BranchAttempt;
 use crate::head::delta::KnownSegments;
+use crate::head::{BranchAttempt, ObjectName};
 use crate::{NamespaceName, Result, SegmentObject};
 
 /// What a branch operation asks of the owner of its source.
@@ -19,6 +19,8 @@ pub(crate) enum RequestKind {
     Prefetch,
     /// Commits the checkpoint `id`. The reply is a `HeadDelta` from `known` to its snapshot.
     Create { id: u128, attempt: BranchAttempt, known: KnownSegments },
+    /// Commits the checkpoint `id` of `objects`, if each is live or in a restore point. The reply is empty.
+    Share { id: u128, attempt: BranchAttempt, objects: Vec<ObjectName> },
 }
 
 /// The reply to a [`CheckpointRequest`], or the cause of its failure.

@@ -9,6 +9,7 @@ use futures::future::join_all;
 
 use super::queue::{Claimant, PendingCommit};
 use super::receipt_clock::ReceiptTime;
+use super::restore_points::PriorState;
 use super::{CommitScope, Committed, Committer, Mutation, receipt};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
@@ -193,6 +194,11 @@ impl Committer {
                 Ok(()) => {}
             }
             head.contents.iter_mut().for_each(|c| c.record_deletion_times(scope.now_ms));
+            let destruction = outcomes.iter().flatten().find_map(|outcome| outcome.destruction);
+            let expiry_ms = receipt_time.expiry_ms;
+            let record = self
+                .update_restore_points(scope, &base.head, &mut head, destruction, expiry_ms)
+                .await?;
             // The lease of an ownership term that has ended could expire during the swap. A refusal before
             // it lets the next owner commit the group's writes.
             self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
@@ -203,8 +209,11 @@ impl Committer {
             }
             let deadline = context.deadline.max(now + SWAP_TIMEOUT_MIN);
             let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
-            if self.swap_head(namespace, &base, &mut head, &context).await? == SwapResult::Rejected
-            {
+            let result = self.swap_head(namespace, &base, &mut head, &context).await;
+            if let Some(record) = record.filter(|_| !matches!(result, Ok(SwapResult::Rejected))) {
+                record.keep_record();
+            }
+            if result? == SwapResult::Rejected {
                 return Ok(None);
             }
             // Without the lease, a new owner may have cached the head from before the swap.
@@ -297,6 +306,7 @@ async fn apply_pending(
             let position = options.position.as_ref();
             let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };
             let was_unchanged = head.contents.as_ref().is_some_and(Contents::is_unchanged_branch);
+            let prior = head.contents.as_ref().map(PriorState::new);
             let mut outcome = mutation.apply(scope, head).await.map_err(|error| match &error {
                 // The client would conclude from a refusal that its call was not applied.
                 CommitError::Failed(cause)
@@ -308,6 +318,8 @@ async fn apply_pending(
                 }
                 _ => error,
             })?;
+            let find_destruction = || prior?.find_destruction(head, outcome.row_counts);
+            outcome.destruction = outcome.destruction.or_else(find_destruction);
             outcome.snapshot_version = base.head.log.snapshot_version + 1;
             head.log.snapshot_version = outcome.snapshot_version;
             if let Some(position) = &options.position {

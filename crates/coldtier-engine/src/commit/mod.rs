@@ -10,9 +10,11 @@ mod preparation;
 mod queue;
 mod receipt;
 mod receipt_clock;
+mod restore_points;
 mod swap;
 mod tail;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -65,6 +67,8 @@ pub(crate) struct Committer {
     write_order: Arc<WriteOrder>,
     segment_writer: Arc<SegmentWriter>,
     receipt_clock: ReceiptClock,
+    /// The records of restore points that this node has sent.
+    pub(crate) restore_point_count: AtomicU64,
 }
 
 impl Committer {
@@ -88,6 +92,7 @@ impl Committer {
             write_order: write_order.clone(),
             segment_writer: segment_writer.clone(),
             receipt_clock: ReceiptClock::new(environment.runtime.clone()),
+            restore_point_count: AtomicU64::new(0),
         })
     }
 

@@ -5,11 +5,13 @@ mod catalog;
 mod gc;
 mod ordering;
 mod query;
+mod recovery;
 mod replication;
 mod retention;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{MemoryBudgets, Runtime};
@@ -196,6 +198,7 @@ impl Engine {
             compaction_backlog,
             compacted_bytes,
             audited_recalls: self.query_service.get_recall_histogram(),
+            restore_point_count: self.committer.restore_point_count.load(Ordering::Relaxed),
             unchecked_slot_count: upgrades.unchecked_slot_count,
             outdated_namespace_count: upgrades.namespace_count,
             outdated_bytes: upgrades.live_bytes,

@@ -62,10 +62,18 @@ impl Collector {
             let ids = list_segments_to_purge(&namespace.get_cached_head().stored.head);
             self.rewrite_segments(namespace, &ids, deadline).await?;
         }
+        // A restore point from after this has no row that was deleted before the purge.
+        if !namespace.get_cached_head().stored.head.log.get_restore_points().get_points().is_empty()
+        {
+            self.committer.commit_mutation(namespace, Arc::new(GarbageExpiry), None).await?;
+        }
         self.segment_writer.wait_for_cleanups(namespace, deadline).await?;
         let name = &namespace.name;
         self.retention.snapshot_pins.remove_pins(name);
-        let is_shared = |garbage: &Garbage| matches!(garbage.object, ObjectName::Shared(..));
+        let is_shared = |garbage: &Garbage| {
+            matches!(garbage.object, ObjectName::Shared(..))
+                && garbage.replaced_at_ms != PURGED_TIME_MS
+        };
         if namespace.get_cached_head().stored.head.log.garbage.iter().any(is_shared) {
             self.committer.commit_mutation(namespace, Arc::new(GarbageExpiry), None).await?;
         }
@@ -195,12 +203,14 @@ impl Collector {
     }
 }
 
-/// Ends the grace period of a branch's garbage, in which collection counts it as used.
+/// Removes the restore points, and ends the grace period of the garbage. Until then, collection counts
+/// a branch's garbage as used.
 struct GarbageExpiry;
 
 #[async_trait]
 impl Mutation for GarbageExpiry {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.remove_restore_points(PURGED_TIME_MS, |_| true);
         head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = PURGED_TIME_MS);
         Ok(WriteOutcome::default())
     }

@@ -15,6 +15,10 @@ use crate::namespace::Namespace;
 use crate::retention::shared_segments::CollectionLimits;
 use crate::{NamespaceName, WriteOutcome};
 
+/// A restore point that expires later is left to the next commit or the sweep, so that an idle
+/// namespace has no timer.
+const EXPIRY_TIMER_DELAY_MAX: Duration = Duration::from_secs(600);
+
 impl Collector {
     /// Returns the time until the next collection, if there is garbage. It waits a quarter longer
     /// than the grace period, so that a busy namespace collects in batches.
@@ -27,7 +31,9 @@ impl Collector {
             let period = self.config.garbage_grace_period.mul_f64(factor);
             compute_remaining_time(&self.runtime, garbage.replaced_at_ms, period)
         };
-        log.garbage.iter().map(get_delay).min()
+        let expiry_delay = self.committer.get_restore_point_expiry_delay(name, log);
+        let expiry_delay = expiry_delay.filter(|&delay| delay <= EXPIRY_TIMER_DELAY_MAX);
+        log.garbage.iter().map(get_delay).chain(expiry_delay).min()
     }
 
     /// Collects the garbage of `log`, if that is due.

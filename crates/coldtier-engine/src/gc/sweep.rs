@@ -128,7 +128,7 @@ impl Collector {
             return Ok(());
         }
         if policy::needs_idle_compaction(head, &self.config)
-            || !head.log.garbage.is_empty()
+            || self.get_collection_delay(name, &head.log).is_some()
             || self.compactor.get_trim_delay(name, head).is_some()
         {
             // Maintenance uses the cached head, which a former owner's late swap may have outdated.

@@ -7,7 +7,7 @@ use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::{Head, IndexRecord, Log, ObjectName};
+use super::{Head, IndexRecord, Log, ObjectName, RestorePointTable};
 use crate::NamespaceName;
 
 /// The magic and the format version of a page.
@@ -24,6 +24,8 @@ pub(crate) struct CheckpointTable {
     pub(crate) has_imported_references: bool,
     /// `Some` while the table may lack checkpoints that the store has lost.
     pub(crate) recovery: Option<Recovery>,
+    /// The checkpoints that the namespace holds itself.
+    pub(crate) restore_points: RestorePointTable,
 }
 
 /// Retains the segment objects of one committed snapshot for as long as its holder needs them.
@@ -94,6 +96,11 @@ impl CheckpointTable {
 
     pub(crate) fn list_pages(&self) -> impl Iterator<Item = ObjectName> {
         self.pages.iter().map(|page| ObjectName::CheckpointPage(page.name))
+    }
+
+    /// Returns the pages, and the objects of the restore points.
+    pub(crate) fn list_objects(&self) -> impl Iterator<Item = ObjectName> {
+        self.list_pages().chain(self.restore_points.list_objects())
     }
 
     /// Records that checkpoints may be missing, so that collection retains every segment.

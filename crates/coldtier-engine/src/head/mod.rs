@@ -8,6 +8,7 @@ mod descriptor;
 mod index_record;
 mod objects;
 mod request_history;
+mod restore_points;
 mod summary;
 
 use std::collections::VecDeque;
@@ -31,6 +32,7 @@ pub(crate) use index_record::IndexRecord;
 pub use objects::SegmentObject;
 pub(crate) use objects::SegmentObjects;
 pub(crate) use request_history::{CallHistory, RequestHistory};
+pub(crate) use restore_points::{RestorePoint, RestorePointTable};
 pub use summary::{CheckpointSummary, HeadSummary};
 
 /// The state of a namespace. The default value stands for an absent head object.
@@ -100,14 +102,14 @@ pub(crate) struct Garbage {
 }
 
 /// An immutable object of a namespace.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum ObjectName {
     Segment(SegmentName),
     /// The listing marker of an incarnation.
     Marker(u64),
     /// A segment that a branch operation added, and the namespace that stores it. Since version 2.
     Shared(NamespaceName, SegmentName),
-    /// Since version 4.
+    /// A page of checkpoints, or the record of a restore point. Since version 4.
     CheckpointPage(SegmentName),
 }
 
@@ -206,7 +208,7 @@ impl Head {
     pub(crate) fn references_object(&self, name: &NamespaceName, object: &ObjectName) -> bool {
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
         let garbage = garbage.filter(|object| !matches!(object, ObjectName::Marker(_)));
-        let pages = self.log.extension.checkpoints.list_pages();
+        let pages = self.log.extension.checkpoints.list_objects();
         self.list_live_objects().chain(pages).chain(garbage).any(|referenced| match referenced {
             ObjectName::Shared(origin, segment) => {
                 origin == *name && ObjectName::Segment(segment) == *object

@@ -20,12 +20,16 @@ pub struct HeadSummary {
     /// Whether a branch operation added one of the segment objects.
     pub shares_segments: bool,
     /// For each such segment, the low 32 bits of the id of each checkpoint that it has passed
-    /// through, if the head has them.
+    /// through, if the head has them. It has none for the shared objects of a restore point.
     pub branch_paths: Vec<Option<Vec<u32>>>,
     /// The checkpoints that the head holds itself.
     pub inline_checkpoints: Vec<CheckpointSummary>,
     /// The keys of the objects with its other checkpoints.
     pub checkpoint_page_keys: Vec<String>,
+    /// The stored keys of the segment objects of the restore points.
+    pub restore_point_keys: Vec<String>,
+    /// The version and the record's key of each restore point.
+    pub restore_points: Vec<(u64, String)>,
     /// The keys of the objects that await deletion.
     pub garbage_keys: Vec<String>,
     /// The writes that produced `snapshot_version`, while their receipts last. Each has the XXH3
@@ -76,15 +80,23 @@ impl HeadSummary {
         };
         let branch_paths = (head.get_segments().iter().filter(|segment| segment.origin.is_some()))
             .map(|segment| head.contents.as_ref()?.branch_paths.get(&segment.id).cloned());
+        let retained = table.restore_points.list_objects();
+        let retained_paths = retained.filter(|o| matches!(o, ObjectName::Shared(..))).map(|_| None);
         Ok(Self {
             sequence: log.sequence,
             snapshot_version: log.snapshot_version,
             upload_generation: log.upload_generation,
             live_keys: head.list_live_objects().flat_map(list_stored_keys).collect(),
             shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
-            branch_paths: branch_paths.collect(),
+            branch_paths: branch_paths.chain(retained_paths).collect(),
             inline_checkpoints: table.inline.iter().map(CheckpointSummary::new).collect(),
             checkpoint_page_keys: table.list_pages().map(|page| page.get_key(name)).collect(),
+            restore_point_keys: (table.restore_points.list_data_objects())
+                .flat_map(|(object, length)| keys::list_stored_keys(&object.get_key(name), length))
+                .collect(),
+            restore_points: (table.restore_points.get_points().iter())
+                .map(|point| (point.snapshot_version, point.get_record().get_key(name)))
+                .collect(),
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),
             receipt_keys: log.receipts.iter().map(|receipt| receipt.key).collect(),

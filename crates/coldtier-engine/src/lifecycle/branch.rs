@@ -13,7 +13,7 @@ use crate::error::{CommitError, CommitResult};
 use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, ObjectName, StoredHead};
 use crate::namespace::Namespace;
 use crate::retention::RetainedSnapshot;
-use crate::{NamespaceName, Result, WriteOptions, WriteOutcome};
+use crate::{NamespaceName, Result, SnapshotSelector, WriteOptions, WriteOutcome};
 
 /// Bounds the head. A segment with a longer path keeps every checkpoint that it may have passed.
 const PATH_LENGTH_MAX: usize = 256;
@@ -22,6 +22,7 @@ impl Lifecycle {
     pub(super) async fn branch_namespace(
         &self,
         source: &Arc<Namespace>,
+        selector: Option<SnapshotSelector>,
         destination: &Arc<Namespace>,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
@@ -38,8 +39,14 @@ impl Lifecycle {
             self.committer.run_until_moved(name, options, reads).await?.0?;
             let prepare = |stored: Arc<StoredHead>| async move {
                 let attempt = BranchAttempt::new(name.clone(), &stored.head.log);
-                let contents =
-                    self.share_contents(source, destination, &attempt, &stored.head, context);
+                let contents = self.share_contents(
+                    source,
+                    selector,
+                    destination,
+                    &attempt,
+                    &stored.head,
+                    context,
+                );
                 let contents = self.committer.run_until_moved(name, options, contents).await?;
                 PreparedClone::new(contents, &stored.head, Some(attempt))
             };
@@ -53,6 +60,7 @@ impl Lifecycle {
     async fn share_contents(
         &self,
         source: &Arc<Namespace>,
+        selector: Option<SnapshotSelector>,
         destination: &Arc<Namespace>,
         attempt: &BranchAttempt,
         destination_head: &Head,
@@ -61,7 +69,7 @@ impl Lifecycle {
         // The commit refuses the operation, which then needs no checkpoint.
         check_empty(&destination.name, destination_head).map_err(|_| CommitError::Stale)?;
         let (snapshot, marker_result, ()) = join3(
-            self.retention.create_checkpoint(source, attempt, context),
+            self.retention.retain_snapshot(source, selector, attempt, context),
             self.catalog.store_marker(&destination.name, destination_head, context),
             // With a tombstone, the swap and the confirmation of the marker share a round trip.
             self.store_first_tombstone(destination, destination_head, context),

@@ -56,10 +56,14 @@ impl Lifecycle {
     ) -> Result<WriteOutcome> {
         let destination = self.registry.open_namespace(destination);
         self.ownership.acquire_commit_permit(destination.slot, options.deadline).await?;
-        let result = if mode == CloneMode::Branch {
+        let result = if mode != CloneMode::Copy {
+            let selector = match mode {
+                CloneMode::BranchAsOf(selector) => Some(selector),
+                _ => None,
+            };
             options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
-            self.branch_namespace(&self.registry.open_namespace(source), &destination, options)
-                .await
+            let source = self.registry.open_namespace(source);
+            self.branch_namespace(&source, selector, &destination, options).await
         } else {
             self.copy_namespace(source, &destination, options, head_memory).await
         };

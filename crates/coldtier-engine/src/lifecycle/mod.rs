@@ -1,4 +1,4 @@
-//! Mutations of a whole namespace: deletion, copy, branch and the read-only flag.
+//! Mutations of a whole namespace: deletion, copy, branch, restore and the read-only flag.
 
 mod branch;
 mod clone;
@@ -6,6 +6,7 @@ mod copy;
 mod copy_queue;
 mod damaged_head;
 mod deletion;
+mod restore;
 
 use std::sync::Arc;
 

@@ -6,6 +6,7 @@ mod explain;
 pub(crate) mod metadata;
 mod missing_segments;
 mod recall;
+mod restore_points;
 mod scatter;
 pub(crate) mod worker;
 

@@ -17,9 +17,9 @@ use crate::commit::{CommitScope, Mutation};
 use crate::context::{MAINTENANCE_TIMEOUT, create_context};
 use crate::error::{CommitError, CommitResult};
 use crate::head::delta::{HeadDelta, KnownSegments};
-use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, Holder};
+use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, Holder, ObjectName};
 use crate::namespace::Namespace;
-use crate::{NamespaceName, OwnershipError, Result, WriteOutcome};
+use crate::{NamespaceName, OwnershipError, Result, SnapshotSelector, WriteOutcome};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -30,7 +30,7 @@ pub(crate) struct RetainedSnapshot {
 }
 
 impl Retention {
-    /// Caches the head of `source` where [`Self::create_checkpoint`] needs it. That reports any error.
+    /// Caches the head of `source` where [`Self::retain_snapshot`] needs it. That reports any error.
     pub(crate) async fn prefetch_source(&self, source: &Arc<Namespace>, context: &RequestContext) {
         if self.format.get_write_version() < FormatVersion::V4 {
             let _ = self.head_cache.read_head(source, context).await;
@@ -45,15 +45,18 @@ impl Retention {
         }
     }
 
-    /// Returns a snapshot of `source` that has every write acknowledged before this call, and that
-    /// strong queries show. Its segments are retained for `attempt`. It waits for a failover of `source`.
-    pub(crate) async fn create_checkpoint(
+    /// Returns the snapshot of `source` that `selector` names, or else one that has every write
+    /// acknowledged before this call, and that strong queries show. Its segments are retained for
+    /// `attempt`. It waits for a failover of `source`.
+    pub(crate) async fn retain_snapshot(
         self: &Arc<Self>,
         source: &Arc<Namespace>,
+        selector: Option<SnapshotSelector>,
         attempt: &BranchAttempt,
         context: &RequestContext,
     ) -> Result<RetainedSnapshot> {
         if self.format.get_write_version() < FormatVersion::V4
+            && selector.is_none()
             && let Some(snapshot) = self.create_reference(source, attempt, context).await?
         {
             return Ok(snapshot);
@@ -61,14 +64,23 @@ impl Retention {
         loop {
             // A request whose reply is lost may still commit, with another snapshot.
             let checkpoint_id = self.runtime.generate_u128();
-            let cause = match self.send_creation(source, checkpoint_id, attempt, context).await {
+            let result = match selector {
+                Some(selector) => {
+                    Box::pin(self.share_snapshot(source, selector, checkpoint_id, attempt, context))
+                        .await?
+                }
+                None => self.send_creation(source, checkpoint_id, attempt, context).await,
+            };
+            let cause = match result {
                 Ok(contents) => return Ok(RetainedSnapshot { checkpoint_id, contents }),
                 Err(cause) => cause,
             };
             // A read tells an absent or damaged source from an owner that is unavailable.
             let read = self.head_cache.get_current_head(&source.name);
             match self.runtime.run_until(context.deadline, read).await {
-                Ok(Ok(stored)) => drop(stored.head.get_contents(&source.name)?),
+                Ok(Ok(stored)) if selector.is_none() => {
+                    stored.head.get_contents(&source.name)?;
+                }
                 Ok(Err(error)) if !error.is_transient() => return Err(error),
                 _ => {}
             }
@@ -80,6 +92,32 @@ impl Retention {
             }
             self.runtime.sleep_until(retry_at).await;
         }
+    }
+
+    /// Like [`Self::send_creation`], for the snapshot that `selector` names. The outer error is final.
+    async fn share_snapshot(
+        self: &Arc<Self>,
+        source: &Arc<Namespace>,
+        selector: SnapshotSelector,
+        id: u128,
+        attempt: &BranchAttempt,
+        context: &RequestContext,
+    ) -> Result<Result<Contents, String>> {
+        let (name, attempt) = (&source.name, attempt.clone());
+        let current = self.head_cache.get_current_head(name).await?;
+        let stored = self.read_snapshot(name, &current, selector, context).await?;
+        let contents = stored.head.get_contents(name)?;
+        let objects = contents.list_objects().into_iter().map(|(object, _)| object).collect();
+        let request = CheckpointRequest(RequestKind::Share { id, attempt, objects });
+        let result = match self.is_owner(name) {
+            true => (self.runtime.run_until(context.deadline, self.answer_request(name, request)))
+                .await
+                .unwrap_or_else(|_| Err("its commit has not ended".into())),
+            false => {
+                self.retention_client.request_checkpoint(name, request, context.deadline).await
+            }
+        };
+        Ok(result.map(|_| contents.clone()))
     }
 
     pub(super) fn is_owner(&self, name: &NamespaceName) -> bool {
@@ -135,6 +173,14 @@ impl Retention {
                     postcard::to_stdvec(&delta).expect("a Vec accepts any record").into()
                 })
             }
+            RequestKind::Share { id, attempt, objects } => {
+                let sharing = Arc::new(SnapshotSharing { id, attempt, objects });
+                let result = self.committer.commit_mutation(&namespace, sharing, None).await;
+                result.map(|committed| {
+                    self.start_spill(&namespace, &committed.head.log);
+                    Bytes::new()
+                })
+            }
         };
         result.map_err(|error| error.to_string())
     }
@@ -177,6 +223,35 @@ impl Mutation for CheckpointCreation {
             head.log.extension.checkpoints.inline.insert(Checkpoint { id, holder, segments });
         }
         *self.contents.lock() = Some(contents.clone());
+        Ok(WriteOutcome::default())
+    }
+}
+
+/// Adds a checkpoint of a snapshot that another node has read.
+struct SnapshotSharing {
+    id: u128,
+    attempt: BranchAttempt,
+    objects: Vec<ObjectName>,
+}
+
+#[async_trait]
+impl Mutation for SnapshotSharing {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        check_write_version(scope)?;
+        let retained = head.list_live_objects().chain(head.log.get_restore_points().list_objects());
+        let retained = std::collections::BTreeSet::from_iter(retained);
+        if !self.objects.iter().all(|object| retained.contains(object)) {
+            return Err(CommitError::Stale);
+        }
+        let get_name = |object: &ObjectName| match *object {
+            ObjectName::Segment(name) | ObjectName::Shared(_, name) => Some(name),
+            _ => None,
+        };
+        if !self.objects.is_empty() {
+            let segments = Some(self.objects.iter().filter_map(get_name).collect());
+            let (id, holder) = (self.id, Holder::Branch(self.attempt.clone()));
+            head.log.extension.checkpoints.inline.insert(Checkpoint { id, holder, segments });
+        }
         Ok(WriteOutcome::default())
     }
 }

@@ -15,6 +15,8 @@
 //! A damaged head, and a table that has lost checkpoints, may use any segment. A retained segment is
 //! an ordinary orphan, which each sweep examines again.
 //!
+//! A restore point is a checkpoint that a namespace holds itself, so its objects count as used.
+//!
 //! Pins and copies are short, and need no swap before they read. They restart the grace period of
 //! their objects once those are replaced.
 
@@ -24,6 +26,7 @@ mod pages;
 mod recovery;
 mod reference_index;
 pub(crate) mod references;
+pub(crate) mod restore_points;
 pub(crate) mod shared_segments;
 pub(crate) mod snapshot_pins;
 pub(crate) mod source_retention;

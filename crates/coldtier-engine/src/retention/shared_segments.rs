@@ -145,7 +145,7 @@ impl Retention {
     }
 
     /// Returns the objects of `head`, which belongs to namespace `name`, that are live or were within
-    /// `grace_period`, and those that the owner has pinned, or may have.
+    /// `grace_period`, those of its restore points, and those that the owner has pinned, or may have.
     pub(crate) async fn list_used_objects(
         &self,
         name: &NamespaceName,
@@ -167,7 +167,8 @@ impl Retention {
             pinned.retain(|garbage| keys.contains(&garbage.object.get_key(name)));
         }
         used.extend(pinned);
-        head.list_live_objects().chain(used.iter().map(|garbage| garbage.object.clone())).collect()
+        let retained = head.list_live_objects().chain(head.log.get_restore_points().list_objects());
+        retained.chain(used.iter().map(|garbage| garbage.object.clone())).collect()
     }
 
     async fn find_pinned_keys(

@@ -22,6 +22,7 @@ mod refusals;
 mod repeated_swaps;
 mod replication;
 mod saves;
+mod restore_points;
 mod snapshot_pins;
 mod stripes;
 mod upgrade;

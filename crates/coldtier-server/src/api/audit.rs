@@ -1,21 +1,35 @@
-//! The audit log of namespace deletions and purges.
+//! The audit log of namespace deletions, destructive writes, restores and purges.
 
 use std::sync::Arc;
 
+use coldtier_engine::WriteOutcome;
 use http::request::Parts;
 
 use super::auth::Grant;
-use super::{ErrorKind, REQUEST_ID_HEADER, Route};
+use super::{ApiError, ErrorKind, REQUEST_ID_HEADER, Route};
 
 /// Logs the outcome of a request when it is dropped, also if the client leaves before that is known.
 pub(crate) struct AuditEntry<'a> {
     parts: &'a Parts,
     outcome: &'static str,
+    /// The result of a destructive write.
+    write: Option<&'a WriteOutcome>,
 }
 
 impl<'a> AuditEntry<'a> {
     pub(crate) fn new(parts: &'a Parts) -> Self {
-        Self { parts, outcome: "unknown" }
+        Self { parts, outcome: "unknown", write: None }
+    }
+
+    /// Logs a write that was destructive, or whose outcome is unknown.
+    pub(crate) fn log_write(mut self, result: Result<Option<&'a WriteOutcome>, &ApiError>) {
+        match result {
+            Ok(Some(write)) if write.destruction.is_some() => {
+                (self.outcome, self.write) = ("succeeded", Some(write))
+            }
+            Err(error) if error.get_kind() == ErrorKind::UnknownOutcome => {}
+            _ => std::mem::forget(self),
+        }
     }
 
     /// Logs that the request has succeeded, or has failed with `error_kind`.
@@ -38,6 +52,10 @@ impl Drop for AuditEntry<'_> {
             namespace = %name,
             key_name = extensions.get::<Arc<Grant>>().map(|grant| grant.key_name.as_str()),
             outcome = self.outcome,
+            destruction = self.write.and_then(|write| write.destruction).map(|r| r.get_label()),
+            rows_deleted = self.write.map(|write| write.row_counts.deleted),
+            rows_patched = self.write.map(|write| write.row_counts.patched),
+            snapshot_version = self.write.map(|write| write.snapshot_version),
             "{}",
             route.get_label(),
         );

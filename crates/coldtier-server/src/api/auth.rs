@@ -115,6 +115,8 @@ fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
 pub(super) enum Permission {
     Read,
     Write,
+    /// Lets a purge remove restore points and backed-up data.
+    Purge,
     Admin,
 }
 

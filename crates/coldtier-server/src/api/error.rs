@@ -146,9 +146,9 @@ impl From<EngineError> for ApiError {
             EngineError::InvalidRequest(_)
             | EngineError::VersionNotReached { .. }
             | EngineError::Index(IndexError::InvalidRequest(_)) => ErrorKind::InvalidRequest,
-            EngineError::SnapshotExpired(_) | EngineError::SnapshotLacksIndex(..) => {
-                ErrorKind::SnapshotExpired
-            }
+            EngineError::SnapshotExpired(_)
+            | EngineError::NoRestorePoint(_)
+            | EngineError::SnapshotLacksIndex(..) => ErrorKind::SnapshotExpired,
             EngineError::ReadOnly(_) => ErrorKind::Forbidden,
             EngineError::NamespaceNotFound(_) => ErrorKind::NotFound,
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,

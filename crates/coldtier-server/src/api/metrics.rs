@@ -240,6 +240,7 @@ fn list_cache_metrics(api: &Api) -> Vec<Metric> {
         ("disk_cache_read_bytes", "Bytes read from the disk cache", cache.disk_read_bytes),
         ("disk_cache_errors", "Failed or corrupt disk cache operations", cache.disk_error_count),
         ("prefetch_bytes", "Bytes that prefetch read from storage", cache.prefetch_bytes),
+        ("restore_points", "Restore points that commits created", engine.restore_point_count),
         ("compacted_bytes", "Bytes that compaction wrote", engine.compacted_bytes),
     ];
     let gauges = [

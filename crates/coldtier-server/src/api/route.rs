@@ -36,7 +36,9 @@ pub(crate) enum NamespaceOperation {
     Write,
     Delete,
     Purge,
+    Restore,
     PollWrite,
+    ListRestorePoints,
     Query,
     ExplainQuery,
     PinSnapshot,
@@ -63,11 +65,13 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 8] = [
 ];
 
 /// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
-pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 15] = [
+pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 17] = [
     ("POST", "v2", &["query"], NamespaceOperation::Query),
     ("POST", "v2", &[], NamespaceOperation::Write),
     ("DELETE", "v2", &[], NamespaceOperation::Delete),
     ("POST", "v2", &["purge"], NamespaceOperation::Purge),
+    ("POST", "v2", &["restore"], NamespaceOperation::Restore),
+    ("GET", "v2", &["restore_points"], NamespaceOperation::ListRestorePoints),
     ("POST", "v2", &["explain_query"], NamespaceOperation::ExplainQuery),
     ("POST", "v2", &["pin_snapshot"], NamespaceOperation::PinSnapshot),
     ("POST", "v2", &["query_snapshot"], NamespaceOperation::QuerySnapshot),
@@ -138,13 +142,13 @@ impl Route {
             }
             Self::Namespace(
                 _,
-                Write | Delete | Purge | PollWrite | UpdateMetadata | UpdateSchema,
+                Write | Delete | Purge | Restore | PollWrite | UpdateMetadata | UpdateSchema,
             ) => Some(Permission::Write),
             Self::ListNamespaces
             | Self::Namespace(
                 _,
                 Query | ExplainQuery | PinSnapshot | QuerySnapshot | MeasureRecall | GetMetadata
-                | GetSchema | WarmCache,
+                | GetSchema | WarmCache | ListRestorePoints,
             ) => Some(Permission::Read),
         }
     }
@@ -164,6 +168,8 @@ impl Route {
             Self::Namespace(_, Write) => "write",
             Self::Namespace(_, Delete) => "delete_namespace",
             Self::Namespace(_, Purge) => "purge_namespace",
+            Self::Namespace(_, Restore) => "restore_namespace",
+            Self::Namespace(_, ListRestorePoints) => "list_restore_points",
             Self::Namespace(_, PollWrite) => "poll_write",
             Self::Namespace(_, Query) => "query",
             Self::Namespace(_, ExplainQuery) => "explain_query",

@@ -19,7 +19,11 @@ impl Checker {
     pub(crate) fn check_deletion(&self, key: &str) -> Check {
         let heads = self.namespaces.iter().map(|history| &history.head);
         if heads
-            .flat_map(|head| head.live_keys.iter().chain(&head.checkpoint_page_keys))
+            .flat_map(|head| {
+                let records = head.restore_points.iter().map(|(_, key)| key);
+                let keys = [&head.live_keys, &head.checkpoint_page_keys, &head.restore_point_keys];
+                keys.into_iter().flatten().chain(records)
+            })
             .any(|k| k == key)
         {
             return ViolationKind::MissingObject.fail(format!("{key} was deleted while live"));
@@ -158,6 +162,15 @@ impl Checker {
                     .filter(|rows| rows.len() as u64 == counts.upserted)
                     .map(Some)
                     .collect()
+            }
+            Write::Restore { source_index, version }
+                if *source_index == record.namespace_index
+                    || contents.as_ref().is_none_or(|rows| rows.is_empty()) =>
+            {
+                let rows = self.get_rows(*source_index, *version);
+                Vec::from_iter(
+                    rows.filter(|rows| rows.len() as u64 == counts.upserted).cloned().map(Some),
+                )
             }
             _ => Vec::new(),
         }

@@ -17,7 +17,7 @@ pub(crate) use writes::AttemptId;
 
 use self::writes::WriteRecord;
 use crate::environment::executor::Time;
-use crate::model::{Contents, ErrorBody};
+use crate::model::{Contents, ErrorBody, Rows};
 use crate::violation::{Check, ViolationKind};
 
 #[derive(Default)]
@@ -73,6 +73,11 @@ impl Checker {
         &self.namespaces[namespace_index].head
     }
 
+    /// Returns the rows of a committed snapshot, unless the namespace did not exist then.
+    pub(crate) fn get_rows(&self, namespace_index: usize, version: u64) -> Option<&Rows> {
+        self.namespaces[namespace_index].snapshots.get(version as usize)?.contents.as_ref()
+    }
+
     pub(crate) fn set_outage_start(&mut self, start: Option<Time>) {
         self.outage_start = start;
     }
@@ -87,7 +92,7 @@ impl Checker {
     }
 
     /// Fails unless a fault explains `error`.
-    fn check_transient_error(&self, error: &ErrorBody) -> Check {
+    pub(crate) fn check_transient_error(&self, error: &ErrorBody) -> Check {
         match error.code.as_str() {
             "unavailable" | "overloaded" => Ok(()),
             "internal" if self.has_corrupt_reads => Ok(()),

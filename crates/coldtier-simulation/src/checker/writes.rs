@@ -238,6 +238,12 @@ impl Checker {
         let is_justified = match (error.code.as_str(), &record.write) {
             ("invalid_request", Write::Invalid(_) | Write::CopyNamespace { .. }) => true,
             ("not_found", Write::CopyNamespace { source_index, .. }) => was_absent(*source_index),
+            ("invalid_request", Write::Restore { source_index, .. }) => {
+                *source_index != record.namespace_index
+            }
+            ("not_found", Write::Restore { source_index, .. }) => was_absent(*source_index),
+            // The record of a periodic restore point may be unstored.
+            ("snapshot_expired", Write::Restore { .. }) => true,
             ("not_found", Write::Rows(write)) if write.creates_namespace() => false,
             ("not_found", _) => was_absent(record.namespace_index),
             _ => return self.check_transient_error(error),

@@ -20,6 +20,11 @@ pub(crate) enum Write {
         /// `copy_from_namespace` or `branch_from_namespace`.
         field: &'static str,
     },
+    /// A restore in place, or else a branch of the source's restore point.
+    Restore {
+        source_index: usize,
+        version: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -80,6 +85,15 @@ impl Write {
             Self::DeleteNamespace => Request::delete(&path).body(Bytes::new()),
             Self::CopyNamespace { source_index, field } => {
                 encode_body(json!({*field: namespaces[*source_index].as_str()}))
+            }
+            Self::Restore { source_index, version } if *source_index == index => {
+                let body = json!({"as_of": version}).to_string();
+                Request::post(format!("{path}/restore")).body(body.into())
+            }
+            Self::Restore { source_index, version } => {
+                let name = namespaces[*source_index].as_str();
+                let source = json!({"source_namespace": name, "as_of": version});
+                encode_body(json!({"branch_from_namespace": source}))
             }
         };
         request.expect("a namespace name is a valid path segment")

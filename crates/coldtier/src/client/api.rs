@@ -100,18 +100,35 @@ impl ApiClient {
     }
 
     pub(super) async fn send_write(&self, namespace: &str, body: Bytes) -> Result<Bytes> {
-        let request = self.build_write(Method::POST, namespace)?;
+        let request = self.build_write(Method::POST, namespace, &[])?;
         self.send_request(request.header(CONTENT_TYPE, "application/json").body(body)).await
     }
 
+    /// Sends `body` to the route that commits, whose path has `suffix` after the namespace.
+    pub(super) async fn post_write(
+        &self,
+        namespace: &str,
+        suffix: &[&str],
+        body: &Value,
+    ) -> Result<Value> {
+        let request = self.build_write(Method::POST, namespace, suffix)?;
+        parse_response(&self.send_request(request.json(body)).await?)
+    }
+
     pub(super) async fn delete_namespace(&self, namespace: &str) -> Result<Bytes> {
-        self.send_request(self.build_write(Method::DELETE, namespace)?).await
+        self.send_request(self.build_write(Method::DELETE, namespace, &[])?).await
     }
 
     /// The key makes a retry safe after an unknown outcome. With the preference, an attempt applies
     /// only once this client confirms it, so no proxy can deliver it after a later write.
-    fn build_write(&self, method: Method, namespace: &str) -> Result<RequestBuilder> {
-        let request = self.build_request(method, &["v2", "namespaces", namespace])?;
+    fn build_write(
+        &self,
+        method: Method,
+        namespace: &str,
+        suffix: &[&str],
+    ) -> Result<RequestBuilder> {
+        let request =
+            self.build_request(method, &[&["v2", "namespaces", namespace], suffix].concat())?;
         Ok(request
             .header("idempotency-key", format!("{:032x}", rand::random::<u128>()))
             .header("prefer", "respond-async, return=representation"))

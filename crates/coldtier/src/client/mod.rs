@@ -10,6 +10,7 @@ mod parquet_checksum;
 mod parquet_writer;
 mod query;
 mod report;
+mod restore;
 mod table;
 
 use std::io::Write;
@@ -24,6 +25,8 @@ pub(crate) enum ClientCommand {
     Export(export::ExportArgs),
     /// Run a keyword, vector, filtered or hybrid query.
     Query(query::QueryArgs),
+    /// List a namespace's restore points, or restore one.
+    Restore(restore::RestoreArgs),
     /// Show a namespace's schema, head and segments.
     Inspect(report::InspectArgs),
     /// Show the members, slots, leases and caches.
@@ -35,6 +38,7 @@ pub(crate) async fn run_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Import(args) => return import::import_rows(args).await,
         ClientCommand::Export(args) => return export::export_rows(args).await,
         ClientCommand::Query(args) => query::run_query(args).await,
+        ClientCommand::Restore(args) => restore::restore_namespace(args).await,
         ClientCommand::Inspect(args) => report::inspect_namespace(args).await,
         ClientCommand::Status(args) => report::print_status(args).await,
     };

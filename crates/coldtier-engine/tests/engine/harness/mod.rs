@@ -35,9 +35,14 @@ pub(crate) struct TestNode {
     ownership: TestOwnership,
 }
 
-/// A tail of about 100 test rows, so that small tests flush and compact.
+/// A tail of about 100 test rows, so that small tests flush and compact. Without restore points, garbage
+/// is deleted after its grace period.
 pub(crate) fn create_config() -> EngineConfig {
-    EngineConfig { tail_bytes: 16 * 1024, ..EngineConfig::default() }
+    EngineConfig {
+        tail_bytes: 16 * 1024,
+        restore_point_retention: Duration::ZERO,
+        ..EngineConfig::default()
+    }
 }
 
 pub(crate) async fn sleep_seconds(seconds: u64) {

@@ -4,6 +4,7 @@ mod early_parse;
 mod namespace;
 mod node;
 mod query;
+mod recovery;
 mod slow_query;
 mod write;
 
@@ -128,6 +129,8 @@ fn dispatch_operation<'a>(
         Write => write::write_namespace(scope, name).boxed(),
         Delete => write::delete_namespace(scope, name).boxed(),
         Purge => write::purge_namespace(scope, name).boxed(),
+        Restore => recovery::restore_namespace(scope, name).boxed(),
+        ListRestorePoints => recovery::list_restore_points(scope.api, name).boxed(),
         PollWrite => unreachable!("the routing layer answers polls"),
         UpdateSchema => write::update_schema(scope, name).boxed(),
         UpdateMetadata => write::update_metadata(scope, name).boxed(),

@@ -13,7 +13,7 @@ use super::{RequestScope, encode_json, report_internal_error};
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
 use crate::api::wire::{
-    ParsedQuery, VectorEncoding, WireRow, encode_query_response, estimate_json_length,
+    AsOf, ParsedQuery, VectorEncoding, WireRow, encode_query_response, estimate_json_length,
     get_result_size, parse_query, parse_recall,
 };
 
@@ -33,6 +33,11 @@ const NEIGHBOR_BYTES: usize = 112;
 #[serde(deny_unknown_fields)]
 struct SnapshotParameters {
     snapshot_version: u64,
+}
+
+#[derive(Deserialize)]
+struct QueryParameters {
+    as_of: Option<AsOf>,
 }
 
 pub(super) async fn query_snapshot(
@@ -59,6 +64,10 @@ pub(super) async fn execute_query(
             "the parameter snapshot_version requires the route query_snapshot",
         ));
     }
+    let selector = match scope.parts.uri.query() {
+        Some(_) if pinned_version.is_none() => scope.parse_parameters::<QueryParameters>()?.as_of,
+        _ => None,
+    };
     let api = scope.api;
     let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
         parse_reserved_body(scope, parse_query).await?;
@@ -68,7 +77,12 @@ pub(super) async fn execute_query(
         scope.ticket.reserve_result_memory(byte_count).await?;
     }
     let (shape, parsed_at) = (QueryShape::new(&request), api.runtime.now());
-    let outcome = api.engine.execute_query(name, request, consistency).await?;
+    let outcome = match selector {
+        Some(AsOf(selector)) => {
+            Box::pin(api.engine.query_restore_point(name, request, selector)).await?
+        }
+        None => api.engine.execute_query(name, request, consistency).await?,
+    };
     check_distance_metrics(&outcome.schema, &expected_metrics)?;
 
     let finished_at = api.runtime.now();

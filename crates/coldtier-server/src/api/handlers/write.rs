@@ -4,6 +4,7 @@ use coldtier_engine::{
     EngineError, Idempotency, NamespaceMetadata, NamespaceName, Preparation, RequestAttempt,
     WriteOptions, WriteOutcome,
 };
+use coldtier_index::model::WriteRequest;
 use coldtier_runtime::BodyStage;
 use serde::Deserialize;
 use serde_json::json;
@@ -51,9 +52,14 @@ async fn commit_body(
         let (reservation, write) = parse.map_err(EngineError::from)??;
         match write {
             ParsedWrite::Rows(request, summary) => {
+                let audit_entry = may_destroy_data(&request).then(|| AuditEntry::new(scope.parts));
                 let attempt =
                     engine.attempt_write(name, *request, &options, preparation, reservation);
-                match attempt.await? {
+                let result = attempt.await.map_err(ApiError::from);
+                if let Some(audit_entry) = audit_entry {
+                    audit_entry.log_write(result.as_ref().map(Option::as_ref));
+                }
+                match result? {
                     Some(outcome) => break (outcome, summary),
                     None => preparation = Preparation::Serial,
                 }
@@ -67,6 +73,15 @@ async fn commit_body(
         }
     };
     Ok((outcome, summary))
+}
+
+fn may_destroy_data(request: &WriteRequest) -> bool {
+    let WriteRequest { deletes, delete_by_filter, patches, patch_by_filter, schema, .. } = request;
+    !deletes.is_empty()
+        || !patches.is_empty()
+        || delete_by_filter.is_some()
+        || patch_by_filter.is_some()
+        || schema.values().any(|change| change.drop)
 }
 
 pub(super) async fn delete_namespace(
@@ -94,8 +109,15 @@ pub(super) async fn purge_namespace(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let mut outcome = scope.api.engine.purge_namespace(name).await?;
     let grant = scope.get_grant()?;
+    if scope.api.engine.keeps_deleted_data()
+        && grant.check_permission(Permission::Admin, Some(name)).is_err()
+    {
+        let field = "a purge removes restore points and backed-up data";
+        let check = grant.check_permission(Permission::Purge, Some(name));
+        check.map_err(|error| error.add_context(field))?;
+    }
+    let mut outcome = scope.api.engine.purge_namespace(name).await?;
     (outcome.retaining_branches)
         .retain(|branch| grant.check_permission(Permission::Write, Some(branch)).is_ok());
     encode_json(&outcome)
@@ -142,7 +164,7 @@ pub(super) async fn update_metadata(
 }
 
 /// Adds the client's `Idempotency-Key` and retry count to the options from the routing layer.
-async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
+pub(super) async fn build_write_options(scope: &RequestScope<'_>) -> Result<WriteOptions> {
     let options = get_extension::<WriteOptions>(scope.parts)?.clone();
     let key = scope.parts.headers.get(IDEMPOTENCY_KEY_HEADER).cloned();
     if let Some(key) = &key

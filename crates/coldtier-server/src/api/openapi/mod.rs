@@ -1,5 +1,6 @@
 //! The OpenAPI document. Its paths, permissions and body limits come from the table of routes.
 
+mod recovery;
 mod requests;
 mod responses;
 mod schema;
@@ -30,6 +31,7 @@ pub fn build_openapi_document() -> Value {
         describe_route(&Route::Namespace(name, NamespaceOperation::PollWrite));
     let schemas: Map<_, _> = (requests::list_schemas().into_iter())
         .chain(responses::list_schemas())
+        .chain(recovery::list_schemas())
         .map(|(name, schema)| (name.to_owned(), schema))
         .collect();
     json!({
@@ -97,6 +99,9 @@ fn list_parameters(route: &Route) -> Vec<Value> {
         version["required"] = true.into();
         parameters.push(version);
     }
+    if let Route::Namespace(_, NamespaceOperation::Query) = route {
+        parameters.push(describe("query", "as_of", refer_to("AsOf")));
+    }
     if *route == Route::ListNamespaces {
         let texts = ["prefix", "cursor"];
         parameters.extend(texts.map(|name| describe("query", name, describe_type("string"))));
@@ -123,6 +128,8 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             Query => ("Run one or several queries", Some("QueryRequest"), "QueryResponse"),
             ExplainQuery => ("Describe a query's reads", Some("QueryRequest"), "QueryPlan"),
             Purge => ("Erase deleted data now", None, "PurgeResponse"),
+            Restore => ("Restore an earlier snapshot", Some("RestoreRequest"), "RestoreResponse"),
+            ListRestorePoints => ("List the restore points", None, "RestorePoints"),
             PollWrite => ("Confirm a write and wait for its result", None, "Report"),
             PinSnapshot => ("Keep the current snapshot readable", None, "Metadata"),
             QuerySnapshot => ("Query a pinned snapshot", Some("QueryRequest"), "QueryResponse"),

@@ -77,7 +77,8 @@ fn describe_write() -> Value {
         ["array", "boolean", "object", "string"].map(describe_type);
     let (filter, rows) = (refer_to("Filter"), describe_array(refer_to("Row")));
     let columns = describe_map(describe_union(&[&array, &string]));
-    let source = describe_options(json!({"source_namespace": string}), json!({}));
+    let source =
+        describe_options(json!({"source_namespace": string}), json!({"as_of": refer_to("AsOf")}));
     let source = describe_union(&[&string, &source]);
     let fields = json!({
         "upsert_rows": rows,

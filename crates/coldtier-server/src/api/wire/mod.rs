@@ -3,6 +3,7 @@
 //! Parsing checks what needs no schema. Malformed JSON, an invalid value and an unsupported field
 //! are a 400; JSON of the wrong shape is a 422.
 
+mod as_of;
 mod filter;
 mod highlight;
 mod json;
@@ -16,6 +17,7 @@ mod surrogates;
 mod vector;
 mod write;
 
+pub(super) use as_of::AsOf;
 pub(super) use json::parse_json;
 pub(super) use query::{ParsedQuery, parse_query, parse_recall};
 pub(super) use response::{

@@ -6,6 +6,7 @@ use coldtier_index::model::{
 };
 use serde::Deserialize;
 
+use super::as_of::AsOf;
 use super::filter::{parse_filter, parse_filter_field};
 use super::json::{Json, List, Members, Shorthand, parse_json};
 use super::rows::{Columns, Row, parse_rows, parse_values};
@@ -64,6 +65,7 @@ struct PatchByFilter {
 #[serde(deny_unknown_fields)]
 struct CopySource {
     source_namespace: String,
+    as_of: Option<AsOf>,
 }
 
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
@@ -75,8 +77,16 @@ pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     let Some((source, mode)) = copy.or(branch) else {
         return Ok(ParsedWrite::Rows(Box::new(request), summary));
     };
-    let (Shorthand::Scalar(source) | Shorthand::Full(CopySource { source_namespace: source })) =
-        source;
+    let (source, mode) = match source {
+        Shorthand::Scalar(name) => (name, mode),
+        Shorthand::Full(CopySource { source_namespace, as_of: None }) => (source_namespace, mode),
+        Shorthand::Full(_) if mode == CloneMode::Copy => {
+            return Err(ApiError::reject_value("as_of requires branch_from_namespace"));
+        }
+        Shorthand::Full(CopySource { source_namespace, as_of: Some(AsOf(selector)) }) => {
+            (source_namespace, CloneMode::BranchAsOf(selector))
+        }
+    };
     if has_both || request != WriteRequest::default() {
         return Err(ApiError::reject_value(
             "copy_from_namespace and branch_from_namespace cannot be combined with other fields",

@@ -29,6 +29,7 @@ pub(super) async fn start_node() -> (TestNode, NamedTempFile) {
             ("acme-reader", &["acme-"], &["read"]),
             ("two-prefixes", &["acme-", "unused-"], &["read"]),
             ("acme-writer", &["acme-"], &["write"]),
+            ("acme-purger", &["acme-"], &["write", "purge"]),
         ],
     );
     let args = ApiKeyArgs { api_keys_file: Some(file.path().to_owned()) };
@@ -43,7 +44,7 @@ pub(super) async fn start_node() -> (TestNode, NamedTempFile) {
     (node, file)
 }
 
-async fn send_with_key(node: &TestNode, key: &str, route: &str, body: Value) -> Reply {
+pub(super) async fn send_with_key(node: &TestNode, key: &str, route: &str, body: Value) -> Reply {
     let (method, path) = route.split_once(' ').unwrap();
     let authorization = format!("Bearer {key}");
     node.send_request(method, path, &[("authorization", &authorization)], body.to_string()).await
@@ -60,6 +61,7 @@ async fn checks_the_permission_and_scope_of_every_route() {
         ("GET /v2/namespaces/NAME/metadata", "acme-reader"),
         ("GET /v1/namespaces/NAME/schema", "acme-reader"),
         ("GET /v1/namespaces/NAME/hint_cache_warm", "acme-reader"),
+        ("GET /v2/namespaces/NAME/restore_points", "acme-reader"),
         ("GET /v1/namespaces", "acme-reader"),
         ("GET /admin/namespaces/NAME/inspect", "root"),
         ("GET /admin/status", "root"),

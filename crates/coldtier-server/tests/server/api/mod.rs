@@ -16,6 +16,7 @@ mod numbers;
 mod openapi;
 mod panics;
 mod queries;
+mod restore_points;
 mod stalled_uploads;
 mod stored_format;
 mod text_normalization;

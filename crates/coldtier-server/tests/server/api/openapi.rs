@@ -89,6 +89,7 @@ async fn every_documented_route_succeeds() {
                     json!({"rank_by": ["id", "asc"], "top_k": 1})
                 }
                 "write" => json!({"deletes": [1]}),
+                "restore_namespace" => json!({"as_of": 1}),
                 "update_schema" => json!({"new": "int"}),
                 _ => json!({}),
             };

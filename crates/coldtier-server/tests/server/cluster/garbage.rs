@@ -20,6 +20,7 @@ async fn start_cluster() -> TestCluster {
     TestCluster::start_configured(3, |config| {
         config.engine.tail_bytes = 1;
         config.engine.sweep_interval = SWEEP_INTERVAL;
+        config.engine.restore_point_retention = Duration::ZERO;
     })
     .await
 }

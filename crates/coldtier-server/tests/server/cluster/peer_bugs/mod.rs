@@ -55,6 +55,7 @@ impl Layout {
         let is_segment = |key: &String| {
             !key.ends_with("/head")
                 && !key.starts_with('x')
+                && !key.contains("/checkpoints-")
                 && !coldtier_storage::keys::is_permanent_key(key)
         };
         assert_eq!(cluster.list_data_keys().iter().any(is_segment), self != Self::Log);

@@ -1,0 +1,188 @@
+//! Creates and expires restore points as part of a commit, so they cost no swap of their own.
+//!
+//! The record of the replaced snapshot is stored before the swap of a destructive write. That of a
+//! periodic restore point is stored during the swap, which does not wait for it. So a node that fails
+//! then can leave a periodic restore point without a record, and readers skip such a point.
+
+use std::time::Duration;
+
+use coldtier_index::format::FormatVersion;
+use coldtier_index::model::Schema;
+use coldtier_index::plan::SegmentName;
+use coldtier_storage::RequestClass;
+use tokio::sync::oneshot;
+
+use super::{CommitScope, Committer};
+use crate::context::{MAINTENANCE_TIMEOUT, create_context};
+use crate::head::{Contents, Head, Log, RestorePoint};
+use crate::{EngineError, NamespaceName, RestorePointReason, Result, RowCounts};
+
+/// Bounds the head. Beyond it only periodic restore points are added, and none is removed early, so
+/// no series of writes can remove one.
+const RESTORE_POINT_COUNT_MAX: usize = 128;
+
+/// A write is destructive if it deletes or patches this share of the rows, and at least the minimum.
+const DESTRUCTIVE_PERCENT: u64 = 10;
+const DESTRUCTIVE_ROW_COUNT_MIN: u64 = 100;
+/// This many rows suffice in a namespace of any size.
+const DESTRUCTIVE_ROW_COUNT_MAX: u64 = 100_000;
+
+/// What a write may destroy.
+pub(super) struct PriorState {
+    schema: std::sync::Arc<Schema>,
+    row_count: u64,
+}
+
+impl PriorState {
+    pub(super) fn new(contents: &Contents) -> Self {
+        Self { schema: contents.schema.clone(), row_count: contents.count_rows() }
+    }
+
+    /// Returns what the write with `row_counts`, which has produced `head`, has destroyed.
+    pub(super) fn find_destruction(
+        &self,
+        head: &Head,
+        row_counts: RowCounts,
+    ) -> Option<RestorePointReason> {
+        let Some(contents) = &head.contents else {
+            return Some(RestorePointReason::NamespaceDeletion);
+        };
+        let attributes = &contents.schema.attributes;
+        if (self.schema.attributes.iter())
+            .any(|(name, old)| attributes.get(name).is_none_or(|new| new.id != old.id))
+        {
+            return Some(RestorePointReason::ColumnDeletion);
+        }
+        let large_count = (self.row_count * DESTRUCTIVE_PERCENT)
+            .div_ceil(100)
+            .clamp(DESTRUCTIVE_ROW_COUNT_MIN, DESTRUCTIVE_ROW_COUNT_MAX);
+        let is_halved = row_counts.deleted > 0 && contents.count_rows() <= self.row_count / 2;
+        if is_halved || row_counts.deleted >= large_count {
+            return Some(RestorePointReason::RowDeletion);
+        }
+        (row_counts.deleted + row_counts.patched >= large_count)
+            .then_some(RestorePointReason::RowPatch)
+    }
+}
+
+/// Deletes the record of a new restore point when it is dropped.
+pub(super) struct RecordGuard(oneshot::Sender<()>);
+
+impl RecordGuard {
+    /// Call it if the swap has applied, or may have.
+    pub(super) fn keep_record(self) {
+        let _ = self.0.send(());
+    }
+}
+
+impl Committer {
+    /// Reports whether a commit to a head with `log` creates restore points.
+    pub(crate) fn creates_restore_points(&self, log: &Log) -> bool {
+        !self.config.restore_point_retention.is_zero()
+            && self.format.get_write_version().max(log.format_version) >= FormatVersion::V4
+    }
+
+    /// Returns the time at which `point` expires: after the retention, or before the erasure
+    /// deadline of its deleted rows.
+    pub(crate) fn get_restore_point_expiry(&self, point: &RestorePoint) -> i64 {
+        let add_period = |ms: i64, period: Duration| ms.saturating_add(period.as_millis() as i64);
+        let expiry_ms = add_period(point.replaced_at_ms, self.config.restore_point_retention);
+        let erasure_ms =
+            point.first_deletion_ms.map(|ms| add_period(ms, self.config.get_pin_age_max()));
+        expiry_ms.min(erasure_ms.unwrap_or(expiry_ms))
+    }
+
+    /// Returns the time until a commit removes a restore point from `log`, if it has any.
+    pub(crate) fn get_restore_point_expiry_delay(
+        &self,
+        name: &NamespaceName,
+        log: &Log,
+    ) -> Option<Duration> {
+        let points = log.get_restore_points().get_points().iter();
+        let expiry_ms = points.map(|point| self.get_restore_point_expiry(point)).min()?;
+        let now_ms = self.read_receipt_time(name.compute_slot()).expiry_ms;
+        Some(Duration::from_millis(expiry_ms.saturating_sub(now_ms).max(0) as u64))
+    }
+
+    /// Adds a restore point of `base` to its successor `head` if one is due, or after a `destruction`.
+    /// It also removes those that have expired at `expiry_ms`.
+    pub(super) async fn update_restore_points(
+        &self,
+        scope: &CommitScope<'_>,
+        base: &Head,
+        head: &mut Head,
+        destruction: Option<RestorePointReason>,
+        expiry_ms: i64,
+    ) -> Result<Option<RecordGuard>> {
+        let mut guard = None;
+        if let Some(contents) = &base.contents
+            && head.log.snapshot_version > base.log.snapshot_version
+            && self.creates_restore_points(&base.log)
+        {
+            let points = head.log.get_restore_points().get_points();
+            let latest_ms = points.last().map_or(contents.created_at_ms, |p| p.replaced_at_ms);
+            let interval_ms = self.config.get_restore_point_interval().as_millis() as u64;
+            // A clock that is behind must not postpone restore points.
+            let is_due = scope.now_ms.abs_diff(latest_ms) >= interval_ms;
+            let reason = destruction
+                .filter(|_| is_due || points.len() < RESTORE_POINT_COUNT_MAX)
+                .or(is_due.then_some(RestorePointReason::Periodic));
+            if let Some(reason) = reason {
+                let (generation, nonce) =
+                    (base.log.upload_generation, self.runtime.generate_u128());
+                let point = RestorePoint {
+                    snapshot_version: base.log.snapshot_version,
+                    record: SegmentName { generation, nonce },
+                    reason,
+                    row_count: contents.count_rows(),
+                    written_at_ms: contents.updated_at_ms,
+                    replaced_at_ms: scope.now_ms,
+                    first_deletion_ms: contents.deletion_times_ms.values().min().copied(),
+                };
+                guard = Some(self.store_record(scope, base, &point).await?);
+                head.log.extension.checkpoints.restore_points.add_point(point, contents);
+                self.restore_point_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            }
+        }
+        head.remove_restore_points(scope.now_ms, |p| self.get_restore_point_expiry(p) <= expiry_ms);
+        Ok(guard)
+    }
+
+    /// Stores the contents of `base` as the record of `point`, in a task that a purge waits for. The
+    /// record is of the base's generation, so no earlier sweep deletes it.
+    async fn store_record(
+        &self,
+        scope: &CommitScope<'_>,
+        base: &Head,
+        point: &RestorePoint,
+    ) -> Result<RecordGuard> {
+        let name = scope.namespace.name.clone();
+        let mut record = Head { contents: base.contents.clone(), ..Head::default() };
+        (record.log.sequence, record.log.snapshot_version) =
+            (base.log.sequence, base.log.snapshot_version);
+        let is_periodic = point.reason == RestorePointReason::Periodic;
+        let context = match is_periodic {
+            true => {
+                create_context(&name, RequestClass::Bulk, self.runtime.now() + MAINTENANCE_TIMEOUT)
+            }
+            false => scope.context.clone(),
+        };
+        let (key, storage) = (point.get_record().get_key(&name), self.storage.clone());
+        let segment_writer = self.segment_writer.clone();
+        let token = segment_writer.cleaner.register_upload(&name);
+        let ((reply, upload_result), (guard, is_kept)) = (oneshot::channel(), oneshot::channel());
+        self.runtime.spawn(async move {
+            let body = record.encode(&name, FormatVersion::V4);
+            if let Err(Err(error)) = reply.send(storage.put_object(&key, body, &context).await) {
+                tracing::warn!(namespace = %name, %error, "cannot store a periodic restore point");
+            }
+            if is_kept.await.is_err() {
+                segment_writer.cleaner.start_cleanup(&name, vec![key], Duration::ZERO, token);
+            }
+        });
+        if !is_periodic {
+            upload_result.await.map_err(|_| EngineError::DeadlineExceeded)??;
+        }
+        Ok(RecordGuard(guard))
+    }
+}

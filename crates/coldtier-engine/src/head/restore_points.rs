@@ -1,0 +1,156 @@
+//! The restore points in a head. See `journal/restore-points.md`.
+//!
+//! A restore point is an earlier snapshot, whose contents are in an immutable *record*. The head lists
+//! the objects of all records, so collection needs no read to keep them. Such an object is never in
+//! the head's garbage: it moves there when its last restore point is removed.
+
+use std::collections::BTreeSet;
+
+use coldtier_index::plan::SegmentName;
+use serde::{Deserialize, Serialize};
+
+use super::{Contents, Head, Log, ObjectName};
+use crate::{EngineError, NamespaceName, RestorePointReason, Result, SnapshotSelector};
+
+/// The restore points of one namespace. They outlive its deletion.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RestorePointTable {
+    /// In ascending order of version.
+    points: Vec<RestorePoint>,
+    objects: Vec<RetainedObject>,
+}
+
+/// A snapshot that a later write has replaced.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RestorePoint {
+    pub(crate) snapshot_version: u64,
+    pub(crate) record: SegmentName,
+    pub(crate) reason: RestorePointReason,
+    pub(crate) row_count: u64,
+    /// The time of the snapshot's last write.
+    pub(crate) written_at_ms: i64,
+    pub(crate) replaced_at_ms: i64,
+    /// The time of the first deletion of a row that the snapshot's segments still store.
+    pub(crate) first_deletion_ms: Option<i64>,
+}
+
+/// An object that the restore points in a range of versions may use.
+#[derive(Clone, Serialize, Deserialize)]
+struct RetainedObject {
+    object: ObjectName,
+    length: u64,
+    first_version: u64,
+    last_version: u64,
+}
+
+impl RetainedObject {
+    fn is_used_by(&self, point: &RestorePoint) -> bool {
+        (self.first_version..=self.last_version).contains(&point.snapshot_version)
+    }
+}
+
+impl RestorePoint {
+    pub(crate) fn get_record(&self) -> ObjectName {
+        ObjectName::CheckpointPage(self.record)
+    }
+}
+
+impl RestorePointTable {
+    pub(crate) fn get_points(&self) -> &[RestorePoint] {
+        &self.points
+    }
+
+    /// Adds `point`, whose snapshot has `contents` and is newer than that of every other point.
+    pub(crate) fn add_point(&mut self, point: RestorePoint, contents: &Contents) {
+        let version = point.snapshot_version;
+        for (object, length) in contents.list_objects() {
+            match self.objects.iter_mut().find(|retained| retained.object == object) {
+                Some(retained) => retained.last_version = version,
+                None => self.objects.push(RetainedObject {
+                    object,
+                    length,
+                    first_version: version,
+                    last_version: version,
+                }),
+            }
+        }
+        self.points.push(point);
+    }
+
+    /// Returns the objects that hold the rows of the restore points, with their lengths.
+    pub(crate) fn list_data_objects(&self) -> impl Iterator<Item = (ObjectName, u64)> {
+        self.objects.iter().map(|retained| (retained.object.clone(), retained.length))
+    }
+
+    /// Returns the records and the data objects.
+    pub(crate) fn list_objects(&self) -> impl Iterator<Item = ObjectName> {
+        let records = self.points.iter().map(RestorePoint::get_record);
+        records.chain(self.list_data_objects().map(|(object, _)| object))
+    }
+}
+
+impl Log {
+    pub(crate) fn get_restore_points(&self) -> &RestorePointTable {
+        &self.extension.checkpoints.restore_points
+    }
+}
+
+impl Head {
+    /// Removes the restore points that `is_removed` selects. Afterwards the garbage has each object
+    /// that only they used, and none that another one uses.
+    pub(crate) fn remove_restore_points(
+        &mut self,
+        now_ms: i64,
+        is_removed: impl Fn(&RestorePoint) -> bool,
+    ) {
+        let RestorePointTable { points, objects } =
+            &mut self.log.extension.checkpoints.restore_points;
+        let removed = points.extract_if(.., |point| is_removed(point));
+        let mut released = Vec::from_iter(removed.map(|point| point.get_record()));
+        if !released.is_empty() {
+            let unused =
+                objects.extract_if(.., |o| !points.iter().any(|point| o.is_used_by(point)));
+            released.extend(unused.map(|retained| retained.object));
+        }
+        if !objects.is_empty() && !self.log.garbage.is_empty() {
+            let retained = BTreeSet::from_iter(objects.iter().map(|retained| &retained.object));
+            self.log.garbage.retain(|garbage| !retained.contains(&garbage.object));
+        }
+        if !released.is_empty() {
+            let live = BTreeSet::from_iter(self.list_live_objects());
+            released.retain(|object| !live.contains(object));
+            released.into_iter().for_each(|object| self.log.add_garbage(object, now_ms));
+        }
+    }
+
+    /// Returns the restore point that `selector` names, or `None` for the current snapshot.
+    pub(crate) fn select_restore_point(
+        &self,
+        name: &NamespaceName,
+        selector: SnapshotSelector,
+    ) -> Result<Option<RestorePoint>> {
+        let is_match = |version, written_at_ms| match selector {
+            SnapshotSelector::Version(selected) => version == selected,
+            SnapshotSelector::Time(time_ms) => written_at_ms <= time_ms,
+        };
+        let contents = self.contents.as_ref();
+        if contents.is_some_and(|c| is_match(self.log.snapshot_version, c.updated_at_ms)) {
+            return Ok(None);
+        }
+        let points = self.log.get_restore_points().get_points();
+        if points.is_empty() {
+            self.get_contents(name)?;
+        }
+        let point = points.iter().rfind(|p| is_match(p.snapshot_version, p.written_at_ms));
+        point.map(|&point| Some(point)).ok_or(EngineError::NoRestorePoint(selector))
+    }
+}
+
+impl Contents {
+    /// Returns the immutable objects that hold the rows, with their lengths.
+    pub(crate) fn list_objects(&self) -> Vec<(ObjectName, u64)> {
+        let describe =
+            |s: &super::HeadSegment| Some((s.get_object()?, s.live.segment.get_data_length()));
+        self.segments.iter().filter_map(describe).collect()
+    }
+}

@@ -1,0 +1,122 @@
+//! Restores a namespace in place, with one swap and no copy of its segments.
+//!
+//! The contents of the restore point get the next version. The log stays, so no version repeats and
+//! earlier writes keep their receipts. The replaced snapshot becomes a restore point itself.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use coldtier_storage::RequestClass;
+use futures::future::try_join;
+
+use super::Lifecycle;
+use crate::commit::{CommitScope, Mutation, PreparedMutation};
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
+use crate::head::{Contents, Head, HeadSegment, RestorePoint, StoredHead};
+use crate::retention::restore_points::read_record;
+use crate::{
+    EngineError, NamespaceName, RestorePointReason, Result, RowCounts, SnapshotSelector,
+    WriteOptions, WriteOutcome,
+};
+
+impl Lifecycle {
+    /// Implements [`crate::Engine::restore_namespace`].
+    pub(crate) async fn restore_namespace(
+        &self,
+        name: &NamespaceName,
+        selector: SnapshotSelector,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        let prepare = |stored: Arc<StoredHead>| async move {
+            let mut snapshot = None;
+            // Any refusal comes from the commit, which knows that its head is current.
+            if let Ok(Some(point)) = stored.head.select_restore_point(name, selector) {
+                let record = read_record(&self.storage, name, &point, context);
+                let marker = self.catalog.store_marker(name, &stored.head, context);
+                let (record, ()) = try_join(record, marker).await?;
+                snapshot = Some((point, self.renew_segment_ids(record.head.get_contents(name)?)));
+            }
+            Ok(Restore { selector, snapshot, incarnation: stored.head.log.incarnation })
+        };
+        self.committer.commit_write(&namespace, &options, context, prepare).await
+    }
+
+    /// The deletions of a segment id only accumulate, and a running merge finds its inputs by id.
+    fn renew_segment_ids(&self, contents: &Contents) -> Contents {
+        let mut renewed = contents.clone();
+        for HeadSegment { id, .. } in &mut renewed.segments {
+            let old_id = std::mem::replace(id, self.runtime.generate_u128());
+            if let Some(time_ms) = renewed.deletion_times_ms.remove(&old_id) {
+                renewed.deletion_times_ms.insert(*id, time_ms);
+            }
+            if let Some(path) = renewed.branch_paths.remove(&old_id) {
+                renewed.branch_paths.insert(*id, path);
+            }
+        }
+        renewed
+    }
+}
+
+struct Restore {
+    selector: SnapshotSelector,
+    /// The selected restore point and its contents.
+    snapshot: Option<(RestorePoint, Contents)>,
+    /// The incarnation whose listing marker is stored.
+    incarnation: u64,
+}
+
+impl PreparedMutation for Restore {}
+
+#[async_trait]
+impl Mutation for Restore {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        let name = &scope.namespace.name;
+        head.check_writable(name)?;
+        // A restore point of the replaced head is added only at the end of the group.
+        let base = scope.namespace.get_cached_head().stored;
+        let is_changed = base.head.log.snapshot_version != head.log.snapshot_version;
+        let selected = base.head.select_restore_point(name, self.selector)?;
+        if is_changed && selected.is_none() {
+            return Err(CommitError::Stale);
+        }
+        let Some(point) = selected else {
+            let row_count = head.get_contents(name)?.count_rows();
+            let row_counts = RowCounts { upserted: row_count, ..RowCounts::default() };
+            // With a restore point of this snapshot, a repeat of the request selects the same rows.
+            let destruction = Some(RestorePointReason::Restore);
+            return Ok(WriteOutcome { row_counts, destruction, ..WriteOutcome::default() });
+        };
+        if !head.log.get_restore_points().get_points().contains(&point) {
+            return Err(EngineError::NoRestorePoint(self.selector).into());
+        }
+        let snapshot = self.snapshot.as_ref().filter(|(prepared, _)| *prepared == point);
+        let Some((_, contents)) = snapshot.filter(|_| head.log.incarnation == self.incarnation)
+        else {
+            return Err(CommitError::Stale);
+        };
+        scope.check_change()?;
+        Ok(replace_contents(head, contents.clone(), scope.now_ms))
+    }
+}
+
+/// Gives `head` the restored `contents`.
+pub(super) fn replace_contents(
+    head: &mut Head,
+    mut contents: Contents,
+    now_ms: i64,
+) -> WriteOutcome {
+    if let Some(current) = &head.contents {
+        let next_id = &mut Arc::make_mut(&mut contents.schema).next_attribute_id;
+        *next_id = current.schema.next_attribute_id.max(*next_id);
+    }
+    head.remove_segments(now_ms, |_| true);
+    let objects = Vec::from_iter(contents.list_objects().into_iter().map(|(object, _)| object));
+    head.log.garbage.retain(|garbage| !objects.contains(&garbage.object));
+    let row_counts = RowCounts { upserted: contents.count_rows(), ..RowCounts::default() };
+    head.contents = Some(Contents { read_only: false, ..contents });
+    let destruction = Some(RestorePointReason::Restore);
+    WriteOutcome { row_counts, destruction, ..WriteOutcome::default() }
+}

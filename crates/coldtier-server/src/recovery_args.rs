@@ -1,0 +1,64 @@
+//! The options of `coldtier serve` for restore points and the backup.
+
+use std::time::Duration;
+
+use coldtier_engine::EngineConfig;
+use humantime::format_duration;
+
+/// The command-line arguments for restore points and the backup.
+#[derive(Clone, Debug, clap::Args)]
+pub struct RecoveryArgs {
+    /// Time for which restore points are kept: at most half of `--erasure-deadline`, or 0s for
+    /// none [default: 24h, but at most a sixteenth of that, and at most `--garbage-grace-period` if it is set].
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub restore_point_retention: Option<Duration>,
+    /// Time between periodic restore points of a namespace that is being written: at least a 96th
+    /// of the retention [default: a 24th].
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub restore_point_interval: Option<Duration>,
+}
+
+/// The reason why the options of restore points or of the backup are unusable.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct RecoveryError(String);
+
+impl RecoveryArgs {
+    /// Sets the periods in `config`, which already has its erasure deadline.
+    pub(crate) fn configure_engine(
+        &self,
+        has_grace_period: bool,
+        config: &mut EngineConfig,
+    ) -> Result<(), RecoveryError> {
+        let deadline = config.erasure_deadline;
+        let mut default_retention = config.restore_point_retention.min(deadline / 16);
+        // An operator who has limited the life of replaced objects expects that limit to hold.
+        if has_grace_period
+            && self.restore_point_retention.is_none()
+            && config.garbage_grace_period < default_retention
+        {
+            default_retention = config.garbage_grace_period;
+            tracing::warn!(
+                "restore points last only --garbage-grace-period; set --restore-point-retention"
+            );
+        }
+        let retention = self.restore_point_retention.unwrap_or(default_retention);
+        if retention > deadline / 2 {
+            return Err(RecoveryError(format!(
+                "--restore-point-retention is {}, expected at most half of --erasure-deadline {}",
+                format_duration(retention),
+                format_duration(deadline)
+            )));
+        }
+        if let Some(interval) = self.restore_point_interval.filter(|&time| time < retention / 96) {
+            return Err(RecoveryError(format!(
+                "--restore-point-interval is {}, expected at least a 96th of the retention {}",
+                format_duration(interval),
+                format_duration(retention)
+            )));
+        }
+        config.restore_point_retention = retention;
+        config.restore_point_interval = self.restore_point_interval;
+        Ok(())
+    }
+}
