@@ -66,3 +66,15 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "The cache disk of {{ $labels.instance }} is full or damaged" }
+
+      - alert: ColdtierBackupLagging
+        expr: max(coldtier_backup_lag_seconds) > 60
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "The backup lacks the writes of over a minute; run coldtier backup --status" }
+
+      - alert: ColdtierBackupFailing
+        expr: max(coldtier_backup_failing_namespaces) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "A namespace cannot be backed up; coldtier backup --status names it" }

@@ -1,5 +1,9 @@
+use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
+
+use coldtier_storage::Backend;
 
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
@@ -67,6 +71,23 @@ pub struct EngineConfig {
     pub restore_point_retention: Duration,
     /// The time between periodic restore points during writes. `None` gives 24 per retention.
     pub restore_point_interval: Option<Duration>,
+    /// The store that receives a copy of every namespace.
+    pub backup_store: Option<BackupStore>,
+    /// The time for which a change waits for its copy, so that later changes share that.
+    pub backup_interval: Duration,
+    /// In a promoted backup, a version that its former primary store has not reached; otherwise 0.
+    /// See [`crate::read_version_floor`].
+    pub version_floor: u64,
+}
+
+/// The buckets of a backup.
+#[derive(Clone)]
+pub struct BackupStore(pub Vec<Arc<dyn Backend>>);
+
+impl fmt::Debug for BackupStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} buckets", self.0.len())
+    }
 }
 
 impl EngineConfig {
@@ -74,6 +95,7 @@ impl EngineConfig {
     pub(crate) fn fit_erasure_deadline(mut self) -> Self {
         self.sweep_interval = self.sweep_interval.min(self.erasure_deadline / 16);
         self.garbage_grace_period = self.garbage_grace_period.min(self.erasure_deadline / 32);
+        self.backup_interval = self.backup_interval.min(self.erasure_deadline / 16);
         self.restore_point_retention = self.restore_point_retention.min(self.erasure_deadline / 2);
         self
     }
@@ -133,6 +155,9 @@ impl Default for EngineConfig {
             erasure_deadline: Duration::from_hours(30 * 24),
             restore_point_retention: Duration::from_hours(24),
             restore_point_interval: None,
+            backup_store: None,
+            backup_interval: Duration::from_secs(5),
+            version_floor: 0,
         }
     }
 }

@@ -3,6 +3,7 @@ use std::sync::Arc;
 use coldtier_runtime::{MemoryBudgets, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 
+use crate::backup_queue::BackupQueue;
 use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
 use crate::{BuildClient, ClusterFormat, EngineConfig, Ownership, ReplicaClient, RetentionClient};
@@ -21,4 +22,5 @@ pub(crate) struct Environment {
     pub(crate) build_client: Option<Arc<dyn BuildClient>>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) maintenance: MaintenanceNotifier,
+    pub(crate) backup_queue: Arc<BackupQueue>,
 }

@@ -13,6 +13,7 @@
 //! | `head` | | The stored state of a namespace |
 //! | `unit` | | The division of a large namespace for its queries |
 //! | `cluster` | | What the engine needs from the cluster |
+//! | `backup_queue` | `BackupQueue` | The changes that the backup lacks |
 //! | `namespace`, `environment` | `Registry` | The in-memory state of namespaces and the node |
 //! | `catalog` | `Catalog` | Heads, markers and listings in storage |
 //! | `snapshot` | `HeadCache`, `SegmentReader` | Current heads and their segment data |
@@ -24,10 +25,13 @@
 //! | `query` | `QueryService` | Queries and metadata |
 //! | `write` | `Writer` | Writes of rows |
 //! | `gc` | `Collector` | Garbage collection, the sweep and purges |
+//! | `backup` | `Backup` | The copy in a second store, its promotion, and verification |
 //! | `maintenance` | `MaintenanceScheduler` | The timers of compaction and collection |
-//! | `lifecycle` | `Lifecycle` | Deletions, copies and branches |
+//! | `lifecycle` | `Lifecycle` | Deletions, copies, branches and restores |
 //! | `replication` | `Replicator` | Heads and cache contents on other nodes |
 
+mod backup;
+mod backup_queue;
 mod build;
 mod catalog;
 mod cluster;
@@ -54,13 +58,16 @@ mod types;
 mod unit;
 mod write;
 
+pub use backup::promotion::{promote_backup, read_backup_status, read_version_floor};
+pub use backup::store::SLOT_GROUP_COUNT;
+pub use backup::verification::{VerificationOptions, Verifier};
 pub use build::local::documents::SPLIT_UPSERTS_HINT;
 pub use cluster::builders::{BuildClient, Builder, MergeJob, MergeOutput};
 pub use cluster::ownership::{CommitPermit, Ownership, WriteGuard};
 pub use cluster::peers::{CheckpointReply, CheckpointRequest, ReplicaClient, RetentionClient};
 pub use cluster::units::UnitClient;
 pub use cluster::{ClusterFormat, ClusterServices};
-pub use config::EngineConfig;
+pub use config::{BackupStore, EngineConfig};
 pub use engine::Engine;
 pub use error::{EngineError, OwnershipError, Result};
 pub use head::{CheckpointSummary, HeadSummary, SegmentObject};

@@ -1,9 +1,12 @@
 //! The parameters and results of restore points, backups and verification.
 
 use std::fmt;
+use std::time::Duration;
 
 use coldtier_index::model::format_datetime;
 use serde::{Deserialize, Serialize};
+
+use crate::NamespaceName;
 
 /// Names the current snapshot of a namespace, or one of its restore points.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,4 +95,78 @@ pub struct RestorePointList {
     pub snapshot_version: u64,
     /// Whether writes create restore points. They need a retention and format version 4.
     pub is_enabled: bool,
+}
+
+/// The state of a backup. Times are milliseconds since the Unix epoch, on the primary store's clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BackupStatus {
+    /// The backup has every write that was acknowledged before this time. `None` during its first copy.
+    pub complete_until_ms: Option<i64>,
+    /// The time since then, or since the start of the first copy.
+    pub lag: Duration,
+    /// The slots whose first copy has ended.
+    pub copied_slot_count: usize,
+    /// The namespaces that are known to await a copy.
+    pub pending_namespace_count: u64,
+    /// Those whose copy has failed repeatedly.
+    pub failing_namespace_count: u64,
+    /// Some of them, with the cause.
+    pub failures: Vec<(NamespaceName, String)>,
+    /// The bytes that the running nodes have copied.
+    pub copied_bytes: u64,
+    /// The heads that they have copied.
+    pub copied_head_count: u64,
+    /// The bytes that this node has copied.
+    pub node_copied_bytes: u64,
+    /// Why this node does not copy now.
+    pub error: Option<String>,
+}
+
+/// The result of the check of one namespace.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedNamespace {
+    /// Its name.
+    pub name: NamespaceName,
+    /// False if it is deleted.
+    pub exists: bool,
+    /// Its head and the objects that this needs.
+    pub object_count: u64,
+    /// The size of its segment objects.
+    pub byte_count: u64,
+    /// Empty if it is intact.
+    pub damages: Vec<Damage>,
+}
+
+/// A damaged object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Damage {
+    /// Its key.
+    pub key: String,
+    /// What is wrong with it.
+    pub kind: DamageKind,
+    /// Whether the current snapshot needs it.
+    pub is_current: bool,
+    /// Whether an intact copy has replaced it.
+    pub is_repaired: bool,
+}
+
+/// What is wrong with an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DamageKind {
+    /// The store lacks it.
+    Missing,
+    /// A checksum or its length is wrong.
+    Corrupt,
+    /// It is a head that lacks commits which the backup has.
+    Outdated,
+}
+
+impl fmt::Display for DamageKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Missing => "missing",
+            Self::Corrupt => "corrupt",
+            Self::Outdated => "older than its backup",
+        })
+    }
 }

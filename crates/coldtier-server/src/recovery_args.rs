@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use coldtier_engine::EngineConfig;
+use coldtier_engine::{BackupStore, EngineConfig};
+use coldtier_storage::StoreArgs;
 use humantime::format_duration;
+
+const BACKUP_INTERVAL_MIN: Duration = Duration::from_millis(100);
 
 /// The command-line arguments for restore points and the backup.
 #[derive(Clone, Debug, clap::Args)]
@@ -16,20 +19,47 @@ pub struct RecoveryArgs {
     /// of the retention [default: a 24th].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub restore_point_interval: Option<Duration>,
+    /// Store that receives a copy of every namespace, in the form of `--store`. `BACKUP_AWS_*` variables
+    /// override the `AWS_*` ones for it.
+    #[arg(long = "backup-store", value_name = "URL", value_delimiter = ',')]
+    pub backup_stores: Vec<String>,
+    /// Time for which a change waits before it is copied to the backup. `coldtier backup` ends the wait.
+    #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = humantime::parse_duration)]
+    pub backup_interval: Duration,
 }
 
 /// The reason why the options of restore points or of the backup are unusable.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct RecoveryError(String);
+pub struct RecoveryError(pub(crate) String);
 
 impl RecoveryArgs {
-    /// Sets the periods in `config`, which already has its erasure deadline.
+    /// Completes `config`, which already has its erasure deadline. The backup need not be reachable.
     pub(crate) fn configure_engine(
         &self,
+        store: &StoreArgs,
         has_grace_period: bool,
         config: &mut EngineConfig,
     ) -> Result<(), RecoveryError> {
+        if self.backup_interval < BACKUP_INTERVAL_MIN {
+            let [interval, minimum] =
+                [self.backup_interval, BACKUP_INTERVAL_MIN].map(format_duration);
+            return Err(RecoveryError(format!(
+                "--backup-interval is {interval}, expected at least {minimum}"
+            )));
+        }
+        config.backup_interval = self.backup_interval;
+        if !self.backup_stores.is_empty() {
+            let args = StoreArgs {
+                stores: self.backup_stores.clone(),
+                spare_connections: 0,
+                ..store.clone()
+            };
+            let buckets = args.open_backup_buckets();
+            let buckets =
+                buckets.map_err(|error| RecoveryError(format!("--backup-store: {error}")))?;
+            config.backup_store = Some(BackupStore(buckets));
+        }
         let deadline = config.erasure_deadline;
         let mut default_retention = config.restore_point_retention.min(deadline / 16);
         // An operator who has limited the life of replaced objects expects that limit to hold.

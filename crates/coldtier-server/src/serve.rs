@@ -171,9 +171,12 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     let convert_error = |cause| ServeError::Listen { address: args.listen.clone(), cause };
     let socket = bind_socket(&args.listen, args.advertise.as_ref()).await.map_err(convert_error)?;
     let address = socket.local_addr().map_err(convert_error)?;
-    let config = args.create_node_config(address, &runtime)?;
+    let mut config = args.create_node_config(address, &runtime)?;
     let tls = args.tls.load_config(&config.cluster.address, &runtime)?;
     let backend = args.store.connect(&runtime).await?;
+    let version_floor = coldtier_engine::read_version_floor(backend.clone(), &runtime).await;
+    config.engine.version_floor =
+        version_floor.map_err(|error| RecoveryError(error.to_string()))?;
     let stop_signal = listen_for_stop_signal().map_err(ServeError::Process)?;
 
     let limits = ConnectionLimits::new(get_descriptor_limit());
@@ -267,7 +270,11 @@ impl ServeArgs {
                 capacity: self.disk_cache_size.as_u64(),
             }),
         };
-        self.recovery.configure_engine(self.garbage_grace_period.is_some(), &mut config.engine)?;
+        self.recovery.configure_engine(
+            &self.store,
+            self.garbage_grace_period.is_some(),
+            &mut config.engine,
+        )?;
         Ok(config)
     }
 }

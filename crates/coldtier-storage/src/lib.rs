@@ -31,5 +31,5 @@ pub use error::StorageError;
 pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
 pub use object::{ObjectCopier, PipeReader, PipeWriter, create_upload_pipe};
 pub use scheduler::StorageConfig;
-pub use setup::{SetupError, StoreArgs, verify_store};
+pub use setup::{SetupError, StoreArgs, check_existing_store, verify_store};
 pub use storage::{GetOutcome, Storage, SwapOutcome};

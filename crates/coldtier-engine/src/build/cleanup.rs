@@ -63,6 +63,11 @@ impl ObjectCleaner {
         token
     }
 
+    /// Waits for the tokens of [`Self::register_upload`], and for the running cleanups.
+    pub(crate) async fn wait_for_uploads(&self, name: &NamespaceName) {
+        self.cleanups.wait_for_tokens(name, &self.runtime).await
+    }
+
     /// Deletes the objects `keys` of namespace `name` after `delay`. No head may ever reference
     /// them. What this misses is left to the sweep.
     pub(crate) fn start_cleanup(

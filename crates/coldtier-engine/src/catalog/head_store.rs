@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use coldtier_storage::{ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys};
-use twox_hash::XxHash3_64;
 
 use super::Catalog;
 use super::lost_head::HeadEvidence;
-use crate::head::{Head, StoredHead};
+use crate::head::{Head, StoredHead, has_valid_checksum};
 use crate::namespace::CachedHead;
 use crate::{EngineError, NamespaceName, Result};
 
@@ -70,8 +69,9 @@ impl Catalog {
             GetOutcome::NotFound => return Err(StorageError::NotFound { key: key.into() }.into()),
         };
         let create_error = |reason| EngineError::CorruptHead { key: key.into(), reason };
-        let head = Head::decode(name, &bytes, known_head.get_segments())
+        let mut head = Head::decode(name, &bytes, known_head.get_segments())
             .map_err(|error| create_error(error.to_string()))?;
+        head.log.adopt_backup_copy(self.config.version_floor);
         let (sequence, known_sequence) = (head.log.sequence, known_head.log.sequence);
         if sequence < known_sequence {
             return Err(create_error(format!("sequence fell from {known_sequence} to {sequence}")));
@@ -94,10 +94,7 @@ impl Catalog {
         etag: &ETag,
         context: &RequestContext,
     ) -> Result<bool> {
-        let parts = bytes.split_last_chunk();
-        if parts.is_some_and(|(checked, checksum)| {
-            XxHash3_64::oneshot(checked).to_le_bytes() == *checksum
-        }) {
+        if has_valid_checksum(bytes) {
             return Ok(false);
         }
         let offset = bytes.len() / 3;

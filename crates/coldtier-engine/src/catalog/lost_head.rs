@@ -12,7 +12,7 @@ use futures::future::{FutureExt, pending, try_join};
 
 use super::Catalog;
 use super::markers::{Marker, MarkerState};
-use crate::head::{Head, ObjectName};
+use crate::head::{ADOPTION_STEP, Head, ObjectName};
 use crate::namespace::Namespace;
 use crate::{EngineError, NamespaceName, Result};
 
@@ -174,6 +174,8 @@ impl Catalog {
             try_join(self.list_markers(name, context), self.read_head_record(name, context))
                 .await?;
         let known = incarnations.last().copied().max(record).unwrap_or(0).max(known_sequence);
+        let floor = self.config.version_floor;
+        let known = known.max(if floor > 0 { floor + 2 * ADOPTION_STEP } else { 0 });
         let (mut head, now_ms) = (Head::default(), self.runtime.get_unix_time_ms());
         // Microseconds stay below 2^53, the limit of exact integers in JSON, until the year 2255.
         let counter = (now_ms.max(0) as u64 * 1000).max(known.saturating_add(COUNTER_STEP_MIN));

@@ -24,7 +24,7 @@ use crate::head::Head;
 use crate::namespace::Namespace;
 use crate::{EngineError, NamespaceName, Result};
 
-const CONFIRMED_BODY: Bytes = Bytes::from_static(b"1");
+pub(crate) const CONFIRMED_BODY: Bytes = Bytes::from_static(b"1");
 const CONFIRMATION_INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 
 /// The time after which a request continues without an answer from a foreign bucket.
@@ -104,7 +104,7 @@ impl Catalog {
     }
 
     /// Returns the key of a marker in the bucket of its head.
-    fn get_marker_key(&self, name: &NamespaceName, incarnation: u64) -> String {
+    pub(crate) fn get_marker_key(&self, name: &NamespaceName, incarnation: u64) -> String {
         format!("{}{incarnation}", self.get_marker_prefixes(name).home)
     }
 

@@ -16,6 +16,7 @@ use crate::namespace::registry::Registry;
 use crate::{ClusterFormat, EngineConfig};
 
 /// Accesses the heads, markers and object listings in storage.
+#[derive(Clone)]
 pub(crate) struct Catalog {
     config: Arc<EngineConfig>,
     runtime: Runtime,
@@ -35,5 +36,10 @@ impl Catalog {
             format: environment.format.clone(),
             registry: environment.registry.clone(),
         })
+    }
+
+    /// Returns the catalog of another store.
+    pub(crate) fn with_storage(&self, storage: Storage) -> Self {
+        Self { storage, ..self.clone() }
     }
 }

@@ -320,7 +320,8 @@ async fn apply_pending(
             })?;
             let find_destruction = || prior?.find_destruction(head, outcome.row_counts);
             outcome.destruction = outcome.destruction.or_else(find_destruction);
-            outcome.snapshot_version = base.head.log.snapshot_version + 1;
+            outcome.snapshot_version =
+                base.head.log.get_next_version(scope.committer.config.version_floor);
             head.log.snapshot_version = outcome.snapshot_version;
             if let Some(position) = &options.position {
                 scope

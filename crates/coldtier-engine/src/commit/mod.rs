@@ -28,6 +28,7 @@ pub(crate) use self::mutation::{
 };
 use self::queue::{Claimant, CommitQueue, PendingCommit, lock_commit_queue};
 use self::receipt_clock::ReceiptClock;
+use crate::backup_queue::BackupQueue;
 use crate::build::SegmentWriter;
 use crate::catalog::Catalog;
 use crate::context::MAINTENANCE_TIMEOUT;
@@ -61,6 +62,7 @@ pub(crate) struct Committer {
     ownership: Arc<dyn Ownership>,
     pub(crate) format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
+    backup_queue: Arc<BackupQueue>,
     maintenance: MaintenanceNotifier,
     catalog: Arc<Catalog>,
     head_cache: Arc<HeadCache>,
@@ -86,6 +88,7 @@ impl Committer {
             ownership: environment.ownership.clone(),
             format: environment.format.clone(),
             registry: environment.registry.clone(),
+            backup_queue: environment.backup_queue.clone(),
             maintenance: environment.maintenance.clone(),
             catalog: catalog.clone(),
             head_cache: head_cache.clone(),

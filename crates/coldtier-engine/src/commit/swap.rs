@@ -32,8 +32,9 @@ impl Committer {
             OptionFuture::from((is_creation && base.etag.is_some()).then(store_marker));
         // The pages of a vector query fit together only on one index.
         if head.has_new_vector_index(&base.head) {
-            head.log.snapshot_version = base.head.log.snapshot_version + 1;
+            head.log.snapshot_version = base.head.log.get_next_version(self.config.version_floor);
         }
+        let backup_guard = self.backup_queue.register_swap(&namespace.name);
         *namespace.swap_state.lock() = SwapState::Sent(self.runtime.now());
         let (result, confirmation) = join(
             self.head_cache.swap_head(namespace, base.etag.as_ref(), head, context),
@@ -46,6 +47,11 @@ impl Committer {
             self.runtime.spawn(self.clone().fence_swap(namespace.clone(), head.log.sequence));
         }
         *namespace.swap_state.lock() = SwapState::Finished;
+        if let Some(mut guard) = backup_guard {
+            guard.task.needs_read = !matches!(result, Ok(SwapResult::Committed));
+            guard.task.sequence = head.log.sequence;
+            guard.task.head_bytes = namespace.get_cached_head().stored.encoded_length;
+        }
         if matches!(result, Ok(SwapResult::Committed)) {
             self.write_order.record_committed_version(&namespace.name, &base.head, head);
         }

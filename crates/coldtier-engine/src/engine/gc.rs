@@ -2,13 +2,21 @@
 
 use std::collections::BTreeSet;
 
+use crate::backup::check_absent_backup;
+use crate::environment::Environment;
 use crate::{Engine, NamespaceName, PurgeOutcome, Result};
 
 impl Engine {
-    /// Removes from the store what was deleted from namespace `name` before this call, except for
+    /// Removes from the store and the backup what was deleted from namespace `name` before this call, except for
     /// the objects that branches use. Its timeout grows with the size of the namespace.
     pub async fn purge_namespace(&self, name: &NamespaceName) -> Result<PurgeOutcome> {
-        self.collector.purge_namespace(name).await
+        if let Some(backup) = &self.backup {
+            return backup.purge_namespace(name).await;
+        }
+        let Environment { storage, runtime, .. } = &self.environment;
+        let purge = self.collector.purge_namespace(name);
+        let (outcome, check) = futures::join!(purge, check_absent_backup(storage, runtime));
+        outcome.and_then(|outcome| check.map(|()| outcome))
     }
 
     /// Erases the objects of namespace `name` from this node's caches, except for `stored_keys`. It

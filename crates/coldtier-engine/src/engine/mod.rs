@@ -16,7 +16,10 @@ use std::sync::atomic::Ordering;
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{MemoryBudgets, Runtime};
 use coldtier_storage::{BlockCache, Storage};
+use futures::future::RemoteHandle;
 
+use crate::backup::Backup;
+use crate::backup_queue::BackupQueue;
 use crate::build::SegmentWriter;
 use crate::catalog::Catalog;
 use crate::cluster::units::Workers;
@@ -36,7 +39,7 @@ use crate::retention::Retention;
 use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::write::Writer;
-use crate::{ClusterServices, EngineConfig, EngineMetrics, UnitWorker};
+use crate::{BackupStore, ClusterServices, EngineConfig, EngineMetrics, UnitWorker};
 
 /// The namespaces of one node.
 pub struct Engine {
@@ -53,6 +56,8 @@ pub struct Engine {
     collector: Arc<Collector>,
     lifecycle: Arc<Lifecycle>,
     replicator: Arc<Replicator>,
+    backup: Option<Arc<Backup>>,
+    _backup_tasks: Vec<RemoteHandle<()>>,
     /// Only this reference keeps the timers of maintenance alive.
     _scheduler: Arc<MaintenanceScheduler>,
 }
@@ -69,7 +74,9 @@ impl Engine {
     ) -> Arc<Self> {
         let config = config.fit_erasure_deadline();
         block_cache.limit_disk_retention(config.get_disk_retention());
+        let backup_delay = config.backup_store.as_ref().map(|_| config.backup_interval);
         let environment = Environment {
+            backup_queue: BackupQueue::new(&runtime, backup_delay),
             registry: Arc::new(Registry::new(config.head_cache_bytes)),
             config: Arc::new(config),
             runtime,
@@ -144,6 +151,11 @@ impl Engine {
         let replicator = Replicator::new(&environment, &head_cache, &segment_reader);
         environment.maintenance.set_observer(Arc::downgrade(&scheduler));
         start_sweep(&collector);
+        let start_backup = |store: BackupStore| {
+            Backup::start(&environment, store.0, &catalog, &retention, &collector)
+        };
+        let (backup, backup_tasks) =
+            environment.config.backup_store.clone().map(start_backup).unzip();
         Arc::new(Self {
             environment,
             catalog,
@@ -158,6 +170,8 @@ impl Engine {
             collector,
             lifecycle,
             replicator,
+            backup,
+            _backup_tasks: backup_tasks.unwrap_or_default(),
             _scheduler: scheduler,
         })
     }

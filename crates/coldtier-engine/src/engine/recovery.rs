@@ -2,10 +2,14 @@
 
 use coldtier_index::model::QueryRequest;
 
+use crate::backup::Backup;
+use crate::backup::store::{SlotLister, list_group_slots};
+use crate::context::create_sweep_context;
+use crate::environment::Environment;
 use crate::head::Log;
 use crate::{
-    Engine, NamespaceName, QueryOutcome, RestorePointList, Result, SnapshotSelector, WriteOptions,
-    WriteOutcome,
+    BackupStatus, Engine, EngineError, NamespaceName, QueryOutcome, RestorePointList, Result,
+    SnapshotSelector, WriteOptions, WriteOutcome,
 };
 
 impl Engine {
@@ -37,6 +41,57 @@ impl Engine {
 
     /// Reports whether a purge can remove data that would otherwise be recoverable.
     pub fn keeps_deleted_data(&self) -> bool {
-        self.committer.creates_restore_points(&Log::default())
+        self.backup.is_some() || self.committer.creates_restore_points(&Log::default())
+    }
+
+    /// Describes the backup as of a few seconds ago, unless this node has none.
+    pub fn get_backup_status(&self) -> Option<BackupStatus> {
+        self.backup.as_ref().map(|backup| backup.get_status())
+    }
+
+    /// Makes all nodes copy their changes now. Returns the [`BackupStatus::complete_until_ms`] from
+    /// which the backup has every write that was acknowledged before this call.
+    pub async fn request_backup(&self) -> Result<i64> {
+        self.get_backup()?.request_flush().await
+    }
+
+    /// Atomically gives namespace `name` a snapshot of `source` in the backup: the one that `selector`
+    /// names, or else the newest. Its deadline is extended by the size of that snapshot.
+    pub async fn restore_from_backup(
+        &self,
+        source: &NamespaceName,
+        selector: Option<SnapshotSelector>,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.lifecycle
+            .restore_from_backup(self.get_backup()?, source, selector, name, options)
+            .await
+    }
+
+    /// Returns the names with `prefix` that have a head, including a tombstone, in the store or in the
+    /// backup. `group` is below [`crate::SLOT_GROUP_COUNT`]. It lists all keys of that group.
+    pub async fn list_stored_namespaces(
+        &self,
+        prefix: &str,
+        group: u16,
+        is_in_backup: bool,
+    ) -> Result<Vec<NamespaceName>> {
+        let Environment { storage, runtime, .. } = &self.environment;
+        let storage = if is_in_backup { &self.get_backup()?.storage } else { storage };
+        let (mut lister, mut names) = (SlotLister::new(storage), Vec::new());
+        for slot in list_group_slots(group) {
+            let mut listed =
+                lister.list_slot(slot, || create_sweep_context(runtime)).await?.namespaces;
+            listed
+                .retain(|name, listed| listed.head.is_some() && name.as_str().starts_with(prefix));
+            names.extend(listed.into_keys());
+        }
+        Ok(names)
+    }
+
+    fn get_backup(&self) -> Result<&Backup> {
+        let create_error = || EngineError::InvalidRequest("the node has no --backup-store".into());
+        self.backup.as_deref().ok_or_else(create_error)
     }
 }

@@ -185,6 +185,18 @@ impl Collector {
         Err(CommitError::Backpressure)
     }
 
+    /// Waits for the records of restore points that this node is storing for namespace `name`.
+    pub(crate) async fn wait_for_uploads(
+        &self,
+        name: &NamespaceName,
+        deadline: Instant,
+    ) -> Result<()> {
+        Ok(self
+            .runtime
+            .run_until(deadline, self.segment_writer.cleaner.wait_for_uploads(name))
+            .await?)
+    }
+
     /// Implements [`crate::Engine::erase_cached_objects`].
     pub(crate) async fn erase_cached_objects(
         &self,

@@ -14,6 +14,7 @@ use coldtier_storage::{BlockCache, Storage};
 use parking_lot::Mutex;
 
 use self::sweep::RunningSweeps;
+use crate::backup_queue::BackupQueue;
 use crate::build::SegmentWriter;
 use crate::catalog::Catalog;
 use crate::commit::Committer;
@@ -33,6 +34,7 @@ pub(crate) struct Collector {
     block_cache: BlockCache,
     ownership: Arc<dyn Ownership>,
     registry: Arc<Registry>,
+    backup_queue: Arc<BackupQueue>,
     maintenance: MaintenanceNotifier,
     catalog: Arc<Catalog>,
     head_cache: Arc<HeadCache>,
@@ -62,6 +64,7 @@ impl Collector {
             block_cache: environment.block_cache.clone(),
             ownership: environment.ownership.clone(),
             registry: environment.registry.clone(),
+            backup_queue: environment.backup_queue.clone(),
             maintenance: environment.maintenance.clone(),
             catalog: catalog.clone(),
             head_cache: head_cache.clone(),

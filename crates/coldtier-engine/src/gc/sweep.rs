@@ -87,6 +87,7 @@ impl Collector {
                 .await?;
             self.sweep_namespaces(&Vec::from_iter(striped_keys), &BTreeSet::new()).await;
         }
+        self.backup_queue.request_sweep(slot);
         Ok(is_complete)
     }
 
@@ -184,6 +185,7 @@ impl Collector {
                 page => page_keys.push(page.get_key(name)),
             }
         }
+        self.backup_queue.release_keys(name, log.sequence, &page_keys, false);
         self.catalog.delete_objects(page_keys, || create_sweep_context(&self.runtime)).await?;
         let references = parse_references(listed_keys);
         let needs_import = has_index && !log.extension.checkpoints.has_imported_references;

@@ -60,6 +60,12 @@ struct LogExtensionRecord {
 #[error("it is the head of another namespace")]
 pub(crate) struct MisplacedHead;
 
+/// Reports whether `bytes` end with their checksum, as a head and a checkpoint page do.
+pub(crate) fn has_valid_checksum(bytes: &[u8]) -> bool {
+    let parts = bytes.split_last_chunk();
+    parts.is_some_and(|(checked, checksum)| XxHash3_64::oneshot(checked).to_le_bytes() == *checksum)
+}
+
 fn hash_name(name: &NamespaceName) -> [u8; 8] {
     XxHash3_64::oneshot(name.as_str().as_bytes()).to_le_bytes()
 }

@@ -25,7 +25,7 @@ use crate::{EngineError, NamespaceName, Result, RowCounts};
 pub(crate) use checkpoints::{
     BranchAttempt, Checkpoint, CheckpointPage, CheckpointTable, Holder, Recovery, ScanPosition,
 };
-pub(crate) use codec::MisplacedHead;
+pub(crate) use codec::{MisplacedHead, has_valid_checksum};
 pub(crate) use contents::{BranchPath, Contents, HeadSegment};
 pub(crate) use descriptor::SegmentDescriptor;
 pub(crate) use index_record::IndexRecord;
@@ -34,6 +34,9 @@ pub(crate) use objects::SegmentObjects;
 pub(crate) use request_history::{CallHistory, RequestHistory};
 pub(crate) use restore_points::{RestorePoint, RestorePointTable};
 pub use summary::{CheckpointSummary, HeadSummary};
+
+/// Exceeds the swaps that a backup can lack. An adoption adds less than twice this to a counter.
+pub(crate) const ADOPTION_STEP: u64 = 1 << 37;
 
 /// The state of a namespace. The default value stands for an absent head object.
 #[derive(Clone, Default)]
@@ -80,6 +83,8 @@ pub(crate) struct Log {
 pub(crate) struct LogExtension {
     pub(crate) calls: CallHistory,
     pub(crate) checkpoints: CheckpointTable,
+    /// Marks a head that was written to a backup. See [`Log::adopt_backup_copy`].
+    pub(crate) is_backup_copy: bool,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.
@@ -233,6 +238,22 @@ impl Log {
             self.swap_ids.pop_front();
         }
         self.swap_ids.push_back(swap_id);
+    }
+
+    /// Returns the version of the next write, in a store with `version_floor`.
+    pub(crate) fn get_next_version(&self, version_floor: u64) -> u64 {
+        self.snapshot_version.max(version_floor) + 1
+    }
+
+    /// Advances the counters of a head that a promoted backup with `version_floor` has received from
+    /// its former primary, beyond any which that can have used. Every node gets the same result, and a
+    /// later copy gets a higher one.
+    pub(crate) fn adopt_backup_copy(&mut self, version_floor: u64) {
+        if std::mem::take(&mut self.extension.is_backup_copy) {
+            for counter in [&mut self.sequence, &mut self.snapshot_version] {
+                *counter = version_floor.max(*counter) + ADOPTION_STEP + *counter % ADOPTION_STEP;
+            }
+        }
     }
 
     /// Returns the id of the swap that produced `sequence`, if the log covers it.

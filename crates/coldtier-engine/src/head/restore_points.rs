@@ -82,6 +82,13 @@ impl RestorePointTable {
         self.objects.iter().map(|retained| (retained.object.clone(), retained.length))
     }
 
+    /// Reports whether `object` is the record of a periodic restore point, which a failure of its
+    /// writer may have left unstored.
+    pub(crate) fn may_lack_record(&self, object: &ObjectName) -> bool {
+        let mut periodic = self.points.iter().filter(|p| p.reason == RestorePointReason::Periodic);
+        periodic.any(|point| point.get_record() == *object)
+    }
+
     /// Returns the records and the data objects.
     pub(crate) fn list_objects(&self) -> impl Iterator<Item = ObjectName> {
         let records = self.points.iter().map(RestorePoint::get_record);

@@ -175,7 +175,7 @@ fn is_striped(segment: &HeadSegment) -> bool {
     segment.get_name().is_some_and(|name| name.get_stripe_length().is_some())
 }
 
-fn rename_segment(original: &HeadSegment, name: SegmentName) -> Result<HeadSegment> {
+pub(super) fn rename_segment(original: &HeadSegment, name: SegmentName) -> Result<HeadSegment> {
     let Some(original_name) = original.get_name() else {
         return Ok(HeadSegment { id: name.nonce, ..original.clone() });
     };

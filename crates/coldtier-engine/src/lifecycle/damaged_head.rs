@@ -1,4 +1,4 @@
-//! Lets a deletion replace a head that is corrupt or missing, so that a backup can be restored.
+//! Lets a deletion or a restore replace a head that is corrupt or missing.
 
 use std::sync::Arc;
 
@@ -7,10 +7,10 @@ use futures::future::try_join;
 
 use super::Lifecycle;
 use crate::catalog::objects::parse_segment_names;
-use crate::head::{Head, MisplacedHead, ObjectName};
+use crate::head::{Contents, Head, MisplacedHead, ObjectName};
 use crate::namespace::Namespace;
 use crate::snapshot::swap::SwapResult;
-use crate::{EngineError, Result, WriteOptions, WriteOutcome};
+use crate::{EngineError, Result, RowCounts, WriteOptions, WriteOutcome};
 
 impl Lifecycle {
     /// Continues a deletion that has failed with `error`. Returns `error` unless the store lacks the
@@ -22,7 +22,7 @@ impl Lifecycle {
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<WriteOutcome> {
-        let is_replaced = match self.replace_damaged_head(namespace, options, context).await {
+        let is_replaced = match self.replace_damaged_head(namespace, None, options, context).await {
             Ok(Some(result)) => result == SwapResult::Committed,
             Err(cause) if !error.is_unknown_outcome() => return Err(cause),
             Ok(None) | Err(_) => return Err(error),
@@ -37,19 +37,26 @@ impl Lifecycle {
         })
     }
 
-    /// Swaps in a tombstone with the receipt of `options`. Returns `None` if the stored head is not
+    /// Swaps in a head with the receipt of `options`: a tombstone, unless `replacement` has a sequence
+    /// that the namespace has reached and another head. Returns `None` if the stored head is not
     /// certainly damaged.
-    async fn replace_damaged_head(
+    pub(super) async fn replace_damaged_head(
         &self,
         namespace: &Arc<Namespace>,
+        replacement: Option<(u64, Head)>,
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<Option<SwapResult>> {
         let (name, key) = (&namespace.name, namespace.get_head_key());
+        let (sequence_min, replacement) = replacement.unzip();
         let known_sequence = namespace.get_cached_head().stored.head.log.sequence;
+        let known_sequence = known_sequence.max(sequence_min.unwrap_or(0));
         // If only the response was wrong, so is its ETag, and the swap fails.
         let is_wrong_head = |bytes: &[u8]| match Head::decode(name, bytes, &[]) {
-            Ok(head) => head.log.sequence < known_sequence,
+            Ok(mut head) => {
+                head.log.adopt_backup_copy(self.config.version_floor);
+                head.log.sequence < known_sequence
+            }
             Err(error) => error.is::<MisplacedHead>(),
         };
         let etag = match self.storage.get_object(&key, None, context).await? {
@@ -62,18 +69,28 @@ impl Lifecycle {
             }
             _ => return Ok(None),
         };
-        let tombstone = self.catalog.create_replacement_head(name, known_sequence, context);
-        let reads = try_join(tombstone, self.catalog.list_stored_keys(name));
+        let head = async {
+            match replacement {
+                Some(head) => Ok(head),
+                None => self.catalog.create_replacement_head(name, known_sequence, context).await,
+            }
+        };
+        let reads = try_join(head, self.catalog.list_stored_keys(name));
         let (mut head, stored_keys) = self.runtime.run_until(context.deadline, reads).await??;
+        let live_objects = Vec::from_iter(head.list_live_objects());
+        let upserted = head.contents.as_ref().map_or(0, Contents::count_rows);
         let (log, now_ms) = (&mut head.log, self.runtime.get_unix_time_ms());
-        for segment in parse_segment_names(&stored_keys) {
-            log.add_garbage(ObjectName::Segment(segment), now_ms);
+        for object in parse_segment_names(&stored_keys).into_iter().map(ObjectName::Segment) {
+            if !live_objects.contains(&object) {
+                log.add_garbage(object, now_ms);
+            }
         }
+        let row_counts = RowCounts { upserted, ..RowCounts::default() };
         let snapshot_version = log.snapshot_version;
         self.committer.record_write(
             log,
             options,
-            &WriteOutcome { snapshot_version, ..Default::default() },
+            &WriteOutcome { snapshot_version, row_counts, ..Default::default() },
             self.committer.read_receipt_time(namespace.slot),
         );
 
@@ -83,7 +100,7 @@ impl Lifecycle {
         options.guard.check_write()?;
         // No read can confirm the cached head again, so a swap with an unknown outcome needs no fence.
         namespace.invalidate_head();
-        tracing::warn!(namespace = %name, "a deletion replaces a damaged head");
+        tracing::warn!(namespace = %name, "a damaged head is replaced");
         self.head_cache.swap_head(namespace, etag.as_ref(), &mut head, context).await.map(Some)
     }
 }

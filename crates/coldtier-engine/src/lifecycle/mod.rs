@@ -1,5 +1,6 @@
 //! Mutations of a whole namespace: deletion, copy, branch, restore and the read-only flag.
 
+mod backup_restore;
 mod branch;
 mod clone;
 mod copy;
@@ -28,10 +29,11 @@ use crate::namespace::Namespace;
 use crate::namespace::registry::Registry;
 use crate::retention::Retention;
 use crate::snapshot::HeadCache;
-use crate::{NamespaceName, Ownership, Result, WriteOptions, WriteOutcome};
+use crate::{EngineConfig, NamespaceName, Ownership, Result, WriteOptions, WriteOutcome};
 
 /// Deletes, copies and branches namespaces.
 pub(crate) struct Lifecycle {
+    config: Arc<EngineConfig>,
     runtime: Runtime,
     storage: Storage,
     copier: ObjectCopier,
@@ -57,6 +59,7 @@ impl Lifecycle {
         collector: &Arc<Collector>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            config: environment.config.clone(),
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
             copier: ObjectCopier::new(environment.storage.clone(), &environment.memory),

@@ -53,6 +53,11 @@ impl Registry {
         namespace
     }
 
+    /// Returns namespace `name` if it is in memory, without marking it as accessed.
+    pub(crate) fn find_namespace(&self, name: &NamespaceName) -> Option<Arc<Namespace>> {
+        self.entries.lock().by_name.get(name).cloned()
+    }
+
     pub(crate) fn set_capacity(&self, capacity_bytes: u64) {
         self.capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
         self.evict_namespaces(&mut self.entries.lock());

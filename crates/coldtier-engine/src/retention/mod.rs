@@ -41,6 +41,7 @@ use coldtier_storage::Storage;
 pub(crate) use self::creation::RetainedSnapshot;
 use self::recovery::RecoveryQueue;
 use self::snapshot_pins::SnapshotPins;
+use crate::backup_queue::BackupQueue;
 use crate::catalog::Catalog;
 use crate::commit::Committer;
 use crate::environment::Environment;
@@ -57,6 +58,7 @@ pub(crate) struct Retention {
     format: Arc<dyn ClusterFormat>,
     retention_client: Arc<dyn RetentionClient>,
     registry: Arc<Registry>,
+    backup_queue: Arc<BackupQueue>,
     catalog: Arc<Catalog>,
     head_cache: Arc<HeadCache>,
     committer: Arc<Committer>,
@@ -79,6 +81,7 @@ impl Retention {
             format: environment.format.clone(),
             retention_client: environment.retention_client.clone(),
             registry: environment.registry.clone(),
+            backup_queue: environment.backup_queue.clone(),
             catalog: catalog.clone(),
             head_cache: head_cache.clone(),
             committer: committer.clone(),

@@ -67,7 +67,9 @@ impl Retention {
             && let Some(set) =
                 self.read_checkpoints(origin, &stored.head.log, limits.checkpoint_count_max).await?
         {
-            let (_, unused) = self.delete_unused_segments(origin, &set, segments, limits).await?;
+            let (_, unused) = self
+                .delete_unused_segments(origin, &stored.head.log, &set, segments, limits)
+                .await?;
             // Only the owner removes checkpoints from a head.
             self.delete_references(origin, &stored.head.log, &unused).await?;
         }
@@ -98,7 +100,8 @@ impl Retention {
             self.start_recovery(name, log);
             return Ok(segments.into_iter().map(|segment| (segment, Vec::new())).collect());
         }
-        let (retained, unused) = self.delete_unused_segments(name, &set, segments, limits).await?;
+        let (retained, unused) =
+            self.delete_unused_segments(name, log, &set, segments, limits).await?;
         self.remove_checkpoints(name, log, unused).await?;
         Ok(retained)
     }
@@ -108,6 +111,7 @@ impl Retention {
     async fn delete_unused_segments(
         &self,
         name: &NamespaceName,
+        log: &Log,
         set: &CheckpointSet,
         segments: Vec<SegmentName>,
         limits: CollectionLimits,
@@ -136,7 +140,9 @@ impl Retention {
             unused_checkpoints = graph.select_unused_checkpoints(&followed);
         }
         let keys = unused.into_iter().map(|segment| ObjectName::Segment(segment).get_key(name));
-        self.catalog.delete_objects(keys.collect(), || create_sweep_context(&self.runtime)).await?;
+        let keys = Vec::from_iter(keys);
+        self.backup_queue.release_keys(name, log.sequence, &keys, !set.checkpoints.is_empty());
+        self.catalog.delete_objects(keys, || create_sweep_context(&self.runtime)).await?;
         Ok((retained, unused_checkpoints))
     }
 

@@ -86,7 +86,7 @@ impl Retention {
 
     /// Adds the branches of format version 3 to the table of the owned namespace `name`: all of them
     /// once, and later those in `listed` that it lacks. Returns the new head, if it has changed `log`.
-    pub(super) async fn import_references(
+    pub(crate) async fn import_references(
         &self,
         name: &NamespaceName,
         log: &Log,
@@ -129,13 +129,25 @@ impl Retention {
         self: &Arc<Self>,
         name: &NamespaceName,
         log: &Log,
-        unused: BTreeSet<Checkpoint>,
+        mut unused: BTreeSet<Checkpoint>,
     ) -> CommitResult<()> {
         let table = &log.extension.checkpoints;
         self.delete_references(name, log, &unused).await?;
+        if table.has_imported_references && self.backup_queue.is_enabled() {
+            self.backup_queue.release_checkpoints(name, std::mem::take(&mut unused));
+        }
         if !table.has_imported_references || (unused.is_empty() && !self.needs_spill(log)) {
             return Ok(());
         }
+        self.remove_unused_checkpoints(name, unused).await
+    }
+
+    /// Removes `unused` from the table of the owned namespace `name`, and spills it if it is large.
+    pub(crate) async fn remove_unused_checkpoints(
+        &self,
+        name: &NamespaceName,
+        unused: BTreeSet<Checkpoint>,
+    ) -> CommitResult<()> {
         let namespace = self.registry.open_namespace(name);
         let _guard = namespace.checkpoint_page_lock.lock().await;
         self.rewrite_table(&namespace, unused).await

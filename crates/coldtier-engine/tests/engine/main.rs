@@ -1,5 +1,6 @@
 //! Tests of the engine on an in-memory store, in virtual time.
 
+mod backup;
 mod branch_references;
 mod branches;
 mod checkpoints;

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use coldtier_engine::{ReadStatistics, RecallHistogram};
+use coldtier_engine::{BackupStatus, ReadStatistics};
 use coldtier_storage::{ClassMetrics, OperationMetrics, StorageMetrics};
 use http::StatusCode;
 use prometheus_client::encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder, NoLabelSet};
@@ -139,6 +140,7 @@ pub(super) fn encode_metrics(api: &Api) -> Result<String, std::fmt::Error> {
     register_storage_operations(&mut registry, &storage);
     register_storage_classes(&mut registry, &storage);
     let samples = list_storage_metrics(&storage).into_iter().chain(list_cache_metrics(api));
+    let samples = samples.chain(list_backup_metrics(api.engine.get_backup_status()));
     for Metric { name, help, value, is_counter } in samples.chain(api.node.list_metrics()) {
         match is_counter {
             true => registry.register(name, help, ConstCounter::new(value)),
@@ -232,6 +234,37 @@ fn list_storage_metrics(storage: &StorageMetrics) -> Vec<Metric> {
     let mut samples = create_samples(&counters, &gauges);
     samples.push(Metric::new_counter("storage_dollars", "Cost of storage requests", dollars));
     samples
+}
+
+/// The lag and the counts of namespaces describe the whole cluster.
+fn list_backup_metrics(status: Option<BackupStatus>) -> [Metric; 5] {
+    let (is_configured, status) = (status.is_some(), status.unwrap_or_default());
+    let (lag, copied_bytes) = (status.lag.as_secs_f64(), status.node_copied_bytes as f64);
+    let [pending_count, failing_count] =
+        [status.pending_namespace_count, status.failing_namespace_count].map(|count| count as f64);
+    [
+        Metric::new_gauge("backup_configured", "1 if this node has a backup", is_configured.into()),
+        Metric::new_gauge(
+            "backup_lag_seconds",
+            "Age of the oldest write that the backup may lack",
+            lag,
+        ),
+        Metric::new_gauge(
+            "backup_pending_namespaces",
+            "Namespaces that await a copy",
+            pending_count,
+        ),
+        Metric::new_gauge(
+            "backup_failing_namespaces",
+            "Namespaces whose copy fails",
+            failing_count,
+        ),
+        Metric::new_counter(
+            "backup_bytes",
+            "Bytes that this node copied to the backup",
+            copied_bytes,
+        ),
+    ]
 }
 
 fn list_cache_metrics(api: &Api) -> Vec<Metric> {

@@ -24,6 +24,12 @@ pub(crate) enum Route {
     GetStatus,
     /// `POST /admin/drop-caches`.
     DropCaches,
+    /// `GET /admin/backup`.
+    GetBackup,
+    /// `POST /admin/backup`.
+    RequestBackup,
+    /// `GET /admin/stored-namespaces`.
+    ListStoredNamespaces,
     /// `GET /v1/namespaces`.
     ListNamespaces,
     /// An operation on one namespace.
@@ -37,6 +43,7 @@ pub(crate) enum NamespaceOperation {
     Delete,
     Purge,
     Restore,
+    RestoreFromBackup,
     PollWrite,
     ListRestorePoints,
     Query,
@@ -53,7 +60,7 @@ pub(crate) enum NamespaceOperation {
 }
 
 /// The method and path segments of each route that names no namespace.
-pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 8] = [
+pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 11] = [
     ("GET", &["healthz"], Route::GetHealth),
     ("GET", &["readyz"], Route::GetReadiness),
     ("GET", &["readyz", "reads"], Route::GetReadReadiness),
@@ -61,16 +68,20 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 8] = [
     ("GET", &["metrics"], Route::GetMetrics),
     ("GET", &["admin", "status"], Route::GetStatus),
     ("POST", &["admin", "drop-caches"], Route::DropCaches),
+    ("GET", &["admin", "backup"], Route::GetBackup),
+    ("POST", &["admin", "backup"], Route::RequestBackup),
+    ("GET", &["admin", "stored-namespaces"], Route::ListStoredNamespaces),
     ("GET", &["v1", "namespaces"], Route::ListNamespaces),
 ];
 
 /// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
-pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 17] = [
+pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 18] = [
     ("POST", "v2", &["query"], NamespaceOperation::Query),
     ("POST", "v2", &[], NamespaceOperation::Write),
     ("DELETE", "v2", &[], NamespaceOperation::Delete),
     ("POST", "v2", &["purge"], NamespaceOperation::Purge),
     ("POST", "v2", &["restore"], NamespaceOperation::Restore),
+    ("POST", "v2", &["restore_from_backup"], NamespaceOperation::RestoreFromBackup),
     ("GET", "v2", &["restore_points"], NamespaceOperation::ListRestorePoints),
     ("POST", "v2", &["explain_query"], NamespaceOperation::ExplainQuery),
     ("POST", "v2", &["pin_snapshot"], NamespaceOperation::PinSnapshot),
@@ -137,12 +148,17 @@ impl Route {
             Self::GetHealth | Self::GetReadiness | Self::GetReadReadiness | Self::GetOpenApi => {
                 None
             }
-            Self::GetMetrics | Self::GetStatus | Self::DropCaches | Self::Namespace(_, Inspect) => {
-                Some(Permission::Admin)
-            }
+            Self::GetMetrics
+            | Self::GetBackup
+            | Self::RequestBackup
+            | Self::ListStoredNamespaces
+            | Self::GetStatus
+            | Self::DropCaches
+            | Self::Namespace(_, Inspect) => Some(Permission::Admin),
             Self::Namespace(
                 _,
-                Write | Delete | Purge | Restore | PollWrite | UpdateMetadata | UpdateSchema,
+                Write | Delete | Purge | Restore | RestoreFromBackup | PollWrite | UpdateMetadata
+                | UpdateSchema,
             ) => Some(Permission::Write),
             Self::ListNamespaces
             | Self::Namespace(
@@ -164,11 +180,15 @@ impl Route {
             Self::GetMetrics => "get_metrics",
             Self::GetStatus => "get_status",
             Self::DropCaches => "drop_caches",
+            Self::GetBackup => "get_backup",
+            Self::RequestBackup => "request_backup",
+            Self::ListStoredNamespaces => "list_stored_namespaces",
             Self::ListNamespaces => "list_namespaces",
             Self::Namespace(_, Write) => "write",
             Self::Namespace(_, Delete) => "delete_namespace",
             Self::Namespace(_, Purge) => "purge_namespace",
             Self::Namespace(_, Restore) => "restore_namespace",
+            Self::Namespace(_, RestoreFromBackup) => "restore_from_backup",
             Self::Namespace(_, ListRestorePoints) => "list_restore_points",
             Self::Namespace(_, PollWrite) => "poll_write",
             Self::Namespace(_, Query) => "query",

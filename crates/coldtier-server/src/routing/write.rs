@@ -379,6 +379,7 @@ impl NamespaceRequest {
     /// Reports whether the owner extends the deadline by the size of a namespace.
     fn has_extended_deadline(&self) -> bool {
         self.is_operation(NamespaceOperation::Purge)
+            || self.is_operation(NamespaceOperation::RestoreFromBackup)
             || (self.is_operation(NamespaceOperation::Write) && is_clone_request(&self.body))
     }
 

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use coldtier_runtime::{Budget, FairQueue, MemoryBudgets, Runtime, TaskClass};
-use futures::future::{join_all, try_join};
+use futures::future::{join_all, try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
@@ -50,6 +50,8 @@ struct Member<'a> {
 struct MemberCopy<'a> {
     copier: &'a ObjectCopier,
     storage: &'a Storage,
+    /// The store of the source, if it is not `storage`.
+    other_storage: Option<&'a Storage>,
     runtime: &'a Runtime,
     source: Member<'a>,
     destination: Member<'a>,
@@ -75,13 +77,71 @@ impl ObjectCopier {
         logical_length: u64,
         context: &RequestContext,
     ) -> Result<(), StorageError> {
+        self.copy_members(None, source_key, destination_key, logical_length, context).await
+    }
+
+    /// Like [`Self::copy_object`], for a source in `other_storage`. Its pages pass through this node,
+    /// which verifies them.
+    pub async fn transfer_object(
+        &self,
+        other_storage: &Storage,
+        source_key: &str,
+        destination_key: &str,
+        logical_length: u64,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        self.copy_members(Some(other_storage), source_key, destination_key, logical_length, context)
+            .await
+    }
+
+    /// Reads every page of the object `key`, and fails if one is invalid.
+    pub async fn verify_object(
+        &self,
+        key: &str,
+        logical_length: u64,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        let members = Member::list_members(key, logical_length);
+        let checks = members.iter().map(|member| member.verify_pages(&self.storage, context));
+        try_join_all(checks).await.map(drop)
+    }
+
+    /// Reads one byte of each member of the object `key`, and fails if one has the wrong length.
+    pub async fn verify_length(
+        &self,
+        key: &str,
+        logical_length: u64,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
+        let members = Member::list_members(key, logical_length);
+        let checks = members.iter().map(|member| member.read_etag(&self.storage, context));
+        try_join_all(checks).await.map(drop)
+    }
+
+    async fn copy_members(
+        &self,
+        other_storage: Option<&Storage>,
+        source_key: &str,
+        destination_key: &str,
+        logical_length: u64,
+        context: &RequestContext,
+    ) -> Result<(), StorageError> {
         assert_eq!(parse_stripe_length(source_key), parse_stripe_length(destination_key));
         let (storage, runtime) = (&self.storage, self.storage.get_runtime());
         store_striped_flag(storage, destination_key, context).await?;
         let [sources, destinations] =
             [source_key, destination_key].map(|key| Member::list_members(key, logical_length));
         let copies = sources.into_iter().zip(destinations).map(|(source, destination)| {
-            MemberCopy { copier: self, storage, runtime, source, destination, context }.run_copy()
+            MemberCopy {
+                copier: self,
+                storage,
+                other_storage,
+                runtime,
+                source,
+                destination,
+                context,
+            }
+            .run_copy()
         });
         join_all(copies).await.into_iter().collect()
     }
@@ -119,13 +179,51 @@ impl<'a> Member<'a> {
         let ranges = list_object_ranges(self.object_key, self.index, stored_range).into_iter();
         ranges.flat_map(|range| locate_range(self.object_key, self.object_length, range)).collect()
     }
+
+    /// Reads all pages within the bulk windows, and returns the ETags of the responses.
+    async fn verify_pages(
+        &self,
+        storage: &Storage,
+        context: &RequestContext,
+    ) -> Result<BTreeSet<ETag>, StorageError> {
+        let codec = PageCodec::for_store(self.object_key);
+        let verify_range = |range: Range<u64>| async move {
+            let (scheduler, key) = (storage.get_scheduler(), &self.stored_key);
+            let _permits = scheduler.reserve_bulk_read(key, get_length(&range), context).await;
+            Ok(read_extents(storage, codec, &self.list_extents(range), context).await?.1)
+        };
+        let ranges = split_at_multiples(0..self.stored_length, VERIFICATION_READ_LENGTH);
+        let reads = stream::iter(ranges).map(verify_range).buffer_unordered(CONCURRENT_PARTS_MAX);
+        reads.boxed().try_collect().await
+    }
+
+    /// Reads one byte, and fails if the member has the wrong length.
+    async fn read_etag(
+        &self,
+        storage: &Storage,
+        context: &RequestContext,
+    ) -> Result<ETag, StorageError> {
+        let operation = Operation::Get { range: Some(0..1), if_none_match: None };
+        match storage.execute_operation(&self.stored_key, operation, context).await {
+            Ok(Response::Object { etag, object_length, .. })
+                if object_length == compute_encoded_length(self.stored_length) =>
+            {
+                Ok(etag)
+            }
+            Ok(_)
+            | Err(StorageError::Unavailable {
+                source: BackendError::RangeNotSatisfiable, ..
+            }) => Err(StorageError::Corrupt { key: self.stored_key.clone(), offset: 0 }),
+            Err(error) => Err(error),
+        }
+    }
 }
 
 impl MemberCopy<'_> {
     async fn run_copy(self) -> Result<(), StorageError> {
         let [source_bucket, destination_bucket] = [&self.source, &self.destination]
             .map(|member| self.storage.select_bucket(&member.stored_key));
-        if source_bucket == destination_bucket {
+        if self.other_storage.is_none() && source_bucket == destination_bucket {
             let record = self.copier.verified_sources.lock().open_record(&self.source.stored_key);
             match self.copy_in_store(&record).await {
                 Err(
@@ -172,11 +270,14 @@ impl MemberCopy<'_> {
 
     /// Returns whether `proof` holds after a copy. The destination has the right length in any case.
     async fn check_proof(&self, proof: &Proof) -> Result<bool, StorageError> {
-        let read_destination = self.read_etag(&self.destination);
+        let read_destination = self.destination.read_etag(self.storage, self.context);
         Ok(match proof {
             Proof::DestinationETag(etag) => read_destination.await? == *etag,
             Proof::SourceETag(etag) => {
-                try_join(read_destination, self.read_etag(&self.source)).await?.1 == *etag
+                try_join(read_destination, self.source.read_etag(self.storage, self.context))
+                    .await?
+                    .1
+                    == *etag
             }
         })
     }
@@ -187,44 +288,17 @@ impl MemberCopy<'_> {
         failed_proof: Option<Proof>,
     ) -> Result<Option<Proof>, StorageError> {
         let source_etag = match failed_proof {
-            Some(_) => Some(self.read_etag(&self.source).await?),
+            Some(_) => Some(self.source.read_etag(self.storage, self.context).await?),
             None => None,
         };
         self.send_copy_request().await?;
-        let mut etags = self.verify_pages().await?;
+        let mut etags = self.destination.verify_pages(self.storage, self.context).await?;
         let proof = etags.pop_first().filter(|_| etags.is_empty()).map(Proof::DestinationETag);
         // Two valid copies with different ETags show that the store does not hash their contents.
         Ok(match source_etag {
             Some(etag) if proof != failed_proof => Some(Proof::SourceETag(etag)),
             _ => proof,
         })
-    }
-
-    /// Reads the destination within the bulk windows, and returns the ETags of the responses.
-    async fn verify_pages(&self) -> Result<BTreeSet<ETag>, StorageError> {
-        let Self { storage, destination, context, .. } = self;
-        let codec = PageCodec::for_store(destination.object_key);
-        let verify_range = |range: Range<u64>| async move {
-            let (scheduler, key) = (storage.get_scheduler(), &destination.stored_key);
-            let _permits = scheduler.reserve_bulk_read(key, get_length(&range), context).await;
-            Ok(read_extents(storage, codec, &destination.list_extents(range), context).await?.1)
-        };
-        let ranges = split_at_multiples(0..destination.stored_length, VERIFICATION_READ_LENGTH);
-        let reads = stream::iter(ranges).map(verify_range).buffer_unordered(CONCURRENT_PARTS_MAX);
-        reads.boxed().try_collect().await
-    }
-
-    /// Reads one byte of `member`, and fails if that has the wrong length.
-    async fn read_etag(&self, member: &Member<'_>) -> Result<ETag, StorageError> {
-        let operation = Operation::Get { range: Some(0..1), if_none_match: None };
-        match self.storage.execute_operation(&member.stored_key, operation, self.context).await? {
-            Response::Object { etag, object_length, .. }
-                if object_length == compute_encoded_length(member.stored_length) =>
-            {
-                Ok(etag)
-            }
-            _ => Err(StorageError::Corrupt { key: member.stored_key.clone(), offset: 0 }),
-        }
     }
 
     /// Returns the pages of the source in `stored_range`, verified and encoded for the destination.
@@ -238,7 +312,8 @@ impl MemberCopy<'_> {
         let memory = self.wait_until_deadline(memory).await?;
         let [source_codec, codec] =
             [&self.source, &self.destination].map(|member| PageCodec::for_store(member.object_key));
-        let (storage, context) = (self.storage.clone(), context.clone());
+        let (storage, context) =
+            (self.other_storage.unwrap_or(self.storage).clone(), context.clone());
         let extents = self.source.list_extents(stored_range);
         // A task of its own receives the body while the upload is behind.
         let read = async move { read_extents(&storage, source_codec, &extents, &context).await };

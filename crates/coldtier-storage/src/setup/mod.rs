@@ -10,7 +10,7 @@ use coldtier_runtime::Runtime;
 use url::Url;
 
 pub use self::error::SetupError;
-pub use self::verify::verify_store;
+pub use self::verify::{check_existing_store, verify_store};
 use crate::backend::{Backend, BucketRouter, S3Backend, S3Config, S3Credentials};
 
 /// The buckets share these. An idle connection keeps a read buffer of up to 64 KiB.
@@ -37,16 +37,42 @@ pub struct StoreArgs {
 impl StoreArgs {
     /// Builds the backend and checks it with [`verify_store`].
     pub async fn connect(&self, runtime: &Runtime) -> Result<Arc<dyn Backend>, SetupError> {
+        let buckets = self.open_buckets()?;
+        verify_store(&buckets, runtime).await?;
+        Ok(Arc::new(BucketRouter::new(buckets)))
+    }
+
+    /// Builds the client of each bucket, without a request.
+    pub fn open_buckets(&self) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
+        self.build_buckets(|name| std::env::var(name).ok())
+    }
+
+    /// Like [`Self::open_buckets`], but a variable with the prefix `BACKUP_` takes precedence. With
+    /// `BACKUP_AWS_ACCESS_KEY_ID`, no part of the other credentials is used.
+    pub fn open_backup_buckets(&self) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
+        let get_own = |name: &str| std::env::var(format!("BACKUP_{name}")).ok();
+        let has_key = get_own("AWS_ACCESS_KEY_ID").is_some();
+        let get_variable = |name: &str| match name {
+            "AWS_SECRET_ACCESS_KEY" | "AWS_SESSION_TOKEN" if has_key => get_own(name),
+            _ => get_own(name).or_else(|| std::env::var(name).ok()),
+        };
+        let instance_credentials = self.instance_credentials && !has_key;
+        Self { instance_credentials, ..self.clone() }.build_buckets(get_variable)
+    }
+
+    fn build_buckets(
+        &self,
+        get_variable: impl Fn(&str) -> Option<String>,
+    ) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
         let mut buckets: Vec<Arc<dyn Backend>> = Vec::new();
-        for config in self.parse_configs(|name| std::env::var(name).ok())? {
+        for config in self.parse_configs(get_variable)? {
             let backend = S3Backend::new(&config).map_err(|error| SetupError::InvalidStore {
                 store: format!("s3://{}/{}", config.bucket, config.prefix),
                 reason: error.to_string(),
             })?;
             buckets.push(Arc::new(backend));
         }
-        verify_store(&buckets, runtime).await?;
-        Ok(Arc::new(BucketRouter::new(buckets)))
+        Ok(buckets)
     }
 
     fn parse_configs(

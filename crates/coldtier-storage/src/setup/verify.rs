@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Instant, Runtime};
 use futures::future::{join_all, try_join, try_join_all};
 
 use crate::{
@@ -31,12 +31,7 @@ pub async fn verify_store(
     runtime: &Runtime,
 ) -> Result<(), SetupError> {
     let deadline = runtime.now() + VERIFY_TIMEOUT;
-    let open_bucket = |(backend, position): (&Arc<dyn Backend>, usize)| Bucket {
-        position,
-        storage: Storage::new(backend.clone(), runtime.clone(), StorageConfig::default()),
-        context: RequestContext::new(RequestClass::Foreground, 0, deadline),
-    };
-    let buckets: Vec<Bucket> = buckets.iter().zip(1..).map(open_bucket).collect();
+    let buckets = open_buckets(buckets, runtime, deadline);
     loop {
         let probes = buckets.iter().map(|bucket| bucket.probe_conditions(runtime.generate_u128()));
         match try_join(verify_identities(&buckets, runtime), try_join_all(probes)).await {
@@ -49,6 +44,30 @@ pub async fn verify_store(
             result => return result.map(drop),
         }
     }
+}
+
+/// Checks that `buckets` is the list that initialized a store. It writes nothing.
+pub async fn check_existing_store(
+    buckets: &[Arc<dyn Backend>],
+    runtime: &Runtime,
+) -> Result<(), SetupError> {
+    let mut store_id = None;
+    for bucket in open_buckets(buckets, runtime, runtime.now() + VERIFY_TIMEOUT) {
+        let record = bucket.read_text(IDENTITY_KEY).await?;
+        let record =
+            record.ok_or_else(|| bucket.build_mismatch(format!("{IDENTITY_KEY} is absent")))?;
+        bucket.check_record(&record, buckets.len(), &mut store_id)?;
+    }
+    Ok(())
+}
+
+fn open_buckets(buckets: &[Arc<dyn Backend>], runtime: &Runtime, deadline: Instant) -> Vec<Bucket> {
+    let open_bucket = |(backend, position): (&Arc<dyn Backend>, usize)| Bucket {
+        position,
+        storage: Storage::new(backend.clone(), runtime.clone(), StorageConfig::default()),
+        context: RequestContext::new(RequestClass::Foreground, 0, deadline),
+    };
+    buckets.iter().zip(1..).map(open_bucket).collect()
 }
 
 async fn verify_identities(buckets: &[Bucket], runtime: &Runtime) -> Result<(), SetupError> {

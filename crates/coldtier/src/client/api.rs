@@ -13,6 +13,8 @@ use serde_json::Value;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+/// A restore from the backup copies the namespace. Its node enforces a deadline that depends on the size.
+const RESTORE_TIMEOUT: Duration = Duration::from_hours(24);
 /// The delays add up to 32 s, several times the duration of a failover.
 const RETRY_COUNT_MAX: u32 = 7;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -72,6 +74,29 @@ impl ApiClient {
         parse_response(&self.send_request(self.build_request(Method::GET, path)?).await?)
     }
 
+    pub(super) async fn post_document(&self, path: &[&str]) -> Result<Value> {
+        parse_response(&self.send_request(self.build_request(Method::POST, path)?).await?)
+    }
+
+    /// Returns the names in `partition`, including deleted ones, and the number of partitions.
+    pub(super) async fn list_stored_namespaces(
+        &self,
+        prefix: &str,
+        partition: u16,
+        from_backup: bool,
+    ) -> Result<(Vec<String>, u16)> {
+        #[derive(Deserialize)]
+        struct Listing {
+            namespaces: Vec<String>,
+            partition_count: u16,
+        }
+        let request = self.build_request(Method::GET, &["admin", "stored-namespaces"])?;
+        let request = request.query(&[("prefix", prefix)]).query(&[("partition", partition)]);
+        let body = self.send_request(request.query(&[("from_backup", from_backup)])).await?;
+        let Listing { namespaces, partition_count } = parse_response(&body)?;
+        Ok((namespaces, partition_count))
+    }
+
     pub(super) async fn get_metadata(&self, namespace: &str) -> Result<Value> {
         self.get_document(&["v2", "namespaces", namespace, "metadata"]).await
     }
@@ -112,7 +137,7 @@ impl ApiClient {
         body: &Value,
     ) -> Result<Value> {
         let request = self.build_write(Method::POST, namespace, suffix)?;
-        parse_response(&self.send_request(request.json(body)).await?)
+        parse_response(&self.send_request(request.timeout(RESTORE_TIMEOUT).json(body)).await?)
     }
 
     pub(super) async fn delete_namespace(&self, namespace: &str) -> Result<Bytes> {

@@ -1,6 +1,7 @@
-//! The commands that are clients of a running cluster.
+//! The commands that are clients of a running cluster, or of its stores.
 
 mod api;
+mod backup;
 mod compression;
 mod export;
 mod format;
@@ -11,7 +12,9 @@ mod parquet_writer;
 mod query;
 mod report;
 mod restore;
+mod stores;
 mod table;
+mod verify;
 
 use std::io::Write;
 
@@ -25,8 +28,12 @@ pub(crate) enum ClientCommand {
     Export(export::ExportArgs),
     /// Run a keyword, vector, filtered or hybrid query.
     Query(query::QueryArgs),
-    /// List a namespace's restore points, or restore one.
+    /// Wait until the cluster's backup has every acknowledged write, or show its state.
+    Backup(backup::BackupArgs),
+    /// Restore namespaces from a restore point or from the backup, or promote the whole backup.
     Restore(restore::RestoreArgs),
+    /// Check every namespace of a store or of a backup, and repair damaged ones.
+    Verify(verify::VerifyArgs),
     /// Show a namespace's schema, head and segments.
     Inspect(report::InspectArgs),
     /// Show the members, slots, leases and caches.
@@ -38,7 +45,9 @@ pub(crate) async fn run_command(command: ClientCommand) -> Result<()> {
         ClientCommand::Import(args) => return import::import_rows(args).await,
         ClientCommand::Export(args) => return export::export_rows(args).await,
         ClientCommand::Query(args) => query::run_query(args).await,
-        ClientCommand::Restore(args) => restore::restore_namespace(args).await,
+        ClientCommand::Backup(args) => backup::run_backup(args).await,
+        ClientCommand::Restore(args) => return restore::run_restore(args).await,
+        ClientCommand::Verify(args) => return verify::verify_store(args).await,
         ClientCommand::Inspect(args) => report::inspect_namespace(args).await,
         ClientCommand::Status(args) => report::print_status(args).await,
     };

@@ -15,6 +15,7 @@ mod many_namespaces;
 mod membership;
 mod namespace;
 mod paused_writes;
+mod recovery;
 mod secure_cluster;
 mod security;
 mod storage_faults;

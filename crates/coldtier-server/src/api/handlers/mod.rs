@@ -102,6 +102,9 @@ async fn execute_request(
         Route::GetOpenApi => encode_json(&super::build_openapi_document()),
         Route::GetStatus => node::get_status(api),
         Route::DropCaches => node::drop_caches(api).boxed().await,
+        Route::GetBackup => recovery::get_backup(&scope),
+        Route::RequestBackup => recovery::request_backup(api).boxed().await,
+        Route::ListStoredNamespaces => recovery::list_stored_namespaces(&scope).boxed().await,
         Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,
         Route::Namespace(name, operation) => dispatch_operation(&scope, name, *operation).await,
     };
@@ -130,6 +133,7 @@ fn dispatch_operation<'a>(
         Delete => write::delete_namespace(scope, name).boxed(),
         Purge => write::purge_namespace(scope, name).boxed(),
         Restore => recovery::restore_namespace(scope, name).boxed(),
+        RestoreFromBackup => recovery::restore_from_backup(scope, name).boxed(),
         ListRestorePoints => recovery::list_restore_points(scope.api, name).boxed(),
         PollWrite => unreachable!("the routing layer answers polls"),
         UpdateSchema => write::update_schema(scope, name).boxed(),

@@ -1,12 +1,14 @@
 //! The routes of restore points and backups.
 
-use coldtier_engine::{NamespaceName, RestorePointMetadata};
+use coldtier_engine::{NamespaceName, RestorePointMetadata, SLOT_GROUP_COUNT, WriteOutcome};
 use coldtier_index::model::format_datetime;
+use coldtier_storage::keys::SLOT_COUNT;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::write::build_write_options;
 use super::{RequestScope, encode_json};
+use crate::api::auth::Permission;
 use crate::api::error::{ApiError, Result};
 use crate::api::wire::{AsOf, parse_json};
 use crate::api::{Api, AuditEntry};
@@ -43,9 +45,34 @@ pub(super) async fn restore_namespace(
 ) -> Result<Vec<u8>> {
     let RestoreBody { as_of: AsOf(selector) } = scope.parse_body(|body| parse_json(body)).await?;
     let options = build_write_options(scope).await?;
+    run_restore(scope, scope.api.engine.restore_namespace(name, selector, options)).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BackupRestoreBody {
+    source_namespace: Option<String>,
+    as_of: Option<AsOf>,
+}
+
+/// The backup may be that of another cluster, whose names belong to other tenants.
+pub(super) async fn restore_from_backup(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    let body: BackupRestoreBody = scope.parse_body(|body| parse_json(body)).await?;
+    let source = NamespaceName::parse(body.source_namespace.as_deref().unwrap_or(name.as_str()))?;
+    scope.get_grant()?.check_permission(Permission::Admin, Some(&source))?;
+    let (selector, options) = (body.as_of.map(|as_of| as_of.0), build_write_options(scope).await?);
+    run_restore(scope, scope.api.engine.restore_from_backup(&source, selector, name, options)).await
+}
+
+async fn run_restore(
+    scope: &RequestScope<'_>,
+    restore: impl Future<Output = coldtier_engine::Result<WriteOutcome>>,
+) -> Result<Vec<u8>> {
     let audit_entry = AuditEntry::new(scope.parts);
-    let result = scope.api.engine.restore_namespace(name, selector, options).await;
-    let result = result.map_err(ApiError::from);
+    let result = restore.await.map_err(ApiError::from);
     audit_entry.log_outcome(result.as_ref().err().map(ApiError::get_kind));
     let outcome = result?;
     encode_json(&json!({
@@ -53,4 +80,53 @@ pub(super) async fn restore_namespace(
         "snapshot_version": outcome.snapshot_version,
         "row_count": outcome.row_counts.upserted,
     }))
+}
+
+pub(super) fn get_backup(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
+    let status = scope.api.engine.get_backup_status();
+    let status = status.ok_or_else(|| ApiError::reject_value("the node has no --backup-store"))?;
+    let grant = scope.get_grant()?;
+    let failures = (status.failures.iter())
+        .filter(|(name, _)| grant.check_permission(Permission::Admin, Some(name)).is_ok())
+        .map(|(name, error)| json!({"namespace": name, "error": error}));
+    encode_json(&json!({
+        "complete_until": status.complete_until_ms.map(format_datetime),
+        "lag_ms": status.lag.as_millis() as u64,
+        "copied_slot_count": status.copied_slot_count,
+        "slot_count": SLOT_COUNT,
+        "pending_namespace_count": status.pending_namespace_count,
+        "failing_namespace_count": status.failing_namespace_count,
+        "failures": Vec::from_iter(failures),
+        "copied_bytes": status.copied_bytes,
+        "copied_head_count": status.copied_head_count,
+        "error": status.error,
+    }))
+}
+
+pub(super) async fn request_backup(api: &Api) -> Result<Vec<u8>> {
+    encode_json(&json!({"requested_until": format_datetime(api.engine.request_backup().await?)}))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredNamespaceParameters {
+    #[serde(default)]
+    prefix: String,
+    #[serde(default)]
+    partition: u16,
+    #[serde(default)]
+    from_backup: bool,
+}
+
+pub(super) async fn list_stored_namespaces(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
+    let StoredNamespaceParameters { prefix, partition, from_backup } = scope.parse_parameters()?;
+    if partition >= SLOT_GROUP_COUNT {
+        let message = format_args!("partition is {partition}, expected below {SLOT_GROUP_COUNT}");
+        return Err(ApiError::reject_value(message));
+    }
+    let mut names =
+        scope.api.engine.list_stored_namespaces(&prefix, partition, from_backup).await?;
+    let grant = scope.get_grant()?;
+    names.retain(|name| grant.check_permission(Permission::Admin, Some(name)).is_ok());
+    encode_json(&json!({"namespaces": names, "partition_count": SLOT_GROUP_COUNT}))
 }

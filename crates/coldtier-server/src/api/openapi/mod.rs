@@ -102,6 +102,11 @@ fn list_parameters(route: &Route) -> Vec<Value> {
     if let Route::Namespace(_, NamespaceOperation::Query) = route {
         parameters.push(describe("query", "as_of", refer_to("AsOf")));
     }
+    if *route == Route::ListStoredNamespaces {
+        parameters.push(describe("query", "prefix", describe_type("string")));
+        parameters.push(describe("query", "partition", describe_integer()));
+        parameters.push(describe("query", "from_backup", describe_type("boolean")));
+    }
     if *route == Route::ListNamespaces {
         let texts = ["prefix", "cursor"];
         parameters.extend(texts.map(|name| describe("query", name, describe_type("string"))));
@@ -121,6 +126,13 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
         Route::GetOpenApi => ("Read this document", None, "Report"),
         Route::GetStatus => ("Describe the node's members, leases and caches", None, "Report"),
         Route::DropCaches => ("Empty the node's caches", None, "Status"),
+        Route::GetBackup => ("Describe the backup", None, "BackupStatus"),
+        Route::RequestBackup => ("Copy all changes to the backup now", None, "BackupRequest"),
+        Route::ListStoredNamespaces => (
+            "List one partition of all namespaces, including deleted ones",
+            None,
+            "StoredNamespaces",
+        ),
         Route::ListNamespaces => ("List namespaces", None, "NamespacePage"),
         Route::Namespace(_, operation) => match operation {
             Write => ("Write, copy or branch", Some("WriteRequest"), "WriteResponse"),
@@ -129,6 +141,11 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             ExplainQuery => ("Describe a query's reads", Some("QueryRequest"), "QueryPlan"),
             Purge => ("Erase deleted data now", None, "PurgeResponse"),
             Restore => ("Restore an earlier snapshot", Some("RestoreRequest"), "RestoreResponse"),
+            RestoreFromBackup => (
+                "Restore a snapshot from the backup; also needs the admin permission",
+                Some("BackupRestoreRequest"),
+                "RestoreResponse",
+            ),
             ListRestorePoints => ("List the restore points", None, "RestorePoints"),
             PollWrite => ("Confirm a write and wait for its result", None, "Report"),
             PinSnapshot => ("Keep the current snapshot readable", None, "Metadata"),

@@ -28,7 +28,27 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     });
     let restored =
         json!({"status": {"enum": ["OK"]}, "snapshot_version": integer, "row_count": integer});
+    let (string, null) = (describe_type("string"), describe_type("null"));
+    let source = json!({"source_namespace": string, "as_of": refer_to("AsOf")});
+    let failure = describe_object(json!({"namespace": string, "error": string}), json!({}));
+    let status = json!({
+        "complete_until": describe_union(&[&time, &null]),
+        "lag_ms": integer,
+        "copied_slot_count": integer,
+        "slot_count": integer,
+        "pending_namespace_count": integer,
+        "failing_namespace_count": integer,
+        "failures": describe_array(failure),
+        "copied_bytes": integer,
+        "copied_head_count": integer,
+        "error": describe_union(&[&string, &null]),
+    });
+    let names = json!({"namespaces": describe_array(string), "partition_count": integer});
     vec![
+        ("BackupRequest", describe_object(json!({"requested_until": time}), json!({}))),
+        ("BackupRestoreRequest", describe_options(json!({}), source)),
+        ("BackupStatus", describe_object(status, json!({}))),
+        ("StoredNamespaces", describe_object(names, json!({}))),
         ("AsOf", as_of),
         ("RestorePoints", describe_object(points, json!({}))),
         ("RestoreRequest", describe_options(json!({"as_of": refer_to("AsOf")}), json!({}))),

@@ -7,6 +7,7 @@ use coldtier_server::api::build_openapi_document;
 use serde_json::{Value, json};
 
 use super::client::{NAMESPACE_PATH, QUERY_PATH, Reply, TestNode};
+use super::restore_points::start_with_backup;
 
 static DOCUMENT: LazyLock<Value> = LazyLock::new(build_openapi_document);
 const SCHEMA_POINTER: &str = "/content/application~1json/schema";
@@ -98,7 +99,10 @@ async fn every_documented_route_succeeds() {
             if operation_id == "query_snapshot" {
                 path += "?snapshot_version=1";
             }
-            let node = TestNode::start_with_documents().await;
+            let node = match operation_id.ends_with("backup") {
+                true => start_with_backup().await,
+                false => TestNode::start_with_documents().await,
+            };
             if operation_id == "poll_write" {
                 let (headers, body) = ([("prefer", "respond-async")], r#"{"deletes": [1]}"#);
                 let reply =

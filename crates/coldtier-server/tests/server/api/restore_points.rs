@@ -1,5 +1,10 @@
-//! The routes of restore points.
+//! The routes of restore points and backups.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_engine::BackupStore;
+use coldtier_storage::MemoryBackend;
 use serde_json::json;
 
 use super::authentication::{send_with_key, start_node};
@@ -61,4 +66,43 @@ async fn key_that_can_only_write_cannot_remove_restore_points() {
     send("acme-purger", purge, json!({})).await.expect_json();
     let list = send("acme-reader", "GET /v2/namespaces/acme-1/restore_points", json!({})).await;
     assert_eq!(list.expect_json()["restore_points"], json!([]));
+}
+
+/// Starts a node whose backup has the namespace `documents`.
+pub(super) async fn start_with_backup() -> TestNode {
+    let store = BackupStore(vec![Arc::new(MemoryBackend::new())]);
+    let node = TestNode::start_on_store(Arc::default(), |config, _| {
+        config.engine.backup_store = Some(store)
+    })
+    .await;
+    node.write(json!({"upsert_rows": [{"id": 1}]})).await;
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_point_of_a_deleted_namespace_is_restored_from_the_backup() {
+    let node = start_with_backup().await;
+    node.send_request("DELETE", NAMESPACE_PATH, &[], ()).await.expect_json();
+    let requested = node.post("/admin/backup", json!({})).await.expect_json();
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    let status = node.get("/admin/backup").await.expect_json();
+    assert!(status["complete_until"].as_str() >= requested["requested_until"].as_str(), "{status}");
+    let path = "/v2/namespaces/new/restore_from_backup";
+    node.post(path, json!({"source_namespace": "documents"})).await.assert_error(404, "documents");
+    let restored = node.post(path, json!({"source_namespace": "documents", "as_of": 1})).await;
+    assert_eq!(restored.expect_json()["row_count"], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_routes_need_the_admin_permission_and_a_backup() {
+    let (node, _file) = start_node().await;
+    for route in [
+        "GET /admin/backup",
+        "POST /admin/backup",
+        "POST /v2/namespaces/acme-1/restore_from_backup",
+    ] {
+        send_with_key(&node, "acme", route, json!({})).await.assert_error(403, "admin");
+        send_with_key(&node, "root", route, json!({})).await.assert_error(400, "--backup-store");
+    }
 }

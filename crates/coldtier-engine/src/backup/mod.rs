@@ -1,0 +1,136 @@
+//! Keeps a copy of every namespace in a second store. See `journal/backup.md`.
+//!
+//! The backup has the key layout of the primary store, so a promotion copies nothing. Each owner
+//! copies its changed namespaces: first the objects, then the head, by a swap that raises its sequence.
+//! So every head in the backup is a committed snapshot, and has all its objects.
+//!
+//! Commits queue their namespace in memory. A node that receives a slot lists it instead, for the heads
+//! that are newer than the slot's *watermark*: the time before which the backup has every acknowledged
+//! write. The least watermark of all slots is the time up to which the backup is complete.
+//!
+//! The backup deletes only what collection has found unused in the primary store, and only once its
+//! own head of that namespace is as new. An object that branches have shared, and the checkpoint of
+//! such a branch, also wait for the least watermark, since the branch's copy may be older.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `records` | The state, the nodes' progress and the links of new branches, in the backup |
+//! | `store` | Reads of heads and listings, in either store |
+//! | `rounds` | The clock, the lease and the watermarks |
+//! | `transfer` | The task of one namespace |
+//! | `reconcile` | The listing of received and swept slots |
+//! | `purge` | Purges |
+//! | `promotion`, `verification` | Work on stores, without a node |
+
+pub(crate) mod promotion;
+mod purge;
+mod reconcile;
+pub(crate) mod records;
+mod rounds;
+pub(crate) mod store;
+mod transfer;
+pub(crate) mod verification;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use coldtier_runtime::{Instant, Runtime, TaskClass};
+use coldtier_storage::{Backend, ObjectCopier, Storage};
+use futures::future::{FutureExt, RemoteHandle};
+use parking_lot::Mutex;
+
+pub(crate) use self::purge::check_absent_backup;
+use self::records::BackupState;
+use crate::backup_queue::BackupQueue;
+use crate::catalog::Catalog;
+use crate::environment::Environment;
+use crate::gc::Collector;
+use crate::namespace::registry::Registry;
+use crate::retention::Retention;
+use crate::{ClusterFormat, EngineConfig, Ownership};
+
+/// What the latest rounds have found.
+#[derive(Default)]
+struct View {
+    /// Identifies the primary store.
+    source_id: Option<u128>,
+    is_store_verified: bool,
+    state: Option<Arc<BackupState>>,
+    /// The latest reading of the primary store's clock, and the start of its round.
+    clock: Option<(i64, Instant)>,
+    /// The time until which this node may write to the backup.
+    lease_end: Instant,
+    /// The primary store's time of this node's first round with `state`.
+    attached_at_ms: i64,
+    /// Why the latest round has failed.
+    error: Option<String>,
+}
+
+/// Copies the namespaces of this node to the backup.
+pub(crate) struct Backup {
+    config: Arc<EngineConfig>,
+    runtime: Runtime,
+    ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
+    registry: Arc<Registry>,
+    queue: Arc<BackupQueue>,
+    primary: Storage,
+    catalog: Arc<Catalog>,
+    retention: Arc<Retention>,
+    collector: Arc<Collector>,
+    buckets: Vec<Arc<dyn Backend>>,
+    pub(crate) storage: Storage,
+    /// The markers in the backup.
+    backup_catalog: Catalog,
+    /// Writes to the backup.
+    copier: ObjectCopier,
+    /// Names the progress record of this process.
+    node_id: u64,
+    started_at: Instant,
+    view: Mutex<View>,
+    copied_bytes: AtomicU64,
+    copied_head_count: AtomicU64,
+}
+
+impl Backup {
+    /// Starts the backup to `buckets`. It runs until the handles are dropped.
+    pub(crate) fn start(
+        environment: &Environment,
+        buckets: Vec<Arc<dyn Backend>>,
+        catalog: &Arc<Catalog>,
+        retention: &Arc<Retention>,
+        collector: &Arc<Collector>,
+    ) -> (Arc<Self>, Vec<RemoteHandle<()>>) {
+        let runtime = &environment.runtime;
+        let storage = store::open_storage(buckets.clone(), runtime);
+        let backup = Arc::new(Self {
+            config: environment.config.clone(),
+            runtime: runtime.clone(),
+            ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
+            registry: environment.registry.clone(),
+            queue: environment.backup_queue.clone(),
+            primary: environment.storage.clone(),
+            catalog: catalog.clone(),
+            retention: retention.clone(),
+            collector: collector.clone(),
+            buckets,
+            backup_catalog: catalog.with_storage(storage.clone()),
+            copier: ObjectCopier::new(storage.clone(), &environment.memory),
+            storage,
+            node_id: runtime.generate_u64(),
+            started_at: runtime.now(),
+            view: Mutex::default(),
+            copied_bytes: AtomicU64::new(0),
+            copied_head_count: AtomicU64::new(0),
+        });
+        let tasks = [
+            backup.clone().run_rounds().boxed(),
+            backup.clone().run_tasks().boxed(),
+            backup.clone().run_listings().boxed(),
+        ];
+        let spawn_task =
+            |task| runtime.spawn_scoped(TaskClass::Normal, runtime.exit_on_panic(task));
+        (backup, tasks.into_iter().map(spawn_task).collect())
+    }
+}

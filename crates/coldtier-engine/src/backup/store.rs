@@ -1,0 +1,154 @@
+//! Reads heads and lists slots as they are stored, in a primary store or in a backup.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::Runtime;
+use coldtier_storage::{
+    Backend, BucketRouter, GetOutcome, ObjectEntry, RequestClass, RequestContext, Storage,
+    StorageConfig, keys,
+};
+
+use crate::catalog::objects::{LIST_PAGE_SIZE, parse_namespace_name};
+use crate::head::{Head, HeadSegment, ObjectName, StoredHead};
+use crate::{EngineError, NamespaceName, Result};
+
+/// The slots whose keys start with the same two digits form a group.
+pub const SLOT_GROUP_COUNT: u16 = 256;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) fn open_storage(buckets: Vec<Arc<dyn Backend>>, runtime: &Runtime) -> Storage {
+    Storage::new(Arc::new(BucketRouter::new(buckets)), runtime.clone(), StorageConfig::default())
+}
+
+/// Creates the context of small requests to a store whose client serves no query.
+pub(crate) fn create_store_context(runtime: &Runtime) -> RequestContext {
+    RequestContext::new(RequestClass::Foreground, 0, runtime.now() + REQUEST_TIMEOUT)
+}
+
+/// Returns the head of namespace `name`; the default one if it is absent.
+pub(crate) async fn read_head(
+    storage: &Storage,
+    name: &NamespaceName,
+    known_segments: &[HeadSegment],
+    context: &RequestContext,
+) -> Result<Arc<StoredHead>> {
+    let (key, mut reason) = (keys::get_head_key(name.as_str()), String::new());
+    // The first response may have been damaged in transit.
+    for _ in 0..2 {
+        let GetOutcome::Found { bytes, etag } = storage.get_object(&key, None, context).await?
+        else {
+            return Ok(Arc::default());
+        };
+        match Head::decode(name, &bytes, known_segments) {
+            Ok(head) => return Ok(StoredHead::new(head, etag, bytes.len() as u64)),
+            Err(error) => reason = error.to_string(),
+        }
+    }
+    Err(EngineError::CorruptHead { key, reason })
+}
+
+impl Head {
+    /// Returns every object that this head needs, except its marker. Those in the page format have
+    /// their length, and the others end with their checksum.
+    pub(super) fn list_required_objects(&self) -> BTreeMap<ObjectName, Option<u64>> {
+        let table = &self.log.extension.checkpoints;
+        let live = self.contents.iter().flat_map(|contents| contents.list_objects());
+        let paged = live.chain(table.restore_points.list_data_objects());
+        let all = table.list_objects().map(|object| (object, None));
+        all.chain(paged.map(|(object, length)| (object, Some(length)))).collect()
+    }
+}
+
+/// Returns the slots of `group`, in the order of their keys.
+pub(crate) fn list_group_slots(group: u16) -> impl Iterator<Item = u16> {
+    (group..keys::SLOT_COUNT as u16).step_by(SLOT_GROUP_COUNT.into())
+}
+
+/// Lists slots of one group, in the order of their keys. In a store of one bucket, a page continues
+/// into the following slots, so a group with few keys takes one request.
+pub(crate) struct SlotLister<'a> {
+    storage: &'a Storage,
+    /// The listed entries after the previous slot.
+    entries: VecDeque<ObjectEntry>,
+    /// Whether `entries` reaches the end of the group.
+    is_exhausted: bool,
+}
+
+/// The listed keys of one slot.
+#[derive(Default)]
+pub(crate) struct SlotListing {
+    pub(crate) namespaces: BTreeMap<NamespaceName, NamespaceListing>,
+    /// The keys outside any namespace.
+    pub(crate) other_keys: Vec<String>,
+}
+
+/// The listed keys of one namespace.
+#[derive(Default)]
+pub(crate) struct NamespaceListing {
+    pub(crate) head: Option<ObjectEntry>,
+    /// The keys of its other objects.
+    pub(crate) keys: Vec<String>,
+}
+
+impl<'a> SlotLister<'a> {
+    pub(crate) fn new(storage: &'a Storage) -> Self {
+        Self { storage, entries: VecDeque::new(), is_exhausted: false }
+    }
+
+    /// Lists `slot`, without striped objects.
+    pub(crate) async fn list_slot(
+        &mut self,
+        slot: u16,
+        create_context: impl Fn() -> RequestContext,
+    ) -> Result<SlotListing> {
+        let prefix = keys::get_slot_prefix(slot);
+        let is_one_bucket = self.storage.count_buckets() == 1;
+        let listed_prefix = if is_one_bucket { &prefix[..2] } else { &prefix };
+        while self.entries.pop_front_if(|entry| entry.key < prefix).is_some() {}
+        self.is_exhausted &= is_one_bucket;
+        while !self.is_exhausted && self.entries.back().is_none_or(|e| e.key.starts_with(&prefix)) {
+            let start_after = self.entries.back().map_or(&prefix, |entry| &entry.key);
+            let context = create_context();
+            let page = self
+                .storage
+                .list_objects(listed_prefix, Some(start_after), LIST_PAGE_SIZE, &context)
+                .await?;
+            self.is_exhausted = page.len() < LIST_PAGE_SIZE;
+            self.entries.extend(page);
+        }
+        let mut listing = SlotListing::default();
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.key.starts_with(&prefix)) {
+            let Some(name) = parse_namespace_name(&entry.key) else {
+                listing.other_keys.push(entry.key);
+                continue;
+            };
+            let is_head = entry.key == keys::get_head_key(name.as_str());
+            let namespace = listing.namespaces.entry(name).or_default();
+            match is_head {
+                true => namespace.head = Some(entry),
+                false => namespace.keys.push(entry.key),
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Like [`Self::list_slot`], with the striped objects.
+    pub(crate) async fn list_whole_slot(
+        &mut self,
+        slot: u16,
+        create_context: impl Fn() -> RequestContext,
+    ) -> Result<SlotListing> {
+        let mut listing = self.list_slot(slot, &create_context).await?;
+        let prefix = keys::get_slot_prefix(slot);
+        if listing.other_keys.contains(&keys::get_striped_flag_key(&prefix)) {
+            for key in self.storage.list_striped_keys(&prefix, &create_context()).await? {
+                let Some(name) = parse_namespace_name(&key) else { continue };
+                listing.namespaces.entry(name).or_default().keys.push(key);
+            }
+        }
+        Ok(listing)
+    }
+}

@@ -1,0 +1,352 @@
+//! Brings the backup's copy of one namespace up to date.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use coldtier_index::format::FormatVersion;
+use coldtier_runtime::catch_panic;
+use coldtier_storage::{ETag, GetOutcome, RequestClass, StorageError, SwapOutcome, keys};
+use futures::future::{try_join, try_join_all, try_join3};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::sync::Semaphore;
+
+use super::Backup;
+use super::records::{BranchLink, encode_record};
+use super::rounds::{create_error, format_link_prefix};
+use super::store::{create_store_context, read_head};
+use crate::backup_queue::Task;
+use crate::catalog::markers::CONFIRMED_BODY;
+use crate::context::{MAINTENANCE_TIMEOUT, create_context, create_sweep_context};
+use crate::error::{CommitError, CommitResult};
+use crate::head::{Head, IndexRecord, ObjectName, StoredHead, has_valid_checksum};
+use crate::{EngineError, NamespaceName, Result};
+
+/// The sum of the heads of the running tasks. Each task holds about three times its head.
+const RUNNING_BYTES_MAX: u64 = 12 << 20;
+/// Limits the running tasks to 192.
+const TASK_BYTES_MIN: u64 = 64 << 10;
+const OBJECT_CONCURRENCY: usize = 4;
+/// Exceeds any copy. Each of its requests fails by itself if it makes no progress.
+const COPY_TIMEOUT: Duration = Duration::from_hours(24);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Backup {
+    pub(super) async fn run_tasks(self: Arc<Self>) {
+        let memory = Arc::new(Semaphore::new(RUNNING_BYTES_MAX as usize));
+        loop {
+            if self.create_write_context().is_err() {
+                self.runtime.sleep(self.get_round_interval() / 4).await;
+                continue;
+            }
+            let schedule_changed = self.queue.schedule_changed.notified();
+            let (name, task) = match self.queue.start_task() {
+                Ok(started) => started,
+                Err(due_at) => {
+                    let deadline = due_at.unwrap_or(self.runtime.now() + COPY_TIMEOUT);
+                    let _ = self.runtime.run_until(deadline, schedule_changed).await;
+                    continue;
+                }
+            };
+            let byte_count = task.head_bytes.clamp(TASK_BYTES_MIN, RUNNING_BYTES_MAX) as u32;
+            let permit = memory.clone().acquire_many_owned(byte_count).await;
+            let backup = self.clone();
+            self.runtime.spawn(async move {
+                let result = catch_panic(backup.run_task(&name, &task)).await;
+                let result = result.unwrap_or_else(|error| Err(error.into()));
+                if let Err(error) = &result {
+                    tracing::debug!(namespace = %name, %error, "cannot back up the namespace");
+                }
+                backup
+                    .queue
+                    .finish_task(&name, result.err().map(|error| (task, error.to_string())));
+                drop(permit);
+            });
+        }
+    }
+
+    fn is_owner(&self, name: &NamespaceName) -> bool {
+        self.ownership.get_confirmed_period(name.compute_slot()).is_some()
+    }
+
+    async fn run_task(&self, name: &NamespaceName, task: &Task) -> CommitResult<()> {
+        // After a move, a copy could store an object again that the next owner has purged.
+        let wait_for_interruption = async {
+            while self.is_owner(name) {
+                self.create_write_context()?;
+                self.runtime.sleep(LEASE_CHECK_INTERVAL).await;
+            }
+            Ok(None)
+        };
+        let copy = tokio::select! {
+            biased;
+            result = wait_for_interruption => result,
+            result = Box::pin(self.copy_namespace(name, task)) => result.map(Some),
+        };
+        let sequence = match copy? {
+            Some(stored) => {
+                self.release_extra_keys(name, &stored.head, &task.extra_keys).await?;
+                stored.head.log.sequence
+            }
+            None => {
+                self.queue.invalidate_slots(Some(name.compute_slot()));
+                if task.deletions.is_empty() {
+                    return Ok(());
+                }
+                let context = create_store_context(&self.runtime);
+                read_head(&self.storage, name, &[], &context).await?.head.log.sequence
+            }
+        };
+        let due = task.deletions.iter().filter(|&&(released_from, _)| released_from <= sequence);
+        let context = &self.create_write_context()?;
+        try_join_all(due.map(|(_, key)| self.storage.delete_object(key, context))).await?;
+        Ok(())
+    }
+
+    /// Lets collection decide about `keys` of the backup, as if the primary store had them.
+    pub(super) async fn release_extra_keys(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        keys: &[String],
+    ) -> CommitResult<()> {
+        if !keys.is_empty() {
+            let grace_period = self.config.garbage_grace_period;
+            self.collector.delete_orphaned_segments(name, head, keys, false, grace_period).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the head of namespace `name` that the backup has afterwards.
+    async fn copy_namespace(
+        &self,
+        name: &NamespaceName,
+        task: &Task,
+    ) -> CommitResult<Arc<StoredHead>> {
+        let sequence =
+            task.deletions.iter().map(|&(sequence, _)| sequence).fold(task.sequence, u64::max);
+        let mut cached = (self.registry.find_namespace(name))
+            .map(|namespace| namespace.get_cached_head().stored)
+            .filter(|stored| !task.needs_read && stored.head.log.sequence >= sequence.max(1));
+        loop {
+            let (is_cached, context) = (cached.is_some(), create_store_context(&self.runtime));
+            // The primary's head is read last, so that it is at least as new as its copy.
+            let known_segments =
+                cached.as_ref().map_or(&[][..], |stored| stored.head.get_segments());
+            let copy = match read_head(&self.storage, name, known_segments, &context).await {
+                Err(EngineError::CorruptHead { key, .. }) => self.read_damaged_head(&key).await?,
+                result => result?,
+            };
+            let stored = match cached.take() {
+                Some(stored) => stored,
+                None => {
+                    self.catalog
+                        .read_uncached_head(name, &create_sweep_context(&self.runtime))
+                        .await?
+                }
+            };
+            let (log, copied_log) = (&stored.head.log, &copy.head.log);
+            if copied_log.sequence > 0 && !copied_log.extension.is_backup_copy {
+                return Err(create_error("a cluster has written to the backup").into());
+            }
+            let is_current = log.sequence == copied_log.sequence
+                && log.list_swap_ids().eq(copied_log.list_swap_ids());
+            if !is_current && log.sequence <= copied_log.sequence {
+                if is_cached {
+                    continue;
+                }
+                return Err(create_error(format!(
+                    "the primary store has lost commits: its head has sequence {}, and that of the \
+                     backup {}; restore the namespace from the backup",
+                    log.sequence, copied_log.sequence
+                ))
+                .into());
+            }
+            // The backup has no records of format version 3.
+            if !log.extension.checkpoints.has_imported_references
+                && (task.references.is_some() || log.index_record != IndexRecord::default())
+            {
+                let listed = task.references.clone().unwrap_or_default();
+                self.retention.import_references(name, log, listed).await?;
+                continue;
+            }
+            if stored.etag.is_none() || (is_current && !task.needs_check) {
+                return Ok(stored);
+            }
+            let transfer = tokio::select! {
+                biased;
+                result = self.copy_head(name, &stored.head, &copy, task.needs_check) => result,
+                never = self.retention.retain_source(name, &stored.head) => match never {},
+            };
+            match transfer {
+                Ok(()) => return Ok(stored),
+                Err(CommitError::Stale) => {}
+                Err(CommitError::Failed(EngineError::Storage(StorageError::NotFound { key }))) => {
+                    let context = create_sweep_context(&self.runtime);
+                    // Collection deletes the objects that a newer head has replaced.
+                    if self.catalog.read_uncached_head(name, &context).await?.etag == stored.etag {
+                        return Err(StorageError::NotFound { key }.into());
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns an empty head with the ETag of the damaged head `key` of the backup.
+    async fn read_damaged_head(&self, key: &str) -> Result<Arc<StoredHead>> {
+        let context = &create_store_context(&self.runtime);
+        match self.storage.get_object(key, None, context).await? {
+            GetOutcome::Found { bytes, etag }
+                if self.backup_catalog.is_stored_corrupt(key, &bytes, &etag, context).await? =>
+            {
+                Ok(StoredHead::new(Head::default(), etag, 0))
+            }
+            _ => Err(create_error(format!("the backup's object {key:?} is no head of its name"))),
+        }
+    }
+
+    /// Replaces `copy` by `head`. With `needs_check`, the backup may lack what `copy` references.
+    async fn copy_head(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        copy: &StoredHead,
+        needs_check: bool,
+    ) -> CommitResult<()> {
+        let (mut objects, copied) =
+            (head.list_required_objects(), copy.head.list_required_objects());
+        let get_origin = |object: &ObjectName| match object {
+            ObjectName::Shared(origin, _) if !copied.contains_key(object) => Some(origin.clone()),
+            _ => None,
+        };
+        let origins = objects.keys().filter_map(get_origin).collect();
+        objects.retain(|object, _| needs_check || !copied.contains_key(object));
+        let copy_object = |(object, length)| self.copy_object(name, head, object, length);
+        let copies =
+            stream::iter(objects).map(Ok).try_for_each_concurrent(OBJECT_CONCURRENCY, copy_object);
+        copies.await?;
+
+        // Until the swap has applied, the head decides whether either marker lists the name.
+        let get_incarnation = |head: &Head| head.contents.as_ref().map(|_| head.log.incarnation);
+        let (old, new) = (get_incarnation(&copy.head), get_incarnation(head));
+        let (old, new) = if old == new { (None, new.filter(|_| needs_check)) } else { (old, new) };
+        let (new_etag, ..) = try_join3(
+            self.store_pending_marker(name, new),
+            self.store_pending_marker(name, old),
+            self.store_link(name, origins),
+        )
+        .await?;
+        if head.log.sequence > copy.head.log.sequence {
+            self.swap_copy(name, head, copy.etag.as_ref()).await?;
+        }
+        let context = &self.create_write_context()?;
+        let confirm = async {
+            if let Some((incarnation, etag)) = new.zip(new_etag) {
+                let key = self.backup_catalog.get_marker_key(name, incarnation);
+                let _ = self.storage.swap_object(&key, CONFIRMED_BODY, Some(&etag), context).await;
+            }
+            Ok(())
+        };
+        let old = Vec::from_iter(old);
+        try_join(confirm, self.backup_catalog.delete_markers(name, &old, context)).await?;
+        Ok(())
+    }
+
+    /// Returns the ETag of the marker, if there is an `incarnation`.
+    async fn store_pending_marker(
+        &self,
+        name: &NamespaceName,
+        incarnation: Option<u64>,
+    ) -> Result<Option<ETag>> {
+        let Some(incarnation) = incarnation else { return Ok(None) };
+        let (key, context) =
+            (self.backup_catalog.get_marker_key(name, incarnation), self.create_write_context()?);
+        let mut etag = None;
+        loop {
+            let body = self.backup_catalog.create_pending_body();
+            match self.storage.swap_object(&key, body, etag.as_ref(), &context).await {
+                SwapOutcome::Committed(etag) => return Ok(Some(etag)),
+                SwapOutcome::Rejected => {}
+                SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
+                    return Err(error.into());
+                }
+            }
+            etag = match self.storage.get_object(&key, None, &context).await? {
+                GetOutcome::Found { etag, .. } => Some(etag),
+                _ => None,
+            };
+        }
+    }
+
+    async fn store_link(
+        &self,
+        branch: &NamespaceName,
+        origins: BTreeSet<NamespaceName>,
+    ) -> Result<()> {
+        if origins.is_empty() {
+            return Ok(());
+        }
+        let context = self.create_write_context()?;
+        let clock_ms = self.view.lock().clock.map_or(0, |(clock_ms, _)| clock_ms);
+        let key = format!("{}{:016x}", format_link_prefix(clock_ms), self.runtime.generate_u64());
+        let body = encode_record(&BranchLink { branch: branch.clone(), origins });
+        Ok(self.storage.put_object(&key, body, &context).await?)
+    }
+
+    async fn swap_copy(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        etag: Option<&ETag>,
+    ) -> CommitResult<()> {
+        let mut head = head.clone();
+        head.log.extension.is_backup_copy = true;
+        let (key, body) = (keys::get_head_key(name.as_str()), head.encode(name, FormatVersion::V4));
+        let byte_count = body.len() as u64;
+        match self.storage.swap_object(&key, body, etag, &self.create_write_context()?).await {
+            SwapOutcome::Committed(_) => {}
+            SwapOutcome::Rejected => return Err(CommitError::Stale),
+            SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
+                return Err(error.into());
+            }
+        }
+        self.copied_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.copied_head_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Copies `object` of `head`, unless the backup has it. `length` is that of a paged object.
+    async fn copy_object(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        object: ObjectName,
+        length: Option<u64>,
+    ) -> Result<()> {
+        let (key, context) = (object.get_key(name), &create_store_context(&self.runtime));
+        let stored_keys = keys::list_stored_keys(&key, length.unwrap_or(0));
+        let checks = stored_keys.iter().map(|key| self.storage.contains_object(key, context));
+        if !try_join_all(checks).await?.contains(&false) {
+            return Ok(());
+        }
+        let context = &create_context(name, RequestClass::Bulk, self.runtime.now() + COPY_TIMEOUT);
+        if let Some(length) = length {
+            self.copier.transfer_object(&self.primary, &key, &key, length, context).await?;
+            self.copied_bytes.fetch_add(length, Ordering::Relaxed);
+            return Ok(());
+        }
+        let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
+        self.collector.wait_for_uploads(name, deadline).await?;
+        match self.primary.get_object(&key, None, &create_sweep_context(&self.runtime)).await? {
+            GetOutcome::Found { bytes, .. } if has_valid_checksum(&bytes) => {
+                self.copied_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                Ok(self.storage.put_object(&key, bytes, &self.create_write_context()?).await?)
+            }
+            GetOutcome::Found { .. } => Err(StorageError::Corrupt { key, offset: 0 }.into()),
+            _ if head.log.get_restore_points().may_lack_record(&object) => Ok(()),
+            _ => Err(StorageError::NotFound { key }.into()),
+        }
+    }
+}

@@ -1,0 +1,413 @@
+//! The changes of this node that its backup lacks. Commits and collection add them, and
+//! [`crate::backup`] takes them.
+//!
+//! Times in milliseconds are on the primary store's clock, which each round of the backup reads.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::keys::SLOT_COUNT;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::NamespaceName;
+use crate::head::Checkpoint;
+
+/// Bounds the memory during an outage of the backup. The slot of a further namespace is listed again.
+const NAMESPACE_COUNT_MAX: usize = 100_000;
+/// Further deletions are left to the sweep.
+const DELETION_COUNT_MAX: usize = 200_000;
+const DEFERRED_COUNT_MAX: usize = 50_000;
+
+/// The watermark of a slot that has never been copied completely.
+pub(crate) const NO_WATERMARK_MS: i64 = i64::MIN;
+/// Covers the store's timestamps of whole seconds, and the skew between its servers.
+pub(crate) const CLOCK_MARGIN_MS: i64 = 3000;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
+
+/// What the backup of one namespace needs.
+#[derive(Clone, Default)]
+pub(crate) struct Task {
+    /// The backup may lack the writes that were acknowledged from this time on.
+    pub(crate) since_ms: Option<i64>,
+    /// A cached head with this sequence has the changes.
+    pub(crate) sequence: u64,
+    /// Whether a cached head may lack the changes.
+    pub(crate) needs_read: bool,
+    pub(crate) head_bytes: u64,
+    /// Whether the backup may have lost an object or the marker.
+    pub(crate) needs_check: bool,
+    /// Listed records of branches from format version 3, or `Some` empty set if an index is listed.
+    pub(crate) references: Option<BTreeSet<Checkpoint>>,
+    /// Keys that only the backup has.
+    pub(crate) extra_keys: Vec<String>,
+    /// Keys to delete, each with the sequence from which no head references it.
+    pub(crate) deletions: Vec<(u64, String)>,
+    /// Each is dropped once the task has succeeded.
+    pub(crate) tokens: Vec<Arc<()>>,
+}
+
+impl Task {
+    fn merge_task(&mut self, other: Self) {
+        self.since_ms = self.since_ms.into_iter().chain(other.since_ms).min();
+        self.sequence = self.sequence.max(other.sequence);
+        self.needs_read |= other.needs_read;
+        self.head_bytes = self.head_bytes.max(other.head_bytes);
+        self.needs_check |= other.needs_check;
+        self.references = other.references.or(self.references.take());
+        if !other.extra_keys.is_empty() {
+            self.extra_keys = other.extra_keys;
+        }
+        self.deletions.extend(other.deletions);
+        self.tokens.extend(other.tokens);
+        self.tokens.retain(|token| Arc::strong_count(token) > 1);
+    }
+}
+
+/// What the primary store no longer needs, but the backup's head of a branch may.
+pub(crate) enum Release {
+    Deletions(Vec<(u64, String)>),
+    Checkpoints(BTreeSet<Checkpoint>),
+}
+
+struct DeferredRelease {
+    name: NamespaceName,
+    release: Release,
+    added_at: Instant,
+    /// The watermark that it awaits, from the next round on.
+    after_ms: Option<i64>,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// The task that has not started, and its due time.
+    waiting: Option<(Instant, Task)>,
+    /// The `since_ms` of the running task, and its number of deletions.
+    running: Option<(Option<i64>, usize)>,
+    failure_count: u32,
+    error: Option<String>,
+}
+
+/// How far a slot is reconciled in the ownership term with the given activation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SlotState {
+    Listing(Instant),
+    /// The queue has every change that the backup lacks.
+    Tracked(Instant),
+}
+
+#[derive(Default)]
+struct State {
+    /// The latest reading of the primary store's clock.
+    clock_ms: Option<i64>,
+    entries: BTreeMap<NamespaceName, Entry>,
+    /// The waiting tasks of the namespaces without a running one.
+    schedule: BTreeSet<(Instant, NamespaceName)>,
+    /// The slot and the start of each swap in flight.
+    swaps: Vec<(u16, i64)>,
+    slots: BTreeMap<u16, SlotState>,
+    swept_slots: BTreeSet<u16>,
+    deferred: VecDeque<DeferredRelease>,
+    deletion_count: usize,
+    overflow_count: u64,
+}
+
+/// Does nothing on a node without a backup.
+pub(crate) struct BackupQueue {
+    runtime: Runtime,
+    /// The time for which a change waits, so that later ones share its task. `None` without a backup.
+    delay: Option<Duration>,
+    state: Mutex<State>,
+    /// Signalled when the first due time may have changed.
+    pub(crate) schedule_changed: Notify,
+}
+
+/// Keeps the watermark of its slot before a swap in flight, and adds its task when it is dropped.
+pub(crate) struct SwapGuard<'a> {
+    queue: &'a BackupQueue,
+    name: &'a NamespaceName,
+    pub(crate) task: Task,
+}
+
+impl Drop for SwapGuard<'_> {
+    fn drop(&mut self) {
+        let (task, mut state) = (std::mem::take(&mut self.task), self.queue.state.lock());
+        let swap = (self.name.compute_slot(), task.since_ms.unwrap_or(NO_WATERMARK_MS));
+        if let Some(index) = state.swaps.iter().position(|&other| other == swap) {
+            state.swaps.swap_remove(index);
+        }
+        self.queue.insert_task(&mut state, self.name, task, self.queue.delay.unwrap_or_default());
+    }
+}
+
+impl BackupQueue {
+    pub(crate) fn new(runtime: &Runtime, delay: Option<Duration>) -> Arc<Self> {
+        let (state, schedule_changed) = Default::default();
+        Arc::new(Self { runtime: runtime.clone(), delay, state, schedule_changed })
+    }
+
+    pub(crate) fn is_enabled(&self) -> bool {
+        self.delay.is_some()
+    }
+
+    /// Call it before a swap of the head of namespace `name` is sent.
+    pub(crate) fn register_swap<'a>(&'a self, name: &'a NamespaceName) -> Option<SwapGuard<'a>> {
+        let mut state = self.delay.map(|_| self.state.lock())?;
+        let since_ms = state.clock_ms.unwrap_or(NO_WATERMARK_MS);
+        state.swaps.push((name.compute_slot(), since_ms));
+        let task = Task { since_ms: Some(since_ms), needs_read: true, ..Task::default() };
+        Some(SwapGuard { queue: self, name, task })
+    }
+
+    /// Records that no head of namespace `name` from `sequence` on references `keys`, and no branch.
+    /// If `were_shared`, the deletion waits until the backup has that state of every branch.
+    pub(crate) fn release_keys(
+        &self,
+        name: &NamespaceName,
+        sequence: u64,
+        keys: &[String],
+        were_shared: bool,
+    ) {
+        let Some(delay) = self.delay.filter(|_| !keys.is_empty()) else { return };
+        let deletions = keys.iter().map(|key| (sequence, key.clone())).collect();
+        let mut state = self.state.lock();
+        if were_shared {
+            self.defer_release(&mut state, name, Release::Deletions(deletions));
+        } else if state.deletion_count >= DELETION_COUNT_MAX {
+            state.overflow_count += 1;
+        } else {
+            self.insert_task(&mut state, name, Task { deletions, ..Task::default() }, delay);
+        }
+    }
+
+    /// Removes the `unused` checkpoints of namespace `name` once the backup has their branches' state.
+    pub(crate) fn release_checkpoints(&self, name: &NamespaceName, unused: BTreeSet<Checkpoint>) {
+        let mut state = self.state.lock();
+        if !unused.is_empty() {
+            self.defer_release(&mut state, name, Release::Checkpoints(unused));
+        }
+    }
+
+    fn defer_release(&self, state: &mut State, name: &NamespaceName, release: Release) {
+        if state.deferred.len() >= DEFERRED_COUNT_MAX {
+            state.overflow_count += 1;
+            return;
+        }
+        let (name, added_at) = (name.clone(), self.runtime.now());
+        state.deferred.push_back(DeferredRelease { name, release, added_at, after_ms: None });
+    }
+
+    /// Makes the backup compare all keys of `slot`.
+    pub(crate) fn request_sweep(&self, slot: u16) {
+        if self.is_enabled() {
+            self.state.lock().swept_slots.insert(slot);
+        }
+    }
+
+    pub(crate) fn take_swept_slots(&self) -> BTreeSet<u16> {
+        std::mem::take(&mut self.state.lock().swept_slots)
+    }
+
+    /// Adds `task`, which is due at once.
+    pub(crate) fn add_task(&self, name: &NamespaceName, task: Task) {
+        self.insert_task(&mut self.state.lock(), name, task, Duration::ZERO);
+    }
+
+    fn insert_task(&self, state: &mut State, name: &NamespaceName, task: Task, delay: Duration) {
+        if state.entries.len() >= NAMESPACE_COUNT_MAX && !state.entries.contains_key(name) {
+            state.slots.remove(&name.compute_slot());
+            state.overflow_count += 1;
+            return;
+        }
+        state.deletion_count += task.deletions.len();
+        let entry = state.entries.entry(name.clone()).or_default();
+        let mut due_at = self.runtime.now() + delay;
+        let (previous_due_at, mut merged) =
+            entry.waiting.take().unwrap_or((due_at, Task::default()));
+        merged.merge_task(task);
+        due_at = due_at.min(previous_due_at);
+        entry.waiting = Some((due_at, merged));
+        if entry.running.is_none() {
+            state.schedule.remove(&(previous_due_at, name.clone()));
+            state.schedule.insert((due_at, name.clone()));
+            if state.schedule.first().is_some_and(|(_, first)| first == name) {
+                self.schedule_changed.notify_one();
+            }
+        }
+    }
+
+    /// Starts the task that is due first, or else returns its due time, if there is one.
+    pub(crate) fn start_task(&self) -> Result<(NamespaceName, Task), Option<Instant>> {
+        let mut state = self.state.lock();
+        let due_at = state.schedule.first().ok_or(None)?.0;
+        if due_at > self.runtime.now() {
+            return Err(Some(due_at));
+        }
+        let (_, name) = state.schedule.pop_first().expect("the schedule has a task");
+        let entry = state.entries.get_mut(&name).expect("a scheduled name has an entry");
+        let (_, task) = entry.waiting.take().expect("a scheduled entry has a task");
+        entry.running = Some((task.since_ms, task.deletions.len()));
+        Ok((name, task))
+    }
+
+    /// Ends the running task of namespace `name`. After a `failure`, it runs again with a backoff.
+    pub(crate) fn finish_task(&self, name: &NamespaceName, failure: Option<(Task, String)>) {
+        let state = &mut *self.state.lock();
+        let Some(entry) = state.entries.get_mut(name) else { return };
+        state.deletion_count -= entry.running.take().map_or(0, |(_, count)| count);
+        if let Some((task, error)) = failure {
+            let delay = RETRY_DELAY.saturating_mul(2u32.saturating_pow(entry.failure_count));
+            (entry.failure_count, entry.error) = (entry.failure_count + 1, Some(error));
+            self.insert_task(
+                state,
+                name,
+                task,
+                self.runtime.add_jitter(delay.min(RETRY_DELAY_MAX)),
+            );
+        } else if let Some((due_at, _)) = entry.waiting {
+            (entry.failure_count, entry.error) = (0, None);
+            state.schedule.insert((due_at, name.clone()));
+            self.schedule_changed.notify_one();
+        } else {
+            state.entries.remove(name);
+        }
+    }
+
+    /// Makes the tasks with changes from before `time_ms` due.
+    pub(crate) fn flush_tasks(&self, time_ms: i64) {
+        let mut state = self.state.lock();
+        let is_old = |entry: &Entry| {
+            let since_ms = entry.waiting.as_ref().and_then(|(_, task)| task.since_ms);
+            entry.error.is_none() && since_ms.is_some_and(|since_ms| since_ms < time_ms)
+        };
+        let old = state.entries.iter().filter(|(_, entry)| is_old(entry));
+        for name in Vec::from_iter(old.map(|(name, _)| name.clone())) {
+            self.insert_task(&mut state, &name, Task::default(), Duration::ZERO);
+        }
+    }
+
+    /// Records a reading of the store's clock, whose request was sent at `sent_at`.
+    pub(crate) fn record_clock(&self, clock_ms: i64, sent_at: Instant) {
+        let mut state = self.state.lock();
+        state.clock_ms = Some(clock_ms);
+        for deferred in state.deferred.iter_mut().filter(|deferred| deferred.added_at <= sent_at) {
+            deferred.after_ms.get_or_insert(clock_ms + CLOCK_MARGIN_MS);
+        }
+    }
+
+    /// Schedules the deferred deletions that `watermark_ms` has passed, and returns such checkpoints.
+    pub(crate) fn take_releases(
+        &self,
+        watermark_ms: i64,
+    ) -> Vec<(NamespaceName, BTreeSet<Checkpoint>)> {
+        let (mut state, mut checkpoints) = (self.state.lock(), Vec::new());
+        let is_due = |d: &mut DeferredRelease| d.after_ms.is_some_and(|ms| ms <= watermark_ms);
+        while let Some(DeferredRelease { name, release, .. }) = state.deferred.pop_front_if(is_due)
+        {
+            match release {
+                Release::Deletions(deletions) => {
+                    let task = Task { deletions, ..Task::default() };
+                    self.insert_task(&mut state, &name, task, Duration::ZERO)
+                }
+                Release::Checkpoints(unused) => checkpoints.push((name, unused)),
+            }
+        }
+        checkpoints
+    }
+
+    /// Reports whether a deletion of an object of one of `names` awaits the watermark.
+    pub(crate) fn has_deferred_deletions(&self, names: &BTreeSet<NamespaceName>) -> bool {
+        let is_match = |d: &DeferredRelease| {
+            matches!(d.release, Release::Deletions(_)) && names.contains(&d.name)
+        };
+        self.state.lock().deferred.iter().any(is_match)
+    }
+
+    /// Returns the cause of the latest failure of namespace `name`, unless its tasks have succeeded.
+    pub(crate) fn get_error(&self, name: &NamespaceName) -> Option<String> {
+        self.state.lock().entries.get(name)?.error.clone()
+    }
+
+    /// Reports whether `name` has a deletion that waits or runs.
+    pub(crate) fn has_deletions(&self, name: &NamespaceName) -> bool {
+        self.state.lock().entries.get(name).is_some_and(|entry| {
+            entry.running.is_some_and(|(_, count)| count > 0)
+                || entry.waiting.as_ref().is_some_and(|(_, task)| !task.deletions.is_empty())
+        })
+    }
+
+    /// Starts the listing of those `slots`, with their activations, that are not tracked. Returns them.
+    pub(crate) fn start_listings(&self, slots: impl Iterator<Item = (u16, Instant)>) -> Vec<u16> {
+        let mut state = self.state.lock();
+        let mut listed = Vec::new();
+        for (slot, activated_at) in slots {
+            if state.slots.get(&slot) != Some(&SlotState::Tracked(activated_at)) {
+                state.slots.insert(slot, SlotState::Listing(activated_at));
+                listed.push(slot);
+            }
+        }
+        listed
+    }
+
+    /// Records that the queue has a task for each change that the listing of `slot` has found.
+    pub(crate) fn finish_listing(&self, slot: u16) {
+        if let Some(state) = self.state.lock().slots.get_mut(&slot)
+            && let SlotState::Listing(activated_at) = *state
+        {
+            *state = SlotState::Tracked(activated_at);
+        }
+    }
+
+    /// Makes the backup list `slot` again, or else all slots.
+    pub(crate) fn invalidate_slots(&self, slot: Option<u16>) {
+        let slots = &mut self.state.lock().slots;
+        match slot {
+            Some(slot) => drop(slots.remove(&slot)),
+            None => slots.clear(),
+        }
+    }
+
+    /// Returns for each slot the time before which the backup has every acknowledged write, as far as
+    /// this node knows. `leased_slots` has the activations from after the latest reading of the clock.
+    pub(crate) fn compute_watermarks(&self, leased_slots: &[(u16, Instant)]) -> Vec<i64> {
+        let (state, mut watermarks) = (self.state.lock(), vec![NO_WATERMARK_MS; SLOT_COUNT]);
+        for &(slot, activated_at) in leased_slots {
+            if state.slots.get(&slot) == Some(&SlotState::Tracked(activated_at)) {
+                watermarks[usize::from(slot)] = state.clock_ms.unwrap_or(NO_WATERMARK_MS);
+            }
+        }
+        let tasks = state.entries.iter().filter_map(|(name, entry)| {
+            let waiting_ms = entry.waiting.as_ref().and_then(|(_, task)| task.since_ms);
+            let running_ms = entry.running.and_then(|(since_ms, _)| since_ms);
+            Some((name.compute_slot(), waiting_ms.into_iter().chain(running_ms).min()?))
+        });
+        for (slot, since_ms) in tasks.chain(state.swaps.iter().copied()) {
+            let watermark = &mut watermarks[usize::from(slot)];
+            *watermark = since_ms.min(*watermark);
+        }
+        watermarks
+    }
+
+    /// Returns the number of namespaces with a task, and the errors of those whose task has failed.
+    pub(crate) fn describe_tasks(&self) -> (usize, Vec<(NamespaceName, String)>) {
+        let entries = &self.state.lock().entries;
+        let failures = entries.iter().filter(|(_, entry)| entry.failure_count > 1);
+        let failures = failures.filter_map(|(name, e)| Some((name.clone(), e.error.clone()?)));
+        (entries.len(), failures.collect())
+    }
+
+    /// Returns the number of tasks and releases that have found no room.
+    pub(crate) fn count_overflows(&self) -> u64 {
+        self.state.lock().overflow_count
+    }
+
+    /// Returns the number of due tasks that have not started, up to `count_max`.
+    pub(crate) fn count_due_tasks(&self, count_max: usize) -> usize {
+        let (state, now) = (self.state.lock(), self.runtime.now());
+        state.schedule.iter().take(count_max).take_while(|&&(due_at, _)| due_at <= now).count()
+    }
+}

@@ -1,0 +1,188 @@
+//! Restores a namespace from the backup, also over a head that is damaged or has lost commits.
+//!
+//! The objects get new names, so no collection of the earlier ones can delete them. They are copied
+//! before the one swap that shows the restore. So a damaged head is never replaced by a tombstone,
+//! which the backup would copy.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use coldtier_index::plan::SegmentName;
+use coldtier_storage::{RequestClass, RequestContext, Storage, StorageError};
+use futures::future::ready;
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use super::Lifecycle;
+use super::clone::replace_segments;
+use super::copy::rename_segment;
+use super::restore::replace_contents;
+use crate::backup::Backup;
+use crate::backup::store::{create_store_context, read_head};
+use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult, is_damaged_head};
+use crate::head::{Contents, Head, HeadSegment, ObjectName, StoredHead};
+use crate::namespace::Namespace;
+use crate::ordering::WriteSet;
+use crate::retention::restore_points::read_record;
+use crate::snapshot::swap::SwapResult;
+use crate::{EngineError, NamespaceName, Result, SnapshotSelector, WriteOptions, WriteOutcome};
+
+const OBJECT_CONCURRENCY: usize = 4;
+
+/// A snapshot in the backup.
+struct BackupSnapshot<'a> {
+    storage: &'a Storage,
+    name: &'a NamespaceName,
+    contents: &'a Contents,
+}
+
+impl Lifecycle {
+    /// Implements [`crate::Engine::restore_from_backup`].
+    pub(crate) async fn restore_from_backup(
+        &self,
+        backup: &Backup,
+        source: &NamespaceName,
+        selector: Option<SnapshotSelector>,
+        name: &NamespaceName,
+        mut options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let (namespace, storage) = (&self.registry.open_namespace(name), &backup.storage);
+        self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
+        options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
+        let deadline = options.deadline;
+        loop {
+            let context = create_store_context(&self.runtime);
+            let copy = read_head(storage, source, &[], &context).await?;
+            let point = selector.map(|selector| copy.head.select_restore_point(source, selector));
+            let stored = match point.transpose()?.flatten() {
+                Some(point) => read_record(storage, source, &point, &context).await?,
+                None => copy.clone(),
+            };
+            let contents = stored.head.get_contents(source)?;
+            let snapshot = &BackupSnapshot { storage, name: source, contents };
+            options.deadline =
+                options.deadline.max(deadline + stored.head.compute_rewrite_timeout());
+            let context = &create_context(name, RequestClass::Foreground, options.deadline);
+
+            let is_own_copy = source == name && !backup.is_foreign();
+            let sequence_min = if is_own_copy { copy.head.log.sequence } else { 0 };
+            let is_intact = match self.head_cache.read_head(namespace, context).await {
+                Ok(current) => current.head.log.sequence >= sequence_min,
+                Err(error) if is_damaged_head(&error) => false,
+                Err(error) => return Err(error),
+            };
+            let options = &options;
+            let result = if is_intact {
+                let prepare = |current: Arc<StoredHead>| async move {
+                    let copy = self.copy_from_backup(snapshot, namespace, &current.head, context);
+                    let contents = self.committer.run_until_moved(name, options, copy).await??;
+                    Ok(BackupRestore { contents, incarnation: current.head.log.incarnation })
+                };
+                self.committer.attempt_mutation(namespace, options, context, prepare).await
+            } else {
+                self.restore_damaged_head(snapshot, namespace, sequence_min, options, context).await
+            };
+            match result {
+                Ok(Some(outcome)) => return Ok(outcome),
+                Ok(None) => {}
+                // The backup deletes the objects that a newer head has replaced.
+                Err(EngineError::Storage(StorageError::NotFound { .. }))
+                    if read_head(storage, source, &[], context).await?.etag != copy.etag => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns `None` if the head is not damaged, or another swap has replaced it.
+    async fn restore_damaged_head(
+        &self,
+        snapshot: &BackupSnapshot<'_>,
+        namespace: &Arc<Namespace>,
+        sequence_min: u64,
+        options: &WriteOptions,
+        context: &RequestContext,
+    ) -> Result<Option<WriteOutcome>> {
+        let name = &namespace.name;
+        let sequence = sequence_min.max(namespace.get_cached_head().stored.head.log.sequence);
+        let mut head = self.catalog.create_replacement_head(name, sequence, context).await?;
+        let copy = self.copy_from_backup(snapshot, namespace, &head, context);
+        head.contents = Some(self.committer.run_until_moved(name, options, copy).await??);
+        let replacement = Some((sequence, head));
+        if self.replace_damaged_head(namespace, replacement, options, context).await?
+            != Some(SwapResult::Committed)
+        {
+            return Ok(None);
+        }
+        // This commit finds the receipt of the replacement, and checks the lease.
+        let prepare = |_| ready(Err::<BackupRestore, _>(EngineError::DeadlineExceeded));
+        let result = self.committer.commit_write(namespace, options, context, prepare).await;
+        result.map(Some).map_err(|error| EngineError::UnknownOutcome(error.to_string()))
+    }
+
+    /// Stores the objects and the marker that a successor of `head` needs for `snapshot`.
+    async fn copy_from_backup(
+        &self,
+        snapshot: &BackupSnapshot<'_>,
+        destination: &Arc<Namespace>,
+        head: &Head,
+        context: &RequestContext,
+    ) -> Result<Contents> {
+        let (name, source) = (&destination.name, snapshot.contents);
+        head.check_writable(name)?;
+        let rename = |segment| {
+            let segment_name = self.segment_writer.create_segment_name(destination);
+            rename_segment(
+                segment,
+                SegmentName { generation: head.log.upload_generation, ..segment_name },
+            )
+        };
+        let segments = source.segments.iter().map(rename).collect::<Result<Vec<_>>>()?;
+        let contents = Contents {
+            created_at_ms: source.created_at_ms,
+            updated_at_ms: source.updated_at_ms,
+            ..replace_segments(source, segments)
+        };
+        let segments = scopeguard::guard(&contents.segments, |segments| {
+            self.segment_writer.discard_segments(name, segments)
+        });
+        let bulk_context = &create_context(name, RequestClass::Bulk, context.deadline);
+        let pairs = source.list_objects().into_iter().zip(contents.list_objects());
+        let copy_object = |((from, length), (to, _)): ((ObjectName, u64), (ObjectName, u64))| async move {
+            let (from, to) = (from.get_key(snapshot.name), to.get_key(name));
+            self.copier.transfer_object(snapshot.storage, &from, &to, length, bulk_context).await
+        };
+        stream::iter(pairs)
+            .map(Ok)
+            .try_for_each_concurrent(OBJECT_CONCURRENCY, copy_object)
+            .await?;
+        self.catalog.store_marker(name, head, context).await?;
+        scopeguard::ScopeGuard::into_inner(segments);
+        Ok(contents)
+    }
+}
+
+struct BackupRestore {
+    contents: Contents,
+    /// The incarnation whose listing marker is stored.
+    incarnation: u64,
+}
+
+impl PreparedMutation for BackupRestore {
+    fn get_new_segments(&self) -> Vec<HeadSegment> {
+        self.contents.segments.clone()
+    }
+}
+
+#[async_trait]
+impl Mutation for BackupRestore {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.check_writable(&scope.namespace.name)?;
+        scope.check_change()?;
+        check_generation(head, &self.contents.segments)?;
+        if head.log.incarnation != self.incarnation {
+            return Err(CommitError::Stale);
+        }
+        Ok(replace_contents(head, self.contents.clone(), scope.now_ms))
+    }
+}

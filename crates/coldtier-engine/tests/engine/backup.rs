@@ -1,0 +1,421 @@
+//! The backup: its copies, collection and purges, restores from it, its promotion and verification.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_engine::*;
+use coldtier_index::format::FormatVersion;
+use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_storage::backend::{Operation, PutCondition, Request, Response};
+use coldtier_storage::{Backend, BackendError, RequestClass, keys};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// A node with a backup. Its listings have times of modification.
+struct Fixture {
+    node: TestNode,
+    backup: Arc<TestStore>,
+    config: EngineConfig,
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        Self::start_on_store(Arc::default(), Runtime::new(VirtualPlatform::new(0))).await
+    }
+
+    async fn start_on_store(store: Arc<TestStore>, runtime: Runtime) -> Self {
+        let backup = Arc::<TestStore>::default();
+        let backup_store = Some(BackupStore(vec![backup.clone()]));
+        let config = EngineConfig { backup_store, ..create_config() };
+        let (clock, mut times_ms) = (runtime.clone(), BTreeMap::new());
+        store.set_handler(move |objects, request| {
+            let (key, mut response) = (request.key.clone(), objects.apply_request(request)?);
+            match &mut response {
+                Response::Stored(_) => drop(times_ms.insert(key, clock.get_unix_time_ms())),
+                Response::Listing { entries, .. } => entries.iter_mut().for_each(|entry| {
+                    entry.modified_at_ms = Some(times_ms.get(&entry.key).copied().unwrap_or(0))
+                }),
+                _ => {}
+            }
+            Ok(response)
+        });
+        let node = TestNode::start(store, runtime, config.clone(), None).activate().await;
+        let fixture = Self { node, backup, config };
+        fixture.wait_for_backup().await;
+        fixture
+    }
+
+    fn get_buckets(&self) -> Vec<Arc<dyn Backend>> {
+        vec![self.backup.clone()]
+    }
+
+    fn get_status(&self) -> BackupStatus {
+        self.node.engine.get_backup_status().unwrap()
+    }
+
+    async fn wait_for_backup(&self) {
+        let now_ms = self.node.runtime.get_unix_time_ms();
+        for _ in 0..300 {
+            if self.get_status().complete_until_ms > Some(now_ms) {
+                return;
+            }
+            sleep_seconds(1).await;
+        }
+        panic!("the backup is behind: {:?}", self.get_status());
+    }
+
+    /// Replaces the node, and loses its queue.
+    async fn fail_over(&mut self) {
+        self.node.revoke_lease();
+        self.node = self.node.start_peer(self.config.clone()).activate().await;
+    }
+
+    /// Returns the owner of the promoted backup.
+    async fn promote_backup(&self) -> TestNode {
+        let runtime = self.node.runtime.clone();
+        promote_backup(self.get_buckets(), false, &runtime).await.unwrap();
+        let version_floor = read_version_floor(self.backup.clone(), &runtime).await.unwrap();
+        let config = EngineConfig { version_floor, ..create_config() };
+        TestNode::start(self.backup.clone(), runtime, config, None).activate().await
+    }
+
+    async fn restore_from_backup(
+        &self,
+        source: &TestNode,
+        destination: &TestNode,
+    ) -> Result<WriteOutcome> {
+        let options = self.node.create_options();
+        self.node.engine.restore_from_backup(&source.name, None, &destination.name, options).await
+    }
+
+    /// Returns the namespace, kind and repair of each damage in the primary store or in the backup.
+    async fn verify_store(
+        &self,
+        is_backup: bool,
+        repairs_objects: bool,
+    ) -> Vec<(String, DamageKind, bool)> {
+        let primary: Vec<Arc<dyn Backend>> = vec![self.node.store.clone()];
+        let (checked, other) = match is_backup {
+            true => (self.get_buckets(), primary),
+            false => (primary, self.get_buckets()),
+        };
+        let options = VerificationOptions {
+            repairs_objects,
+            is_other_backup: !is_backup,
+            ..Default::default()
+        };
+        let damages = Mutex::new(Vec::new());
+        let report = |namespace: VerifiedNamespace| {
+            let describe = |d: &Damage| (namespace.name.to_string(), d.kind, d.is_repaired);
+            damages.lock().extend(namespace.damages.iter().map(describe))
+        };
+        let verifier = Verifier::new(checked, Some(other), options, self.node.runtime.clone());
+        verifier.verify_namespaces(&report).await.unwrap();
+        let mut damages = damages.into_inner();
+        damages.sort_by_key(|(name, ..)| name.clone());
+        damages
+    }
+
+    /// Makes the backup refuse the head of `node`.
+    fn refuse_head(&self, node: &TestNode) {
+        let key = keys::get_head_key(node.name.as_str());
+        self.backup.set_handler(move |objects, request| match request.operation {
+            Operation::Put { .. } if request.key == key => {
+                Err(BackendError::Refused("status 403".into()))
+            }
+            _ => objects.apply_request(request),
+        });
+    }
+}
+
+fn list_objects(store: &TestStore) -> Vec<String> {
+    store.list_segment_keys().into_iter().filter(|key| !key.starts_with("store/")).collect()
+}
+
+fn replace_object(store: &TestStore, key: &str, body: Option<Bytes>) {
+    let put = |body| Operation::Put { body, condition: PutCondition::Always };
+    let operation = body.map_or(Operation::Delete, put);
+    let request = Request { key: key.into(), operation, class: RequestClass::Bulk, sink: None };
+    store.objects.apply_request(request).unwrap();
+}
+
+fn flip_bit(store: &TestStore, key: &str) {
+    let mut bytes = store.objects.get_object(key).unwrap().to_vec();
+    let index = bytes.len() / 2;
+    bytes[index] ^= 1;
+    replace_object(store, key, Some(bytes.into()));
+}
+
+async fn sweep_and_collect(nodes: &[&TestNode]) {
+    for _ in 0..2 {
+        for node in nodes {
+            node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
+        }
+        sleep_seconds(200).await;
+    }
+    nodes[0].engine.drop_caches().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn promoted_backup_has_the_namespaces_repeats_no_version_and_fences_its_primary() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.node;
+    let [branch, deleted, late] = ["branch", "deleted", "late"].map(|n| source.select_namespace(n));
+    source.write_rows(create_upsert(0..3000)).await.unwrap();
+    branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
+    deleted.write_rows(create_upsert(0..1)).await.unwrap();
+    fixture.wait_for_backup().await;
+    deleted.delete_namespace().await.unwrap();
+    fixture.wait_for_backup().await;
+    assert_eq!(list_objects(&fixture.backup).len(), 1, "the branch shares its source's object");
+    assert!(read_version_floor(fixture.backup.clone(), &source.runtime).await.is_err());
+
+    let promoted = fixture.promote_backup().await;
+    let stored_keys = fixture.backup.objects.list_keys();
+    let lost_version = source.write_rows(create_upsert(3000..6000)).await.unwrap().snapshot_version;
+    let late_version = late.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version;
+    sleep_seconds(300).await;
+    assert_eq!(fixture.backup.objects.list_keys(), stored_keys);
+    assert!(fixture.get_status().error.unwrap().contains("promoted"));
+
+    let page = promoted.engine.list_namespaces("", None, 10).await.unwrap();
+    assert_eq!(page.names, ["branch", "repository"]);
+    promoted.assert_ids(0..3000).await;
+    assert!(promoted.get_metadata().await.snapshot_version > lost_version);
+    let outcome = promoted.select_namespace("late").write_rows(create_upsert(0..1)).await.unwrap();
+    assert!((late_version + 1..1 << 53).contains(&outcome.snapshot_version));
+    promoted.delete_namespace().await.unwrap();
+    sweep_and_collect(&[&promoted]).await;
+    promoted.select_namespace("branch").assert_ids(0..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_owner_copies_only_the_namespaces_that_have_changed() {
+    let mut fixture = Fixture::start().await;
+    for index in 0..50 {
+        let idle = fixture.node.select_namespace(&format!("idle-{index}"));
+        idle.write_rows(create_upsert(0..1)).await.unwrap();
+    }
+    fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+    sleep_seconds(60).await;
+    fixture.backup.take_requests();
+    fixture.node.write_rows(create_delete(0..1)).await.unwrap();
+    fixture.fail_over().await;
+    fixture.wait_for_backup().await;
+    let mut requests = fixture.backup.take_requests();
+    requests.retain(|request| !request.key.starts_with("store/"));
+    assert_eq!(
+        Vec::from_iter(requests.into_iter().map(|r| r.key)),
+        vec![keys::get_head_key("repository"); 2]
+    );
+    fixture.promote_backup().await.assert_ids(1..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_of_the_backup_delays_no_write_and_shows_in_its_lag() {
+    let fixture = Fixture::start().await;
+    fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+    fixture.wait_for_backup().await;
+    assert!(fixture.get_status().lag < Duration::from_secs(20));
+    *fixture.backup.is_unreachable.lock() = true;
+    for id in 0..10 {
+        let started_at = Instant::now();
+        fixture.node.write_rows(create_delete(id..id + 1)).await.unwrap();
+        assert!(started_at.elapsed() < Duration::from_millis(100));
+        sleep_seconds(30).await;
+    }
+    assert!(fixture.get_status().lag > Duration::from_secs(300));
+    assert!(fixture.node.engine.purge_namespace(&fixture.node.name).await.is_err());
+
+    *fixture.backup.is_unreachable.lock() = false;
+    fixture.wait_for_backup().await;
+    fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap();
+    assert_eq!(list_objects(&fixture.backup), list_objects(&fixture.node.store));
+    fixture.promote_backup().await.assert_ids(10..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_and_sweep_erase_what_a_failed_node_has_left_in_the_backup() {
+    for is_purged in [false, true] {
+        let mut fixture = Fixture::start().await;
+        fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+        let branch = fixture.node.select_namespace("branch");
+        branch.clone_namespace(&fixture.node, CloneMode::Branch).await.unwrap();
+        fixture.wait_for_backup().await;
+        *fixture.backup.is_unreachable.lock() = true;
+        branch.delete_namespace().await.unwrap();
+        fixture.node.delete_namespace().await.unwrap();
+        sleep_seconds(400).await;
+        assert_eq!(list_objects(&fixture.node.store), Vec::<String>::new());
+        fixture.fail_over().await;
+        *fixture.backup.is_unreachable.lock() = false;
+        fixture.wait_for_backup().await;
+        assert_eq!(list_objects(&fixture.backup).len(), 1);
+        match is_purged {
+            true => drop(fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap()),
+            false => sweep_and_collect(&[&fixture.node]).await,
+        }
+        assert_eq!(list_objects(&fixture.backup), Vec::<String>::new());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_fails_on_a_node_that_lacks_the_backup() {
+    let fixture = Fixture::start().await;
+    fixture.node.write_rows(create_upsert(0..10)).await.unwrap();
+    let node = fixture.node.fail_over().await;
+    let error = node.engine.purge_namespace(&node.name).await.unwrap_err();
+    assert!(error.to_string().contains("--backup-store"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn outdated_copy_of_a_branch_keeps_the_objects_that_the_primary_has_collected() {
+    let fixture = Fixture::start().await;
+    let (source, branch) = (&fixture.node, fixture.node.select_namespace("branch"));
+    source.write_rows(create_upsert(0..3000)).await.unwrap();
+    branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
+    sleep_seconds(100).await;
+    fixture.refuse_head(&branch);
+    branch.delete_namespace().await.unwrap();
+    source.delete_namespace().await.unwrap();
+    sweep_and_collect(&[source, &branch]).await;
+    assert_eq!(list_objects(&source.store), Vec::<String>::new());
+    assert_eq!(fixture.get_status().failures[0].0, branch.name);
+
+    let promoted = fixture.promote_backup().await;
+    sweep_and_collect(&[&promoted]).await;
+    promoted.select_namespace("branch").assert_ids(0..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_that_reaches_the_backup_before_its_checkpoint_keeps_its_objects() {
+    let fixture = Fixture::start().await;
+    let (source, branch) = (&fixture.node, fixture.node.select_namespace("branch"));
+    fixture.refuse_head(source);
+    source.write_rows(create_upsert(0..3000)).await.unwrap();
+    branch.clone_namespace(source, CloneMode::Branch).await.unwrap();
+    sleep_seconds(200).await;
+    source.revoke_lease();
+    fixture.backup.set_handler(|objects, request| objects.apply_request(request));
+    *source.store.is_unreachable.lock() = true;
+
+    let promoted = fixture.promote_backup().await;
+    assert!(promoted.query_ids(Consistency::default()).await.is_err());
+    sweep_and_collect(&[&promoted]).await;
+    promoted.select_namespace("branch").assert_ids(0..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_of_format_version_3_keeps_its_objects_in_the_promoted_backup() {
+    let source = TestNode::start_owner().await;
+    source.set_write_version(FormatVersion::V3);
+    source.write_rows(create_upsert(0..3000)).await.unwrap();
+    source.select_namespace("branch").clone_namespace(&source, CloneMode::Branch).await.unwrap();
+    source.revoke_lease();
+    let fixture = Fixture::start_on_store(source.store.clone(), source.runtime.clone()).await;
+    sleep_seconds(100).await;
+
+    let promoted = fixture.promote_backup().await;
+    promoted.delete_namespace().await.unwrap();
+    sweep_and_collect(&[&promoted]).await;
+    promoted.select_namespace("branch").assert_ids(0..3000).await;
+}
+
+/// <https://github.com/opensearch-project/cross-cluster-replication/issues/1336>: a follower kept the
+/// history that a restore of its leader had discarded.
+#[tokio::test(start_paused = true)]
+async fn backup_follows_a_restored_primary_or_reports_its_rollback() {
+    for is_rolled_back in [false, true] {
+        let mut fixture = Fixture::start().await;
+        let (key, earlier) =
+            (keys::get_head_key("repository"), fixture.node.select_namespace("earlier"));
+        fixture.node.write_rows(create_upsert(0..1000)).await.unwrap();
+        earlier.clone_namespace(&fixture.node, CloneMode::Branch).await.unwrap();
+        let earlier_head = fixture.node.store.objects.get_object(&key);
+        fixture.node.write_rows(create_upsert(1000..2000)).await.unwrap();
+        sleep_seconds(30).await;
+        if is_rolled_back {
+            replace_object(&fixture.node.store, &key, earlier_head);
+            fixture.fail_over().await;
+            fixture.node.engine.sweep_slot(fixture.node.name.compute_slot()).await.unwrap();
+            sleep_seconds(200).await;
+            assert!(fixture.get_status().failures[0].1.contains("has lost commits"));
+            let expected = [("repository".into(), DamageKind::Outdated, false)];
+            assert_eq!(fixture.verify_store(false, false).await, expected);
+        } else {
+            fixture.node.delete_namespace().await.unwrap();
+            fixture.node.clone_namespace(&earlier, CloneMode::Branch).await.unwrap();
+        }
+        for id in 5000..5010 {
+            fixture.node.write_rows(create_upsert(id..id + 1)).await.unwrap();
+        }
+        fixture.wait_for_backup().await;
+        assert_eq!(fixture.get_status().failures, []);
+        fixture.promote_backup().await.assert_ids((0..1000).chain(5000..5010)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptied_primary_store_does_not_overwrite_the_backup() {
+    let mut fixture = Fixture::start().await;
+    fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+    fixture.wait_for_backup().await;
+    for key in fixture.node.store.objects.list_keys() {
+        replace_object(&fixture.node.store, &key, None);
+    }
+    fixture.fail_over().await;
+    for id in 0..20 {
+        fixture.node.write_rows(create_upsert(id..id + 1)).await.unwrap();
+        sleep_seconds(5).await;
+    }
+    assert!(fixture.get_status().error.unwrap().contains("another primary store"));
+    fixture.restore_from_backup(&fixture.node, &fixture.node).await.unwrap();
+    fixture.node.assert_ids(0..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn verification_names_each_damaged_namespace_and_the_backup_repairs_it() {
+    use DamageKind::*;
+    let mut fixture = Fixture::start().await;
+    let names = ["corrupt-head", "corrupt-segment", "intact", "missing-head", "missing-segment"];
+    for name in names {
+        fixture.node.select_namespace(name).write_rows(create_upsert(0..3000)).await.unwrap();
+    }
+    fixture.wait_for_backup().await;
+    assert_eq!(fixture.verify_store(false, false).await, []);
+    let store = fixture.node.store.clone();
+    let find_segment =
+        |name| list_objects(&store).into_iter().find(|key| key.contains(name)).unwrap();
+    flip_bit(&store, &keys::get_head_key("corrupt-head"));
+    flip_bit(&store, &find_segment("corrupt-segment"));
+    replace_object(&store, &keys::get_head_key("missing-head"), None);
+    replace_object(&store, &find_segment("missing-segment"), None);
+    flip_bit(&fixture.backup, &find_segment("intact"));
+    fixture.fail_over().await;
+
+    let expected =
+        [(0, Corrupt, false), (1, Corrupt, true), (3, Missing, false), (4, Missing, true)];
+    let expected =
+        expected.map(|(index, kind, is_repaired)| (names[index].into(), kind, is_repaired));
+    assert_eq!(fixture.verify_store(false, true).await, expected);
+    assert_eq!(fixture.verify_store(true, true).await, [("intact".into(), Corrupt, true)]);
+    for name in ["corrupt-head", "missing-head"] {
+        let node = fixture.node.select_namespace(name);
+        let outcome = fixture.restore_from_backup(&node, &node).await.unwrap();
+        assert!(outcome.snapshot_version > 1 && outcome.row_counts.upserted == 3000);
+    }
+    fixture.wait_for_backup().await;
+    sleep(Duration::from_secs(200)).await;
+    for is_backup in [false, true] {
+        assert_eq!(fixture.verify_store(is_backup, false).await, []);
+    }
+    fixture.node.engine.drop_caches().await;
+    for name in names {
+        fixture.node.select_namespace(name).assert_ids(0..3000).await;
+    }
+    assert_eq!(fixture.node.engine.list_namespaces("", None, 10).await.unwrap().names, names);
+}

@@ -1,0 +1,91 @@
+//! `coldtier backup`.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use serde_json::Value;
+
+use super::api::{ApiClient, ConnectionArgs};
+use super::{create_progress_bar, print_notice, table};
+
+const BACKUP_PATH: [&str; 2] = ["admin", "backup"];
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval of progress lines, where no progress bar is shown.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// The command fails if the backup has had an error, and no progress, for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub(crate) struct BackupArgs {
+    /// Show the backup's state, instead of waiting until it has every acknowledged write.
+    #[arg(long)]
+    status: bool,
+    /// Print the state as JSON instead of text.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+pub(super) async fn run_backup(args: BackupArgs) -> Result<()> {
+    let client = ApiClient::new(args.connection)?;
+    let status = match args.status {
+        true => client.get_document(&BACKUP_PATH).await?,
+        false => wait_for_backup(&client).await?,
+    };
+    let text = match (args.json, args.status) {
+        (true, _) => format!("{status:#}\n"),
+        (_, true) => table::format_document(&status),
+        _ => format!(
+            "The backup has every write that was acknowledged before {}\n",
+            get_text(&status["complete_until"])
+        ),
+    };
+    Ok(io::stdout().write_all(text.as_bytes())?)
+}
+
+fn get_text(value: &Value) -> &str {
+    value.as_str().unwrap_or_default()
+}
+
+/// Interrupting it does not stop the backup.
+async fn wait_for_backup(client: &ApiClient) -> Result<Value> {
+    let request = client.post_document(&BACKUP_PATH).await?;
+    let bar = create_progress_bar(None)?;
+    let (mut reported_at, mut progress) = (Instant::now(), (Instant::now(), Value::Null));
+    loop {
+        let status = client.get_document(&BACKUP_PATH).await?;
+        // Both times have one format, in UTC.
+        if get_text(&status["complete_until"]) >= get_text(&request["requested_until"]) {
+            return Ok(status);
+        }
+        let message = format!(
+            "{} of {} slots copied, {} namespaces pending, {} sent",
+            status["copied_slot_count"],
+            status["slot_count"],
+            status["pending_namespace_count"],
+            ByteSize(status["copied_bytes"].as_u64().unwrap_or(0))
+        );
+        let failure = &status["failures"][0];
+        let error = match failure["error"].as_str() {
+            Some(error) => Some(format!("namespace {}: {error}", failure["namespace"])),
+            None => status["error"].as_str().map(str::to_owned),
+        };
+        let is_copying = status["pending_namespace_count"] != status["failing_namespace_count"];
+        match error {
+            Some(error) if progress.0.elapsed() >= STALL_TIMEOUT => {
+                bail!("the backup is stalled: {error}")
+            }
+            Some(_) if !is_copying || progress.1 == status["copied_bytes"] => {}
+            _ => progress = (Instant::now(), status["copied_bytes"].clone()),
+        }
+        if !io::stderr().is_terminal() && reported_at.elapsed() >= REPORT_INTERVAL {
+            print_notice(format_args!("{message}"));
+            reported_at = Instant::now();
+        }
+        bar.set_message(message);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,116 @@
+//! `coldtier verify`.
+
+use std::io::{self, Write};
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use coldtier_engine::{VerificationOptions, VerifiedNamespace, Verifier};
+use coldtier_index::model::format_datetime;
+
+use super::api::{ApiClient, ConnectionArgs};
+use super::restore::RestoreSource;
+use super::stores::{BackupStoreArgs, start_runtime};
+use super::{create_progress_bar, print_notice};
+
+#[derive(clap::Args)]
+pub(crate) struct VerifyArgs {
+    /// Store to check, as for `coldtier serve`. Without it, `--backup-store` is checked.
+    #[arg(long = "store", value_name = "URL", value_delimiter = ',')]
+    #[arg(required_unless_present = "backup_stores")]
+    stores: Vec<String>,
+    /// Check the backup, and use `--store` only for repairs.
+    #[arg(long, requires = "backup_stores")]
+    check_backup: bool,
+    /// Check only the namespaces whose names start with this.
+    #[arg(long, default_value = "")]
+    prefix: String,
+    /// Check the length of each segment, instead of reading it.
+    #[arg(long)]
+    quick: bool,
+    /// Copy damaged objects from the other store. If that leaves a namespace of `--store` unreadable,
+    /// the cluster at `--url` restores it from the backup, without the writes that this lacks.
+    #[arg(long, requires_all = ["stores", "backup_stores"])]
+    repair: bool,
+    #[command(flatten)]
+    backup: BackupStoreArgs,
+    #[command(flatten)]
+    connection: ConnectionArgs,
+}
+
+#[derive(Default)]
+struct Totals {
+    namespace_count: u64,
+    object_count: u64,
+    byte_count: u64,
+    damaged: Vec<VerifiedNamespace>,
+}
+
+pub(super) async fn verify_store(args: VerifyArgs) -> Result<()> {
+    let runtime = start_runtime()?;
+    let primary = args.backup.open_store(&args.stores, &runtime).await?;
+    let backup = args.backup.open_backup(&runtime).await?;
+    let is_other_backup = primary.is_some() && !args.check_backup;
+    let (checked, other) = if is_other_backup { (primary, backup) } else { (backup, primary) };
+    let checked = checked.context("expected --store or --backup-store")?;
+    let status = coldtier_engine::read_backup_status(checked.clone(), &runtime).await?;
+    let (prefix, is_quick, repairs_objects) = (args.prefix, args.quick, args.repair);
+    let options = VerificationOptions { prefix, is_quick, repairs_objects, is_other_backup };
+
+    let (bar, totals) = (create_progress_bar(None)?, Mutex::new(Totals::default()));
+    let report = |namespace: VerifiedNamespace| {
+        let mut totals = totals.lock().unwrap_or_else(|error| error.into_inner());
+        totals.namespace_count += u64::from(namespace.exists);
+        totals.object_count += namespace.object_count;
+        totals.byte_count += namespace.byte_count;
+        bar.set_message(format!(
+            "{} namespaces, {}",
+            totals.namespace_count,
+            ByteSize(totals.byte_count)
+        ));
+        for damage in &namespace.damages {
+            let repair = if damage.is_repaired { "; repaired" } else { "" };
+            let user = if damage.is_current {
+                ""
+            } else {
+                ", which only a restore point or a branch record uses,"
+            };
+            let line =
+                format!("{}: {}{user} is {}{repair}", namespace.name, damage.key, damage.kind);
+            bar.suspend(|| writeln!(io::stdout(), "{line}").ok());
+        }
+        if !namespace.damages.is_empty() {
+            totals.damaged.push(namespace);
+        }
+    };
+    Verifier::new(checked, other, options, runtime).verify_namespaces(&report).await?;
+    drop(bar);
+    let Totals { namespace_count, object_count, byte_count, damaged } = totals.into_inner()?;
+
+    let (client, mut unrepaired_count) = (ApiClient::new(args.connection)?, 0);
+    for VerifiedNamespace { name, damages, .. } in &damaged {
+        let mut unrepaired = damages.iter().filter(|damage| !damage.is_repaired);
+        if args.repair && is_other_backup && unrepaired.clone().any(|damage| damage.is_current) {
+            let source = RestoreSource { from_backup: true, ..RestoreSource::default() };
+            match source.restore_namespace(&client, name.as_str(), name.as_str()).await {
+                Ok(()) => continue,
+                Err(error) => print_notice(format_args!("Cannot restore {name}: {error:#}")),
+            }
+        }
+        unrepaired_count += usize::from(unrepaired.next().is_some());
+    }
+    let (size, damaged_count) = (ByteSize(byte_count), damaged.len());
+    writeln!(
+        io::stdout(),
+        "Checked {namespace_count} namespaces with {object_count} objects and {size} of segments: \
+         {damaged_count} damaged, {} repaired",
+        damaged_count - unrepaired_count
+    )?;
+    if let Some(status) = status {
+        let time_ms =
+            status.complete_until_ms.context("the first copy of the backup has not ended")?;
+        writeln!(io::stdout(), "The backup is complete until {}", format_datetime(time_ms))?;
+    }
+    ensure!(unrepaired_count == 0, "{unrepaired_count} namespaces are damaged");
+    Ok(())
+}
