@@ -42,6 +42,10 @@
 //! | | If it is strong, its version is at least that of every strong query that was answered before it began | `NonMonotonicRead` |
 //! | | Its rows and scores are exact for that version | `WrongResult` |
 //! | | The store has not been down for longer than a lease plus the requested staleness | `AnswerDuringOutage` |
+//! | A restore point is queried, branched or restored | It has the rows of its version | `WrongResult`, `InvalidHead` |
+//! | The backup stores a head or deletes an object | Each of its heads is a committed snapshot with all its objects | `InvalidHead`, `MissingObject` |
+//! | A node reports the backup's watermark | The backup has every write that was acknowledged before it | `LostWrite` |
+//! | A duplicate of the backup is promoted | Purges of all its namespaces change no row | `WrongResult` |
 //! | A request fails | An injected fault explains the error code | `UnexpectedError` |
 //! | A map or a head is stored | Every member permits its format version, which never falls | `IncompatibleFormat` |
 //! | A converged cluster has had one isolated node, or a fault of the map's bucket | No other node was evicted | `UnjustifiedEviction` |
@@ -83,6 +87,7 @@ mod environment;
 mod faults;
 mod model;
 mod polling;
+mod promotion;
 mod random;
 mod recovery;
 mod scenario;
@@ -153,6 +158,7 @@ async fn run_phases(world: Arc<World>) -> violation::Check {
     world.hosts.iter().for_each(|host| host.start_node(&world, DiskState::Empty));
     clients::start_clients(&world);
     world.spawn_task(faults::run_sweeps(world.clone()));
+    world.spawn_task(promotion::run_backup_checks(world.clone()));
     stability::check_bucket_independence(&world).await?;
     stability::check_demotion(&world).await?;
     stability::check_stability(&world).await?;

@@ -39,6 +39,7 @@ pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
     let written = namespace_indexes.clone().filter(|_| world.random.sample_bool(0.7));
     try_join_all(written.map(|index| wait_for_write(world, index, deadline))).await?;
     wait_for_collection(world).await?;
+    crate::promotion::wait_for_backup(world).await?;
 
     wait_for_convergence(world, world.executor.get_time() + CONVERGENCE_TIMEOUT).await?;
     let targets = namespace_indexes.flat_map(|index| {
@@ -116,6 +117,7 @@ async fn wait_for_collection(world: &World) -> Check {
 /// Returns the stored objects that no head needs, and those that a head lists as garbage.
 fn list_unused_keys(world: &World) -> BTreeSet<String> {
     let mut keys: BTreeSet<_> = world.store.list_keys().into_iter().collect();
+    keys.retain(|key| !key.starts_with("store/backup-"));
     keys.retain(|key| key != MAP_KEY && !is_mirror_key(key));
     // The record of a takeover is in use while at most half of its members remain.
     let member_count = world.read_map().map_or(0, |map| map.get_members().len());

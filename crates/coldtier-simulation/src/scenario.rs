@@ -38,6 +38,7 @@ pub(crate) struct Scenario {
     /// The mean of half a storage round trip.
     pub(crate) storage_latency: Duration,
     pub(crate) has_disks: bool,
+    pub(crate) has_backup: bool,
     pub(crate) bucket_count: usize,
     /// The nodes take turns in the zones.
     pub(crate) zone_count: usize,
@@ -82,6 +83,7 @@ impl Scenario {
             sweep_interval_ms_max: time_scale * random.choose_item(&[1000.0, 5000.0, 30_000.0]),
             message_fault_probability: random.choose_item(&[0.0, 0.0, 0.005, 0.05]),
             storage_latency: Duration::from_millis(random.choose_item(&[2, 10, 40, 40, 100])),
+            has_backup: false,
             has_disks: random.sample_bool(0.15),
             bucket_count: random.choose_item(&[1, 1, 2, 4]),
             zone_count: random.choose_item(&[1, 2, 3, 3]),
@@ -118,6 +120,17 @@ impl Scenario {
                 target_load: random.choose_item(&[1e-5, 1e-5, 1e-4, 1.0, 1.0]),
             },
         };
+        let retention_seconds = random.choose_item(&[0, 0, 3, 15, 86_400]);
+        scenario.engine.restore_point_retention = Duration::from_secs(retention_seconds);
+        scenario.engine.restore_point_interval = Some(random.sample_duration(500.0..=10_000.0));
+        // With several buckets, the first copy lists each of the 16,384 slots.
+        scenario.has_backup = scenario.bucket_count == 1 && random.sample_bool(0.4);
+        scenario.engine.backup_interval = random.sample_duration(500.0..=3000.0);
+        if scenario.has_backup {
+            // The backup starts with format version 4, and its races need branches and some time.
+            (scenario.starts_with_old_version, scenario.has_branch_client) = (false, true);
+            scenario.fault_duration += Duration::from_secs(15);
+        }
         scenario.engine.inline_checkpoint_count_max = random.choose_item(&[0, 2, 32]);
         scenario.engine.scattered_row_count_min = random.choose_item(&[2, 2, 8, u64::MAX]);
         scenario.engine.segment_row_count_max = random.choose_item(&[2, 6, 20, 1_500_000]);

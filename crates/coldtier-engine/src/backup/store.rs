@@ -11,7 +11,7 @@ use coldtier_storage::{
 };
 
 use crate::catalog::objects::{LIST_PAGE_SIZE, parse_namespace_name};
-use crate::head::{Head, HeadSegment, ObjectName, StoredHead};
+use crate::head::{Head, HeadSegment, Log, ObjectName, StoredHead};
 use crate::{EngineError, NamespaceName, Result};
 
 /// The slots whose keys start with the same two digits form a group.
@@ -48,6 +48,14 @@ pub(crate) async fn read_head(
         }
     }
     Err(EngineError::CorruptHead { key, reason })
+}
+
+impl Log {
+    /// Reports whether this log is neither `other` nor later.
+    pub(super) fn lacks_commits_of(&self, other: &Self) -> bool {
+        self.sequence < other.sequence
+            || (self.sequence == other.sequence && self.list_swap_ids().ne(other.list_swap_ids()))
+    }
 }
 
 impl Head {

@@ -150,9 +150,8 @@ impl Backup {
             if copied_log.sequence > 0 && !copied_log.extension.is_backup_copy {
                 return Err(create_error("a cluster has written to the backup").into());
             }
-            let is_current = log.sequence == copied_log.sequence
-                && log.list_swap_ids().eq(copied_log.list_swap_ids());
-            if !is_current && log.sequence <= copied_log.sequence {
+            let is_current = log.sequence == copied_log.sequence;
+            if log.lacks_commits_of(copied_log) {
                 if is_cached {
                     continue;
                 }

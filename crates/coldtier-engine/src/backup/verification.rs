@@ -187,11 +187,11 @@ impl Verifier {
     async fn verify_head(&self, name: &NamespaceName) -> Result<Result<Head, DamageKind>> {
         let context = &create_store_context(&self.runtime);
         // What proves a head is read before it.
-        let copied_sequence = match self.other.as_ref().filter(|_| self.options.is_other_backup) {
-            None => 0,
+        let copy = match self.other.as_ref().filter(|_| self.options.is_other_backup) {
+            None => Arc::default(),
             Some(backup) => match read_head(backup, name, &[], context).await {
-                Err(EngineError::CorruptHead { .. }) => 0,
-                result => result?.head.log.sequence,
+                Err(EngineError::CorruptHead { .. }) => Arc::default(),
+                result => result?,
             },
         };
         let mut has_marker = false;
@@ -203,7 +203,7 @@ impl Verifier {
             let is_absent = stored.etag.is_none();
             // The copy of a head that a promoted store has not rewritten has advanced counters.
             let log = &stored.head.log;
-            let is_outdated = log.sequence < copied_sequence && !log.extension.is_backup_copy;
+            let is_outdated = log.lacks_commits_of(&copy.head.log) && !log.extension.is_backup_copy;
             match is_absent {
                 true if has_marker || is_outdated => return Ok(Err(DamageKind::Missing)),
                 true if self.has_confirmed_marker(name, context).await? => has_marker = true,

@@ -3,8 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use coldtier_engine::{ReadStatistics, RecallHistogram};
-use coldtier_engine::{BackupStatus, ReadStatistics};
+use coldtier_engine::{BackupStatus, ReadStatistics, RecallHistogram};
 use coldtier_storage::{ClassMetrics, OperationMetrics, StorageMetrics};
 use http::StatusCode;
 use prometheus_client::encoding::{EncodeLabelSet, EncodeMetric, MetricEncoder, NoLabelSet};

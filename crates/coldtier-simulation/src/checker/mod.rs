@@ -78,6 +78,11 @@ impl Checker {
         self.namespaces[namespace_index].snapshots.get(version as usize)?.contents.as_ref()
     }
 
+    /// Returns the highest `snapshot_version` that was acknowledged before `time`.
+    pub(crate) fn get_acknowledged_version(&self, namespace_index: usize, time: Time) -> u64 {
+        self.namespaces[namespace_index].get_acknowledged_version(time)
+    }
+
     pub(crate) fn set_outage_start(&mut self, start: Option<Time>) {
         self.outage_start = start;
     }

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use coldtier_engine::BackupStore;
 use coldtier_runtime::{Platform, Runtime, TaskClass};
 use coldtier_server::Node;
 use futures::FutureExt;
@@ -116,10 +117,14 @@ impl Host {
         tracing::info!(node_index, ?disk_state, ?timing, "starting a node");
         let platform =
             SimulatedPlatform::new(address, world.executor.clone(), random.clone(), timing);
+        let create_client =
+            |is_backup| Arc::new(StoreClient { world: world.clone(), node_index, is_backup });
+        config.engine.backup_store =
+            world.backup.as_ref().map(|_| BackupStore(vec![create_client(true)]));
         let node = Node::start(
             config,
             Runtime::new(platform.clone()),
-            Arc::new(StoreClient { world: world.clone(), node_index }),
+            create_client(false),
             Arc::new(PeerClient { world: world.clone(), node_index }),
         );
         let (requests, is_listening) = (Arc::default(), AtomicBool::new(true));

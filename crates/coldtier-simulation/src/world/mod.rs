@@ -1,9 +1,10 @@
 //! The shared state of one run.
 
+pub(crate) mod backup;
 pub(crate) mod host;
 pub(crate) mod network;
 pub(crate) mod store;
-mod store_reader;
+pub(crate) mod store_reader;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::backup::Backup;
 use self::store_reader::StoreReader;
 use crate::checker::Checker;
 use crate::environment::executor::{Executor, Process};
@@ -43,6 +45,7 @@ pub(crate) struct World {
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) store: Arc<MemoryBackend>,
+    pub(crate) backup: Option<Backup>,
     /// The storage faults in force. Later rules take precedence.
     pub(crate) storage_rules: Mutex<Vec<FaultRule>>,
     pub(crate) map_changed: Notify,
@@ -67,6 +70,7 @@ impl World {
             network: Network::default(),
             store_reader: StoreReader::start(store.clone()),
             store,
+            backup: scenario.has_backup.then(|| Backup::new(scenario.namespaces.len())),
             storage_rules: Mutex::default(),
             map_changed: Notify::new(),
             checker: Mutex::new(Checker::new(
@@ -145,6 +149,15 @@ impl World {
 
     /// Executes `request` in the store, and checks the state that a write leaves.
     pub(crate) fn apply_storage_request(&self, request: Request) -> Result<Response, BackendError> {
+        let key = request.key.clone();
+        let mut response = self.apply_checked_request(request)?;
+        if let Some(backup) = &self.backup {
+            backup.add_write_times(&key, &mut response, self.executor.get_time());
+        }
+        Ok(response)
+    }
+
+    fn apply_checked_request(&self, request: Request) -> Result<Response, BackendError> {
         if matches!(request.operation, Operation::Get { .. } | Operation::List { .. }) {
             return self.store.apply_request(request);
         }
@@ -271,6 +284,7 @@ impl World {
             .live_keys
             .iter()
             .chain(&head.checkpoint_page_keys)
+            .chain(&head.restore_point_keys)
             .find(|key| self.store.get_object(key).is_none())
         {
             return ViolationKind::MissingObject.fail(format!("a new head references {key}"));

@@ -116,6 +116,8 @@ fn is_write(request: &Request) -> bool {
 pub(crate) struct StoreClient {
     pub(crate) world: Arc<World>,
     pub(crate) node_index: usize,
+    /// Whether it reaches the backup, which has the same faults.
+    pub(crate) is_backup: bool,
 }
 
 #[async_trait]
@@ -129,7 +131,7 @@ impl Backend for StoreClient {
     }
 
     async fn execute(&self, request: Request) -> Outcome {
-        let (world, node_index) = (self.world.clone(), self.node_index);
+        let (world, node_index, is_backup) = (self.world.clone(), self.node_index, self.is_backup);
         if request.class != RequestClass::Lease {
             world.hosts[node_index].storage_activity.notify_waiters();
         }
@@ -140,7 +142,7 @@ impl Backend for StoreClient {
         let (sender, receiver) = oneshot::channel();
         self.world.spawn_task(async move {
             let is_data = request.class != RequestClass::Lease;
-            if let Some(outcome) = serve_request(&world, request, fault).await {
+            if let Some(outcome) = serve_request(&world, request, is_backup, fault).await {
                 drop(sender.send(outcome));
                 if is_data {
                     world.hosts[node_index].storage_activity.notify_waiters();
@@ -170,6 +172,7 @@ fn select_fault(world: &World, node_index: usize, request: &Request) -> Option<S
 async fn serve_request(
     world: &World,
     request: Request,
+    is_backup: bool,
     fault: Option<StorageFault>,
 ) -> Option<Outcome> {
     use StorageFault::*;
@@ -191,6 +194,7 @@ async fn serve_request(
         }
         Some(Conflict) if is_swap => Err(BackendError::Conflict),
         _ if world.checker.lock().is_storage_down() => return None,
+        _ if is_backup => world.apply_backup_request(request),
         _ => world.apply_storage_request(request),
     };
     let error = outcome.as_ref().err();

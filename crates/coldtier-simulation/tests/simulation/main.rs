@@ -31,6 +31,11 @@ fn quick_seeds_keep_every_guarantee() {
         "late deliveries",
         "repeated challenges",
         "repeated polls",
+        "restores",
+        "reads of restore points",
+        "copied heads",
+        "backup deletions",
+        "promotions",
         "epoch skips",
         "bucket incidents",
         "mirror swaps",
@@ -47,7 +52,14 @@ fn quick_seeds_keep_every_guarantee() {
     ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
     }
-    for name in ["stability checks", "format upgrades", "reads during rebuilds", "hedged tasks"] {
+    for name in [
+        "restored branches",
+        "copied heads of branches",
+        "stability checks",
+        "format upgrades",
+        "reads during rebuilds",
+        "hedged tasks",
+    ] {
         assert!(event_counts[name] > 10, "{event_counts:?}");
     }
 }

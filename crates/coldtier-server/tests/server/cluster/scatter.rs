@@ -486,6 +486,7 @@ async fn commit_does_not_wait_for_a_worker_that_cannot_cache_its_segment() {
 async fn query_restarts_on_a_newer_head_if_a_worker_finds_its_object_collected() {
     let fixture = Fixture::start_configured(|config| {
         config.engine.garbage_grace_period = Duration::from_millis(100);
+        config.engine.restore_point_retention = Duration::ZERO;
     })
     .await;
     let (engine, name) = (fixture.cluster.get_node(1).get_engine(), &fixture.name);

@@ -1,0 +1,49 @@
+# Backup, promotion and verification
+
+## Problem
+
+Two copies of a bucket during writes left 16 and 10 of 20 namespaces unreadable: heads arrived without their segments. The replication of a store has
+the same fault. An export of 40M namespaces takes 125 process-days.
+
+The options below were compared by their request counts and by the races that they permit. Only the chosen ones were built.
+
+## Who copies
+
+A separate process would have to list the store to find changes, and all bytes would pass through it. Owners know each change and have its head in memory.
+The destination is a flag of the nodes, not an argument of `coldtier backup`: purges must reach it at any time, and an API key must not be able to send
+the data elsewhere. A backup on demand is the same mechanism with a long interval.
+
+## Finding changes after a failure
+
+| Option | Cost |
+|---|---|
+| An intent record before each first write | A round trip and a PUT for many saves |
+| A journal behind the writes | Its last second is lost with the node, so a listing is still needed |
+| **A queue in memory, and a listing of each received slot** | One LIST per 1,000 keys of the moved slots; no request for an unchanged namespace |
+
+Listings and watermarks use the primary store's clock, which a node reads by a PUT and a LIST. The nodes' clocks would need a margin of minutes.
+With one bucket, a page of a listing continues into the next slots, so a first pass over a small store takes 256 requests instead of 16,384.
+
+## Branches
+
+Copying a branch's shared objects under its own name makes each copy independent, but 10,000 branches of 1 GB become 10 TB. With shared objects, two heads
+in the backup can be of different ages:
+
+1. *The source is newer than the branch.* It has dropped an object and its checkpoint, which the branch's copy needs. So the backup deletes a shared
+   object, and the primary removes a checkpoint, only after the least watermark has passed that decision.
+2. *The branch is newer than the source*, whose copy lacks the checkpoint. Copying sources first fails on cycles, and a head does not name the branches between it
+   and the origin. So a *link* precedes such a head, and a promotion turns the links of the last seconds into checkpoints.
+
+Making the primary keep its garbage until the backup has advanced is simpler, but an outage of the backup would then stop erasure in the primary.
+
+## Promotion
+
+Rewriting 40M heads does not fit two minutes. A copied head has a mark instead, and every node that reads it advances its counters by the same function.
+A new name starts at the store's version floor. The former cluster holds a lease of 15 s on the backup, and replaces no head without the mark.
+
+## A damaged primary
+
+The backup never accepts a head with a lower sequence, nor writes for a primary store whose id has changed. A restore over a damaged head copies the objects
+first and swaps once. Deleting and then restoring would send a tombstone to the backup.
+
+`verify` first compared only sequences. The test of a rolled-back bucket showed that maintenance soon reaches the same sequence, so it compares swap ids too.

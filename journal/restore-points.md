@@ -1,0 +1,54 @@
+# Restore points
+
+## Problem
+
+One `delete_by_filter` removed 1,353 rows in a trial of the product. The previous version was a 410 at once, and no log had the write. Heads are
+overwritten, and replaced objects lasted 150 s.
+
+Constraints: a save stays at one round trip and about one PUT, an idle namespace costs nothing, the head stays small, and a key that can only write
+cannot remove a restore point.
+
+## Where the snapshot is
+
+| Option | Cost | Result |
+|---|---|---|
+| A copy of every head | Twice the PUTs | Rejected |
+| The earlier contents in the head, until a later swap moves them out | No wait, but a head of twice the size and one more swap | Rejected |
+| A *record*, stored before the swap | One more round trip | Chosen for destructive writes, whose record must exist |
+| A record, stored during the swap | No wait; a crash can leave an entry without its record | Chosen for periodic points. Listings check those, and `verify` skips them |
+| A record, named by the next swap | A lone save would need a second swap | Rejected |
+
+A periodic point has the snapshot *before* the first write of an interval. So the last state of a namespace that was idle for a month is kept when
+the next write arrives, and nothing happens until then.
+
+## How collection knows their objects
+
+- One `Checkpoint` with a list of segments for each point, in the pages that branches use. Every collection would read pages, a lost page would start the
+  scan of all heads, and 24 points repeat 24 nearly equal lists.
+- Reading the records at each collection: up to 128 GETs every 150 s.
+- **Chosen:** one entry in the head for each distinct object, with the range of versions that use it. Such an object is never in the garbage, so a paused
+  collector cannot hold a list with an object that a restore makes live again. The traversal of branches counts these objects as used, with no further rule.
+
+## The limit
+
+Evicting old points would let 128 cheap deletions remove the one that matters. Refusing the write would break jobs that recreate a namespace all day.
+So beyond 128 only periodic points are added. A head with 128 points is below 32 KiB (`no_series_of_writes_removes_a_restore_point`).
+
+A purge must remove restore points, so it needs its own permission. A rule that asked for it only while points exist would race with a deletion.
+
+## A large share
+
+A rule of 10% alone makes each save of a tiny namespace destructive, at two round trips. So it also needs 100 rows, unless half of the rows are gone.
+Upserts do not count, since a reindex is no mistake; periodic points cover them.
+
+## Erasure
+
+A point expires at the latest when its oldest deleted row reaches 5/8 of the erasure deadline, like a pin. The sweep rewrites segments earlier by the
+retention, so this shortens no point while sweeps run. With the defaults the rewrite stays at 15 days.
+
+## Wrong guesses
+
+- A restore of the current snapshot first made no restore point. It advances the time of the last write, so a repeat of `--as-of TIME` selected an older snapshot.
+- Selecting "the newest point up to a version" looked friendlier. But a new vector index raises the version without a write, so that can skip the expected
+  rows silently. A version must match exactly.
+- Pins and copies were to become holders too. They must work while a cluster writes format version 3, which has no checkpoints, so nothing could be deleted.
