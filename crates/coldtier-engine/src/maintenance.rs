@@ -16,7 +16,7 @@ use crate::context::{MAINTENANCE_TIMEOUT, compute_remaining_time, create_context
 use crate::environment::Environment;
 use crate::error::{CommitError, CommitResult};
 use crate::gc::Collector;
-use crate::head::StoredHead;
+use crate::head::{HeadSegment, StoredHead};
 use crate::namespace::observer::{MaintenanceEvent, MaintenanceObserver};
 use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
@@ -108,8 +108,16 @@ impl MaintenanceScheduler {
             // A write that waits for a merge does not end the load.
             let short_time =
                 short_delay.map(get_remaining_delay).filter(|time| is_idle || !time.is_zero());
+            // Queries wait for a missing index, so its build does not wait for the end of a session.
+            let is_built = |input: &&HeadSegment| input.live.segment.is_built_for(&contents.schema);
+            let edit_delay = match idle_inputs.iter().all(is_built) {
+                true => namespace.write_activity.lock().predict_edit_delay(self.runtime.now()),
+                false => Duration::ZERO,
+            };
             if namespace.compacting_ids.lock().is_empty() {
-                match short_time.unwrap_or_else(|| get_remaining_delay(idle_compaction_delay)) {
+                let delay =
+                    short_time.unwrap_or_else(|| get_remaining_delay(idle_compaction_delay));
+                match delay.max(edit_delay) {
                     Duration::ZERO => {
                         self.compactor.start_compaction(namespace, &contents.schema, idle_inputs)
                     }

@@ -6,6 +6,7 @@ mod early_write_set;
 mod group;
 mod head_memory;
 mod mutation;
+mod postponement;
 mod preparation;
 mod queue;
 mod receipt;
@@ -151,6 +152,7 @@ impl Committer {
             options,
             queued_at,
             deadline,
+            is_postponed: false,
             ticket,
             claim: claim.clone(),
             reply,

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use super::head_memory::HeadMemory;
 use super::{Committed, Mutation};
+use crate::context::MAINTENANCE_TIMEOUT;
 use crate::error::CommitResult;
 use crate::namespace::Namespace;
 use crate::ordering::{OrderKey, WritePosition, WriteStage};
@@ -48,6 +49,8 @@ pub(crate) struct PendingCommit {
     pub(super) options: Option<WriteOptions>,
     pub(super) queued_at: Instant,
     pub(super) deadline: Instant,
+    /// Whether it starts no swap, and waits to share that of another mutation.
+    pub(super) is_postponed: bool,
     /// The request that is charged for the application.
     pub(super) ticket: Option<Arc<Ticket>>,
     pub(super) claim: Arc<OnceLock<Claimant>>,
@@ -57,6 +60,12 @@ pub(crate) struct PendingCommit {
 impl PendingCommit {
     pub(super) fn get_position(&self) -> Option<&WritePosition> {
         self.options.as_ref()?.position.as_ref()
+    }
+
+    fn end_postponement(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_postponed) {
+            self.deadline = now + MAINTENANCE_TIMEOUT;
+        }
     }
 
     pub(super) fn set_stage(&self, stage: WriteStage) {
@@ -82,8 +91,15 @@ impl CommitQueue {
     /// Returns whether the caller must start the task that takes groups.
     pub(super) fn push_commit(&mut self, pending: PendingCommit) -> bool {
         pending.set_stage(WriteStage::Queued);
+        let is_postponed = pending.is_postponed;
         self.pending.push_back(pending);
-        !std::mem::replace(&mut self.has_consumer, true)
+        !is_postponed && !std::mem::replace(&mut self.has_consumer, true)
+    }
+
+    /// Ends the wait of the postponed mutations. Returns whether the caller must start the task.
+    pub(super) fn resume_postponed(&mut self, now: Instant) -> bool {
+        self.pending.iter_mut().for_each(|pending| pending.end_postponement(now));
+        !self.pending.is_empty() && !std::mem::replace(&mut self.has_consumer, true)
     }
 
     /// Takes back the `deferred` end of the previous group, refuses the writes that have waited too
@@ -115,8 +131,11 @@ impl CommitQueue {
             pending.get_position().map_or(key, WritePosition::get_key)
         });
         self.taken_at = now;
-        self.has_consumer = !self.pending.is_empty();
+        self.has_consumer = self.pending.iter().any(|pending| !pending.is_postponed);
         let group_size = self.pending.len().min(GROUP_SIZE_MAX);
+        if self.has_consumer {
+            self.pending.iter_mut().for_each(|pending| pending.end_postponement(now));
+        }
         self.has_consumer.then(|| self.pending.drain(..group_size).collect())
     }
 }

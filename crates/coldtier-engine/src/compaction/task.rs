@@ -226,6 +226,13 @@ impl Compaction {
     /// Commits `merge`. The writes that wait for it retry in the same swap, instead of the next.
     async fn commit_merge(&self, merge: Arc<Merge>) -> CommitResult<()> {
         let Self { compactor, namespace, .. } = self;
+        let is_built = |input: &HeadSegment| input.live.segment.is_built_for(&self.schema);
+        // Otherwise a query waits for an index, or a write for room.
+        if self.inputs.iter().all(is_built)
+            && !compactor.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head)
+        {
+            return compactor.committer.commit_with_next_write(namespace, merge).await.map(drop);
+        }
         let commit_guard = namespace.commit_lock.lock().await;
         let requeue_writes = async {
             if compactor.is_at_object_limit(namespace, &namespace.get_cached_head().stored.head) {

@@ -177,6 +177,7 @@ impl Collector {
                 }));
             }
             drop(commit_guard);
+            self.committer.resume_postponed(namespace);
             if has_empty_input {
                 self.committer.commit_mutation(namespace, Arc::new(HeadRewrite), None).await?;
             }

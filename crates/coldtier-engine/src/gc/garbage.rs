@@ -109,8 +109,13 @@ impl Collector {
         }
         if errors.is_empty() || !collected.is_empty() || !pinned.is_empty() {
             let ignores_renewals = limits.grace_period.is_zero();
-            let removal = GarbageRemoval { collected, pinned, ignores_renewals };
-            self.committer.commit_mutation(namespace, Arc::new(removal), None).await?;
+            // A renewal has a deadline, and a client waits for a purge.
+            let is_urgent = ignores_renewals || !pinned.is_empty();
+            let removal = Arc::new(GarbageRemoval { collected, pinned, ignores_renewals });
+            match is_urgent {
+                true => self.committer.commit_mutation(namespace, removal, None).await?,
+                false => self.committer.commit_with_next_write(namespace, removal).await?,
+            };
         }
         errors.pop().map_or(Ok(()), Err)
     }

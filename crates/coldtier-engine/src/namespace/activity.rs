@@ -1,5 +1,7 @@
-//! Recognizes the end of a bulk load, so that its idle compaction starts early.
+//! Predicts the next write: the end of a bulk load starts its idle compaction early, and the pauses of
+//! an editing session start none. See `journal/cheap-saves.md`.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
@@ -13,6 +15,19 @@ const PAUSE_DIVISOR: u32 = 10;
 
 /// A premature merge holds up the rest of a load. The delay is at least a tenth of its duration.
 const MERGED_BYTES_PER_SECOND_OF_DELAY: f64 = 2e9;
+
+/// The latest pauses between edits that predict the next one.
+const PAUSE_COUNT: usize = 8;
+
+/// The next edit is expected within a multiple of the longest pause, apart from this many.
+const OUTLIER_COUNT: usize = 2;
+const PAUSE_FACTOR: u32 = 4;
+
+/// Covers the variation of a client that sends its next edit at once.
+const EDIT_DELAY_MIN: Duration = Duration::from_millis(20);
+
+/// A pause above this multiple of the idle compaction delay ends an editing session.
+const SESSION_PAUSE_FACTOR: u32 = 24;
 
 /// The kind of a write. That of a namespace's latest write selects its merge policy.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -34,6 +49,10 @@ pub(crate) struct WriteActivity {
     in_flight_count: u64,
     has_paused: bool,
     last_ended_at: Option<Instant>,
+    /// The times without a write in flight that preceded the latest writes of the session.
+    pauses: VecDeque<Duration>,
+    /// The pause that ends the session.
+    session_pause_max: Duration,
 }
 
 /// Counts a write as in flight until it is dropped.
@@ -45,6 +64,24 @@ pub(crate) struct ActiveWrite<'a> {
 impl WriteActivity {
     pub(crate) fn is_idle(&self) -> bool {
         self.in_flight_count == 0
+    }
+
+    /// Returns the time for which the next write of an editing session is still expected. It is zero
+    /// outside a session.
+    pub(crate) fn predict_edit_delay(&self, now: Instant) -> Duration {
+        if self.latest_kind != WriteKind::Edit || self.pauses.len() < PAUSE_COUNT {
+            return Duration::ZERO;
+        }
+        let mut pauses = Vec::from_iter(self.pauses.iter().copied());
+        pauses.sort();
+        let delay = (PAUSE_FACTOR * pauses[PAUSE_COUNT - 1 - OUTLIER_COUNT])
+            .min(self.session_pause_max)
+            .max(EDIT_DELAY_MIN);
+        delay.saturating_sub(self.get_idle_time(now))
+    }
+
+    fn get_idle_time(&self, now: Instant) -> Duration {
+        self.last_ended_at.filter(|_| self.is_idle()).map_or(Duration::ZERO, |time| now - time)
     }
 
     /// Returns a shorter `idle_compaction_delay` if the writes are a bulk load without pauses.
@@ -70,8 +107,16 @@ impl<'a> ActiveWrite<'a> {
         idle_compaction_delay: Duration,
     ) -> Self {
         let mut state = activity.lock();
-        let idle_since = state.last_ended_at.filter(|_| state.is_idle());
-        let idle_time = idle_since.map_or(Duration::ZERO, |time| runtime.now() - time);
+        let idle_time = state.get_idle_time(runtime.now());
+        state.session_pause_max = idle_compaction_delay * SESSION_PAUSE_FACTOR;
+        if idle_time > state.session_pause_max {
+            state.pauses.clear();
+        } else if state.last_ended_at.is_some() {
+            if state.pauses.len() == PAUSE_COUNT {
+                state.pauses.pop_front();
+            }
+            state.pauses.push_back(idle_time);
+        }
         state.has_paused |= idle_time >= idle_compaction_delay / PAUSE_DIVISOR;
         if idle_time >= idle_compaction_delay {
             (state.write_count, state.has_paused) = (0, false);

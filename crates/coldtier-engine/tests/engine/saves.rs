@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coldtier_engine::{EngineConfig, RowCounts};
 use coldtier_index::model::*;
-use coldtier_storage::backend::Operation;
+use coldtier_storage::backend::{Operation, Request};
 use futures::future::join_all;
 use rand::prelude::*;
 use tokio::time::Instant;
@@ -59,7 +59,7 @@ async fn start_scattered_owner() -> TestNode {
         load_files(&loader, first_file..first_file + 2000, 400).await;
     }
     loader.revoke_lease();
-    loader.start_peer(config).activate().await
+    loader.start_coordinator(config).activate().await
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,5 +87,40 @@ async fn owner_of_a_scattered_namespace_loads_only_the_indexes_of_its_saves() {
     for file in (1..6000).step_by(300) {
         save_file(&node, file, 1, 400).await;
         assert_eq!(node.store.take_requests().len(), 1);
+    }
+}
+
+/// Saves one of `file_count` files of a namespace of 20,000 rows of 2 KB, after each of 600 pauses.
+/// Returns the PUTs for each save, and the bytes PUT for each saved byte.
+async fn measure_session(node: &TestNode, file_count: u64, pause_ms: Range<u64>) -> (f64, f64) {
+    const SAVE_COUNT: u64 = 600;
+    load_files(node, 0..2000, 2100).await;
+    sleep_seconds(300).await;
+    node.store.take_requests();
+    let random = &mut StdRng::seed_from_u64(0);
+    for revision in 1..=SAVE_COUNT {
+        save_file(node, random.random_range(0..file_count), revision, 2100).await;
+        tokio::time::sleep(Duration::from_millis(random.random_range(pause_ms.clone()))).await;
+    }
+    let get_length = |request: Request| match request.operation {
+        Operation::Put { body, .. } | Operation::UploadPart { body, .. } => Some(body.len() as u64),
+        _ => None,
+    };
+    let lengths = Vec::from_iter(node.store.take_requests().into_iter().filter_map(get_length));
+    let saved_bytes = SAVE_COUNT * FILE_ROW_COUNT * 2100;
+    let amplification = lengths.iter().sum::<u64>() as f64 / saved_bytes as f64;
+    (lengths.len() as f64 / SAVE_COUNT as f64, amplification)
+}
+
+#[tokio::test(start_paused = true)]
+async fn editing_session_needs_few_puts_and_settles_afterwards() {
+    for (file_count, pause_ms) in [(2000, 1..2), (2000, 5000..60_000), (30, 5000..60_000)] {
+        let node = TestNode::start_owner().await.start_peer(Default::default()).activate().await;
+        let (put_count, amplification) = measure_session(&node, file_count, pause_ms).await;
+        println!("{file_count} files: {put_count:.3} PUTs, {amplification:.1} times the bytes");
+        assert!(put_count <= 1.1 && amplification <= 20.0, "{put_count}, {amplification}");
+        sleep_seconds(130).await;
+        let metadata = node.get_metadata().await;
+        assert_eq!((metadata.row_count, metadata.unsettled_row_count), (20_000, 0));
     }
 }

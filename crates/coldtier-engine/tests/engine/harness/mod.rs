@@ -80,14 +80,27 @@ impl TestNode {
         config: EngineConfig,
         disk: Option<DiskCacheConfig>,
     ) -> Self {
+        Self::start_engine(store, runtime, config, disk, false)
+    }
+
+    /// Like [`Self::start_peer`], and leaves the units of large namespaces to absent workers.
+    pub(crate) fn start_coordinator(&self, config: EngineConfig) -> Self {
+        Self::start_engine(self.store.clone(), self.runtime.clone(), config, None, true)
+    }
+
+    fn start_engine(
+        store: Arc<TestStore>,
+        runtime: Runtime,
+        config: EngineConfig,
+        disk: Option<DiskCacheConfig>,
+        is_scattered: bool,
+    ) -> Self {
         let storage = Storage::new(store.clone(), runtime.clone(), StorageConfig::default());
         let cache =
             BlockCache::new(storage.clone(), CacheConfig { memory_capacity: 64 << 20, disk });
         let ownership = TestOwnership::default();
-        let mut services = ownership.create_services();
-        if config.scattered_row_count_min < EngineConfig::default().scattered_row_count_min {
-            services.unit_client = Some(Arc::new(ownership.clone()));
-        }
+        let unit_client = is_scattered.then(|| Arc::new(ownership.clone()) as _);
+        let services = ClusterServices { unit_client, ..ownership.create_services() };
         let engine = Engine::start(
             config,
             runtime.clone(),
