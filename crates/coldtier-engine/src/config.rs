@@ -64,6 +64,8 @@ pub struct EngineConfig {
     pub receipt_count_max: usize,
     /// The checkpoints that a head holds itself. Further ones move to objects that it names.
     pub inline_checkpoint_count_max: usize,
+    /// The deletions that each swap of a large namespace stores. Older ones move to an object.
+    pub inline_deletion_count_max: u64,
     /// The time within which deleted data leaves the store and the disk cache.
     pub erasure_deadline: Duration,
     /// The time for which a restore point is kept: at most half of `erasure_deadline`. With zero, none
@@ -150,6 +152,7 @@ impl Default for EngineConfig {
             swap_id_count_max: 128,
             receipt_count_max: 4096,
             inline_checkpoint_count_max: 32,
+            inline_deletion_count_max: 32 << 10,
             // Not 24 h, or a cluster that stops every night would always miss the same slots.
             sweep_interval: Duration::from_hours(23),
             erasure_deadline: Duration::from_hours(30 * 24),

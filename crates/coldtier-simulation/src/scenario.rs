@@ -136,6 +136,7 @@ impl Scenario {
         scenario.engine.segment_row_count_max = random.choose_item(&[2, 6, 20, 1_500_000]);
         scenario.engine.delegated_merge_bytes_min = random.choose_item(&[0, 0, u64::MAX]);
         scenario.engine.inline_root_bytes_max = random.choose_item(&[0, 0, u64::MAX]);
+        scenario.engine.inline_deletion_count_max = random.choose_item(&[0, 1, 32 << 10]);
         scenario
     }
 

@@ -11,7 +11,7 @@ use coldtier_storage::{
 };
 
 use crate::catalog::objects::{LIST_PAGE_SIZE, parse_namespace_name};
-use crate::head::{Head, HeadSegment, Log, ObjectName, StoredHead};
+use crate::head::{Head, HeadSegment, LOST_DELETIONS_REASON, Log, ObjectName, StoredHead};
 use crate::{EngineError, NamespaceName, Result};
 
 /// The slots whose keys start with the same two digits form a group.
@@ -42,9 +42,14 @@ pub(crate) async fn read_head(
         else {
             return Ok(Arc::default());
         };
-        match Head::decode(name, &bytes, known_segments) {
-            Ok(head) => return Ok(StoredHead::new(head, etag, bytes.len() as u64)),
-            Err(error) => reason = error.to_string(),
+        match Head::decode(name, &bytes, known_segments).map_err(|error| error.to_string()) {
+            Ok(mut head) => {
+                if head.load_deletions(storage, name, &Head::default(), context).await? {
+                    return Ok(StoredHead::new(head, etag, bytes.len() as u64));
+                }
+                reason = LOST_DELETIONS_REASON.into();
+            }
+            Err(error) => reason = error,
         }
     }
     Err(EngineError::CorruptHead { key, reason })

@@ -302,6 +302,7 @@ impl Backup {
     ) -> CommitResult<()> {
         let mut head = head.clone();
         head.log.extension.is_backup_copy = true;
+        head.log.forget_deletion_object();
         let (key, body) = (keys::get_head_key(name.as_str()), head.encode(name, FormatVersion::V4));
         let byte_count = body.len() as u64;
         match self.storage.swap_object(&key, body, etag, &self.create_write_context()?).await {

@@ -6,7 +6,7 @@ use coldtier_storage::{ETag, GetOutcome, RequestContext, StorageError, SwapOutco
 
 use super::Catalog;
 use super::lost_head::HeadEvidence;
-use crate::head::{Head, StoredHead, has_valid_checksum};
+use crate::head::{Head, LOST_DELETIONS_REASON, StoredHead, has_valid_checksum};
 use crate::namespace::CachedHead;
 use crate::{EngineError, NamespaceName, Result};
 
@@ -52,8 +52,36 @@ impl Catalog {
         if stored.etag.is_some() { Ok(stored) } else { Err(StorageError::NotFound { key }.into()) }
     }
 
-    /// Sends one GET of the head, without using or changing the cache.
+    /// Reads the head and its deletion object, without changing the cache.
     async fn fetch_head(
+        &self,
+        name: &NamespaceName,
+        known: &CachedHead,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let mut incomplete_etag = None;
+        loop {
+            let mut stored = self.fetch_head_object(name, known, context).await?;
+            // Only the known head is shared, and it is complete.
+            let Some(StoredHead { head, etag, .. }) = Arc::get_mut(&mut stored) else {
+                return Ok(stored);
+            };
+            if head.load_deletions(&self.storage, name, &known.stored.head, context).await? {
+                return Ok(stored);
+            }
+            // Unless the head is still the same, a later swap has replaced the object.
+            if std::mem::replace(&mut incomplete_etag, etag.clone()) == *etag {
+                let reason = LOST_DELETIONS_REASON.into();
+                return Err(EngineError::CorruptHead {
+                    key: keys::get_head_key(name.as_str()),
+                    reason,
+                });
+            }
+        }
+    }
+
+    /// Sends one GET of the head.
+    async fn fetch_head_object(
         &self,
         name: &NamespaceName,
         known: &CachedHead,

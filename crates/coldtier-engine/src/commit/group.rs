@@ -194,6 +194,7 @@ impl Committer {
                 Ok(()) => {}
             }
             head.contents.iter_mut().for_each(|c| c.record_deletion_times(scope.now_ms));
+            self.update_deletion_object(scope, &base.head, &mut head).await;
             let destruction = outcomes.iter().flatten().find_map(|outcome| outcome.destruction);
             let expiry_ms = receipt_time.expiry_ms;
             let record = self

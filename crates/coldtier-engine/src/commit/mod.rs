@@ -2,6 +2,7 @@
 //! while a swap is in flight share the next one.
 
 mod cancellation;
+mod deletions;
 mod early_write_set;
 mod group;
 mod head_memory;

@@ -54,7 +54,11 @@ fn estimate_segment_savings(segments: &[HeadSegment]) -> u64 {
 impl Compactor {
     /// Returns the time until a trim is due, if one is needed: when the last write is as old as
     /// collected garbage, and its receipt has expired. A large request history expires later.
+    /// Any swap from that time on also removes a deletion object.
     pub(crate) fn get_trim_delay(&self, name: &NamespaceName, head: &Head) -> Option<Duration> {
+        if head.log.get_deletion_object().is_some() {
+            return Some(self.committer.get_deletion_object_lifetime(head));
+        }
         let read_time = || self.committer.read_receipt_time(name.compute_slot());
         if estimate_trimmable_bytes(head, &self.config) == 0 {
             let history = head.log.request_history.as_ref();
@@ -86,6 +90,7 @@ impl Compactor {
                 return Ok(());
             }
             if let Some(contents) = &head.contents
+                && head.log.get_deletion_object().is_none()
                 && contents.count_rows() > 0
                 && estimate_trimmable_bytes(head, &self.config) > 0
                 && estimate_segment_savings(&contents.segments) > 0

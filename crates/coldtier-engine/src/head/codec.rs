@@ -79,7 +79,9 @@ impl Head {
         self.log.format_version = version;
         let contents = self.contents.as_ref().map(|contents| ContentsRecord {
             schema: contents.schema.clone(),
-            segments: contents.segments.iter().map(encode_segment).collect(),
+            segments: (contents.segments.iter())
+                .map(|segment| encode_segment(segment, self.log.get_omitted_deletions(segment)))
+                .collect(),
             created_at_ms: contents.created_at_ms,
             updated_at_ms: contents.updated_at_ms,
             read_only: contents.read_only,
@@ -133,7 +135,8 @@ impl Head {
         bytes.expect("a Vec accepts any record")
     }
 
-    /// Decodes the head of namespace `name`, sharing the opened segments of an earlier head.
+    /// Decodes the head of namespace `name`, sharing the opened segments of an earlier head. Its rows
+    /// are valid only after [`Self::load_deletions`].
     pub(crate) fn decode(
         name: &NamespaceName,
         bytes: &[u8],

@@ -7,7 +7,7 @@ use coldtier_index::format::FormatVersion;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::{Head, HeadSegment};
+use super::{DeletionObject, Head, HeadSegment};
 use crate::NamespaceName;
 
 /// The id of each segment of a head and the number of its deleted rows. Deletions only accumulate, so
@@ -50,6 +50,7 @@ impl HeadDelta {
         if let Some(contents) = &mut head.contents {
             contents.segments.retain(|segment| known.find_deleted_count(segment).is_none());
         }
+        head.log.extension.deletions.iter_mut().for_each(DeletionObject::clear_bitmaps);
         Self { encoded: head.encode(name, version), segments }
     }
 

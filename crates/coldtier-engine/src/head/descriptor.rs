@@ -58,7 +58,7 @@ impl HeadSegment {
     /// Describes this segment of `namespace`.
     pub(crate) fn create_descriptor(&self, namespace: &NamespaceName) -> SegmentDescriptor {
         let namespace = self.origin.as_ref().unwrap_or(namespace).clone();
-        SegmentDescriptor { namespace, record: encode_segment(self) }
+        SegmentDescriptor { namespace, record: encode_segment(self, None) }
     }
 
     pub(crate) fn encode_deletions(&self) -> Bytes {
@@ -72,12 +72,24 @@ fn encode_bitmap(bitmap: &RoaringBitmap) -> Bytes {
     bytes.into()
 }
 
-pub(super) fn encode_segment(segment: &HeadSegment) -> SegmentRecord {
+/// Leaves out the `omitted` deletions.
+pub(super) fn encode_segment(
+    segment: &HeadSegment,
+    omitted: Option<&RoaringBitmap>,
+) -> SegmentRecord {
+    let deleted = match omitted {
+        None => segment.encode_deletions(),
+        // Deletions only accumulate.
+        Some(omitted) if omitted.len() == segment.live.deleted.len() => {
+            encode_bitmap(&RoaringBitmap::new())
+        }
+        Some(omitted) => encode_bitmap(&(&*segment.live.deleted - omitted)),
+    };
     SegmentRecord {
         id: segment.id,
         root: segment.live.segment.encode_root(),
         location: segment.live.segment.get_location().clone(),
-        deleted: segment.encode_deletions(),
+        deleted,
     }
 }
 

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod codec;
 mod contents;
+mod deletions;
 pub(crate) mod delta;
 mod descriptor;
 mod index_record;
@@ -27,6 +28,7 @@ pub(crate) use checkpoints::{
 };
 pub(crate) use codec::{MisplacedHead, has_valid_checksum};
 pub(crate) use contents::{BranchPath, Contents, HeadSegment};
+pub(crate) use deletions::{DeletionObject, LOST_DELETIONS_REASON};
 pub(crate) use descriptor::SegmentDescriptor;
 pub(crate) use index_record::IndexRecord;
 pub use objects::SegmentObject;
@@ -83,6 +85,7 @@ pub(crate) struct Log {
 pub(crate) struct LogExtension {
     pub(crate) calls: CallHistory,
     pub(crate) checkpoints: CheckpointTable,
+    deletions: Option<DeletionObject>,
     /// Marks a head that was written to a backup. See [`Log::adopt_backup_copy`].
     pub(crate) is_backup_copy: bool,
 }
@@ -114,7 +117,7 @@ pub(crate) enum ObjectName {
     Marker(u64),
     /// A segment that a branch operation added, and the namespace that stores it. Since version 2.
     Shared(NamespaceName, SegmentName),
-    /// A page of checkpoints, or the record of a restore point. Since version 4.
+    /// A page of checkpoints, the record of a restore point, or a deletion object. Since version 4.
     CheckpointPage(SegmentName),
 }
 
@@ -213,7 +216,8 @@ impl Head {
     pub(crate) fn references_object(&self, name: &NamespaceName, object: &ObjectName) -> bool {
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
         let garbage = garbage.filter(|object| !matches!(object, ObjectName::Marker(_)));
-        let pages = self.log.extension.checkpoints.list_objects();
+        let pages =
+            self.log.extension.checkpoints.list_objects().chain(self.log.get_deletion_object());
         self.list_live_objects().chain(pages).chain(garbage).any(|referenced| match referenced {
             ObjectName::Shared(origin, segment) => {
                 origin == *name && ObjectName::Segment(segment) == *object

@@ -15,7 +15,7 @@ pub struct HeadSummary {
     pub snapshot_version: u64,
     /// The lowest generation of a segment object that a commit may add.
     pub upload_generation: u64,
-    /// The stored keys of the segments and, unless the head is a tombstone, of the listing marker.
+    /// The stored keys of the segments, the listing marker and the deletion object.
     pub live_keys: Vec<String>,
     /// Whether a branch operation added one of the segment objects.
     pub shares_segments: bool,
@@ -86,7 +86,9 @@ impl HeadSummary {
             sequence: log.sequence,
             snapshot_version: log.snapshot_version,
             upload_generation: log.upload_generation,
-            live_keys: head.list_live_objects().flat_map(list_stored_keys).collect(),
+            live_keys: (head.list_live_objects().chain(log.get_deletion_object()))
+                .flat_map(list_stored_keys)
+                .collect(),
             shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
             branch_paths: branch_paths.chain(retained_paths).collect(),
             inline_checkpoints: table.inline.iter().map(CheckpointSummary::new).collect(),

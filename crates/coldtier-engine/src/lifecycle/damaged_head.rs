@@ -52,17 +52,19 @@ impl Lifecycle {
         let known_sequence = namespace.get_cached_head().stored.head.log.sequence;
         let known_sequence = known_sequence.max(sequence_min.unwrap_or(0));
         // If only the response was wrong, so is its ETag, and the swap fails.
-        let is_wrong_head = |bytes: &[u8]| match Head::decode(name, bytes, &[]) {
-            Ok(mut head) => {
-                head.log.adopt_backup_copy(self.config.version_floor);
-                head.log.sequence < known_sequence
-            }
-            Err(error) => error.is::<MisplacedHead>(),
+        let is_wrong_head = async |bytes: &[u8]| -> Result<bool> {
+            let mut head = match Head::decode(name, bytes, &[]) {
+                Ok(head) => head,
+                Err(error) => return Ok(error.is::<MisplacedHead>()),
+            };
+            head.log.adopt_backup_copy(self.config.version_floor);
+            Ok(head.log.sequence < known_sequence
+                || !head.load_deletions(&self.storage, name, &Head::default(), context).await?)
         };
         let etag = match self.storage.get_object(&key, None, context).await? {
             GetOutcome::NotFound => None,
             GetOutcome::Found { bytes, etag }
-                if is_wrong_head(&bytes)
+                if is_wrong_head(&bytes).await?
                     || self.catalog.is_stored_corrupt(&key, &bytes, &etag, context).await? =>
             {
                 Some(etag)

@@ -8,6 +8,7 @@ mod commit;
 mod commit_queue;
 mod compaction;
 mod damaged_objects;
+mod deletion_objects;
 mod diagnostics;
 mod erasure;
 mod freshness;
