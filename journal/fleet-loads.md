@@ -19,6 +19,9 @@ Once a body of 2 MiB or more has arrived at under 50 MB/s, a busy node's window 
 The cost: a busy node on a fast link with slow connections also loads at only 100 to 200 MB/s. Idle nodes are not affected.
 **Wrong guess:** that a late read could be the evidence. Loads alone settle at four to six streams, which is never late, and on a store with a latency tail reads are late on any link.
 
+While the pending foreground reads need the link for over 60 ms, a busy node also loads only one chunk at a time. In the model, with 20% of the vector searches reading all codes,
+that lowers the p99 from 458 to 447 ms; with 2% it changes nothing. Pausing all loads gave 440 ms, but a node whose link stays full would then never become warm.
+
 ## What does not help
 
 `cargo bench -p coldtier-storage --bench cache_loss -- 'fleet$' --restart --striped`, two seeds of 60 s in virtual time. `experiments/read-path/loader-switches.patch` has the variants, for `a36f09bd`.
@@ -36,8 +39,10 @@ The cost: a busy node on a fast link with slow connections also loads at only 10
 
 The order of the loader is at its plateau, because the disk is the limit. With 11 GB resident, the best choice of namespaces has 61% of the queries, or about 75% of the later ones, if it were known and loaded at once.
 
-Two designs were rejected on paper or in the model:
+Three designs were rejected on paper or in the model:
 
+- **Staggering the long GETs of one object at the link's rate,** so that a whole scan takes fewer connections from other queries. The p99 was 331 against 330 ms, and 463 against 458 with 20% of whole scans,
+  whose own bytes set it. `experiments/read-path/round-pacer.patch` has it, for `54a93bbb`.
 - **Pacing the first round of a query whose head is cached,** so that bursts yield to first queries. Without any bursts the model's p99 falls by only 6 to 9 ms.
 - **Loading only the indexes of less popular namespaces.** An index is a ninth of the bytes and half of the GETs. But those namespaces get two or three more queries in the minute,
   which saves about as many GETs as the displaced whole loads would.

@@ -15,6 +15,8 @@ use rand::seq::IndexedRandom;
 use tokio::sync::OnceCell;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The share of the vector searches that read all codes.
+const HARD_PROBABILITY: f64 = 0.02;
 const SAMPLE_STRIDE: usize = 16 << 10;
 
 /// The rows of a namespace.
@@ -136,6 +138,7 @@ fn generate_rounds(size: Size, random: &mut SmallRng) -> [Vec<Range<u64>>; 2] {
     // Prose reads twice as much as pasted code.
     let factor = size.scale_bytes() * if random.random() { 4.0 / 3.0 } else { 2.0 / 3.0 };
     let scale_length = |length: f64| (length * factor) as u64;
+    let is_hard = size < Size::LARGE && random.random_bool(HARD_PROBABILITY);
     let kind = random.random_range(0..5);
     let mut generate_ranges = |count, length: u64, section: &Range<u64>| {
         let item_count = (section.end - section.start) / length;
@@ -149,6 +152,9 @@ fn generate_rounds(size: Size, random: &mut SmallRng) -> [Vec<Range<u64>>; 2] {
         for neighborhood in generate_ranges(8, 100_000, &row_section) {
             rows.extend(generate_ranges(3, 2000, &neighborhood));
         }
+    }
+    if kind != 0 && is_hard {
+        index = Vec::from_iter(Some(codes));
     }
     if kind <= 1 {
         index.extend(generate_ranges(10, scale_length(24e3), &terms));

@@ -58,6 +58,8 @@ use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics}
 
 /// The GETs that a queued query has left: half of those of a cold query under throttling.
 const READS_PER_QUERY: u64 = 4;
+/// While pending foreground reads need the link for longer, a busy node loads one chunk at a time.
+const BACKLOG_SECONDS_MAX: f64 = 0.06;
 /// One of 300 nodes' share of the reads of 16 partitions.
 const NODE_READS_PER_SECOND: f64 = 300.0;
 /// The mean wait of a throttled request for the store's next second.
@@ -212,7 +214,14 @@ impl Scheduler {
         let semaphores = self.bulk_controller.lock().update_semaphores(bucket_index, now);
         let [bucket, node] = semaphores.map(|semaphore| semaphore.get_usage());
         let length = max_length.min(bucket.limit).min(node.limit);
-        bucket.has_capacity(length) && node.has_capacity(length)
+        let is_yielding = node.used > 0 && self.has_foreground_backlog();
+        bucket.has_capacity(length) && node.has_capacity(length) && !is_yielding
+    }
+
+    /// Returns whether the reads that queries wait for will occupy a limited link for a while.
+    fn has_foreground_backlog(&self) -> bool {
+        let rate = self.bandwidth.get_peak_rate(self.runtime.now()).filter(|_| self.is_busy());
+        rate.is_some_and(|rate| self.count_pending_bytes() as f64 > rate * BACKLOG_SECONDS_MAX)
     }
 
     /// Reserves up to `max_length` bytes of the bulk windows without waiting, and returns how many.
@@ -221,6 +230,9 @@ impl Scheduler {
         key: &str,
         max_length: u64,
     ) -> Option<(u64, [Permit; 2])> {
+        if !self.has_bulk_capacity(key, max_length) {
+            return None;
+        }
         let (bucket_index, now) = (self.backend.select_bucket(key), self.runtime.now());
         self.bulk_controller.lock().try_reserve_bytes(bucket_index, max_length, now)
     }
