@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use coldtier_cluster::{MemberProfile, PROTOCOL_VERSION};
 use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
-use coldtier_runtime::{Runtime, SystemPlatform, get_descriptor_limit};
+use coldtier_runtime::{MemoryLimits, Runtime, SystemPlatform, get_descriptor_limit};
 use coldtier_storage::{CacheConfig, DiskCacheConfig, SetupError, StoreArgs};
 use futures::FutureExt;
 use http::uri::Authority;
@@ -179,7 +179,9 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
         version_floor.map_err(|error| RecoveryError(error.to_string()))?;
     let stop_signal = listen_for_stop_signal().map_err(ServeError::Process)?;
 
-    let limits = ConnectionLimits::new(get_descriptor_limit());
+    let memory_limits = MemoryLimits::new(args.memory_cache_size.as_u64());
+    let limits =
+        ConnectionLimits::new(get_descriptor_limit(), memory_limits.get_reservable_bytes());
     // Until here, connections are refused, which tells peers at once that the node is down.
     let transport =
         Arc::new(HttpTransport::new(tls.as_ref().map(|tls| &tls.client), limits.outbound_count));

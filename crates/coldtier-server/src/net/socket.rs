@@ -22,6 +22,9 @@ use tcp_state::read_tcp_state;
 /// probes of peers.
 const RESERVED_DESCRIPTOR_COUNT: usize = 2048;
 
+/// The memory of a connection whose request has stalled before any budget counts its body.
+const CONNECTION_BYTES: u64 = 32 << 10;
+
 /// A connection lets other tasks run after copying this many bytes, which takes about 0.2 ms.
 const YIELD_INTERVAL_BYTES: usize = 256 << 10;
 
@@ -58,10 +61,12 @@ pub(crate) struct ConnectionLimits {
 }
 
 impl ConnectionLimits {
-    pub(crate) fn new(descriptor_limit: usize) -> Self {
+    /// Divides `descriptor_limit`. The accepted connections also fit in `memory_bytes`.
+    pub(crate) fn new(descriptor_limit: usize, memory_bytes: u64) -> Self {
         let count = (descriptor_limit / 8 * 7).saturating_sub(RESERVED_DESCRIPTOR_COUNT);
         let count = count.max(descriptor_limit / 4);
-        Self { inbound_count: count / 3 * 2, outbound_count: count / 3 }
+        let inbound_count = (count / 3 * 2).min((memory_bytes / CONNECTION_BYTES) as usize);
+        Self { inbound_count, outbound_count: count / 3 }
     }
 }
 
@@ -200,6 +205,13 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn accepted_connections_fit_the_descriptors_and_the_memory() {
+        let count_connections =
+            |descriptor_limit| ConnectionLimits::new(descriptor_limit, 896 << 20).inbound_count;
+        assert_eq!([4096, 1 << 20].map(count_connections), [1024, 28_672]);
+    }
 
     #[cfg(target_os = "linux")]
     #[tokio::test]
