@@ -255,6 +255,7 @@ impl CachedObject {
         let (scheduler, length) = (self.tiers.storage.get_scheduler(), self.object.get_length());
         let (is_resident, request_cost) =
             (self.is_resident(), scheduler.compute_request_cost(&self.object.stored_keys));
+        let is_busy = scheduler.is_busy();
         let mut pending = self.object.pending_reads.lock();
         let grid = UnitGrid::select(&self.object, &mut pending, is_request_limited, is_resident);
         if is_request_limited && is_resident && grid.is_some() {
@@ -275,7 +276,7 @@ impl CachedObject {
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
         let reads = match grid {
-            None => plan_round(&self.object, &missing, is_request_limited, request_cost),
+            None => plan_round(&self.object, &missing, is_request_limited, request_cost, is_busy),
             Some(grid) => {
                 let units =
                     self.find_missing(&pending.join_reads(&grid.align_ranges(&missing), kind..).0);
@@ -283,8 +284,7 @@ impl CachedObject {
             }
         };
         // On a busy node, scattered ranges would be overwritten on disk before their next use.
-        let is_for_disk =
-            length <= READ_LENGTH_MAX || grid.is_some() || is_resident || !scheduler.is_busy();
+        let is_for_disk = length <= READ_LENGTH_MAX || grid.is_some() || is_resident || !is_busy;
         let fill = if is_for_disk { Fill::MemoryAndDisk } else { Fill::Memory };
         let spawn_read = |ranges: Vec<Range<u64>>| {
             let read = self.spawn_read(ranges.clone(), fill, token, context);

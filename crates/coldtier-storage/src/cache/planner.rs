@@ -5,7 +5,8 @@
 //!
 //! The planner merges the ranges of a round into GETs. It reads up to 100 KB of unneeded bytes to
 //! save one request, and more in a round above 3.2 MB. The longest GET grows with the round: 1 MB
-//! of up to 3 MB, and 4 MB of 50 MB. Concurrent queries share their GETs.
+//! of up to 3 MB, and 4 MB of 50 MB. Concurrent queries share their GETs. On a busy node, a request of a
+//! round of up to 4 MB is worth 200 KB.
 //!
 //! At about 300 queries a second, a cold segment of up to 345 MB is cheaper to read whole. Its
 //! queries then read and share aligned units of 1.35 MB, and any part of its load that is in
@@ -26,6 +27,8 @@ const REQUEST_COST_BYTES: u64 = 100_000;
 /// ranges are so scattered that the gaps would exceed those bytes.
 const REQUEST_COST_DIVISOR: u64 = 32;
 const REQUEST_COST_BYTES_MAX: u64 = 800_000;
+/// A longer round sets the tail of a busy node's latency, so it keeps the usual cost of a request.
+const BUSY_ROUND_BYTES_MAX: u64 = 4_000_000;
 /// The least cost of a request while requests delay a round more than bytes do.
 const LIMITED_COST_BYTES_MIN: u64 = 3_000_000;
 /// A further GET is worth it if it shortens the longest one by this, which is 4 ms at 90 MB/s. The
@@ -63,13 +66,20 @@ pub(super) fn plan_round(
     ranges: &[Range<u64>],
     is_request_limited: bool,
     request_cost: Option<u64>,
+    is_busy: bool,
 ) -> Vec<ReadRanges> {
     let stripe_length = object.stripe_length.unwrap_or(u64::MAX);
     if is_request_limited && stripe_length < READ_LENGTH_MAX {
         return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges);
     }
     let Some(request_cost) = request_cost else {
-        return plan_foreground_reads(ranges).into_iter().map(|range| vec![range]).collect();
+        let is_short = |reads: &Vec<Range<u64>>| sum_lengths(reads) <= BUSY_ROUND_BYTES_MAX;
+        let reads = is_busy.then(|| CostModel::BUSY.plan_reads(ranges)).filter(is_short);
+        return reads
+            .unwrap_or_else(|| plan_foreground_reads(ranges))
+            .into_iter()
+            .map(|range| vec![range])
+            .collect();
     };
     let cost_min = if is_request_limited { LIMITED_COST_BYTES_MIN } else { REQUEST_COST_BYTES };
     let request_cost = request_cost.clamp(cost_min, READ_LENGTH_MAX);
@@ -108,6 +118,8 @@ pub(super) struct CostModel {
 }
 
 impl CostModel {
+    /// A busy node's requests cost CPU time and the store's capacity, and its link is shared anyway.
+    const BUSY: Self = Self { max_length: 384 * PAGE_SIZE, request_cost: 2 * REQUEST_COST_BYTES };
     pub(super) const BULK: Self =
         Self { max_length: READ_LENGTH_MAX, request_cost: READ_LENGTH_MAX / 4 };
 

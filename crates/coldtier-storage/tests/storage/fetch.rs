@@ -77,6 +77,19 @@ async fn only_a_saturated_partition_gets_fewer_requests() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn busy_node_reads_longer_gaps_only_in_a_short_round() {
+    let fixture = Fixture::new(16 * MIB).await;
+    let count_requests = async |range_count: u64| {
+        let starts = (0..range_count).map(|index| index * 160_000);
+        let ranges = Vec::from_iter(starts.map(|start| start..start + 100));
+        fixture.count_requests(&fixture.open_uncached(), &ranges).await
+    };
+    assert_eq!(count_requests(8).await, 8);
+    fixture.client.start_foreground_traffic().await;
+    assert_eq!([count_requests(8).await, count_requests(40).await], [1, 40]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn small_object_is_read_whole() {
     let fixture = Fixture::new(900_000).await;
     let object = fixture.open_uncached();
