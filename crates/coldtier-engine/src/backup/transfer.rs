@@ -214,6 +214,14 @@ impl Backup {
         copy: &StoredHead,
         needs_check: bool,
     ) -> CommitResult<()> {
+        if copy.etag.is_none() && head.contents.is_some() && head.log.incarnation > 0 {
+            // Without a head, even a pending marker of a later incarnation means that the head is lost.
+            let mut tombstone = Head::default();
+            tombstone.log.incarnation = head.log.incarnation;
+            tombstone.log.record_swap(self.runtime.generate_u64(), 1);
+            self.swap_copy(name, &tombstone, None).await?;
+            return Err(CommitError::Stale);
+        }
         let (mut objects, copied) =
             (head.list_required_objects(), copy.head.list_required_objects());
         let get_origin = |object: &ObjectName| match object {

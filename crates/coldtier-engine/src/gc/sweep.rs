@@ -223,8 +223,8 @@ impl Collector {
             return Ok((candidates, None));
         }
         let namespace = self.registry.open_namespace(name);
-        let head =
-            self.committer.commit_mutation(&namespace, Arc::new(OrphanFence), None).await?.head;
+        let fence = Arc::new(OrphanFence { generation_min: self.config.version_floor });
+        let head = self.committer.commit_mutation(&namespace, fence, None).await?.head;
         candidates
             .retain(|object| is_fenced(&head, object) && !head.references_object(name, object));
         Ok((candidates, Some(head)))
@@ -256,11 +256,15 @@ pub(crate) fn fence_orphans(head: &mut Head) {
 }
 
 /// Commits [`fence_orphans`]. Where there is no head, this creates a tombstone.
-struct OrphanFence;
+struct OrphanFence {
+    /// A promoted backup may have objects of later generations than their head's.
+    generation_min: u64,
+}
 
 #[async_trait]
 impl Mutation for OrphanFence {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.log.upload_generation = head.log.upload_generation.max(self.generation_min);
         fence_orphans(head);
         Ok(WriteOutcome::default())
     }

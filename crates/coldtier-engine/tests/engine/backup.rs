@@ -310,6 +310,37 @@ async fn branch_that_reaches_the_backup_before_its_checkpoint_keeps_its_objects(
 }
 
 #[tokio::test(start_paused = true)]
+async fn interrupted_first_copy_leaves_an_absent_namespace_that_a_purge_erases() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    // The backup refuses each head with rows, after their objects and their marker.
+    fixture.backup.set_handler(|objects, request| match &request.operation {
+        Operation::Put { body, .. } if request.key.ends_with("/head") && body.len() > 500 => {
+            Err(BackendError::Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    // Each branch operation raises the upload generation, and each deletion the incarnation.
+    let source = node.select_namespace("source");
+    source.write_rows(create_upsert(0..1)).await.unwrap();
+    for _ in 0..3 {
+        node.clone_namespace(&source, CloneMode::Branch).await.unwrap();
+        node.delete_namespace().await.unwrap();
+    }
+    node.write_rows(create_upsert(0..3000)).await.unwrap();
+    sleep_seconds(100).await;
+    *node.store.is_unreachable.lock() = true;
+    assert_eq!(list_objects(&fixture.backup).len(), 1);
+
+    let promoted = fixture.promote_backup().await;
+    fixture.backup.set_handler(|objects, request| objects.apply_request(request));
+    let result = promoted.query_ids(Consistency::default()).await;
+    assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
+    promoted.engine.purge_namespace(&promoted.name).await.unwrap();
+    assert_eq!(list_objects(&fixture.backup), Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
 async fn branch_of_format_version_3_keeps_its_objects_in_the_promoted_backup() {
     let source = TestNode::start_owner().await;
     source.set_write_version(FormatVersion::V3);
