@@ -239,7 +239,12 @@ async def run_traffic(deployment: Deployment) -> None:
         tasks.append(asyncio.create_task(inject_faults(deployment)))
     report_path = args.directory / "steady.json"
     options = [f"--url={','.join(deployment.urls)}", f"--duration={args.seconds}s", "--skip-load"]
-    options += ["--write-ratio=0", "--rate=600", f"--output={report_path}", *CORPUS_OPTIONS]
+    options += [
+        "--write-ratio=0",
+        f"--rate={args.query_rate}",
+        f"--output={report_path}",
+        *CORPUS_OPTIONS,
+    ]
     print(await deployment.run_command("bench", "run", "steady", *options))
     count = sum(len(record.acknowledgements) for record in records.values())
     print(f"{count} acknowledged writes to {len(records)} namespaces")
@@ -265,6 +270,7 @@ async def main() -> None:
     parser.add_argument("--threads", type=int, default=2, help="of each node")
     parser.add_argument("--seconds", type=int, default=180)
     parser.add_argument("--write-rate", type=float, default=200, help="per second")
+    parser.add_argument("--query-rate", type=int, default=200, help="per second")
     parser.add_argument("--backup", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--faults", action="store_true")
     parser.add_argument("--destroy", action="store_true")
