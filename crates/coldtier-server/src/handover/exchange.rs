@@ -22,10 +22,10 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(3);
 const SAMPLED_COUNT: usize = 8;
 
 /// Below this utilization no query waits for another, so an exchange would gain nothing.
-const UTILIZATION_MIN: f64 = 0.05;
+const UTILIZATION_MIN: f64 = 0.1;
 
 /// A node stands out above this multiple of the mean utilization.
-const IMBALANCE_RATIO_MAX: f64 = 1.12;
+const IMBALANCE_RATIO_MAX: f64 = 1.15;
 
 /// An exchange moves at most this many slots each way, and a quarter of a node's.
 const PAIR_COUNT_MAX: usize = 32;

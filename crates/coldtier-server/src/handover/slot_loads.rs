@@ -8,7 +8,7 @@ use coldtier_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 /// The time constant of the averages.
-const AVERAGING_SECONDS: f64 = 15.0;
+const AVERAGING_SECONDS: f64 = 30.0;
 
 /// The queries of a slot that has just arrived may miss the cache, and so are not counted.
 const WARM_UP_DURATION: Duration = Duration::from_secs(3);

@@ -22,7 +22,7 @@ const COMPETITOR_COUNT: usize = 9;
 const STORE_DELAY_MS: u64 = 700;
 const PEER_DELAY: Duration = Duration::from_millis(30);
 
-/// A failure of node 0, of its zone, or of a bucket.
+/// A failure of a node, of its zone, or of a bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Failure {
@@ -71,7 +71,11 @@ impl Failure {
             Self::KillZone | Self::PauseZone => {
                 (0..arguments.count_nodes()).step_by(arguments.zones.into()).collect()
             }
-            _ => vec![0],
+            // Each kind of slowness has its own node, since a relapse prolongs a demotion.
+            Self::Starvation => vec![1],
+            Self::Contention => vec![2],
+            Self::StoreLink => vec![arguments.count_nodes() - 1],
+            Self::PeerLink | Self::KillNode | Self::PauseNode => vec![0],
         }
     }
 
@@ -91,16 +95,16 @@ impl Failure {
         match self {
             Self::Starvation => {
                 while tokio::time::Instant::now() < end.deadline() {
-                    cluster.pause_node(0)?;
+                    cluster.pause_node(nodes[0])?;
                     tokio::time::sleep(PAUSE_DURATION).await;
-                    cluster.resume_node(0)?;
+                    cluster.resume_node(nodes[0])?;
                     tokio::time::sleep(RUN_DURATION).await;
                 }
             }
             Self::Contention => {
                 let core_count = arguments.cores_per_node.context("expected --cores-per-node")?;
                 let count = COMPETITOR_COUNT * usize::from(core_count);
-                let _competitors = cluster.start_competitors(0, count)?;
+                let _competitors = cluster.start_competitors(nodes[0], count)?;
                 end.await;
             }
             Self::PeerLink => {
@@ -128,7 +132,7 @@ impl Failure {
                         ..Fault::new(FaultKind::Outage)
                     },
                     None => Fault {
-                        access_key_id: Some("node-0".into()),
+                        access_key_id: Some(format!("node-{}", nodes[0])),
                         ..Fault::new(FaultKind::Delay { delay_ms: STORE_DELAY_MS })
                     },
                 };

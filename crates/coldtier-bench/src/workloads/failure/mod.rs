@@ -41,6 +41,8 @@ const TRAFFIC_DURATION_MAX: Duration = Duration::from_secs(3600);
 const ADAPTATION_DURATION: Duration = Duration::from_secs(5);
 /// The objective for the p99.
 const SLOW_QUERY_MS: f64 = 50.0;
+/// The objective for the busiest node, as a multiple of the mean.
+const IMBALANCE_MAX: f64 = 1.3;
 /// AWS charges both the sender and the receiver $0.01 for a gigabyte between zones.
 const DOLLARS_PER_CROSS_ZONE_BYTE: f64 = 0.02e-9;
 
@@ -178,13 +180,15 @@ fn report_baseline(run: &mut Run, Baseline { window, usages }: &Baseline) -> ser
     let cpu_seconds = Vec::from_iter(usages.iter().map(|usage| usage[0]));
     let mean_seconds = cpu_seconds.iter().sum::<f64>() / usages.len() as f64;
     let imbalance = cpu_seconds.iter().copied().fold(0.0, f64::max) / mean_seconds;
+    let excess_count =
+        cpu_seconds.iter().filter(|&&seconds| seconds > IMBALANCE_MAX * mean_seconds).count();
     let mean_cores = mean_seconds / (window.end - window.start).as_secs_f64();
     let bytes_per_query =
         usages.iter().map(|usage| usage[1]).sum::<f64>() / queries.latency.count as f64;
     let dollars = bytes_per_query * 1e6 * DOLLARS_PER_CROSS_ZONE_BYTE;
     run.headline_details.push(format!(
-        "busiest node: {imbalance:.2} times the mean of {mean_cores:.2} cores; between zones: \
-         {bytes_per_query:.0} bytes a query, ${dollars:.2} a million"
+        "busiest node: {imbalance:.2} times the mean of {mean_cores:.2} cores, {excess_count} above \
+         {IMBALANCE_MAX}; between zones: {bytes_per_query:.0} bytes a query, ${dollars:.2} a million"
     ));
     json!({
         "queries": queries,

@@ -1,0 +1,25 @@
+# Placement by load
+
+## Problem
+
+Placement counted slots. Under Zipf traffic a few slots have most of a node's load, and nodes of different sizes got equal shares.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A weight for each slot in the map, and a deterministic placement by weight | Each node needs its load right to 5%, so at 1,000 nodes the map would change every few seconds for ever. The moves would be cold, since nobody prepares a rebalancing. |
+| One cost of load plus a constant for each slot | A constant that spreads idle slots also loosens the bound: with 10% of the capacity and a utilization of 40%, to 1.37 times the mean. |
+| Overloaded owners give slots away | Each join or eviction evens out the counts again, and undoes that. |
+| **Quotas of slots by capacity, and exchanges of heavy slots for light ones between two nodes** | Chosen. The two do not interfere, the map has no weights, and a balanced cluster makes no edit. |
+
+A node measures the CPU time of each slot's requests over 15 s. Work as a replica or a worker counts toward its load, but cannot be exchanged. If it is 12% above the mean of
+eight random members twice in a row, it evens out its load with the lightest of them. Both load the other's namespaces first, and the coordinator applies all moves or none.
+
+Against oscillation:
+
+- The first 3 s of a slot are not measured, and a node with a slot of under 9 s takes no part. So nothing moves during a deploy or just after a failure.
+- An exchange never shifts more than the difference, so a slot that is heavier than that stays. Replicas divide such a namespace.
+- An exchange must shift 3% of the node's load, and a node below 5% of its capacity starts none.
