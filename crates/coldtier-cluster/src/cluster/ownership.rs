@@ -50,6 +50,15 @@ impl Cluster {
         state.leases.get_activation(term).filter(|_| is_leased)
     }
 
+    /// Like [`Self::get_activation_time`], but returns when the previous owner stopped accepting
+    /// writes, if its release has stated that. It may have held the term much longer.
+    pub fn get_succession_time(&self, key_slot: u16) -> Option<Instant> {
+        let state = self.components.view.read_state();
+        let term = state.get_term(key_slot);
+        let is_leased = state.leases.is_leased(term, self.components.runtime.now());
+        state.leases.get_succession(term).filter(|_| is_leased)
+    }
+
     /// Returns the period from the activation of this node's term on the slot to its last
     /// confirmation. No other node acknowledged a write to the slot in it, even if the lease has
     /// expired since.

@@ -119,6 +119,15 @@ impl Cluster {
                 view.refresh_map(epoch, runtime.now() + LEASE_DURATION).await;
                 view.update_state(|state, now| state.leases.apply_release(&state.map, &terms, now));
             }
+            Message::ReleaseWithAge { epoch, terms, age } => {
+                // The sender's clock may run a tenth faster.
+                let ended_at = runtime.now() - age.mul_f64(0.9);
+                view.refresh_map(epoch, runtime.now() + LEASE_DURATION).await;
+                view.update_state(|state, now| {
+                    state.leases.record_ends(&state.map, &terms, ended_at);
+                    state.leases.apply_release(&state.map, &terms, now);
+                });
+            }
             Message::Submit(change) => inbox.receive_change(change).await,
             Message::Join(member, profile) => {
                 inbox.receive_change(Change::Join(Member { profile, ..member })).await

@@ -27,6 +27,8 @@ struct CurrentTerm {
     bucket_index: Option<usize>,
     /// While the activation waits for that mirror: when this node first saw the term.
     unmirrored_since: Option<Instant>,
+    /// The previous term granted no permit after this time, according to its release.
+    predecessor_ended_at: Option<Instant>,
 }
 
 /// An active term that the map no longer shows. It only finishes its commits.
@@ -74,6 +76,7 @@ impl LeaseTable {
                     permit_count: 0,
                     bucket_index,
                     unmirrored_since: awaits_mirror.then_some(received_at),
+                    predecessor_ended_at: None,
                 };
                 (term, previous.remove(&term).unwrap_or(new_state))
             })
@@ -140,6 +143,28 @@ impl LeaseTable {
             }
         }
         self.update_fully_active_at();
+    }
+
+    /// Records that the terms in `released` granted no permit after `ended_at`.
+    pub(crate) fn record_ends(
+        &mut self,
+        map: &RoutingMap,
+        released: &[OwnershipTerm],
+        ended_at: Instant,
+    ) {
+        for &OwnershipTerm { slot_index, epoch } in released {
+            let slot = map.slots.get(slot_index).filter(|slot| slot.previous_epoch == epoch);
+            let term = slot.map(|slot| OwnershipTerm { slot_index, epoch: slot.epoch });
+            if let Some(state) = term.and_then(|term| self.current.get_mut(&term)) {
+                state.predecessor_ended_at = Some(ended_at);
+            }
+        }
+    }
+
+    /// Returns the end of the term before `term` if it is known, and at the latest the activation.
+    pub(crate) fn get_succession(&self, term: OwnershipTerm) -> Option<Instant> {
+        let CurrentTerm { activates_at, predecessor_ended_at, .. } = *self.current.get(&term)?;
+        Some(predecessor_ended_at.map_or(activates_at, |ended_at| ended_at.min(activates_at)))
     }
 
     fn update_fully_active_at(&mut self) {

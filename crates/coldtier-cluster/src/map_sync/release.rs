@@ -36,6 +36,8 @@ impl MapSync {
         map: &Arc<RoutingMap>,
         terms: Vec<OwnershipTerm>,
     ) -> Vec<impl Future<Output = Option<Status>> + use<>> {
+        // A term ends when this node installs a map, so none has ended later.
+        let age = self.runtime.now() - self.view.read_state().installed_at;
         let mut terms_by_successor = BTreeMap::<_, Vec<_>>::new();
         for term in terms {
             let successor = map.slots[term.slot_index].owner;
@@ -43,7 +45,10 @@ impl MapSync {
         }
         (terms_by_successor.into_iter())
             .filter_map(|(successor, terms)| {
-                let message = Message::Release { epoch: map.epoch, terms };
+                let message = match map.has_profiles() {
+                    true => Message::ReleaseWithAge { epoch: map.epoch, terms, age },
+                    false => Message::Release { epoch: map.epoch, terms },
+                };
                 Some(self.peers.send(map, map.find_member(successor?)?, &message, LEASE_DURATION))
             })
             .collect()

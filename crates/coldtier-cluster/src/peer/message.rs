@@ -64,6 +64,13 @@ pub(crate) enum Message {
         observer: Incarnation,
         round_trip: Duration,
     },
+    /// A [`Self::Release`] of terms that have granted no permit for at least `age`. Since format
+    /// version 4.
+    ReleaseWithAge {
+        epoch: u64,
+        terms: Vec<OwnershipTerm>,
+        age: Duration,
+    },
 }
 
 /// Returns how a request with `body` is sent to its first recipient.

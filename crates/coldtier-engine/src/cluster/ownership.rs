@@ -13,6 +13,12 @@ pub trait Ownership: Send + Sync {
     /// Returns when the ownership term of `slot` was activated, if it is active and leased at this instant.
     fn get_activation_time(&self, slot: u16) -> Option<Instant>;
 
+    /// Like [`Self::get_activation_time`], but returns a time by which every write that an earlier
+    /// ownership term has committed had arrived.
+    fn get_succession_time(&self, slot: u16) -> Option<Instant> {
+        self.get_activation_time(slot)
+    }
+
     /// Returns a past period in which only this node could acknowledge writes to `slot`. Unlike
     /// the lease, it outlasts an outage of storage. It is empty until the ownership term is activated, and
     /// `None` if this node has no ownership term of `slot`.

@@ -117,9 +117,9 @@ impl WriteOrder {
 
     fn observe_version(&self, order: &NamespaceOrder, snapshot_version: u64) {
         // The writes of other owners precede this ownership term.
-        let activated_at = self.ownership.get_activation_time(order.name.compute_slot());
+        let succeeded_at = self.ownership.get_succession_time(order.name.compute_slot());
         let arrival =
-            activated_at.unwrap_or_else(|| self.runtime.now()).max(order.inherited_arrival);
+            succeeded_at.unwrap_or_else(|| self.runtime.now()).max(order.inherited_arrival);
         order.locked.lock().state.observe_version(snapshot_version, arrival);
     }
 

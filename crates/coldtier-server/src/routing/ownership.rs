@@ -69,6 +69,10 @@ impl Ownership for ClusterOwnership {
         self.cluster.get_activation_time(slot)
     }
 
+    fn get_succession_time(&self, slot: u16) -> Option<Instant> {
+        self.cluster.get_succession_time(slot)
+    }
+
     fn get_confirmed_period(&self, slot: u16) -> Option<Range<Instant>> {
         self.cluster.get_confirmed_period(slot)
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use coldtier_cluster::LEASE_DURATION;
 use coldtier_storage::keys::{compute_slot, get_head_key};
+use futures::future::join_all;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::environment::{ProcessState, StorageFault};
@@ -221,4 +223,36 @@ async fn successor_settles_a_namespace_that_nobody_queries() {
     sleep(Duration::from_secs(200)).await;
     let keys = cluster.list_data_keys();
     assert_eq!(keys.len(), 3, "expected a head, a segment and a marker: {keys:?}");
+}
+
+/// A former owner holds its term for 400 ms after it has returned a slow write. The writes that wait
+/// meanwhile must not count as older than its last commits.
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_writes_to_distinct_rows_succeed_throughout_a_deploy() {
+    let mut failures = Vec::new();
+    for storage_delay in [0, 100, 250].map(Duration::from_millis) {
+        let mut cluster = TestCluster::start(3).await;
+        write_namespaces(&cluster, 0).await;
+        for index in [1, 2, 1, 2] {
+            cluster
+                .set_storage_fault(index..index + 1, Some(StorageFault::DelayData(storage_delay)));
+            let send_write = async |number: u32| {
+                let client = cluster.create_client(0, &format!("repository-{}", number % 8));
+                sleep(Duration::from_millis(5) * number).await;
+                client.send_write(json!({"upsert_rows": [{"id": number + 2}]})).await.err()
+            };
+            let drain = async {
+                sleep(Duration::from_millis(500)).await;
+                cluster.get_node(index).preload_successors().await;
+                cluster.get_node(index).drain().await;
+            };
+            let (errors, ()) = futures::join!(join_all((0..400).map(send_write)), drain);
+            failures.extend(errors.into_iter().flatten().map(|code| (storage_delay, code)));
+            cluster.get_node(index).leave().await;
+            cluster.kill_node(index);
+            cluster.start_nodes(index..index + 1);
+            cluster.wait_until_converged().await;
+        }
+    }
+    assert_eq!(failures, []);
 }
