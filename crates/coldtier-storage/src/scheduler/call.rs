@@ -101,7 +101,11 @@ impl<'a> Call<'a> {
         tokio::select! {
             biased;
             outcome = self.send_with_retries() => outcome,
-            error = self.bucket.outage_detector.wait_for_outage(self.key) => Err(error),
+            error = self.bucket.outage_detector.wait_for_outage(self.key) => {
+                // Its attempts may not have timed out yet, and the health checks follow this count.
+                self.scheduler.metrics.lock().select_operation(&self.operation).failure_count += 1;
+                Err(error)
+            }
         }
     }
 
