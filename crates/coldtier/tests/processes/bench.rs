@@ -203,6 +203,22 @@ async fn scenario_workload_kills_and_restarts_nodes() {
 }
 
 #[tokio::test]
+async fn failure_workload_finds_the_other_buckets_available() {
+    let _reservation = reserve_cluster_cores().await;
+    let cluster = "--nodes 3 --zones 3 --buckets a,b --failures map-bucket --recovery 0s";
+    let traffic = "--rows 50 --namespaces 8 --warmup 1s --duration 6s --rate 50 --write-ratio 0.25";
+    let report = run_workload(&format!("failure {cluster} {traffic}")).await;
+
+    let outage = &report["results"]["failures"][0];
+    for requests in [&outage["later_queries"], &outage["writes"]["file_saves"]] {
+        assert!(requests["count"].as_u64() > Some(0) && requests["failure_count"] == 0, "{outage}");
+    }
+    assert_eq!(outage["unready_node_count"], 0);
+    assert!(!report["errors"].as_array().unwrap().is_empty(), "the outage failed no request");
+    assert!(report["results"]["baseline"]["cross_zone_bytes_per_query"].as_f64() > Some(0.0));
+}
+
+#[tokio::test]
 async fn node_loss_workload_writes_a_record_that_check_accepts() {
     let _reservation = reserve_core().await;
     let cluster = start_cluster(2, "instant").await;

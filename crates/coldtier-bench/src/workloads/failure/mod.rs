@@ -39,6 +39,8 @@ const BALANCE_TIMEOUT: Duration = Duration::from_secs(300);
 const TRAFFIC_DURATION_MAX: Duration = Duration::from_secs(3600);
 /// The time in which the cluster must adapt to a failure.
 const ADAPTATION_DURATION: Duration = Duration::from_secs(5);
+/// A file save that takes longer has waited for a failover.
+const DELAYED_SAVE_LATENCY: Duration = Duration::from_secs(1);
 /// The objective for the p99.
 const SLOW_QUERY_MS: f64 = 50.0;
 /// The objective for the busiest node, as a multiple of the mean.
@@ -238,13 +240,14 @@ fn report_incident(
     let mut writes = run.history.get_writes(window);
     writes.retain(|write| is_spared(write.node_index, write.namespace_index));
     let write_summary = WriteSummary::new(&writes);
-    // A write waits for its namespace's next owner.
+    // A write waits for its namespace's next owner. The result is 0 if none has.
     let saves = (writes
         .iter()
         .filter(|write| write.timing.scheduled < window.start + ADAPTATION_DURATION / 2))
     .filter(|write| {
         matches!(write.outcome, WriteOutcome::Acknowledged(_))
             && write.rows.len() <= FILE_SAVE_ROWS_MAX
+            && write.timing.get_attempt_latency() > DELAYED_SAVE_LATENCY
     });
     let resume_seconds = saves
         .map(|write| write.timing.finished - window.start)
