@@ -24,7 +24,7 @@ const DEMOTION_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// In some runs, stops one bucket, and checks that the nodes stay ready and write to the others. A
-/// striped segment depends on every bucket.
+/// striped segment depends on every bucket, and a branch on its source's.
 pub(crate) async fn check_bucket_independence(world: &Arc<World>) -> Check {
     let World { random, scenario, executor, .. } = &**world;
     let is_applicable = scenario.bucket_count > 1
@@ -48,7 +48,13 @@ pub(crate) async fn check_bucket_independence(world: &Arc<World>) -> Check {
         let deadline = executor.get_time() + WRITE_TIMEOUT;
         for (index, name) in scenario.namespaces.iter().enumerate() {
             if result.is_ok() && world.select_bucket(&get_head_key(name.as_str())) != bucket_index {
+                // A client may make the namespace a branch at any time.
+                let is_branch = || world.checker.lock().get_head(index).shares_segments;
+                let was_branch = is_branch();
                 result = wait_for_write(world, index, deadline).await;
+                if was_branch || is_branch() {
+                    result = Ok(());
+                }
             }
         }
         let mut nodes = world.hosts.iter().filter_map(|host| host.get_node());

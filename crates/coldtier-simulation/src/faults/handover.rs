@@ -95,7 +95,7 @@ impl Incident<'_> {
     }
 
     /// Returns this incident for the namespace's owner, once that is another node.
-    pub(super) async fn wait_for_new_owner(self) -> Self {
+    async fn wait_for_new_owner(self) -> Self {
         let wait = async {
             loop {
                 match self.world.find_owner(self.namespace_index) {

@@ -54,7 +54,10 @@ pub(crate) enum RequestScope {
     Data,
     DataWrites,
     Bucket(usize),
-    MirrorWrites,
+    /// The writes of the map's mirror in a bucket.
+    MirrorWrites(usize),
+    /// The reads of that mirror.
+    MirrorReads(usize),
 }
 
 /// Injects `fault` into a share of the requests of one node, or of all nodes.
@@ -69,6 +72,8 @@ pub(crate) struct FaultRule {
 impl FaultRule {
     fn covers_request(&self, world: &World, node_index: usize, request: &Request) -> bool {
         let is_data = request.class != RequestClass::Lease;
+        let is_mirror =
+            |index| is_mirror_key(&request.key) && world.select_bucket(&request.key) == index;
         self.node_index.is_none_or(|index| index == node_index)
             && match self.class {
                 RequestScope::All => true,
@@ -76,7 +81,8 @@ impl FaultRule {
                 RequestScope::Data => is_data,
                 RequestScope::DataWrites => is_data && is_write(request),
                 RequestScope::Bucket(index) => world.select_bucket(&request.key) == index,
-                RequestScope::MirrorWrites => is_mirror_key(&request.key) && is_write(request),
+                RequestScope::MirrorWrites(index) => is_mirror(index) && is_write(request),
+                RequestScope::MirrorReads(index) => is_mirror(index) && !is_write(request),
             }
     }
 }
