@@ -31,7 +31,7 @@ use crate::namespace::Namespace;
 use crate::namespace::observer::{MaintenanceEvent, MaintenanceNotifier};
 use crate::namespace::registry::Registry;
 use crate::snapshot::HeadCache;
-use crate::{EngineConfig, Ownership};
+use crate::{ClusterFormat, EngineConfig, Ownership};
 
 /// Exceeds any computation. Each storage request of a merge fails by itself if it makes no progress.
 const MERGE_TIMEOUT: Duration = Duration::from_hours(30 * 24);
@@ -42,6 +42,7 @@ pub(crate) struct Compactor {
     runtime: Runtime,
     block_cache: BlockCache,
     ownership: Arc<dyn Ownership>,
+    format: Arc<dyn ClusterFormat>,
     maintenance: MaintenanceNotifier,
     head_cache: Arc<HeadCache>,
     segment_writer: Arc<SegmentWriter>,
@@ -64,6 +65,7 @@ impl Compactor {
             runtime: environment.runtime.clone(),
             block_cache: environment.block_cache.clone(),
             ownership: environment.ownership.clone(),
+            format: environment.format.clone(),
             maintenance: environment.maintenance.clone(),
             head_cache: head_cache.clone(),
             segment_writer: segment_writer.clone(),

@@ -1,5 +1,5 @@
 //! Rewrites the heads and segments of format versions 1 and 2, which lack the checks that detect a
-//! misplaced head or page.
+//! misplaced head or page, and the segments of version 3 whose vector searches gain from version 4.
 //!
 //! The sweep, queries and commits report outdated namespaces. One task upgrades them in turn, those in
 //! use first, and no request waits for it. A branch gets its own copy of each outdated segment that
@@ -90,19 +90,26 @@ pub(crate) struct UpgradeProgress {
     pub(crate) live_bytes: u64,
 }
 
-fn select_outdated(segments: &[HeadSegment]) -> impl Iterator<Item = &HeadSegment> {
-    segments.iter().filter(|segment| segment.live.segment.get_format_version() < FormatVersion::V3)
-}
-
-fn is_outdated(stored: &StoredHead) -> bool {
-    stored.etag.is_some() && stored.head.log.format_version < FormatVersion::V3
-        || select_outdated(stored.head.get_segments()).next().is_some()
-}
-
 impl Compactor {
+    fn select_outdated<'a>(
+        &self,
+        segments: &'a [HeadSegment],
+    ) -> impl Iterator<Item = &'a HeadSegment> + use<'a> {
+        let version = self.format.get_write_version();
+        segments.iter().filter(move |HeadSegment { live, .. }| {
+            live.segment.get_format_version() < FormatVersion::V3
+                || live.segment.gains_routing(version)
+        })
+    }
+
+    fn is_outdated(&self, stored: &StoredHead) -> bool {
+        stored.etag.is_some() && stored.head.log.format_version < FormatVersion::V3
+            || self.select_outdated(stored.head.get_segments()).next().is_some()
+    }
+
     /// Queues the upgrade of namespace `name`, if its `stored` head needs one.
     pub(crate) fn upgrade_after_sweep(self: &Arc<Self>, name: &NamespaceName, stored: &StoredHead) {
-        if is_outdated(stored) {
+        if self.is_outdated(stored) {
             self.queue_upgrade(name, stored.head.get_segments(), false);
         }
     }
@@ -114,7 +121,7 @@ impl Compactor {
         namespace: &Namespace,
         segments: &[HeadSegment],
     ) {
-        if select_outdated(segments).next().is_some()
+        if self.select_outdated(segments).next().is_some()
             && self.ownership.get_activation_time(namespace.slot).is_some()
         {
             self.queue_upgrade(&namespace.name, segments, true);
@@ -147,7 +154,7 @@ impl Compactor {
         segments: &[HeadSegment],
         is_in_use: bool,
     ) {
-        let live_bytes = select_outdated(segments).map(HeadSegment::estimate_live_bytes).sum();
+        let live_bytes = self.select_outdated(segments).map(HeadSegment::estimate_live_bytes).sum();
         let mut backlog = self.upgrade_backlog.lock();
         backlog.add_namespace(name, live_bytes, is_in_use);
         if !std::mem::replace(&mut backlog.has_task, true) {
@@ -183,12 +190,13 @@ impl Compactor {
             let context = create_sweep_context(&self.runtime);
             self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
             let stored = self.head_cache.read_head(&namespace, &context).await?;
-            if !is_outdated(&stored) {
+            if !self.is_outdated(&stored) {
                 return Ok(());
             }
-            let has_outdated_segment = select_outdated(stored.head.get_segments()).next().is_some();
+            let has_outdated_segment =
+                self.select_outdated(stored.head.get_segments()).next().is_some();
             match self.rewrite_outdated_data(&namespace).await {
-                Ok(()) if !is_outdated(&namespace.get_cached_head().stored) => return Ok(()),
+                Ok(()) if !self.is_outdated(&namespace.get_cached_head().stored) => return Ok(()),
                 Err(CommitError::Failed(error)) if !error.is_transient() => {
                     return Err(error.into());
                 }
@@ -208,7 +216,7 @@ impl Compactor {
     ) -> CommitResult<()> {
         let commit_guard = namespace.commit_lock.lock().await;
         let stored = namespace.get_cached_head().stored;
-        let inputs = Vec::from_iter(select_outdated(stored.head.get_segments()));
+        let inputs = Vec::from_iter(self.select_outdated(stored.head.get_segments()));
         if inputs.iter().any(|input| namespace.compacting_ids.lock().contains(&input.id)) {
             return Err(CommitError::Backpressure);
         }

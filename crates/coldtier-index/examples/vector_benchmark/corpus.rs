@@ -6,27 +6,48 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use half::f16;
 use rayon::prelude::*;
+use regex::Regex;
 use twox_hash::XxHash3_64;
 
-/// Unit vectors under the cosine distance. Even queries are prose and odd queries are code.
+/// Unit vectors under the cosine distance.
 pub(crate) struct Corpus {
     pub(crate) vectors: Vec<Vec<f32>>,
     pub(crate) paths: Vec<String>,
     pub(crate) sorted_paths: Vec<String>,
     pub(crate) texts: Vec<String>,
     pub(crate) queries: Vec<Vec<f32>>,
+    /// The kind of each query, such as prose or code.
+    pub(crate) kinds: Vec<String>,
     /// By query, then by row.
     pub(crate) distances: Vec<Vec<f32>>,
 }
 
 impl Corpus {
-    /// Loads the first `row_count` rows and `query_count` queries of `directory`.
-    pub(crate) fn load(directory: &Path, row_count: usize, query_count: usize) -> Result<Self> {
+    /// Loads the first `row_count` rows of `directory`, and `query_count` queries of each kind that
+    /// matches `kind_pattern`. The queries are in `<query_name>.npy` and `<query_name>.jsonl`.
+    pub(crate) fn load(
+        directory: &Path,
+        row_count: usize,
+        query_name: &str,
+        kind_pattern: &Regex,
+        query_count: usize,
+    ) -> Result<Self> {
         let mut vectors = load_matrix(&directory.join("vectors.npy"))?;
         vectors.truncate(row_count);
         vectors.par_iter_mut().for_each(|vector| round_to_stored(vector));
-        let mut queries = load_matrix(&directory.join("queries.npy"))?;
-        queries.truncate(query_count);
+        let (mut queries, mut kinds) = (Vec::new(), Vec::<String>::new());
+        let path = directory.join(query_name);
+        let lines = fs::read_to_string(path.with_extension("jsonl"))?;
+        for (line, query) in lines.lines().zip(load_matrix(&path.with_extension("npy"))?) {
+            let description: serde_json::Value = serde_json::from_str(line)?;
+            let kind = description["kind"].as_str().context("query has no kind")?;
+            if kind_pattern.is_match(kind)
+                && kinds.iter().filter(|k| *k == kind).count() < query_count
+            {
+                kinds.push(kind.to_owned());
+                queries.push(query);
+            }
+        }
         let (mut paths, mut texts) = (Vec::new(), Vec::new());
         for line in fs::read_to_string(directory.join("chunks.jsonl"))?.lines().take(row_count) {
             let chunk: serde_json::Value = serde_json::from_str(line)?;
@@ -42,7 +63,7 @@ impl Corpus {
         let distances = queries.par_iter().map(compute_distances).collect();
         let mut sorted_paths = paths.clone();
         sorted_paths.sort_unstable();
-        Ok(Self { vectors, paths, sorted_paths, texts, queries, distances })
+        Ok(Self { vectors, paths, sorted_paths, texts, queries, kinds, distances })
     }
 }
 

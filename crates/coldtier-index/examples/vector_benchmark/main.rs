@@ -6,6 +6,7 @@ mod corpus;
 mod namespace;
 mod reads;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
@@ -26,14 +27,35 @@ use crate::reads::count_reads;
 /// A result counts as a true neighbor if it is this close to the last one: corpora hold duplicates.
 const TIE_TOLERANCE: f32 = 1e-6;
 
+/// The name and the precision of each figure of a query.
+const FIGURES: [(&str, usize); 8] = [
+    ("recall", 3),
+    ("rounds", 2),
+    ("slow", 1),
+    ("gets", 1),
+    ("mb", 2),
+    ("row_gets", 1),
+    ("row_mb", 2),
+    ("codes", 0),
+];
+
 #[derive(Parser)]
 struct Arguments {
-    /// A directory with vectors.npy, queries.npy and chunks.jsonl.
+    /// A directory with vectors.npy, chunks.jsonl and the queries.
     corpus_directory: PathBuf,
+    /// The name of the .npy and .jsonl files of the queries. Each line has the `kind` of a query.
+    #[arg(long, default_value = "queries")]
+    queries: String,
+    /// Uses only the queries whose kind matches this.
+    #[arg(long, default_value = "")]
+    kind: Regex,
+    /// The factor of the search depth; `inf` is the whole scan.
+    #[arg(long, default_value_t = 1.0)]
+    depth: f32,
     /// Uses only this many rows.
     #[arg(long, default_value_t = usize::MAX)]
     row_count: usize,
-    /// Uses only this many queries.
+    /// Uses only this many queries of each kind.
     #[arg(long, default_value_t = 1000)]
     query_count: usize,
     /// The row counts of further segments, taken from the end of the corpus.
@@ -55,8 +77,8 @@ struct Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let corpus =
-        Corpus::load(&arguments.corpus_directory, arguments.row_count, arguments.query_count)?;
+    let Arguments { corpus_directory, queries, kind, query_count, .. } = &arguments;
+    let corpus = Corpus::load(corpus_directory, arguments.row_count, queries, kind, *query_count)?;
     let row_count = corpus.vectors.len();
     let base_count = row_count - arguments.small_segments.iter().sum::<usize>();
     let sizes = [base_count].into_iter().chain(arguments.small_segments.iter().copied());
@@ -78,25 +100,15 @@ fn main() -> Result<()> {
     let run_search = |query: &Vec<f32>| namespace.run_search(query, arguments.top_k);
     let search_microseconds = time_calls(&corpus.queries, arguments.pass_count, run_search)?;
     println!("an unfiltered search alone takes {search_microseconds:.1} us");
-    println!(
-        "Pairs are prose and code. Reads omit the head. \"slow\" queries take over two rounds."
-    );
-    println!(
-        "{:<19}{:>13}{:>13}{:>13}{:>13}{:>13}{:>13}{:>8}{:>8}{:>9}",
-        "class",
-        "recall",
-        "gets",
-        "mb",
-        "row_gets",
-        "row_mb",
-        "slow_percent",
-        "p90_mb",
-        "p99_mb",
-        "query_us"
-    );
+    println!("Reads omit the head. \"slow\" is the percentage of queries with a further round.");
+    print!("{:<19}{:<11}", "class", "kind");
+    FIGURES.iter().for_each(|(name, _)| print!("{name:>9}"));
+    println!("{:>9}{:>9}", "p99_mb", "query_us");
     for (name, class) in list_classes().iter().filter(|(name, _)| arguments.class.is_match(name)) {
-        print!("{name:<19}");
-        measure_class(&corpus, &namespace, class, &arguments)?;
+        for kind in BTreeSet::from_iter(&corpus.kinds) {
+            print!("{name:<19}{kind:<11}");
+            measure_class(&corpus, &namespace, class, kind, &arguments)?;
+        }
     }
     Ok(())
 }
@@ -117,52 +129,58 @@ fn measure_class(
     corpus: &Corpus,
     namespace: &Namespace,
     class: &Class,
+    kind: &str,
     arguments: &Arguments,
 ) -> Result<()> {
+    // The directory of a large segment is not in its root.
+    let round_count_min = if corpus.vectors.len() > 400_000 { 3 } else { 2 };
     let measure_query = |query_index: usize| {
         let filter = class.create_filter(corpus, query_index);
         let matches =
             namespace.list_matches(filter.as_ref().unwrap_or(&Filter::And(Vec::new())))?;
-        let request = create_request(&corpus.queries[query_index], filter, arguments.top_k);
-        let (rows, rounds) = namespace.run_request(Arc::new(EmptyCache), &request)?;
+        let request = create_request(&corpus.queries[query_index], filter, arguments);
+        let (rows, code_count, rounds) = namespace.run_request(Arc::new(EmptyCache), &request)?;
         ensure!(rows.iter().all(|row| matches.contains(row)), "a row does not match the filter");
         let reads: Vec<_> = rounds.iter().map(count_reads).collect();
         let row_reads = reads.last().unwrap_or(&(0, 0));
         let figures = [
             compute_recall(&corpus.distances[query_index], &matches, &rows, arguments.top_k),
+            rounds.len() as f64,
+            if rounds.len() > round_count_min { 100.0 } else { 0.0 },
             reads.iter().map(|(request_count, _)| *request_count as f64).sum(),
             reads.iter().map(|(_, byte_count)| *byte_count as f64 / 1e6).sum(),
             row_reads.0 as f64,
             row_reads.1 as f64 / 1e6,
-            if rounds.len() > 2 { 100.0 } else { 0.0 },
+            code_count as f64,
         ];
         Ok((request, figures))
     };
-    let results = (0..corpus.queries.len()).into_par_iter().map(measure_query);
+    let results = (0..corpus.queries.len()).into_par_iter().filter(|&i| corpus.kinds[i] == kind);
+    let results = results.map(measure_query);
     let (requests, figures): (Vec<_>, Vec<_>) = results.collect::<Result<_>>()?;
-    for (index, precision) in [3, 1, 2, 1, 2, 1].into_iter().enumerate() {
-        let [prose, code] = [0, 1].map(|first| {
-            let values = figures[first..].iter().step_by(2).map(|query| query[index]);
-            values.sum::<f64>() * 2.0 / figures.len() as f64
-        });
-        print!("  {prose:5.precision$} {code:5.precision$}");
+    for (index, (_, precision)) in FIGURES.into_iter().enumerate() {
+        let mean = figures.iter().map(|query| query[index]).sum::<f64>() / figures.len() as f64;
+        print!("{mean:9.precision$}");
     }
-    let mut megabytes: Vec<_> = figures.iter().map(|query| query[2]).collect();
+    let mut megabytes: Vec<_> = figures.iter().map(|query| query[4]).collect();
     megabytes.sort_by(f64::total_cmp);
-    let get_percentile = |percent: usize| megabytes[(megabytes.len() - 1) * percent / 100];
-    print!("{:8.1}{:8.1}", get_percentile(90), get_percentile(99));
+    print!("{:9.1}", megabytes[(megabytes.len() - 1) * 99 / 100]);
     let run_request =
         |request: &_| namespace.run_request(namespace.data.clone(), request).map(drop);
     println!("{:9.1}", time_calls(&requests, arguments.pass_count, run_request)?);
     Ok(())
 }
 
-fn create_request(vector: &[f32], filter: Option<Filter>, top_k: usize) -> QueryRequest {
-    let vector = VectorQuery::new("vector".into(), vector.to_vec());
+fn create_request(vector: &[f32], filter: Option<Filter>, arguments: &Arguments) -> QueryRequest {
+    let vector = VectorQuery {
+        attribute: "vector".into(),
+        vector: vector.to_vec(),
+        depth: SearchDepth(arguments.depth),
+    };
     let query = RowQuery {
         ranking: Ranking::ApproximateNearest(vector),
         filter,
-        limit: top_k,
+        limit: arguments.top_k,
         offset: 0,
         limit_per_key: None,
         projection: Projection::Include(vec!["path".into(), "text".into()]),

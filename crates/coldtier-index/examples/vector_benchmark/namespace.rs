@@ -100,12 +100,12 @@ impl Namespace {
             .collect())
     }
 
-    /// Returns the corpus rows of a result, and the rounds that fetched what `cache` lacks.
+    /// Returns the corpus rows of a result, its scanned codes, and the rounds that fetched what `cache` lacks.
     pub(crate) fn run_request(
         &self,
         cache: Arc<dyn SegmentCache>,
         request: &QueryRequest,
-    ) -> Result<(Vec<usize>, Vec<Round>)> {
+    ) -> Result<(Vec<usize>, u64, Vec<Round>)> {
         let execute = |reader| async move { execute_query(&self.snapshot, &reader, request).await };
         let (response, rounds) = self.run_plan(cache, execute)?;
         let [QueryResult::Rows(rows)] = &response.results[..] else { bail!("expected rows") };
@@ -113,14 +113,20 @@ impl Namespace {
             Id::Uint(id) => Ok(id as usize),
             _ => bail!("id {} is not a uint", row.id),
         };
-        Ok((rows.iter().map(get_row).collect::<Result<_>>()?, rounds))
+        Ok((rows.iter().map(get_row).collect::<Result<_>>()?, response.scanned_code_count, rounds))
     }
 
     /// Runs only the vector search, with a full cache and no filter.
     pub(crate) fn run_search(&self, vector: &[f32], top_k: usize) -> Result<()> {
         let metric = DistanceMetric::CosineDistance;
-        let search =
-            VectorSearch { attribute_id: AttributeId(0), vector, metric, top_k, is_exact: false };
+        let search = VectorSearch {
+            attribute_id: AttributeId(0),
+            vector,
+            metric,
+            top_k,
+            is_exact: false,
+            depth: SearchDepth::DEFAULT,
+        };
         let find = |reader| async move { search_vectors(&self.snapshot, &reader, &search).await };
         self.run_plan(self.data.clone(), find).map(drop)
     }

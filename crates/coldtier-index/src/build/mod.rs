@@ -229,8 +229,9 @@ impl SegmentBuilder {
 
     fn write_data(&self, mut output: DataWriter) -> Result<BuiltSegment> {
         let first_column = self.vector_columns.iter().find(|column| !column.is_empty());
-        let clustered =
-            first_column.map(|column| column.cluster_vectors(&self.rows)).transpose()?;
+        let clustered = first_column
+            .map(|column| column.cluster_vectors(&self.rows, self.version))
+            .transpose()?;
         let order = match &clustered {
             Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
             None => (0..self.rows.get_row_count()).collect(),
@@ -271,7 +272,7 @@ impl SegmentBuilder {
         let write_index = |column: &VectorColumn| {
             let section = match first_clustered.take() {
                 Some(clustered) => clustered.write(output, None, &self.schema)?,
-                None => column.cluster_vectors(&self.rows)?.write(
+                None => column.cluster_vectors(&self.rows, self.version)?.write(
                     output,
                     Some(ordinals),
                     &self.schema,

@@ -3,6 +3,7 @@
 use super::buckets::bucket_attributes;
 use super::spill::SpillBuffer;
 use super::staging::StagedRows;
+use crate::format::FormatVersion;
 use crate::model::{
     AttributeId, Document, ElementType, IndexError, Result, Schema, Value, Vector, VectorType,
 };
@@ -77,9 +78,13 @@ impl VectorColumn {
     pub(super) fn cluster_vectors<'a>(
         &'a self,
         rows: &'a StagedRows,
+        version: FormatVersion,
     ) -> Result<ClusteredColumn<'a>> {
         let source = StagedVectors { column: self, rows };
-        Ok(ClusteredColumn { layout: VectorLayout::compute(self.vector_type, &source)?, source })
+        Ok(ClusteredColumn {
+            layout: VectorLayout::compute(self.vector_type, &source, version)?,
+            source,
+        })
     }
 }
 

@@ -24,6 +24,11 @@ pub(crate) fn request_uncached_range(data: SegmentReader, range: Range<u64>) {
 }
 
 impl Segment {
+    /// Returns the mean number of stored bytes of a row.
+    pub(crate) fn get_mean_row_length(&self) -> u64 {
+        self.root.rows.size / u64::from(self.get_row_count().max(1))
+    }
+
     /// Reports whether the next round reads some row.
     pub(crate) fn has_pending_rows(&self, reader: &Reader) -> bool {
         let starts = self.open_data(reader).list_pending_starts();

@@ -23,7 +23,7 @@ use super::word_keys::OmittedWordScan;
 use crate::format::FormatVersion;
 use crate::model::{Attribute, AttributeId, Document, Id, IndexError, Result, Schema};
 use crate::plan::{DataLocation, Reader, SegmentReader};
-use crate::vector::VectorIndex;
+use crate::vector::{VectorIndex, needs_routing};
 
 /// An id field up to this size transfers in less time than a round trip takes.
 const SMALL_ID_FIELD_SIZE: u64 = 4 << 20;
@@ -222,6 +222,16 @@ impl Segment {
         MutexGuard::map(self.omitted_word_scans.lock(), |scans| {
             scans.entry(attribute_id).or_default()
         })
+    }
+
+    /// Reports whether vector searches would scan fewer codes after a rebuild in `version`.
+    pub fn gains_routing(&self, version: FormatVersion) -> bool {
+        let is_large = |index: &VectorIndex| {
+            needs_routing(index.header.vector_type, index.header.clustered_count as usize)
+        };
+        self.get_format_version() < FormatVersion::V4
+            && version >= FormatVersion::V4
+            && self.root.attributes.keys().filter_map(|&id| self.get_vector_index(id)).any(is_large)
     }
 
     /// Returns the index of a vector column, or `None` if no row has the attribute.

@@ -45,6 +45,25 @@ pub(crate) fn open_block(bytes: &[u8]) -> Block<'_> {
     Block { offsets: &chunks[0], scales: &chunks[1], codes: &chunks[2..] }
 }
 
+/// Returns the score of each row of the blocks in `bytes` for a centroid at the query of `tables`.
+pub(crate) fn score_blocks(bytes: &[u8], bit_count: usize, tables: &LookupTables) -> Vec<f32> {
+    /// The number of blocks by which prefetching precedes the scan.
+    const PREFETCH_DISTANCE: usize = 4;
+    let (simd, coefficients) = (Simd::detect(), tables.get_coefficients(0.0, 0.0));
+    let mut scores = vec![[0.0; BLOCK_ROW_COUNT]; bytes.len() / get_block_length(bit_count)];
+    let mut upcoming_blocks = iterate_blocks(bytes, bit_count).skip(PREFETCH_DISTANCE);
+    simd.vectorize(
+        #[inline(always)]
+        || {
+            for (block, scores) in iterate_blocks(bytes, bit_count).zip(&mut scores) {
+                let upcoming = upcoming_blocks.next().unwrap_or(block);
+                simd.score_block(block, upcoming, tables.get_groups(), &coefficients, 0.0, scores);
+            }
+        },
+    );
+    scores.into_flattened()
+}
+
 /// Copies row `source_index` of `source` to row `target_index` of the block `target`, and adds
 /// `addend` to its estimates.
 pub(crate) fn copy_code(

@@ -13,27 +13,20 @@ use std::ops::Range;
 
 use super::codes::{
     BlockWriter, LookupTables, ShapedCode, decode_factors, get_block_length, get_scale,
-    iterate_blocks, open_block,
+    iterate_blocks, score_blocks,
 };
 use crate::compat::projection::{CodeSize, compute_omitted_share, project_vector};
 use crate::model::{IndexError, Result};
-use crate::simd::{BLOCK_ROW_COUNT, Simd, prefetch_bytes};
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
 const BOUNDARY_LENGTH: usize = 8;
 
 /// With weight 0, clusters rank by their centroid's distance, which favors diffuse ones; with
 /// weight 1, by their members' mean distance, which ignores that diffuse ones have nearer members.
-/// A search derives the variances of stored clusters from this weight.
 pub(crate) const RANKING_VARIANCE_WEIGHT: f32 = 0.5;
 
 /// The length of the positions of a replica block.
 pub(crate) const POSITIONS_LENGTH: usize = 4 * BLOCK_ROW_COUNT;
-
-/// A replica counts as this share of a row, since its own cluster often ranks higher.
-const REPLICA_WEIGHT: f32 = 0.5;
-
-/// The number of centroid blocks by which prefetching precedes the ranking.
-const PREFETCH_DISTANCE: usize = 4;
 
 /// Returns the number of bytes of a directory.
 pub(crate) fn get_directory_length(
@@ -47,6 +40,7 @@ pub(crate) fn get_directory_length(
 }
 
 /// Returns the number of bytes of `cluster_count` clusters with the given numbers of blocks in total.
+#[inline(always)]
 pub(crate) fn get_clusters_length(
     cluster_count: u32,
     block_count: u32,
@@ -210,14 +204,24 @@ impl<'a> Directory<'a> {
         self.replica_boundaries.get(cluster_index as usize).map_or(0, |&x| u32::from_le_bytes(x))
     }
 
-    /// Returns the number of rows that would hold as many neighbors as the replicas of a cluster.
-    pub(crate) fn weigh_replicas(&self, cluster_index: u32) -> f32 {
-        let [start, end] =
-            [0, 1].map(|offset| self.get_first_replica_block(cluster_index + offset));
-        REPLICA_WEIGHT * BLOCK_ROW_COUNT as f32 * end.saturating_sub(start) as f32
+    /// Returns the positions of a cluster. Unlike [`Self::get_positions`], it checks only their order.
+    #[inline(always)]
+    pub(crate) fn get_unchecked_positions(&self, cluster_index: u32) -> Range<u32> {
+        let [start, end] = [0, 1].map(|offset| self.get_boundary(cluster_index + offset)[0]);
+        start..end.max(start)
+    }
+
+    /// Writes the number of rows of each cluster to `counts`.
+    #[inline(always)]
+    pub(crate) fn count_cluster_rows(&self, counts: &mut [f32]) {
+        let ends = &self.boundaries[1..];
+        for ((count, [start, _]), [end, _]) in counts.iter_mut().zip(self.boundaries).zip(ends) {
+            *count = u32::from_le_bytes(*end).saturating_sub(u32::from_le_bytes(*start)) as f32;
+        }
     }
 
     /// Returns the bytes of a cluster, given the offset of the first cluster.
+    #[inline(always)]
     pub(crate) fn get_byte_range(&self, cluster_index: u32, data_offset: u64) -> Range<u64> {
         let get_offset = |index| {
             data_offset
@@ -234,26 +238,7 @@ impl<'a> Directory<'a> {
     /// Returns the score of each cluster for the query of `tables`: the estimated squared distance
     /// to its centroid, plus its penalty, minus the query's squared norm.
     pub(crate) fn score_clusters(&self, tables: &LookupTables) -> Vec<f32> {
-        let simd = Simd::detect();
-        let coefficients = tables.get_coefficients(0.0, 0.0);
-        let mut scores = vec![0.0; self.boundaries.len().next_multiple_of(BLOCK_ROW_COUNT)];
-        let blocks = iterate_blocks(self.centroid_blocks, self.size.bit_count);
-        let mut upcoming_blocks =
-            iterate_blocks(self.centroid_blocks, self.size.bit_count).skip(PREFETCH_DISTANCE);
-        let groups =
-            scores.as_chunks_mut().0.iter_mut().zip(self.boundaries.chunks(BLOCK_ROW_COUNT));
-        simd.vectorize(
-            #[inline(always)]
-            || {
-                for (block, (scores, boundaries)) in blocks.zip(groups) {
-                    // The caller reads the boundaries in rank order, one cache miss at a time.
-                    prefetch_bytes(boundaries.as_flattened().as_flattened());
-                    let (upcoming, tables) =
-                        (upcoming_blocks.next().unwrap_or(block), tables.get_groups());
-                    simd.score_block(block, upcoming, tables, &coefficients, 0.0, scores);
-                }
-            },
-        );
+        let mut scores = score_blocks(self.centroid_blocks, self.size.bit_count, tables);
         scores.truncate(self.boundaries.len() - 1);
         scores
     }
@@ -265,13 +250,6 @@ impl<'a> Directory<'a> {
         &self,
     ) -> impl Iterator<Item = [[f32; BLOCK_ROW_COUNT]; 2]> {
         iterate_blocks(self.centroid_blocks, self.size.bit_count).map(decode_factors)
-    }
-
-    /// Returns the offset and the scale of one centroid's code.
-    pub(crate) fn get_centroid_factors(&self, cluster_index: u32) -> [f32; 2] {
-        let (index, block_length) = (cluster_index as usize, get_block_length(self.size.bit_count));
-        let block = open_block(&self.centroid_blocks[index / BLOCK_ROW_COUNT * block_length..]);
-        decode_factors(block).map(|factors| factors[index % BLOCK_ROW_COUNT])
     }
 
     /// Returns `factor` times the scale of each centroid's code.

@@ -6,12 +6,14 @@
 //! a multiple of 64, and `bits` is the length of a code. Numbers are little-endian.
 //!
 //! ```text
-//! root part = header (type, counts, bits, probe depths, neighbor model, center, error sample),
+//! root part = header (type, counts, bits, probe model, center, error sample),
 //!             in version 2 its extensions (packed axes, replica blocks, their temperature, copy layout),
-//!             in version 3 the offset, entry count and greatest deviation of each digest table, directory if at most 448 KiB
-//! data      = clusters, ordinal of each position (u32; further columns only), directory if larger, ordered copies, digest tables
+//!             in version 3 the offset, entry count and greatest deviation of each digest table,
+//!             in version 4 the optional header of the routing, directory if at most 768 KiB
+//! data      = clusters, ordinal of each position (u32; further columns only), directory if larger, ordered copies,
+//!             residual lists, digest tables
 //! directory = (first position u32, first block u32) x (clusters + 1), blocks of centroid codes, projection,
-//!             first replica block u32 x (clusters + 1) if there are replicas
+//!             first replica block u32 x (clusters + 1) if there are replicas, routing
 //! cluster   = centroid step f32, centroid i8 x width, blocks of row codes, replica blocks
 //! replica block = position u32 x 16, block
 //! block     = offset f32 x 16, scale f32 x 16, then each code byte for all 16 rows in turn
@@ -42,17 +44,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::codes::ErrorSample;
-use super::depth::{ProbeDepths, compute_scanned_length};
 use super::digests::DigestTables;
 use super::directory::{Directory, get_clusters_length, get_directory_length};
-use super::neighbor_model::NeighborModel;
 use super::ordered_copy::{CopyLayout, get_copy_block_length};
 use super::rotation::rotate_vector;
+use super::routing::{Routing, RoutingHeader};
 use super::space::{add_scaled, get_padded_dimension_count};
 use crate::compat::projection::CodeSize;
 use crate::format::FormatVersion;
 use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
+use crate::simd::BLOCK_ROW_COUNT;
 
 /// The description of an index. Positions are in the order clustered, unclustered, zero.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,9 +72,7 @@ pub(crate) struct Header {
     pub(crate) bit_count: u32,
     pub(crate) has_ordinals: bool,
     pub(crate) is_directory_in_root: bool,
-    pub(crate) depths: ProbeDepths,
-    /// Only a segment with cluster structure has one.
-    pub(crate) neighbor_model: Option<NeighborModel>,
+    pub(crate) probe_model: ProbeModel,
     /// The point that is subtracted from every vector before the rotation.
     pub(crate) center: Vec<f32>,
     /// Empty unless the codes are noise-shaped.
@@ -82,6 +82,20 @@ pub(crate) struct Header {
     /// They follow the extensions from version 3 on, and are empty before.
     #[serde(skip)]
     pub(crate) digest_tables: DigestTables,
+    /// It follows those from version 4 on. A column without it is scanned whole.
+    #[serde(skip)]
+    pub(crate) routing: Option<RoutingHeader>,
+}
+
+/// The depths and the optional temperature and norm by which releases up to 0.3 choose their first
+/// clusters. No search uses them now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ProbeModel([u32; 7], Option<[f32; 2]>);
+
+impl ProbeModel {
+    pub(crate) fn create_default(row_count: u32) -> Self {
+        Self([(row_count / 8).max(2048); 7], None)
+    }
 }
 
 /// What version 2 adds to a header. Version 1 implies the defaults.
@@ -89,14 +103,19 @@ pub(crate) struct Header {
 pub(crate) struct HeaderExtensions {
     pub(crate) has_packed_axes: bool,
     pub(crate) replica_block_count: u32,
-    /// The temperature of the neighbor model for a search that finds rows by their replicas too.
+    /// A part of the [`ProbeModel`].
     pub(crate) replica_temperature: Option<f32>,
     pub(crate) copy_layout: Option<CopyLayout>,
 }
 
 impl Header {
-    pub(crate) fn encode_header(&self) -> postcard::Result<Vec<u8>> {
-        postcard::to_stdvec(&(self, &self.extensions, &self.digest_tables))
+    pub(crate) fn encode_header(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
+        let bytes = postcard::to_stdvec(&(self, &self.extensions, &self.digest_tables))?;
+        if version >= FormatVersion::V4 {
+            postcard::to_extend(&self.routing, bytes)
+        } else {
+            Ok(bytes)
+        }
     }
 
     /// Returns the header at the start of `bytes`, and the remainder.
@@ -107,6 +126,9 @@ impl Header {
         }
         if version >= FormatVersion::V3 {
             (header.digest_tables, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if version >= FormatVersion::V4 {
+            (header.routing, rest) = postcard::take_from_bytes(rest)?;
         }
         Ok((header, rest))
     }
@@ -160,6 +182,9 @@ impl VectorIndex {
         if self.data_offset > u64::MAX / 2 {
             return Err(format!("data offset {} is out of range", self.data_offset));
         }
+        if let Some(routing) = self.header.routing.filter(|r| r.residual_start > u64::MAX / 4) {
+            return Err(format!("residual list offset {} is out of range", routing.residual_start));
+        }
         let copy_layout = self.header.extensions.copy_layout.as_ref();
         copy_layout.map_or(Ok(()), |layout| layout.validate_layout(clustered_count, cluster_count))
     }
@@ -192,6 +217,12 @@ impl VectorIndex {
     fn get_directory_length(&self) -> usize {
         let has_replicas = self.header.extensions.replica_block_count > 0;
         get_directory_length(self.header.cluster_count as usize, has_replicas, self.get_code_size())
+            + self.get_routing_length()
+    }
+
+    fn get_routing_length(&self) -> usize {
+        let Header { routing, cluster_count, bit_count, .. } = self.header;
+        routing.map_or(0, |routing| routing.get_length(cluster_count as usize, bit_count as usize))
     }
 
     /// Returns the length of the clusters without their replicas, from which prices are derived.
@@ -212,11 +243,6 @@ impl VectorIndex {
             self.header.extensions.replica_block_count,
             self.get_code_size(),
         )
-    }
-
-    /// Returns the length of the nearest clusters that every search scans first.
-    pub(crate) fn get_scanned_length(&self) -> u64 {
-        compute_scanned_length(self.get_clusters_length())
     }
 
     pub(crate) fn get_clusters_range(&self) -> Range<u64> {
@@ -244,6 +270,19 @@ impl VectorIndex {
         start + blocks.start * block_length..start + blocks.end * block_length
     }
 
+    /// Returns the range of the blocks that hold `rows` of the residual lists of `routing`.
+    pub(crate) fn get_residual_range(
+        &self,
+        routing: RoutingHeader,
+        rows: Range<u32>,
+    ) -> Range<u64> {
+        let size = BLOCK_ROW_COUNT as u64;
+        let blocks = u64::from(rows.start) / size..u64::from(rows.end).div_ceil(size);
+        let start = self.data_offset + routing.residual_start;
+        let block_length = get_copy_block_length(self.header.bit_count as usize) as u64;
+        start + blocks.start * block_length..start + blocks.end * block_length
+    }
+
     /// Iterates over the attributes that order the copies of the codes.
     pub(crate) fn iterate_ordered_attributes(&self) -> impl Iterator<Item = AttributeId> {
         self.header
@@ -256,7 +295,15 @@ impl VectorIndex {
 
     /// Wraps the result of [`Self::read_directory`].
     pub(crate) fn open_directory<'a>(&self, bytes: &'a [u8]) -> Directory<'a> {
+        let bytes = &bytes[..bytes.len() - self.get_routing_length()];
         Directory::new(bytes, self.header.cluster_count as usize, self.get_code_size())
+    }
+
+    /// Wraps the routing in the result of [`Self::read_directory`].
+    pub(crate) fn open_routing<'a>(&self, bytes: &'a [u8]) -> Option<Routing<'a>> {
+        let Header { routing, cluster_count, bit_count, .. } = self.header;
+        let bytes = &bytes[bytes.len() - self.get_routing_length()..];
+        Some(Routing::new(routing?, bytes, cluster_count as usize, bit_count as usize))
     }
 
     pub(crate) async fn read_directory(&self, reader: SegmentReader<'_>) -> Result<Bytes> {

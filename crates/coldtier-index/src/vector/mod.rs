@@ -6,20 +6,19 @@
 
 mod build;
 pub(crate) mod codes;
-pub(crate) mod depth;
 mod digests;
 pub(crate) mod directory;
 pub(crate) mod distance;
 pub(crate) mod index;
 pub(crate) mod key_filter;
-pub(crate) mod neighbor_model;
 pub(crate) mod ordered_copy;
 pub(crate) mod rotation;
+pub(crate) mod routing;
 pub(crate) mod space;
 
 pub(crate) use build::{
     BucketedAttribute, IndexOutput, OrderingAttributes, VectorLayout, VectorSource,
-    invert_permutation,
+    invert_permutation, needs_routing,
 };
 pub(crate) use digests::compute_digest;
 pub(crate) use distance::{ExactScorer, get_stored_length};

@@ -130,6 +130,7 @@ fn create_search<'a>(
         metric: attribute.get_vector_type()?.metric,
         top_k,
         is_exact: false,
+        depth: query.depth,
     })
 }
 

@@ -1,13 +1,12 @@
 //! Selects candidates from the codes of all segments together, reranks them, and verifies the result.
 //!
-//! The first probe and the first candidates are predictions. A search ends only when the exact
-//! distance of its last neighbor confirms both: no unscored estimate is near that distance, and the
-//! [unread clusters](super::miss_estimate) are expected to hold almost no row within it. Until then,
-//! each round reads more clusters and rows. That distance then selects the candidates of any
-//! [remaining clusters](super::scan_depth).
+//! The first probe and the first candidates are predictions. A search ends only when the distance of
+//! its last neighbor confirms both: the unscored estimates and the [unread clusters](super::selection)
+//! are expected to hold few rows within it. Until then, each round reads more clusters and rows. That
+//! distance then selects the candidates of any [remaining clusters](super::scan_depth).
 
 use roaring::RoaringBitmap;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::candidates::{
     Candidate, CandidateCollector, CollectorLimits, FURTHER_CANDIDATE_COUNT_MAX,
@@ -16,21 +15,28 @@ use super::column::{Column, MatchingRows};
 use super::compat::{CopySearch, read_neighbor_vectors};
 use super::match_counts::MatchCounts;
 use super::outlier_queries::{bound_omitted_error, is_query_outlier};
-use super::probe::Probe;
+use super::probe::{Probe, read_probes, select_unread_clusters};
+use super::row_selection::{compute_chance, drop_costly_candidates};
 use super::scan_depth::{list_cluster_batches, scan_batches};
+use super::selection::Goal;
 use super::ties::SURPLUS_TIE_COUNT_MAX;
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
-use crate::model::{DistanceMetric, Result};
+use crate::model::{DistanceMetric, Result, SearchDepth};
 use crate::plan::try_join_all;
-use crate::vector::depth::NEIGHBOR_COUNTS;
 use crate::vector::space::convert_to_squared_distance;
 
 /// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
-const PLANNED_NEIGHBOR_COUNT_MIN: usize = NEIGHBOR_COUNTS[0];
+const PLANNED_NEIGHBOR_COUNT_MIN: usize = 10;
 
-/// An unscored estimate within this many standard errors of the median neighbor's distance, or of the
-/// last neighbor's, starts a further round. Rows at just those distances are then scored with
-/// probabilities of 97% and 84%, whose mean is the worst case.
+/// A further round follows if the unscored estimates are expected to hold this share of the neighbors.
+/// The true share is far less, since more rows are beyond a given estimate than within it.
+const UNSCORED_SHARE_MAX: f32 = 0.2;
+
+/// That does not hold where more than this share of all matches are candidates, as the estimates may
+/// then be mere noise. No candidate is dropped, and a further round follows for an unscored estimate
+/// within this many standard errors of the median neighbor's distance, or of the last neighbor's. Rows at
+/// just those distances are scored with probabilities of 97% and 84%.
+const INFORMATIVE_CANDIDATE_SHARE_MAX: f32 = 0.125;
 const MEDIAN_ERROR_COUNT: f32 = 1.9;
 const LAST_ERROR_COUNT: f32 = 1.0;
 
@@ -45,17 +51,14 @@ const CHANCE_ERROR_FACTOR_MAX: f32 = 1.8;
 /// The most standard errors that one neighbor contributes to the error factor.
 const ERROR_FACTOR_MAX: f32 = 100.0;
 
-/// If the unread clusters are expected to hold more than the first share of the neighbors, the search
-/// reads as many as leave the second.
-const MISSED_SHARE_MAX: f32 = 0.04;
-const EXTENDED_MISSED_SHARE: f32 = 0.01;
-
-/// Equal vectors may lie in any cluster, and only their ids order them. So a result in which this
-/// share or this number of the distances repeat gets wider bounds, and a far deeper probe.
+/// The copies of a vector are missed together. So a result in which this share or this number of the
+/// distances repeat gets wider bounds.
 const TIED_SHARE_MIN: f32 = 0.4;
 const TIED_COUNT_MIN: f32 = 32.0;
-const TIED_EXTRA_ERROR_COUNT: f32 = 2.2;
-const TIED_MISSED_SHARE_FACTOR: f32 = 0.001;
+const TIED_EXTRA_ERROR_COUNT: f32 = 0.8;
+
+/// The same for an [outlier](super::outlier_queries).
+const OUTLIER_EXTRA_ERROR_COUNT: f32 = 2.2;
 
 /// The candidates of the remaining clusters that are scored first, to exclude most of any others.
 const LEADING_CANDIDATE_COUNT: usize = 512;
@@ -72,19 +75,26 @@ const COSINE_ROUNDING_ERROR: f32 = 5e-7;
 /// Estimates of smaller squared distances lose their precision to underflow.
 const ESTIMATED_DISTANCE_MIN: f32 = 1e-30;
 
-/// Reads the codes of a filtered search in the filter's own round, if the root can choose them.
+fn create_goal(search: &VectorSearch<'_>) -> Goal {
+    Goal { neighbor_count: search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN), depth: search.depth }
+}
+
+/// Reads the codes of a filtered search in the filter's own round, in the `columns` whose root can
+/// choose them.
 pub(super) async fn probe_by_bounds<'a>(
-    column: &Column<'a>,
+    columns: &[Column<'a>],
     search: &VectorSearch<'_>,
     query: &[f32],
-) -> Result<Option<Probe<'a>>> {
-    let Some(copy) = column.copy.as_ref().filter(|copy| copy.is_sufficient) else {
-        return Ok(None);
-    };
-    let live_mask = (!copy.is_preferred).then(|| column.get_live_mask()).flatten();
-    let counts = MatchCounts::Bounded(&copy.bounds, live_mask.as_ref());
-    let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
-    Probe::read(column, counts, query, neighbor_count).await.map(Some)
+) -> Result<Probes<'a>> {
+    let planned = Vec::from_iter(columns.iter().filter_map(|column| {
+        let copy = column.copy.as_ref().filter(|copy| copy.is_sufficient)?;
+        Some((column, copy, (!copy.is_preferred).then(|| column.get_live_mask()).flatten()))
+    }));
+    let inputs = Vec::from_iter(planned.iter().map(|(column, copy, live_mask)| {
+        (*column, MatchCounts::Bounded(&copy.bounds, live_mask.as_ref()))
+    }));
+    let mut probes = read_probes(&inputs, query, create_goal(search)).await?.into_iter();
+    Ok(columns.iter().map(|column| column.is_planned_from_root().then(|| probes.next())?).collect())
 }
 
 /// A search whose matches are known.
@@ -113,6 +123,7 @@ struct Progress {
     /// The true error of an estimate, relative to its standard error.
     error_factor: f32,
     are_projections_checked: bool,
+    are_estimates_uninformative: bool,
 }
 
 impl<'a> ApproximateSearch<'a> {
@@ -120,13 +131,13 @@ impl<'a> ApproximateSearch<'a> {
     /// results of [`probe_by_bounds`], if there is a filter.
     pub(super) async fn find_neighbors(&self, probes: Probes<'a>) -> Result<Vec<Neighbor>> {
         let Self { rows, search, .. } = *self;
-        let neighbor_count = search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN);
+        let goal @ Goal { neighbor_count, .. } = create_goal(search);
         let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
         if match_count / 2 <= neighbor_count {
             let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
             return score_positions(rows, positions.collect(), search).await;
         }
-        let mut probes = self.complete_probes(probes, neighbor_count).await?;
+        let mut probes = self.complete_probes(probes, goal).await?;
         let mut unscanned = Vec::from_iter(rows.iter().zip(&probes).map(|(rows, probe)| {
             let scanned_count = probe.as_ref().map(|_| rows.column.index.header.clustered_count);
             rows.list_scored_positions(scanned_count.unwrap_or(0))
@@ -140,9 +151,10 @@ impl<'a> ApproximateSearch<'a> {
             is_query_outlier: None,
             error_factor: 1.0,
             are_projections_checked: false,
+            are_estimates_uninformative: search.depth == SearchDepth::WHOLE_SCAN,
         };
         loop {
-            let (candidates, threshold) = self.select_candidates(&probes, &progress);
+            let (mut candidates, threshold) = self.select_candidates(&probes, &progress);
             let mut distances = Vec::from_iter(self.iterate_squared_distances(&progress));
             distances.extend(candidates.iter().map(|candidate| candidate.estimate));
             if progress.detect_ties(distances) {
@@ -160,12 +172,18 @@ impl<'a> ApproximateSearch<'a> {
                 threshold.is_infinite() && unscanned.iter().any(|positions| !positions.is_empty());
             let clusters = match is_threshold_pending {
                 true => vec![Vec::new(); rows.len()],
-                false => self.select_unread_clusters(&probes, &progress, threshold)?,
+                false => select_unread_clusters(&mut probes, rows, goal, threshold)?,
             };
             let is_extended = clusters.iter().any(|clusters| !clusters.is_empty());
             let is_extension_free = (rows.iter().zip(&clusters))
                 .all(|(rows, clusters)| clusters.is_empty() || rows.column.are_clusters_free());
-            self.request_digests(&probes, &candidates);
+            progress.are_estimates_uninformative |=
+                candidates.len() as f32 > INFORMATIVE_CANDIDATE_SHARE_MAX * match_count as f32;
+            let dropped = match progress.neighbors.is_empty() && progress.trusts_estimates() {
+                true => drop_costly_candidates(&mut candidates, rows, goal),
+                false => Vec::new(),
+            };
+            self.request_digests(&probes, &candidates, &progress);
             if progress.neighbors.is_empty() {
                 for (rows, probe) in self.iterate_probes_without_digests(&probes) {
                     rows.request_compared_codes(&probe.query)?;
@@ -194,7 +212,9 @@ impl<'a> ApproximateSearch<'a> {
             }
 
             let is_verified = !(is_extended || is_threshold_pending)
-                && (is_unchanged || self.compute_distance_bound(&progress) < threshold);
+                && (is_unchanged
+                    || self.compute_distance_bound(&progress) < threshold
+                        && self.are_negligible(&dropped, &progress));
             if is_verified && !std::mem::replace(&mut progress.are_projections_checked, true) {
                 let candidates = self.select_misprojected_candidates(&probes, &progress);
                 self.score_candidates(&mut progress, candidates, vec![Vec::new(); rows.len()])
@@ -223,10 +243,14 @@ impl<'a> ApproximateSearch<'a> {
     }
 
     /// Lets the digests that `candidates` may need share the round of their rows.
-    fn request_digests(&self, probes: &Probes<'a>, candidates: &[Candidate]) {
+    fn request_digests(&self, probes: &Probes<'a>, candidates: &[Candidate], progress: &Progress) {
         for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
-            if probe.is_some() && !candidates.is_empty() {
-                rows.request_digests(candidates.iter().any(|c| c.column_index != column_index));
+            let Some(probe) = probe else { continue };
+            let has_other_segments = candidates.iter().any(|c| c.column_index != column_index);
+            let may_have_copies =
+                |c: &Candidate| progress.has_many_ties || !probe.are_copies_adjacent(c.position);
+            if has_other_segments || candidates.iter().any(may_have_copies) {
+                rows.request_digests(has_other_segments);
             }
         }
     }
@@ -248,12 +272,23 @@ impl<'a> ApproximateSearch<'a> {
         copy_search: Option<CopySearch<'_>>,
     ) -> Result<()> {
         let (neighbors, neighbor_count) = (&progress.neighbors, progress.neighbor_count);
-        let mut lookups = Vec::new();
+        let (mut lookups, has_many_ties) = (Vec::new(), progress.has_many_ties);
+        let estimates = &progress.estimates;
         for ((rows, probe), scored) in self.rows.iter().zip(probes).zip(&mut progress.scored) {
             lookups.push(async move {
                 match (probe, copy_search) {
-                    (Some(_), _) if rows.column.has_digests() => {
-                        rows.select_equal_vectors(neighbors, neighbor_count, scored).await
+                    (Some(probe), _) if rows.column.has_digests() => {
+                        // The copies of these were candidates too.
+                        let is_complete = |(neighbor, candidate): &&(Neighbor, Candidate)| {
+                            !has_many_ties
+                                && neighbor.segment_index == rows.column.segment_index
+                                && probe.are_copies_adjacent(candidate.position)
+                        };
+                        let complete = estimates.iter().filter(is_complete);
+                        let complete = FxHashSet::from_iter(complete.map(|pair| pair.0.digest));
+                        let mut neighbors = neighbors.clone();
+                        neighbors.retain(|neighbor| !complete.contains(&neighbor.digest));
+                        rows.select_equal_vectors(&neighbors, neighbor_count, scored).await
                     }
                     (Some(probe), Some(search)) => {
                         rows.find_equal_codes(&probe.query, scored, search).await
@@ -267,26 +302,17 @@ impl<'a> ApproximateSearch<'a> {
     }
 
     /// Probes the columns that have more than a few matches, but no element of `probes`.
-    async fn complete_probes(
-        &self,
-        mut probes: Probes<'a>,
-        neighbor_count: usize,
-    ) -> Result<Probes<'a>> {
+    async fn complete_probes(&self, mut probes: Probes<'a>, goal: Goal) -> Result<Probes<'a>> {
         probes.resize_with(self.rows.len(), || None);
-        let mut reads = Vec::with_capacity(probes.len());
-        for (rows, probe) in self.rows.iter().zip(probes) {
-            reads.push(async move {
-                if probe.is_some()
-                    || rows.count_clustered_matches() == 0
-                    || rows.may_score_directly()
-                {
-                    return Ok(probe);
-                }
-                let counts = MatchCounts::Exact(rows);
-                Probe::read(rows.column, counts, self.query, neighbor_count).await.map(Some)
-            });
+        let missing = self.rows.iter().zip(&mut probes).filter(|(rows, probe)| {
+            probe.is_none() && rows.count_clustered_matches() > 0 && !rows.may_score_directly()
+        });
+        let (inputs, slots): (Vec<_>, Vec<_>) =
+            missing.map(|(rows, slot)| ((rows.column, MatchCounts::Exact(rows)), slot)).unzip();
+        for (slot, probe) in slots.into_iter().zip(read_probes(&inputs, self.query, goal).await?) {
+            *slot = Some(probe);
         }
-        try_join_all(reads).await
+        Ok(probes)
     }
 
     fn iterate_squared_distances(&self, progress: &Progress) -> impl Iterator<Item = f32> {
@@ -330,15 +356,27 @@ impl<'a> ApproximateSearch<'a> {
             limits.upper_error_count += DENSE_EXTRA_ERROR_COUNT * (2 * density).ilog2() as f32;
             (candidates, threshold) = scan_probes(limits);
         }
+        if threshold == bound && self.are_negligible(&candidates, progress) {
+            candidates.clear();
+        }
+        (candidates, threshold)
+    }
+
+    /// Reports whether the `unscored` candidates are too unlikely to be neighbors for a further round.
+    fn are_negligible(&self, unscored: &[Candidate], progress: &Progress) -> bool {
+        let bound = self.compute_distance_bound(progress);
         let median = self.iterate_squared_distances(progress).nth(progress.neighbor_count / 2 - 1);
         let is_excluded = |&Candidate { estimate, error, .. }: &Candidate| {
             estimate - progress.widen_bound(LAST_ERROR_COUNT) * error > bound
                 && Some(estimate - progress.widen_bound(MEDIAN_ERROR_COUNT) * error) > median
         };
-        if threshold == bound && candidates.iter().all(is_excluded) {
-            candidates.clear();
-        }
-        (candidates, threshold)
+        let has_small_share = || {
+            let chances = unscored.iter().map(|c| compute_chance(c, bound, progress.error_factor));
+            chances.sum::<f32>() * self.search.depth.0
+                <= UNSCORED_SHARE_MAX * progress.neighbor_count as f32
+        };
+        unscored.iter().all(is_excluded)
+            || progress.trusts_estimates() && bound.is_finite() && has_small_share()
     }
 
     /// Returns the unscored rows that the directions which a projection omits can bring nearest.
@@ -421,44 +459,6 @@ impl<'a> ApproximateSearch<'a> {
             self.score_candidates(progress, part, vec![Vec::new(); self.rows.len()]).await?;
         }
         Ok(())
-    }
-
-    /// Returns the clusters of each column that are needed for the matches within the squared `distance`.
-    fn select_unread_clusters(
-        &self,
-        probes: &Probes<'a>,
-        progress: &Progress,
-        distance: f32,
-    ) -> Result<Vec<Vec<u32>>> {
-        let (mut selected, mut unread) = (vec![Vec::new(); probes.len()], Vec::new());
-        for (column_index, (rows, probe)) in self.rows.iter().zip(probes).enumerate() {
-            let Some(probe) = probe else { continue };
-            if distance.is_infinite() {
-                selected[column_index] =
-                    probe.list_next_clusters(rows, 2 * probe.get_clusters_length() + 1)?;
-                continue;
-            }
-            let clusters = probe.list_unread_clusters(rows, distance.max(0.0))?;
-            unread.extend(clusters.into_iter().map(|cluster| (column_index, cluster)));
-        }
-        let factor = if progress.is_strict() { TIED_MISSED_SHARE_FACTOR } else { 1.0 };
-        let count_unit = factor * progress.neighbor_count as f32;
-        let miss_count: f32 = unread.iter().map(|(_, cluster)| cluster.miss_count).sum();
-        if miss_count > MISSED_SHARE_MAX * count_unit {
-            unread.sort_by(|a, b| a.1.miss_count.total_cmp(&b.1.miss_count));
-            let mut spare_count = EXTENDED_MISSED_SHARE * count_unit;
-            for (column_index, cluster) in unread {
-                spare_count -= cluster.miss_count;
-                if spare_count < 0.0 {
-                    selected[column_index].push(cluster.cluster_index);
-                }
-            }
-        }
-        for clusters in &mut selected {
-            clusters.sort_unstable();
-            clusters.dedup();
-        }
-        Ok(selected)
     }
 
     /// Returns the columns in which a full pass has not sufficed, and whose sorted `candidates` are so
@@ -549,7 +549,10 @@ impl<'a> ApproximateSearch<'a> {
             let error = candidate.error + self.compute_rounding_error(distance);
             ((candidate.estimate - distance) / error).abs().min(ERROR_FACTOR_MAX).powi(2)
         };
-        let sum: f32 = progress.estimates.iter().map(square_error).sum();
+        // The copies of a vector have one error.
+        let mut digests = FxHashSet::default();
+        let distinct = progress.estimates.iter().filter(|pair| digests.insert(pair.0.digest));
+        let sum: f32 = distinct.map(square_error).sum();
         let factor = (sum / progress.neighbor_count as f32).sqrt();
         let is_raised = factor > CHANCE_ERROR_FACTOR_MAX * progress.error_factor;
         if is_raised {
@@ -565,9 +568,18 @@ impl Progress {
         self.has_many_ties || self.is_query_outlier == Some(true)
     }
 
+    /// Reports whether the probabilities that the estimates imply may select rows.
+    fn trusts_estimates(&self) -> bool {
+        !self.is_strict() && !self.are_estimates_uninformative
+    }
+
     /// Adapts a bound of `error_count` standard errors to the observed errors and ties.
     fn widen_bound(&self, error_count: f32) -> f32 {
-        let extra_count = if self.is_strict() { TIED_EXTRA_ERROR_COUNT } else { 0.0 };
+        let extra_count = match (self.is_query_outlier, self.has_many_ties) {
+            (Some(true), _) => OUTLIER_EXTRA_ERROR_COUNT,
+            (_, true) => TIED_EXTRA_ERROR_COUNT,
+            _ => 0.0,
+        };
         self.error_factor * (error_count + extra_count)
     }
 

@@ -34,7 +34,7 @@ const DIRECT_MATCH_COUNT_MAX: usize = 128;
 
 /// Beyond this length of the codes, the cost of a request grows in proportion, as the storage
 /// planner raises it for a round of many requests.
-const FIXED_COST_CODES_LENGTH_MAX: f32 = 20e6;
+const FIXED_COST_CODES_LENGTH_MAX: f32 = 40e6;
 const COST_FACTOR_MAX: f32 = 8.0;
 
 /// The nanoseconds to select and score one row. Its bytes alone understate them for a short vector.
@@ -166,9 +166,11 @@ impl<'a> Column<'a> {
         self.live.get_live_rows().map(BitMask::from_bit_set)
     }
 
-    /// Returns the share of the segment's rows that are live.
-    pub(super) fn get_live_share(&self) -> f32 {
-        1.0 - self.live.deleted.len() as f32 / self.live.segment.get_row_count() as f32
+    /// Returns about the bytes of the row at `position`. Those of a further column are all apart.
+    pub(super) fn estimate_row_range(&self, position: u32) -> Range<u64> {
+        let length = self.get_segment().get_mean_row_length();
+        let stride = if self.index.header.has_ordinals { 1 << 30 } else { length };
+        u64::from(position) * stride..u64::from(position) * stride + length
     }
 
     /// Adds to the next round what the search will probably need once its matches are known.
@@ -228,8 +230,10 @@ impl MatchingRows<'_> {
             && self.mask.as_ref().is_none_or(|mask| mask.get_block_bits(position) & 1 == 1)
     }
 
+    #[inline(always)]
     pub(super) fn count_matches(&self, positions: Range<u32>) -> usize {
-        self.mask.as_ref().map_or(positions.len(), |mask| mask.count_bits(positions))
+        let Some(mask) = &self.mask else { return positions.len() };
+        mask.count_bits(positions)
     }
 
     pub(super) fn count_clustered_matches(&self) -> usize {

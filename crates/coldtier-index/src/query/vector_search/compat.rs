@@ -9,8 +9,9 @@ use roaring::RoaringBitmap;
 use super::candidates::{CandidateCollector, CollectorLimits};
 use super::cluster_scan::{ProbedCluster, scan_clusters};
 use super::column::MatchingRows;
+use super::match_counts::MatchCounts;
 use super::prepared::PreparedQuery;
-use super::probe::{list_nearest_clusters, read_clusters};
+use super::probe::{compute_leading_length, list_nearest_clusters, read_clusters};
 use super::scan_depth::list_cluster_batches;
 use super::{Neighbor, VectorSearch};
 use crate::model::Result;
@@ -72,9 +73,8 @@ impl MatchingRows<'_> {
     /// Adds to the next round the nearest of the codes that [`Self::find_equal_codes`] reads.
     pub(super) fn request_compared_codes(&self, query: &PreparedQuery<'_>) -> Result<()> {
         let (directory, data_offset) = (query.get_directory(), self.column.index.data_offset);
-        for cluster_index in
-            list_nearest_clusters(query, self, self.column.index.get_scanned_length())?
-        {
+        let (counts, length) = (MatchCounts::Exact(self), compute_leading_length(self.column));
+        for cluster_index in list_nearest_clusters(self.column, query, counts, length)? {
             let range = directory.get_byte_range(cluster_index, data_offset);
             request_uncached_range(self.column.open_data(), range);
         }

@@ -7,8 +7,9 @@ use crate::vector::index::VectorIndex;
 use crate::vector::key_filter::KeyFilter;
 use crate::vector::ordered_copy::MatchBounds;
 
-/// A probe of the clusters seldom costs less than this share of all codes.
+/// A probe of the clusters seldom costs less than this share of all codes, or these bytes.
 const CHEAP_COPY_SHARE: f32 = 0.15;
+const CHEAP_COPY_COST_MAX: f32 = 2e6;
 
 /// The counts select the clusters if at least this share of the possible matches is certain.
 const CERTAIN_SHARE_MIN: f32 = 0.125;
@@ -52,8 +53,10 @@ impl<'a> CopyPlan<'a> {
             && are_deletions_known
             && bounds.certain_count as f32 >= CERTAIN_SHARE_MIN * bounds.possible_count as f32;
         let uncounted_cost_max = (UNCOUNTED_COPY_SHARE_MAX * length).min(UNCOUNTED_COPY_COST_MAX);
-        let is_preferred =
-            cost <= CHEAP_COPY_SHARE * length || (!is_counted && cost <= uncounted_cost_max);
+        // The round for a directory outside the root also reads the filter.
+        let saves_round = !is_counted && index.header.is_directory_in_root;
+        let is_preferred = cost <= (CHEAP_COPY_SHARE * length).min(CHEAP_COPY_COST_MAX)
+            || (saves_round && cost <= uncounted_cost_max);
         Some(Self { bounds, ranges, cost, is_preferred, is_sufficient: is_preferred || is_counted })
     }
 }

@@ -1,27 +1,41 @@
-//! Scans blocks of the ordered copy.
+//! Scans the copy blocks of an ordered copy or of the residual lists.
 //!
 //! Their codes are those of the clusters, but the stored centroids are not read. The distance to a
 //! centroid is instead estimated from its code in the directory, which adds that code's error.
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 
 use super::candidates::{Candidate, CandidateCollector};
+use super::chance::combine_errors;
 use super::cluster_scan::PREFETCH_DISTANCE;
 use super::column::MatchingRows;
-use super::miss_estimate::combine_errors;
 use super::prepared::PreparedQuery;
 use crate::simd::{BLOCK_ROW_COUNT, Simd, compute_mask, iterate_set_bits, prefetch_bytes};
 use crate::vector::codes::{get_scale, open_block};
 use crate::vector::ordered_copy::{LOCATIONS_LENGTH, get_copy_block_length};
 
-/// Offers the near matches in the copy blocks of `extents` to `collector`.
+/// Consecutive copy blocks.
+pub(super) struct CopyExtent {
+    pub(super) bytes: Bytes,
+    /// The rows that are scanned, counted from the first block.
+    pub(super) rows: Range<usize>,
+}
+
+/// Offers the near matches in `extents` to `collector`, except those of the clusters `excluded`.
 pub(super) fn scan_copy(
     query: &PreparedQuery<'_>,
-    extents: &[Bytes],
+    extents: &[CopyExtent],
+    excluded: &FixedBitSet,
     rows: &MatchingRows<'_>,
     column_index: u32,
     collector: &mut CandidateCollector<'_>,
 ) {
+    if extents.is_empty() {
+        return;
+    }
     let (simd, header) = (Simd::detect(), &rows.column.index.header);
     let PreparedQuery { tables, cluster_scores, squared_norm, .. } = query;
     let directory = query.get_directory();
@@ -33,15 +47,22 @@ pub(super) fn scan_copy(
     let last_cluster = cluster_scores.len() - 1;
 
     let block_length = get_copy_block_length(header.bit_count as usize);
-    let blocks = extents.iter().flat_map(|bytes| bytes.chunks_exact(block_length));
-    let block_count: usize = extents.iter().map(|bytes| bytes.len() / block_length).sum();
+    let blocks = extents.iter().flat_map(|extent| {
+        let starts = (0..).step_by(BLOCK_ROW_COUNT);
+        extent
+            .bytes
+            .chunks_exact(block_length)
+            .zip(starts)
+            .map(|(bytes, start)| (bytes, start, &extent.rows))
+    });
+    let block_count: usize = extents.iter().map(|extent| extent.bytes.len() / block_length).sum();
     rows.column.reader.record_scanned_codes(block_count * BLOCK_ROW_COUNT);
-    let mut upcoming_blocks = blocks.clone().skip(PREFETCH_DISTANCE);
+    let mut upcoming_blocks = blocks.clone().map(|block| block.0).skip(PREFETCH_DISTANCE);
     let [mut estimates, mut errors, mut lower_bounds] = [[0.0; BLOCK_ROW_COUNT]; 3];
     simd.vectorize(
         #[inline(always)]
         || {
-            for bytes in blocks {
+            for (bytes, start, scanned_rows) in blocks {
                 let (locations, block) = bytes.split_at(LOCATIONS_LENGTH);
                 let (positions, clusters) = locations.as_chunks().0.split_at(BLOCK_ROW_COUNT);
                 let block = open_block(block);
@@ -78,7 +99,10 @@ pub(super) fn scan_copy(
                 {
                     let lane = lane as usize;
                     let position = u32::from_le_bytes(positions[lane]);
-                    if rows.is_clustered_match(position) {
+                    if rows.is_clustered_match(position)
+                        && scanned_rows.contains(&(start + lane))
+                        && !excluded.contains(u32::from_le_bytes(clusters[lane]) as usize)
+                    {
                         let (estimate, error) = (estimates[lane], errors[lane]);
                         let lower_bound = lower_bounds[lane];
                         collector.add_candidate(Candidate {

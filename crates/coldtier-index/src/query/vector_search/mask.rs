@@ -6,6 +6,9 @@ use fixedbitset::FixedBitSet;
 
 use crate::simd::{Simd, iterate_set_bits};
 
+/// The words of a longer range are counted in parallel.
+const SHORT_RANGE_LENGTH_MAX: usize = 512;
+
 pub(super) struct BitMask {
     words: Vec<u64>,
 }
@@ -38,7 +41,19 @@ impl BitMask {
         ((high << 64 | low) >> (start % 64)) as u16
     }
 
+    #[inline(always)]
     pub(super) fn count_bits(&self, range: Range<u32>) -> usize {
+        if range.len() > SHORT_RANGE_LENGTH_MAX {
+            return self.count_many_bits(range);
+        }
+        let mut count = 0;
+        for (index, mask) in iterate_word_masks(range) {
+            count += (self.get_word(index) & mask).count_ones() as usize;
+        }
+        count
+    }
+
+    fn count_many_bits(&self, range: Range<u32>) -> usize {
         let count_word =
             |(index, mask): (u32, u64)| (self.get_word(index) & mask).count_ones() as usize;
         let mut masks = iterate_word_masks(range.clone());

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
-use super::column::{Column, MatchingRows};
+use super::cluster_model::Lanes;
+use super::column::MatchingRows;
 use super::mask::BitMask;
-use crate::simd::Simd;
+use super::prepared::PreparedQuery;
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::vector::ordered_copy::MatchBounds;
 
 /// Where the number of matches in a cluster comes from.
@@ -16,12 +18,31 @@ pub(super) enum MatchCounts<'a> {
 }
 
 impl MatchCounts<'_> {
-    /// Returns the number of certain matches in the segment.
-    pub(super) fn count_all(self, column: &Column<'_>) -> f32 {
-        match self {
-            Self::Exact(rows) => rows.count_clustered_matches() as f32,
-            Self::Bounded(bounds, _) => bounds.certain_count as f32 * column.get_live_share(),
-        }
+    /// Returns the certain matches of each cluster, and the possible ones unless those are exact.
+    pub(super) fn count_clusters(
+        self,
+        query: &PreparedQuery<'_>,
+    ) -> (Vec<Lanes>, Option<Vec<Lanes>>) {
+        let (directory, count) = (query.get_directory(), query.cluster_scores.len());
+        let mut certain = vec![[0.0; BLOCK_ROW_COUNT]; count.div_ceil(BLOCK_ROW_COUNT)];
+        let mut possible = matches!(self, Self::Bounded(..)).then(|| certain.clone());
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                if matches!(self, Self::Exact(rows) if rows.mask.is_none()) {
+                    return directory.count_cluster_rows(certain.as_flattened_mut());
+                }
+                for index in 0..count {
+                    let positions = directory.get_unchecked_positions(index as u32);
+                    let counts = self.count_cluster(index as u32, positions);
+                    certain.as_flattened_mut()[index] = counts[0];
+                    if let Some(possible) = &mut possible {
+                        possible.as_flattened_mut()[index] = counts[1];
+                    }
+                }
+            },
+        );
+        (certain, possible)
     }
 
     /// Returns the number of certain matches in a cluster, and that of possible ones.
@@ -30,10 +51,7 @@ impl MatchCounts<'_> {
         match self {
             Self::Exact(rows) => [rows.count_matches(positions) as f32; 2],
             Self::Bounded(bounds, live) => {
-                let [certain, possible] = Simd::detect().vectorize(
-                    #[inline(always)]
-                    || bounds.count_matches(cluster_index),
-                );
+                let [certain, possible] = bounds.count_matches(cluster_index);
                 let row_count = positions.len();
                 let live_count = live.map_or(row_count, |mask| mask.count_bits(positions));
                 let certain = certain - (row_count - live_count) as f32;

@@ -10,6 +10,8 @@
 
 mod approximate;
 mod candidates;
+mod chance;
+mod cluster_model;
 mod cluster_scan;
 mod column;
 mod compat;
@@ -19,10 +21,10 @@ mod equal_vectors;
 mod extents;
 mod mask;
 mod match_counts;
-mod miss_estimate;
 mod outlier_queries;
 mod prepared;
 mod probe;
+mod row_selection;
 mod scan_depth;
 mod selection;
 #[cfg(test)]
@@ -36,7 +38,7 @@ use futures::future::BoxFuture;
 
 use self::approximate::{ApproximateSearch, probe_by_bounds};
 use self::column::{Column, MatchingRows};
-use crate::model::{AttributeId, DistanceMetric, Result};
+use crate::model::{AttributeId, DistanceMetric, Result, SearchDepth};
 use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
 use crate::vector::distance::ZERO_VECTOR_DISTANCE;
@@ -56,6 +58,8 @@ pub struct VectorSearch<'a> {
     pub top_k: usize,
     /// Scores every matching row instead of the candidates from the index.
     pub is_exact: bool,
+    /// The depth of an approximate search.
+    pub depth: SearchDepth,
 }
 
 /// A result of [`search_vectors`].
@@ -108,8 +112,8 @@ pub(crate) async fn search_filtered_vectors(
         matches.await.map(Some)
     };
     let probed_columns = if is_approximate && summary.is_some() { &columns[..] } else { &[] };
-    let probes = probed_columns.iter().map(|column| probe_by_bounds(column, search, &query));
-    let (matches, probes) = futures::try_join!(read_matches, try_join_all(probes))?;
+    let probes = probe_by_bounds(probed_columns, search, &query);
+    let (matches, probes) = futures::try_join!(read_matches, probes)?;
     let rows = try_join_all(columns.iter().map(|column| {
         let matches = matches.as_ref().map(|matches| &matches[column.segment_index]);
         column.select_rows(matches, is_approximate)

@@ -4,10 +4,11 @@ use bytes::Bytes;
 
 use super::column::Column;
 use crate::model::Result;
-use crate::simd::Simd;
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
 use crate::vector::codes::LookupTables;
 use crate::vector::directory::Directory;
 use crate::vector::index::VectorIndex;
+use crate::vector::routing::Routing;
 
 pub(super) struct PreparedQuery<'a> {
     index: &'a VectorIndex,
@@ -48,15 +49,34 @@ impl<'a> PreparedQuery<'a> {
 
     /// Returns the least and the greatest squared norm plus penalty of a centroid.
     pub(super) fn find_offset_range(&self) -> [f32; 2] {
-        let directory = self.get_directory();
-        let offsets = directory.iterate_centroid_factors().flat_map(|[offsets, _]| offsets);
-        let extend = |[min, max]: [f32; 2], offset| [min.min(offset), max.max(offset)];
-        offsets.take(self.cluster_scores.len()).fold([f32::INFINITY, 0.0], extend)
+        let (directory, count) = (self.get_directory(), self.cluster_scores.len());
+        let (mut least, mut greatest) = ([f32::INFINITY; BLOCK_ROW_COUNT], [0.0; BLOCK_ROW_COUNT]);
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (index, [mut offsets, _]) in directory.iterate_centroid_factors().enumerate() {
+                    let row_count = count.saturating_sub(index * BLOCK_ROW_COUNT);
+                    if row_count < BLOCK_ROW_COUNT {
+                        offsets[row_count..].fill(f32::NAN);
+                    }
+                    for (lane, offset) in offsets.into_iter().enumerate() {
+                        least[lane] = if offset < least[lane] { offset } else { least[lane] };
+                        greatest[lane] =
+                            if offset > greatest[lane] { offset } else { greatest[lane] };
+                    }
+                }
+            },
+        );
+        [least.into_iter().fold(f32::INFINITY, f32::min), greatest.into_iter().fold(0.0, f32::max)]
     }
 
     /// Returns about the squared distance from its centroid of a row whose code has `scale`.
     pub(super) fn estimate_squared_residual(&self, scale: f32) -> f32 {
         scale * scale * self.rotated.len() as f32 / std::f32::consts::TAU
+    }
+
+    pub(super) fn get_routing(&self) -> Option<Routing<'_>> {
+        self.index.open_routing(&self.directory)
     }
 
     pub(super) fn get_directory(&self) -> Directory<'_> {

@@ -1,61 +1,263 @@
-//! Chooses and reads the codes of one segment: from its clusters or from its ordered copy.
+//! Chooses and reads the codes of one segment: from its clusters and residual lists, or from its
+//! ordered copy.
 
-use bytes::Bytes;
+use std::ops::Range;
+
 use fixedbitset::FixedBitSet;
 
 use super::candidates::CandidateCollector;
+use super::cluster_model::{ClusterModel, Lanes};
 use super::cluster_scan::{ProbedCluster, scan_clusters};
 use super::column::{Column, MatchingRows};
-use super::copy_scan::scan_copy;
+use super::copy_scan::{CopyExtent, scan_copy};
+use super::extents::compute_read_cost;
 use super::match_counts::MatchCounts;
-use super::miss_estimate::{ClusterStatistics, UnreadCluster};
 use super::prepared::PreparedQuery;
-use super::selection::select_clusters;
-use crate::model::Result;
-use crate::vector::directory::ClusterRanking;
+use super::selection::{
+    Goal, ModeledColumn, Selection, select_first_clusters, select_further_clusters,
+    select_residual_rows,
+};
+use crate::format::size_threshold::resolve_threshold;
+use crate::model::{Result, SearchDepth};
+use crate::plan::try_join_all;
+use crate::simd::BLOCK_ROW_COUNT;
+use crate::vector::directory::{ClusterRanking, pack_key};
+
+/// A search holds up to this many bytes of a segment's codes at once.
+const BATCH_LENGTH_MAX: usize = 128_000_000;
+
+pub(super) fn get_batch_length_max() -> u64 {
+    resolve_threshold(BATCH_LENGTH_MAX) as u64
+}
+
+/// Returns the length of the nearest clusters with which a scan of all of `column` starts. Beyond one
+/// batch, that is half of one: with the gaps between them, they cost as much to read.
+pub(super) fn compute_leading_length(column: &Column<'_>) -> u64 {
+    let (length, length_max) = (column.index.get_clusters_length(), get_batch_length_max());
+    if length <= length_max { length } else { length_max.div_ceil(2) }
+}
 
 /// What a query has read from a segment.
 pub(super) struct Probe<'a> {
     pub(super) query: PreparedQuery<'a>,
-    source: Source,
-}
-
-enum Source {
     /// The nearest is the first.
-    Clusters(Vec<ProbedCluster>),
-    /// Runs of copy blocks, which hold every match.
-    Copy(Vec<Bytes>),
+    clusters: Vec<ProbedCluster>,
+    /// The clusters that were selected so far.
+    probed: FixedBitSet,
+    /// Runs of blocks of the residual lists or of an ordered copy.
+    extents: Vec<CopyExtent>,
+    scope: Scope,
 }
 
-impl<'a> Probe<'a> {
-    /// Reads the codes that probably include the `neighbor_count` matches nearest to the normalized `query`.
-    pub(super) async fn read(
-        column: &Column<'a>,
-        counts: MatchCounts<'_>,
-        query: &[f32],
-        neighbor_count: usize,
-    ) -> Result<Self> {
-        let data = column.open_data();
-        if let Some(copy) = column.copy.as_ref().filter(|copy| copy.is_preferred) {
-            let (query, extents) = futures::try_join!(
-                PreparedQuery::read(column, query),
-                data.read_preliminary_ranges(&copy.ranges)
-            )?;
-            return Ok(Self { query, source: Source::Copy(extents) });
-        }
+/// Which codes a search needs beyond those that it has read.
+enum Scope {
+    /// None: an ordered copy holds every match.
+    Copy,
+    /// All, in [batches](super::scan_depth).
+    AllClusters,
+    /// Those that the model predicts from the matches of each cluster, which are empty until
+    /// they are known exactly.
+    Modeled(ClusterModel, Vec<Lanes>),
+}
+
+/// Reads the codes of each of `inputs` that probably include the matches nearest to the normalized `query`.
+pub(super) async fn read_probes<'a>(
+    inputs: &[(&Column<'a>, MatchCounts<'_>)],
+    query: &[f32],
+    goal: Goal,
+) -> Result<Vec<Probe<'a>>> {
+    let prefers_copy =
+        |column: &'_ Column<'a>| column.copy.as_ref().is_some_and(|copy| copy.is_preferred);
+    let open_probe = async |&(column, _): &(&Column<'a>, MatchCounts<'_>)| {
+        // A copy needs no directory, so it shares that round.
+        let copy_ranges =
+            column.copy.iter().filter(|copy| copy.is_preferred).flat_map(|c| &c.ranges);
+        copy_ranges.for_each(|range| column.open_data().request_range(range.clone()));
         let query = PreparedQuery::read(column, query).await?;
-        let selection = select_clusters(column, &query, counts, neighbor_count)?;
-        if let Some(copy) = &column.copy
-            && !column.is_speculative
-            && copy.cost <= selection.compute_cost(column)
+        let probed = FixedBitSet::with_capacity(query.cluster_scores.len());
+        let is_modeled = !(prefers_copy(column) || column.are_clusters_free())
+            && goal.depth < SearchDepth::WHOLE_SCAN;
+        let scope = match query.get_routing().filter(|_| is_modeled) {
+            Some(routing) => Scope::Modeled(ClusterModel::new(&query, &routing), Vec::new()),
+            None => Scope::Copy,
+        };
+        Result::<_>::Ok(Probe { query, clusters: Vec::new(), probed, extents: Vec::new(), scope })
+    };
+    let mut probes = try_join_all(inputs.iter().map(open_probe)).await?;
+
+    let modeled =
+        || inputs.iter().zip(&probes).filter_map(|(input, p)| Some((input, p, p.get_model()?.0)));
+    let counts = Vec::from_iter(
+        modeled().map(|((_, counts), probe, _)| counts.count_clusters(&probe.query)),
+    );
+    let columns = Vec::from_iter(modeled().zip(&counts).map(
+        |(((column, _), probe, model), (certain, possible))| {
+            let possible_counts = possible.as_ref().unwrap_or(certain);
+            ModeledColumn {
+                column,
+                query: &probe.query,
+                model,
+                probed: &probe.probed,
+                certain_counts: certain,
+                possible_counts,
+            }
+        },
+    ));
+    let selections =
+        if columns.is_empty() { Vec::new() } else { select_first_clusters(&columns, goal) };
+    // All columns read their codes in one round, with or without a model.
+    let (mut modeled, mut reads) = (selections.into_iter().zip(counts), Vec::new());
+    for (&(column, source), probe) in inputs.iter().zip(&mut probes) {
+        let mut selection = Selection::All;
+        if let Scope::Modeled(_, model_counts) = &mut probe.scope
+            && let Some((clusters, counts)) = modeled.next()
         {
-            let extents = data.read_preliminary_ranges(&copy.ranges).await?;
-            return Ok(Self { query, source: Source::Copy(extents) });
+            selection = clusters;
+            if let (exact_counts, None) = counts {
+                *model_counts = exact_counts;
+            }
         }
-        let mut probe = Self { query, source: Source::Clusters(Vec::new()) };
-        let indexes = selection.clusters.iter().map(|cluster| cluster.cluster_index).collect();
-        probe.read_clusters(column, indexes).await?;
-        Ok(probe)
+        reads.push(probe.read_first_selection(column, source, selection, goal));
+    }
+    try_join_all(reads).await?;
+    Ok(probes)
+}
+
+/// Returns the clusters of each of `probes` that are needed for the matches within the squared `distance`.
+pub(super) fn select_unread_clusters(
+    probes: &mut [Option<Probe<'_>>],
+    rows: &[MatchingRows<'_>],
+    goal: Goal,
+    distance: f32,
+) -> Result<Vec<Vec<u32>>> {
+    for (probe, rows) in probes.iter_mut().zip(rows) {
+        probe.iter_mut().for_each(|probe| probe.count_matches(rows));
+    }
+    let columns = Vec::from_iter(probes.iter().zip(rows).filter_map(|(probe, rows)| {
+        let probe @ Probe { query, probed, .. } = probe.as_ref()?;
+        let (column, (model, counts)) = (rows.column, probe.get_model()?);
+        Some(ModeledColumn {
+            column,
+            query,
+            model,
+            probed,
+            certain_counts: counts,
+            possible_counts: counts,
+        })
+    }));
+    let mut selections = select_further_clusters(&columns, goal, distance).into_iter().flatten();
+    let list_clusters = |(probe, rows): (&mut Option<Probe<'_>>, &MatchingRows<'_>)| {
+        let Some(probe) = probe else { return Ok(Vec::new()) };
+        let counts = MatchCounts::Exact(rows);
+        match probe.get_model().and_then(|_| selections.next()) {
+            Some(selection) => probe.list_selected_clusters(rows.column, counts, selection),
+            // The leading clusters may lack neighbors, which no later step could bound.
+            None if distance.is_infinite() && matches!(probe.scope, Scope::AllClusters) => {
+                let length = 2 * probe.sum_cluster_lengths() + 1;
+                probe.list_unread_clusters(rows.column, counts, length)
+            }
+            None => Ok(Vec::new()),
+        }
+    };
+    probes.iter_mut().zip(rows).map(list_clusters).collect()
+}
+
+impl Probe<'_> {
+    fn get_model(&self) -> Option<(&ClusterModel, &[Lanes])> {
+        let Scope::Modeled(model, counts) = &self.scope else { return None };
+        Some((model, counts))
+    }
+
+    /// Gives a model its exact counts.
+    fn count_matches(&mut self, rows: &MatchingRows<'_>) {
+        if let Scope::Modeled(_, counts) = &mut self.scope
+            && counts.is_empty()
+        {
+            *counts = MatchCounts::Exact(rows).count_clusters(&self.query).0;
+        }
+    }
+
+    /// Reads `selection` with the residual lists, or an ordered copy if that costs less.
+    async fn read_first_selection(
+        &mut self,
+        column: &Column<'_>,
+        counts: MatchCounts<'_>,
+        selection: Selection,
+        goal: Goal,
+    ) -> Result<()> {
+        if let Some(copy) = column.copy.as_ref().filter(|copy| copy.is_preferred) {
+            self.extents = read_copy(column, &copy.ranges).await?;
+            return Ok(());
+        }
+        let selected_cost = match selection {
+            Selection::Clusters(_, cost) => Some(cost + column.get_request_cost()),
+            Selection::All => None,
+        };
+        let indexes = self.list_selected_clusters(column, counts, selection)?;
+        let cost = || {
+            selected_cost.unwrap_or_else(|| compute_clusters_cost(column, &self.query, &indexes))
+        };
+        if let Some(copy) =
+            column.copy.as_ref().filter(|c| !column.is_speculative && c.cost <= cost())
+        {
+            (self.extents, self.scope) = (read_copy(column, &copy.ranges).await?, Scope::Copy);
+            return Ok(());
+        }
+        let (mut lists, mut ranges) = (Vec::new(), Vec::new());
+        if let Some(routing) = self.query.get_routing().filter(|_| self.get_model().is_some()) {
+            lists = select_residual_rows(column, &self.query, &routing, goal.depth);
+            let locate_rows = |rows| column.index.get_residual_range(routing.header, rows);
+            ranges.extend(lists.iter().cloned().map(locate_rows));
+        }
+        let (mut extents, ()) =
+            futures::try_join!(read_copy(column, &ranges), self.read_clusters(column, indexes))?;
+        for (extent, rows) in extents.iter_mut().zip(lists) {
+            let start = rows.start as usize % BLOCK_ROW_COUNT;
+            extent.rows = start..start + rows.len();
+        }
+        self.extents = extents;
+        Ok(())
+    }
+
+    /// Returns the clusters of `selection` that are read next, nearest first.
+    fn list_selected_clusters(
+        &mut self,
+        column: &Column<'_>,
+        counts: MatchCounts<'_>,
+        selection: Selection,
+    ) -> Result<Vec<u32>> {
+        match selection {
+            Selection::Clusters(mut indexes, cost)
+                if self.sum_cluster_lengths() + cost as u64 <= get_batch_length_max() =>
+            {
+                let scores = &self.query.cluster_scores;
+                let mut keys =
+                    Vec::from_iter(indexes.drain(..).map(|i| pack_key(scores[i as usize], i)));
+                keys.sort_unstable();
+                indexes.extend(keys.into_iter().map(|key| key as u32));
+                Ok(indexes)
+            }
+            _ => {
+                self.scope = Scope::AllClusters;
+                self.list_unread_clusters(column, counts, compute_leading_length(column))
+            }
+        }
+    }
+
+    /// Lists the unread ones among the nearest clusters with matches, up to a total of `length` bytes.
+    fn list_unread_clusters(
+        &self,
+        column: &Column<'_>,
+        counts: MatchCounts<'_>,
+        length: u64,
+    ) -> Result<Vec<u32>> {
+        let mut indexes = list_nearest_clusters(column, &self.query, counts, length)?;
+        indexes.retain(|&index| !self.probed.contains(index as usize));
+        Ok(indexes)
+    }
+
+    fn sum_cluster_lengths(&self) -> u64 {
+        self.clusters.iter().map(|cluster| cluster.bytes.len() as u64).sum()
     }
 
     /// Adds the unread clusters `cluster_indexes`.
@@ -64,56 +266,26 @@ impl<'a> Probe<'a> {
         column: &Column<'_>,
         cluster_indexes: Vec<u32>,
     ) -> Result<()> {
-        let Source::Clusters(clusters) = &mut self.source else { return Ok(()) };
-        clusters.extend(read_clusters(column, &self.query, cluster_indexes).await?);
+        if !cluster_indexes.is_empty() {
+            self.probed.extend(cluster_indexes.iter().map(|&index| index as usize));
+            self.clusters.extend(read_clusters(column, &self.query, cluster_indexes).await?);
+        }
         Ok(())
     }
 
-    /// Drops the clusters that were read, and returns their indexes. An ordered copy has none.
+    /// Drops the clusters that were read. Returns their indexes if the search needs all others.
     pub(super) fn release_clusters(&mut self) -> Option<FixedBitSet> {
-        let Source::Clusters(clusters) = &mut self.source else { return None };
-        Some(clusters.drain(..).map(|cluster| cluster.cluster_index as usize).collect())
+        self.clusters.clear();
+        let is_incomplete = matches!(self.scope, Scope::AllClusters) && !self.probed.is_full();
+        is_incomplete.then(|| self.probed.clone())
     }
 
-    /// Returns the length of the clusters that were read.
-    pub(super) fn get_clusters_length(&self) -> u64 {
-        let Source::Clusters(clusters) = &self.source else { return 0 };
-        clusters.iter().map(|cluster| cluster.bytes.len() as u64).sum()
-    }
-
-    /// Lists the unread ones among the nearest clusters with matches, up to a total of `length` bytes.
-    pub(super) fn list_next_clusters(
-        &self,
-        rows: &MatchingRows<'_>,
-        length: u64,
-    ) -> Result<Vec<u32>> {
-        let Source::Clusters(clusters) = &self.source else { return Ok(Vec::new()) };
-        let probed = FixedBitSet::from_iter(clusters.iter().map(|c| c.cluster_index as usize));
-        let mut indexes = list_nearest_clusters(&self.query, rows, length)?;
-        indexes.retain(|&index| !probed.contains(index as usize));
-        Ok(indexes)
-    }
-
-    /// Lists the unread clusters that may have a match within the squared `distance`.
-    pub(super) fn list_unread_clusters(
-        &self,
-        rows: &MatchingRows<'_>,
-        distance: f32,
-    ) -> Result<Vec<UnreadCluster>> {
-        match &self.source {
-            Source::Clusters(clusters)
-                if (1..rows.column.index.header.cluster_count as usize)
-                    .contains(&clusters.len()) =>
-            {
-                ClusterStatistics::measure(&self.query, clusters, rows).list_unread_clusters(
-                    &self.query,
-                    clusters,
-                    rows,
-                    distance,
-                )
-            }
-            _ => Ok(Vec::new()),
-        }
+    /// Reports whether each copy of the vector at `position` has the same estimate, and was scanned if
+    /// that row was.
+    pub(super) fn are_copies_adjacent(&self, position: u32) -> bool {
+        self.query.get_routing().is_some_and(|routing| {
+            !routing.has_external_copy(self.query.get_directory().find_cluster(position))
+        })
     }
 
     /// Offers the near matches to `collector`.
@@ -123,13 +295,26 @@ impl<'a> Probe<'a> {
         column_index: u32,
         collector: &mut CandidateCollector<'_>,
     ) {
-        match &self.source {
-            Source::Clusters(clusters) => {
-                scan_clusters(&self.query, clusters, rows, column_index, collector)
-            }
-            Source::Copy(extents) => scan_copy(&self.query, extents, rows, column_index, collector),
-        }
+        scan_clusters(&self.query, &self.clusters, rows, column_index, collector);
+        scan_copy(&self.query, &self.extents, &self.probed, rows, column_index, collector);
     }
+}
+
+/// Returns the cost in bytes of reading the clusters `indexes`.
+fn compute_clusters_cost(column: &Column<'_>, query: &PreparedQuery<'_>, indexes: &[u32]) -> f32 {
+    let directory = query.get_directory();
+    let mut ranges = Vec::from_iter(indexes.iter().map(|&i| directory.get_byte_range(i, 0)));
+    ranges.sort_unstable_by_key(|range| range.start);
+    compute_read_cost(&ranges, column.get_request_cost())
+}
+
+/// Reads `ranges` of copy blocks.
+async fn read_copy(column: &Column<'_>, ranges: &[Range<u64>]) -> Result<Vec<CopyExtent>> {
+    if ranges.is_empty() {
+        return Ok(Vec::new());
+    }
+    let contents = column.open_data().read_preliminary_ranges(ranges).await?;
+    Ok(contents.into_iter().map(|bytes| CopyExtent { bytes, rows: 0..usize::MAX }).collect())
 }
 
 /// Reads the clusters `cluster_indexes` in at most one round.
@@ -162,11 +347,12 @@ pub(super) async fn read_clusters(
 
 /// Lists the nearest clusters with matches, up to a total of `length` bytes.
 pub(super) fn list_nearest_clusters(
+    column: &Column<'_>,
     query: &PreparedQuery<'_>,
-    rows: &MatchingRows<'_>,
+    counts: MatchCounts<'_>,
     length: u64,
 ) -> Result<Vec<u32>> {
-    let (header, directory) = (&rows.column.index.header, query.get_directory());
+    let (header, directory) = (&column.index.header, query.get_directory());
     let (mut indexes, mut total_length) = (Vec::new(), 0);
     for (index, _) in ClusterRanking::new(&query.cluster_scores) {
         if total_length >= length {
@@ -174,7 +360,7 @@ pub(super) fn list_nearest_clusters(
         }
         let positions =
             directory.get_positions(index, header.clustered_count, header.block_count)?;
-        if rows.count_matches(positions) > 0 {
+        if counts.count_cluster(index, positions)[1] > 0.0 {
             let bytes = directory.get_byte_range(index, 0);
             total_length += bytes.end - bytes.start;
             indexes.push(index);

@@ -1,9 +1,5 @@
-//! Scans the codes that the probe of a very large segment omits.
-//!
-//! A row that shares only its second subject with the query is in an unrelated cluster. Neither a score
-//! nor a distance in another cluster reveals it, so no rule can safely skip a cluster. A search therefore
-//! scans all codes, in batches that bound its memory.
-//! See `journal/bugs/recall-is-low-for-query-with-rare-and-common-topic.md`.
+//! Scans the remaining codes of a very large segment that a search scans whole, in batches that bound
+//! its memory.
 
 use fixedbitset::FixedBitSet;
 
@@ -11,9 +7,8 @@ use super::candidates::CandidateCollector;
 use super::cluster_scan::scan_clusters;
 use super::column::MatchingRows;
 use super::prepared::PreparedQuery;
-use super::probe::read_clusters;
+use super::probe::{get_batch_length_max, read_clusters};
 use crate::model::Result;
-use crate::vector::depth::get_whole_scan_length_max;
 
 /// Divides the clusters with matches, except `excluded`, into batches that each fit one round.
 /// A batch starts with its nearest cluster, from which a scan derives its errors.
@@ -35,7 +30,7 @@ pub(super) fn list_cluster_batches(
         match batches.last_mut() {
             Some(batch) if bytes.end <= batch_end => batch.push(index),
             _ => {
-                batch_end = bytes.start + get_whole_scan_length_max();
+                batch_end = bytes.start + get_batch_length_max();
                 batches.push(vec![index]);
             }
         }

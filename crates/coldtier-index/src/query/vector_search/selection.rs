@@ -1,360 +1,279 @@
-//! Chooses the clusters of one segment that a query needs.
+//! Chooses the clusters and residual lists of routed columns. See `journal/vector-routing.md`.
 //!
-//! The models add clusters only where the codes exceed the [scanned length](crate::vector::depth::compute_scanned_length).
-//! The choice does not depend on the cache: a query has the same result cold and warm.
+//! All columns share one squared distance and one price, so a column reads in proportion to its share
+//! of the [mass](super::cluster_model). The first probe predicts that distance from the total mass. A
+//! second one follows if the unread mass at the found distance shows that the query is diffuse.
+//! No choice depends on the cache: a query has the same result cold and warm.
 
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
+use super::chance::{compute_exponential, compute_logarithm, find_distance};
+use super::cluster_model::{ClusterModel, Lanes, TYPICAL_COSINE_DEVIATION};
 use super::column::Column;
 use super::extents::{Prices, WeightedRange, compute_read_cost, select_ranges};
-use super::match_counts::MatchCounts;
 use super::prepared::PreparedQuery;
-use crate::model::Result;
-use crate::vector::depth::ProbeProgress;
-use crate::vector::directory::{ClusterRanking, Directory, pack_key};
-use crate::vector::index::Header;
-use crate::vector::neighbor_model::{FITTED_NEIGHBOR_COUNT, NeighborModel, compute_decay};
+use crate::model::SearchDepth;
+use crate::simd::{Simd, compute_mask, iterate_set_bits};
+use crate::vector::routing::Routing;
 
-/// The total benefit of ten neighbors is this many times the bytes of the segment's codes.
-/// Outside about 50,000 to 1M rows, their benefit changes only with the square root of those.
-const NEIGHBORS_BENEFIT_RATIO: f32 = 4.0;
-const PROPORTIONAL_CODES_LENGTH_MIN: f32 = 6e6;
-const PROPORTIONAL_CODES_LENGTH_MAX: f32 = 100e6;
+/// The total mass at the distance of the last neighbor, for each neighbor.
+const MASS_PER_NEIGHBOR: f32 = 3.0;
 
-/// Shorter codes are priced at this length a row, since their requests are no cheaper.
-const PRICED_ROW_LENGTH_MIN: f32 = 100.0;
+/// The bytes that all of that mass is worth, for ten neighbors and this length of all codes. They grow
+/// with that length to the power of 3/4.
+const NEIGHBORS_VALUE: f32 = 12e6;
+const REFERENCE_CODES_LENGTH: f32 = 6e6;
 
-/// Whatever they cost, the dropped clusters hold at most this expected share of the neighbors.
-const MISSED_SHARE_MAX: f32 = 0.04;
+/// Whatever it costs, a first probe leaves at most this share of the mass unread, times the squared
+/// binary logarithm of the rows for each row that is as near as a neighbor. The rarer those, the more the
+/// model overestimates its tail.
+const UNREAD_SHARE_FACTOR: f32 = 0.0018;
+const UNREAD_SHARE_MAX: f32 = 0.5;
+const RARITY_MIN: f32 = 16.0;
 
-/// Where the neighbors are among this many nearest rows, their benefit alone gives the recall. The
-/// largest rounds set the tail of the latency, so a probe that costs more than this share of the codes,
-/// more than their calibrated depth and more than this many bytes may instead drop up to this share
-/// of its neighbors.
-const CAPPED_RANK_MAX: f32 = 40.0;
-const CAPPED_COST_SHARE: f32 = 0.27;
-const CAPPED_COST_MIN: f32 = 4e6;
-const CAPPED_MISSED_SHARE_MAX: f32 = 0.12;
+/// A second probe follows if the unread share at the found distance exceeds that bound by this factor,
+/// or if the unread mass exceeds that bound of this many times the predicted mass.
+const UNREAD_SHARE_TOLERANCE: f32 = 2.0;
+const UNREAD_MASS_TOLERANCE: f32 = 40.0;
 
-/// Behind a filter that removes most near rows, scores predict the neighbors less well. The missed
-/// and unranked shares then fall by up to this factor, and the temperature almost doubles.
-const OPPOSED_SHARE_FACTOR_MIN: f32 = 0.15;
+/// Those bounds fall beyond this multiple of the typical deviation of the cosine.
+const DEVIATION_TOLERANCE: f32 = 1.2;
 
-/// The factor also reaches its minimum before a filter removes this leading share of the segment's
-/// rows. The density misses that if the matches are so few that the required ones span the segment.
-const OPPOSED_EXCLUDED_SHARE: f32 = 0.125;
+/// A cluster that is worth less than this share of its bytes is not scanned, even if a request covers it.
+const SCANNED_VALUE_RATIO_MIN: f32 = 0.1;
 
-/// The ranking ends when the other matches would have this share of the weight if they all had the
-/// current score. Their true share is about a twentieth of that.
-const UNRANKED_SHARE_MAX: f32 = 0.1;
+/// A probe that costs this share of all clusters reads them all.
+const WHOLE_SCAN_COST_SHARE: f32 = 0.7;
 
-/// This many leading matches per neighbor, but at most a third of all, are kept whatever the model
-/// predicts. It was fitted without a filter, which on separated topics says little about the others.
-const REQUIRED_MATCHES_PER_NEIGHBOR: f32 = 10.0;
+/// A residual list is worth one request where its score is this many standard deviations, relative to
+/// the expected greatest of random scores. Its value doubles with each such step.
+const RESIDUAL_SCORE_OFFSET: f32 = 0.7;
+const RESIDUAL_SCORE_STEP: f32 = 0.2;
+const RESIDUAL_LIST_COUNT_MAX: usize = 32;
 
-/// This many more are kept for each match that the leading clusters lack.
-const EXTRA_MATCHES_PER_MISSING_MATCH: f32 = 20.0;
-
-/// The least number of clusters, from which the verification measures their spread.
-const CLUSTER_COUNT_MIN: usize = 8;
-
-/// This factor deepens a probe, so that its verification less often adds a round.
-const TEMPERATURE_MARGIN: f32 = 1.15;
-
-/// The number of results of [`find_enclosing_clusters`].
-const ENCLOSING_CLUSTER_COUNT: usize = 12;
-
-/// A centroid's squared norm seldom exceeds this multiple of what the scale of its code implies.
-const CENTROID_NORM_MARGIN: f32 = 1.1;
-
-/// A probe that costs this share of all clusters reads them all. No cluster is then close to the query,
-/// so a row of any other may be a neighbor.
-const WHOLE_SCAN_COST_SHARE: f32 = 0.5;
-
-/// The selected clusters of a segment.
-pub(super) struct Selection {
-    /// The nearest is the first.
-    pub(super) clusters: Vec<RankedCluster>,
+/// The goal of a search.
+#[derive(Clone, Copy)]
+pub(super) struct Goal {
+    pub(super) neighbor_count: usize,
+    pub(super) depth: SearchDepth,
 }
 
-impl Selection {
-    /// Returns the cost in bytes of reading the clusters.
-    pub(super) fn compute_cost(&self, column: &Column<'_>) -> f32 {
-        let mut ranges: Vec<_> = self.clusters.iter().map(|cluster| &cluster.range.bytes).collect();
-        ranges.sort_unstable_by_key(|range| range.start);
-        compute_read_cost(ranges, column.get_request_cost())
+/// A routed column, as the choice of its clusters sees it.
+pub(super) struct ModeledColumn<'a> {
+    pub(super) column: &'a Column<'a>,
+    pub(super) query: &'a PreparedQuery<'a>,
+    pub(super) model: &'a ClusterModel,
+    /// The clusters that have been read.
+    pub(super) probed: &'a FixedBitSet,
+    /// The certain and the possible matches of each cluster.
+    pub(super) certain_counts: &'a [Lanes],
+    pub(super) possible_counts: &'a [Lanes],
+}
+
+/// The clusters that a column reads next.
+pub(super) enum Selection {
+    /// Ascending indexes, and their cost in bytes.
+    Clusters(Vec<u32>, f32),
+    All,
+}
+
+/// Returns the selection of each of `columns` for a first probe.
+pub(super) fn select_first_clusters(columns: &[ModeledColumn<'_>], goal: Goal) -> Vec<Selection> {
+    let mass = MASS_PER_NEIGHBOR * goal.neighbor_count as f32;
+    let (mut low, mut first, mut high) = (f32::MAX, f32::MAX, f32::MIN);
+    for column in columns {
+        let bounds = column.model.bound_distances(column.certain_counts);
+        (low, first, high) = (low.min(bounds[0]), first.min(bounds[1]), high.max(bounds[2]));
+    }
+    let sum_masses = |distance| {
+        let sums = columns.iter().map(|c| c.model.sum_masses(c.certain_counts, distance));
+        sums.fold([0.0; 2], |total, sum| [total[0] + sum[0], total[1] + sum[1]])
+    };
+    let distance = find_distance(mass, [low, high], first, sum_masses);
+    if low > high {
+        return columns.iter().map(|_| Selection::All).collect();
+    }
+    let unread_mass_max = bound_unread_share(columns, goal, distance, mass) * mass;
+    let masses = compute_masses(columns, distance);
+    select_by_mass(columns, masses, compute_value(columns, goal) / mass, unread_mass_max)
+}
+
+/// Returns the selection of each of `columns` that verifies the squared `distance` of the last
+/// neighbor, unless the unread clusters are unlikely to have a nearer row.
+pub(super) fn select_further_clusters(
+    columns: &[ModeledColumn<'_>],
+    goal: Goal,
+    distance: f32,
+) -> Option<Vec<Selection>> {
+    let mut masses = compute_masses(columns, distance);
+    let total_mass: f32 = masses.iter().map(|masses| sum_values(masses)).sum();
+    for (masses, column) in masses.iter_mut().zip(columns) {
+        column.probed.ones().for_each(|cluster_index| masses[cluster_index] = 0.0);
+    }
+    let unread_mass: f32 = masses.iter().map(|masses| sum_values(masses)).sum();
+    // The neighbors of other columns or of the residual lists have no mass.
+    let predicted_mass = MASS_PER_NEIGHBOR * goal.neighbor_count as f32;
+    let total_mass = total_mass.max(predicted_mass);
+    let share_max = bound_unread_share(columns, goal, distance, total_mass);
+    let mass_max = share_max
+        * (UNREAD_SHARE_TOLERANCE * total_mass)
+            .min(UNREAD_MASS_TOLERANCE * compute_tail_factor(columns) * predicted_mass);
+    if unread_mass <= mass_max {
+        return None;
+    }
+    // The round is spent, so it reads enough to need no other.
+    let price = compute_value(columns, goal) / total_mass;
+    Some(select_by_mass(columns, masses, price, 0.3 * mass_max))
+}
+
+fn sum_values(values: &[f32]) -> f32 {
+    Simd::detect().sum_terms(values, values, |x, _| x)
+}
+
+/// Returns the share of the `mass` of the matches at the squared `distance` that a probe may leave unread.
+fn bound_unread_share(columns: &[ModeledColumn<'_>], goal: Goal, distance: f32, mass: f32) -> f32 {
+    let (mut row_count, mut match_count) = (0.0, 0.0);
+    for ModeledColumn { column, certain_counts, .. } in columns {
+        row_count += column.index.header.clustered_count as f32;
+        match_count += sum_values(certain_counts.as_flattened());
+    }
+    let mut rarity = row_count / goal.neighbor_count as f32;
+    if match_count < row_count {
+        // The rows that a filter or a deletion removes may be the nearest.
+        let sum_all_masses =
+            |ModeledColumn { query, model, certain_counts, .. }: &ModeledColumn<'_>| {
+                let mut sizes = certain_counts.to_vec();
+                query.get_directory().count_cluster_rows(sizes.as_flattened_mut());
+                model.sum_masses(&sizes, distance)[0]
+            };
+        rarity /= (columns.iter().map(sum_all_masses).sum::<f32>() / mass).max(1.0);
+    }
+    let doubling_count = compute_logarithm(rarity.max(RARITY_MIN)) / std::f32::consts::LN_2;
+    (UNREAD_SHARE_FACTOR * doubling_count * doubling_count).min(UNREAD_SHARE_MAX)
+        * compute_tail_factor(columns)
+        / goal.depth.0
+}
+
+/// Returns the factor, at most 1, of the unread mass that rows of few effective dimensions allow. Their
+/// cosines vary widely and have no long tail, so more of that mass is real, and reading it costs little.
+fn compute_tail_factor(columns: &[ModeledColumn<'_>]) -> f32 {
+    let headers = columns.iter().filter_map(|c| c.column.index.header.routing);
+    let deviation = headers.map(|header| header.cosine_deviation).fold(0.0, f32::max);
+    let ratio = (DEVIATION_TOLERANCE * TYPICAL_COSINE_DEVIATION / deviation).min(1.0);
+    ratio * ratio * ratio
+}
+
+fn compute_masses(columns: &[ModeledColumn<'_>], distance: f32) -> Vec<Vec<f32>> {
+    columns.iter().map(|c| c.model.compute_masses(c.possible_counts, distance)).collect()
+}
+
+fn compute_length_ratio(columns: &[ModeledColumn<'_>]) -> f32 {
+    let length: u64 = columns.iter().map(|c| c.column.index.get_clusters_length()).sum();
+    length as f32 / REFERENCE_CODES_LENGTH
+}
+
+/// Returns the bytes that the neighbors are worth.
+fn compute_value(columns: &[ModeledColumn<'_>], goal: Goal) -> f32 {
+    let ratio = compute_length_ratio(columns).max(1.0);
+    let count_factor = (goal.neighbor_count as f32 / 10.0).sqrt();
+    NEIGHBORS_VALUE * (ratio * ratio.sqrt()).sqrt() * count_factor * goal.depth.0
+}
+
+/// Selects the clusters whose `masses` are worth their cost at `price`, or more to leave at most
+/// `unread_mass_max`.
+fn select_by_mass(
+    columns: &[ModeledColumn<'_>],
+    masses: Vec<Vec<f32>>,
+    mut price: f32,
+    unread_mass_max: f32,
+) -> Vec<Selection> {
+    const ATTEMPT_COUNT_MAX: usize = 12;
+    const PRICE_GROWTH_FACTOR: f32 = 1.6;
+    for _ in 0..ATTEMPT_COUNT_MAX {
+        let choices =
+            columns.iter().zip(&masses).map(|(c, masses)| select_at_price(c, masses, price));
+        let (selections, unread_masses): (Vec<_>, Vec<f32>) = choices.unzip();
+        if unread_masses.iter().sum::<f32>() <= unread_mass_max {
+            return selections;
+        }
+        price *= PRICE_GROWTH_FACTOR;
+    }
+    columns.iter().map(|_| Selection::All).collect()
+}
+
+/// Returns the selection at `price` bytes for each unit of mass, and the mass that it leaves unread.
+fn select_at_price(modeled: &ModeledColumn<'_>, masses: &[f32], price: f32) -> (Selection, f32) {
+    let ModeledColumn { column, query, .. } = modeled;
+    let (index, directory) = (column.index, query.get_directory());
+    let length = index.get_clusters_length() as f32;
+    let mass_min = SCANNED_VALUE_RATIO_MIN * length / index.header.cluster_count as f32 / price;
+    let (simd, masses) = (Simd::detect(), &masses[..index.header.cluster_count as usize]);
+    // Whether a cluster is listed or read is unpredictable, so no loop branches on that.
+    let mut indexes = Vec::with_capacity(512);
+    simd.vectorize(
+        #[inline(always)]
+        || {
+            for (masses, start) in masses.chunks(64).zip((0..).step_by(64)) {
+                let mask = compute_mask(masses, |mass| mass > mass_min);
+                indexes.extend(iterate_set_bits(mask).map(|bit| start + bit));
+            }
+        },
+    );
+    let mut ranges = Vec::from_iter(indexes.iter().map(|&cluster_index| WeightedRange {
+        bytes: directory.get_byte_range(cluster_index, 0),
+        weight: masses[cluster_index as usize],
+    }));
+    let request_cost = column.get_request_cost();
+    let selection = select_ranges(&ranges, Prices { request_cost, bytes_per_weight: price });
+    let mut unread_mass =
+        simd.sum_terms(masses, masses, |mass, _| if mass > mass_min { 0.0 } else { mass });
+    let mut read_count = 0;
+    for (offset, is_read) in selection.into_iter().enumerate() {
+        let weight_bits = ranges[offset].weight.to_bits();
+        unread_mass += f32::from_bits(weight_bits & u32::from(is_read).wrapping_sub(1));
+        (indexes[read_count], ranges[read_count]) = (indexes[offset], ranges[offset].clone());
+        read_count += usize::from(is_read);
+    }
+    indexes.truncate(read_count);
+    ranges.truncate(read_count);
+    let cost = compute_read_cost(ranges.iter().map(|range| &range.bytes), request_cost);
+    match cost < WHOLE_SCAN_COST_SHARE * length {
+        true => (Selection::Clusters(indexes, cost), unread_mass),
+        false => (Selection::All, 0.0),
     }
 }
 
-/// A cluster that may have a match.
-pub(super) struct RankedCluster {
-    pub(super) cluster_index: u32,
-    positions: Range<u32>,
-    range: WeightedRange,
-}
-
-/// Selects the clusters that hold the `neighbor_count` matches nearest to `query`.
-pub(super) fn select_clusters(
+/// Returns the ascending rows of the residual lists whose direction is the query's beyond chance.
+pub(super) fn select_residual_rows(
     column: &Column<'_>,
     query: &PreparedQuery<'_>,
-    counts: MatchCounts<'_>,
-    neighbor_count: usize,
-) -> Result<Selection> {
-    let header = &column.index.header;
-    let (match_count, row_count) = (counts.count_all(column), header.clustered_count);
-    let depths = header.depths.adjust_to_query(query.error_factor);
-    let mut selector = ClusterSelector {
-        column,
-        counts,
-        directory: query.get_directory(),
-        ranking: ClusterRanking::new(&query.cluster_scores),
-        neighbor_count: neighbor_count as f32,
-        match_count,
-        progress: ProbeProgress::new(depths, neighbor_count, match_count / row_count as f32),
+    routing: &Routing<'_>,
+    depth: SearchDepth,
+) -> Vec<Range<u32>> {
+    let scores = routing.score_residual_lists(&query.tables);
+    let count = scores.len() as f32;
+    let deviation = (Simd::detect().compute_dot_product(&scores, &scores) / count).sqrt();
+    // The greatest of `count` normal variables is about this.
+    let chance_max = 1.0 + 0.22 * (scores.len().max(1).ilog2() as f32);
+    let step = RESIDUAL_SCORE_STEP;
+    let origin = chance_max + RESIDUAL_SCORE_OFFSET;
+    let score_max = -deviation * (origin - 5.0 * step);
+    let mut lists =
+        Vec::from_iter(scores.into_iter().enumerate().filter(|list| list.1 < score_max));
+    lists.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
+    lists.truncate(RESIDUAL_LIST_COUNT_MAX);
+    lists.sort_unstable_by_key(|list| list.0);
+    let create_range = |&(list_index, score): &(usize, f32)| {
+        let bytes =
+            column.index.get_residual_range(routing.header, routing.get_residual_rows(list_index));
+        let exponent = (-score / deviation - origin) / step * std::f32::consts::LN_2;
+        WeightedRange { bytes, weight: compute_exponential(exponent) }
     };
-    let length = column.index.get_clusters_length();
-    if length == column.index.get_scanned_length() {
-        return selector.select_by_length();
-    }
-    let is_modeled = !column.are_clusters_free();
-    let model = is_modeled.then(|| select_model(header, query, counts, match_count)).flatten();
-    let temperature = model.map(|model| {
-        let matches_per_neighbor = match_count / neighbor_count as f32;
-        model.compute_temperature(query.squared_norm.sqrt(), matches_per_neighbor, row_count)
-    });
-    let mut selection = match temperature {
-        Some(temperature) => selector.select_by_model(TEMPERATURE_MARGIN * temperature),
-        None => selector.select_by_depth(),
-    }?;
-    selector.add_clusters(&mut selection, find_enclosing_clusters(query))?;
-    if selection.compute_cost(column) >= WHOLE_SCAN_COST_SHARE * length as f32 {
-        selector.add_clusters(&mut selection, 0..header.cluster_count)?;
-    } else {
-        selector.ranking = ClusterRanking::new(&query.cluster_scores);
-        let nearest = selector.select_by_length()?.clusters;
-        selector.add_clusters(&mut selection, nearest.iter().map(|c| c.cluster_index))?;
-    }
-    Ok(selection)
-}
-
-/// Returns the clusters that are nearest to the query in units of their own radius. The few rows of a
-/// rare topic share such a diffuse cluster with others, and any number of tight ones may outrank it.
-fn find_enclosing_clusters(query: &PreparedQuery<'_>) -> impl Iterator<Item = u32> {
-    let norm_ratio = CENTROID_NORM_MARGIN * query.rotated.len() as f32 / std::f32::consts::TAU;
-    let (directory, count) = (query.get_directory(), ENCLOSING_CLUSTER_COUNT);
-    let factors = directory
-        .iterate_centroid_factors()
-        .flat_map(|[offsets, scales]| offsets.into_iter().zip(scales));
-    let create_key = |((score, (offset, scale)), cluster_index): ((&f32, (f32, f32)), u32)| {
-        let penalty = offset - norm_ratio * scale * scale;
-        (penalty > 0.0).then(|| pack_key((query.squared_norm + score) / penalty, cluster_index))
-    };
-    let mut keys =
-        Vec::from_iter(query.cluster_scores.iter().zip(factors).zip(0..).filter_map(create_key));
-    if keys.len() > count {
-        keys.select_nth_unstable(count);
-    }
-    keys.into_iter().take(count).map(|key| key as u32)
-}
-
-/// Returns the neighbor model for `match_count` matches. A cluster is read only for its own matches,
-/// so replicas help in proportion to their density, which is higher for a range of keys.
-fn select_model(
-    header: &Header,
-    query: &PreparedQuery<'_>,
-    counts: MatchCounts<'_>,
-    match_count: f32,
-) -> Option<NeighborModel> {
-    let (row_count, query_norm) = (header.clustered_count, query.squared_norm.sqrt());
-    let derive_model =
-        || NeighborModel::derive(header.depths, row_count, &query.cluster_scores, query_norm);
-    let mut model = header.neighbor_model.or_else(derive_model)?;
-    if let Some(temperature) = header.extensions.replica_temperature {
-        let concentration = if matches!(counts, MatchCounts::Bounded(..)) { 2.0 } else { 1.0 };
-        let density = (concentration * match_count / row_count as f32).min(1.0);
-        model.temperature += density * (temperature - model.temperature);
-    }
-    Some(model)
-}
-
-/// A walk over the clusters in rank order.
-struct ClusterSelector<'a> {
-    column: &'a Column<'a>,
-    counts: MatchCounts<'a>,
-    directory: Directory<'a>,
-    ranking: ClusterRanking,
-    neighbor_count: f32,
-    match_count: f32,
-    progress: ProbeProgress,
-}
-
-impl ClusterSelector<'_> {
-    /// Returns the number of matches that the leading clusters lack beyond chance.
-    fn count_missing_matches(&self) -> f32 {
-        let row_count = self.column.index.header.clustered_count;
-        (self.progress.get_excluded_count() / row_count as f32 * self.match_count).floor()
-    }
-
-    /// Returns the next cluster that may have a match, with its score and its numbers of certain and
-    /// of possible matches.
-    #[inline(always)]
-    fn take_cluster(&mut self) -> Result<Option<(RankedCluster, f32, [f32; 2])>> {
-        let (header, directory) = (&self.column.index.header, &self.directory);
-        for (cluster_index, score) in &mut self.ranking {
-            let positions = directory.get_positions(
-                cluster_index,
-                header.clustered_count,
-                header.block_count,
-            )?;
-            let counts @ [certain_count, possible_count] =
-                self.counts.count_cluster(cluster_index, positions.clone());
-            self.progress.add_cluster(positions.len(), certain_count);
-            if possible_count > 0.0 {
-                return Ok(Some((self.create_cluster(cluster_index, positions), score, counts)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns a cluster that may not be dropped.
-    #[inline(always)]
-    fn create_cluster(&self, cluster_index: u32, positions: Range<u32>) -> RankedCluster {
-        let bytes = self.directory.get_byte_range(cluster_index, self.column.index.data_offset);
-        RankedCluster {
-            cluster_index,
-            positions,
-            range: WeightedRange { bytes, weight: f32::INFINITY },
-        }
-    }
-
-    /// Adds the distinct `cluster_indexes` that `selection` lacks and that may have a match.
-    fn add_clusters(
-        &self,
-        selection: &mut Selection,
-        cluster_indexes: impl Iterator<Item = u32>,
-    ) -> Result<()> {
-        let header = &self.column.index.header;
-        let selected = selection.clusters.iter().map(|cluster| cluster.cluster_index as usize);
-        let selected = FixedBitSet::from_iter(selected);
-        for index in cluster_indexes.filter(|&index| !selected.contains(index as usize)) {
-            let positions =
-                self.directory.get_positions(index, header.clustered_count, header.block_count)?;
-            if self.counts.count_cluster(index, positions.clone())[1] > 0.0 {
-                selection.clusters.push(self.create_cluster(index, positions));
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes clusters until their bytes reach the scanned length.
-    fn select_by_length(&mut self) -> Result<Selection> {
-        let (mut clusters, mut length) = (Vec::with_capacity(512), 0);
-        while length < self.column.index.get_scanned_length()
-            && let Some((cluster, ..)) = self.take_cluster()?
-        {
-            length += cluster.range.bytes.end - cluster.range.bytes.start;
-            clusters.push(cluster);
-        }
-        Ok(Selection { clusters })
-    }
-
-    /// Takes clusters until their rows reach the calibrated depth.
-    fn select_by_depth(&mut self) -> Result<Selection> {
-        let mut clusters = Vec::with_capacity(256);
-        while let Some((cluster, ..)) = self.take_cluster()? {
-            clusters.push(cluster);
-            if clusters.len() >= CLUSTER_COUNT_MIN && self.progress.is_deep_enough() {
-                break;
-            }
-        }
-        Ok(Selection { clusters })
-    }
-
-    /// Takes the clusters that are cheapest to read among those that hold nearly all of the neighbors
-    /// that the neighbor model predicts at `temperature`.
-    fn select_by_model(&mut self, temperature: f32) -> Result<Selection> {
-        let Self { neighbor_count, match_count: total_count, .. } = *self;
-        let row_count = self.column.index.header.clustered_count;
-        let required_count = (total_count / 3.0)
-            .min(neighbor_count * REQUIRED_MATCHES_PER_NEIGHBOR)
-            .max(neighbor_count);
-
-        let mut clusters = Vec::with_capacity(512);
-        let (mut found_count, mut extra_count, mut total_weight) = (0.0, 0.0, 0.0);
-        // A row at the score of the k-th match is a neighbor with a probability of at most a half.
-        let (mut pivot_score, mut share_factor) = (0.0, 1.0);
-        while let Some((mut cluster, score, [certain_count, possible_count])) =
-            self.take_cluster()?
-        {
-            if found_count < neighbor_count {
-                pivot_score = score;
-            }
-            let odds = compute_decay((score - pivot_score) / (temperature * (2.0 - share_factor)));
-            let replica_ratio = self.directory.weigh_replicas(cluster.cluster_index)
-                / cluster.positions.len() as f32;
-            let chance = (1.0 + replica_ratio) * odds / (1.0 + odds);
-            if found_count < required_count {
-                // Half of the mean density is within the variation of a directory.
-                let density = self.progress.compute_relative_density();
-                let excluded_share = self.progress.get_excluded_count() / row_count as f32;
-                share_factor = (2.0 * density)
-                    .min(1.0 - excluded_share / OPPOSED_EXCLUDED_SHARE)
-                    .clamp(OPPOSED_SHARE_FACTOR_MIN, 1.0);
-                let missing_count = self.count_missing_matches();
-                extra_count =
-                    EXTRA_MATCHES_PER_MISSING_MATCH * missing_count.min(2.0 * neighbor_count);
-            } else if found_count >= required_count + extra_count
-                && clusters.len() >= CLUSTER_COUNT_MIN
-            {
-                let unranked_weight = total_count * odds;
-                if unranked_weight <= UNRANKED_SHARE_MAX * share_factor * total_weight {
-                    break;
-                }
-                cluster.range.weight = possible_count * chance;
-            }
-            found_count += certain_count;
-            total_weight += certain_count * chance;
-            clusters.push(cluster);
-        }
-
-        let length = (self.column.index.get_codes_length() as f32)
-            .max(PRICED_ROW_LENGTH_MIN * row_count as f32);
-        let benefit = NEIGHBORS_BENEFIT_RATIO
-            * (length * length.clamp(PROPORTIONAL_CODES_LENGTH_MIN, PROPORTIONAL_CODES_LENGTH_MAX))
-                .sqrt();
-        let is_capped = neighbor_count * row_count as f32 <= CAPPED_RANK_MAX * total_count;
-        let depth_share = self.column.index.header.depths.0[0] as f32 / row_count as f32;
-        let capped_cost = CAPPED_COST_MIN.max(CAPPED_COST_SHARE.max(depth_share) * length);
-        let (missed_share_max, cost_max) = match is_capped {
-            true => (CAPPED_MISSED_SHARE_MAX, capped_cost),
-            false => (MISSED_SHARE_MAX, f32::INFINITY),
-        };
-        let scale = (neighbor_count / FITTED_NEIGHBOR_COUNT as f32).sqrt();
-        let prices = Prices {
-            request_cost: self.column.get_request_cost(),
-            bytes_per_weight: scale * benefit / total_weight.max(1.0),
-            dropped_weight_max: missed_share_max * share_factor * total_weight,
-            cost_max: scale * cost_max,
-        };
-        drop_costly_clusters(&mut clusters, prices);
-        Ok(Selection { clusters })
-    }
-}
-
-/// Removes the `clusters` whose read cost exceeds their benefit.
-fn drop_costly_clusters(clusters: &mut Vec<RankedCluster>, prices: Prices) {
-    let create_key =
-        |(cluster, rank): (&RankedCluster, u64)| u64::from(cluster.positions.start) << 32 | rank;
-    let mut keys: Vec<_> = clusters.iter().zip(0..).map(create_key).collect();
-    keys.sort_unstable();
-    let ranks = keys.iter().map(|&key| key as u32 as usize);
-    let ranges: Vec<_> = ranks.clone().map(|rank| clusters[rank].range.clone()).collect();
-    for (rank, is_read) in ranks.zip(select_ranges(&ranges, prices)) {
-        if !is_read {
-            clusters[rank].positions = 0..0;
-        }
-    }
-    clusters.retain(|cluster| !cluster.positions.is_empty());
+    let request_cost = column.get_request_cost();
+    let prices = Prices { request_cost, bytes_per_weight: request_cost * depth.0 };
+    let selection = select_ranges(&Vec::from_iter(lists.iter().map(create_range)), prices);
+    let selected = lists.iter().zip(selection).filter(|(_, is_read)| *is_read);
+    selected.map(|(list, _)| routing.get_residual_rows(list.0)).collect()
 }

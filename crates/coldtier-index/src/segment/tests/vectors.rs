@@ -18,7 +18,14 @@ fn assert_rows_find_themselves(fixture: &Fixture, name: &str) {
         };
         let (neighbors, _) = fixture.run_plan(|reader| async move {
             let metric = DistanceMetric::EuclideanSquared;
-            let search = VectorSearch { attribute_id, vector, metric, top_k: 1, is_exact: false };
+            let search = VectorSearch {
+                attribute_id,
+                vector,
+                metric,
+                top_k: 1,
+                is_exact: false,
+                depth: SearchDepth::DEFAULT,
+            };
             search_vectors(snapshot, &reader, &search).await
         });
         assert_eq!((neighbors[0].ordinal, neighbors[0].distance), (ordinal, 0.0));

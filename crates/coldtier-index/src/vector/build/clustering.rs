@@ -10,13 +10,17 @@ use super::points::Points;
 use super::reassignment::Clustering;
 use crate::model::Result;
 
-/// The range of the mean cluster size. Small clusters need less depth, but a larger directory.
-const CLUSTER_SIZE_MIN: usize = 64;
+/// The mean cluster size of a column that is scanned whole. Each cluster adds a stored centroid.
+const UNROUTED_CLUSTER_SIZE: usize = 64;
+
+/// The mean cluster size at [`REFERENCE_ROW_COUNT`] rows. It grows with their number to the power of
+/// 3/8, which balances the bytes of the directory and of the probed clusters.
+const REFERENCE_CLUSTER_SIZE: f32 = 48.0;
+const REFERENCE_ROW_COUNT: f32 = 50_000.0;
 const CLUSTER_SIZE_MAX: usize = 4096;
 
-/// Clusters grow beyond the minimum size to stay at this count, whose directory fits in the root.
-/// A request spans many clusters, so more of them would save few bytes. See `journal/cold-tail.md`.
-const PREFERRED_CLUSTER_COUNT: usize = 2400;
+/// Without routing, clusters grow to stay at this count, whose directory fits in the root.
+const UNROUTED_CLUSTER_COUNT_MAX: usize = 2400;
 
 /// A column of at most this many rows is one cluster.
 const SINGLE_CLUSTER_SIZE_MAX: usize = 512;
@@ -41,12 +45,18 @@ const PARTITION_SAMPLE_COUNT: usize = 2048;
 pub(super) fn cluster_vectors(
     loader: &VectorLoader<'_>,
     indexes: Vec<u32>,
+    is_routed: bool,
 ) -> Result<Vec<Vec<u32>>> {
     if indexes.len() <= SINGLE_CLUSTER_SIZE_MAX {
         return Ok(Vec::from_iter((!indexes.is_empty()).then_some(indexes)));
     }
-    let cluster_size =
-        (indexes.len() / PREFERRED_CLUSTER_COUNT).clamp(CLUSTER_SIZE_MIN, CLUSTER_SIZE_MAX);
+    let cluster_size = if is_routed {
+        let ratio = (indexes.len() as f32 / REFERENCE_ROW_COUNT).max(1.0);
+        (REFERENCE_CLUSTER_SIZE * (ratio * ratio * ratio).sqrt().sqrt().sqrt()) as usize
+    } else {
+        UNROUTED_CLUSTER_SIZE.max(indexes.len() / UNROUTED_CLUSTER_COUNT_MAX)
+    };
+    let cluster_size = cluster_size.min(CLUSTER_SIZE_MAX);
     let center = &loader.compute_center(&indexes)?;
     let mut clustering = Splitter { loader, center, cluster_size }.split_vectors(&indexes, 0)?;
     clustering.refine_across_partitions()?;

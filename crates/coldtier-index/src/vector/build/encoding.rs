@@ -7,6 +7,7 @@ use crate::model::Result;
 use crate::simd::Simd;
 use crate::vector::codes::{BlockWriter, ErrorSample, ShapedCode, quantize_to_bytes};
 use crate::vector::directory::{RANKING_VARIANCE_WEIGHT, encode_cluster};
+use crate::vector::routing::{RADIUS_COUNT, round_to_bfloat};
 use crate::vector::space::add_scaled;
 
 /// The rows of a smaller column are within a few requests, however many a search reranks.
@@ -43,7 +44,7 @@ impl Encoder {
     }
 
     /// Returns the code of each of the consecutive `residuals`, or `None` for its own signs.
-    fn encode_residuals(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
+    pub(super) fn encode_residuals(&self, residuals: &[f32]) -> Vec<Option<ShapedCode>> {
         match &self.shaper {
             Some(shaper) => shaper.shape_codes(residuals),
             None => residuals.chunks(self.dimension_count).map(|_| None).collect(),
@@ -62,6 +63,7 @@ pub(super) struct EncodedCluster {
     pub(super) centroid_code: Option<ShapedCode>,
     /// What the directory adds to the centroid's distance.
     pub(super) penalty: f32,
+    pub(super) radii: [f32; RADIUS_COUNT],
     /// The error of one noise-shaped code, for the [`ErrorSample`].
     pub(super) error: Option<Vec<u8>>,
 }
@@ -74,19 +76,14 @@ pub(super) struct ClusterEncoder<'a> {
 }
 
 impl ClusterEncoder<'_> {
-    /// Encodes a cluster, and passes each chunk of its rotated `members` to `visit_members`.
-    pub(super) fn encode_vectors(
-        &self,
-        members: &[u32],
-        mut visit_members: impl FnMut(&[f32]),
-    ) -> Result<EncodedCluster> {
+    /// Encodes the cluster of `members`.
+    pub(super) fn encode_vectors(&self, members: &[u32]) -> Result<EncodedCluster> {
         let (encoder, dimension_count) = (self.encoder, self.loader.bit_count);
         let load_chunk = |chunk| self.loader.load_rotated(chunk, self.center);
         let weight = (members.len() as f32).recip();
         let (mut mean, mut kept_chunks) = (vec![0.0; dimension_count], Vec::new());
         for chunk in members.chunks(CHUNK_ROW_COUNT) {
             let vectors = load_chunk(chunk)?;
-            visit_members(&vectors);
             vectors
                 .chunks(dimension_count)
                 .for_each(|vector| add_scaled(&mut mean, weight, vector));
@@ -96,8 +93,7 @@ impl ClusterEncoder<'_> {
         let step = quantize_to_bytes(&mean, i8::MAX, &mut elements);
         let centroid = Vec::from_iter(elements.iter().map(|&element| step * f32::from(element)));
 
-        let mut error = None;
-        // It returns the sum of the residuals' squared norms.
+        let (mut error, mut squared_radii) = (None, Vec::with_capacity(members.len()));
         let mut encode_chunk = |mut vectors: Vec<f32>, blocks: &mut BlockWriter| {
             vectors.chunks_mut(dimension_count).for_each(|row| add_scaled(row, -1.0, &centroid));
             let rows = vectors.chunks(dimension_count).zip(encoder.encode_residuals(&vectors));
@@ -106,19 +102,25 @@ impl ClusterEncoder<'_> {
                 blocks.add_residual(residual, code.as_ref(), &centroid, 0.0);
                 Simd::detect().compute_dot_product(residual, residual)
             };
-            rows.map(add_row).sum::<f32>()
+            squared_radii.extend(rows.map(add_row));
         };
-        let (mut blocks, mut variance) = (BlockWriter::default(), 0.0);
+        let mut blocks = BlockWriter::default();
         let other_chunks = members.chunks(CHUNK_ROW_COUNT).skip(KEPT_CHUNK_COUNT).map(load_chunk);
         for vectors in kept_chunks.into_iter().map(Ok).chain(other_chunks) {
-            variance += weight * encode_chunk(vectors?, &mut blocks);
+            encode_chunk(vectors?, &mut blocks);
         }
+        let variance: f32 = squared_radii.iter().map(|square| weight * square).sum();
+        squared_radii.sort_unstable_by(f32::total_cmp);
+        let get_radius = |quantile: usize| {
+            squared_radii[(quantile * (members.len() - 1) + 1) / (RADIUS_COUNT - 1)].sqrt()
+        };
         let bytes = encode_cluster(step, &elements, &blocks.into_bytes());
         Ok(EncodedCluster {
             bytes,
             centroid_code: encoder.encode_residuals(&centroid).pop().flatten(),
             centroid,
-            penalty: RANKING_VARIANCE_WEIGHT * variance,
+            penalty: round_to_bfloat(RANKING_VARIANCE_WEIGHT * variance),
+            radii: std::array::from_fn(get_radius),
             error,
         })
     }

@@ -55,6 +55,39 @@ impl PointMatrix {
         }
     }
 
+    /// Returns the value of one unit of each column's elements.
+    pub(super) fn get_steps(&self) -> &[f32] {
+        &self.steps
+    }
+
+    /// Returns, for each point at `indexes`, the column with the greatest product, and that product.
+    /// Negative products count as zero, and those within 1% may count as equal.
+    pub(super) fn find_greatest_products(
+        &self,
+        points: &Points,
+        indexes: &[u32],
+    ) -> Vec<(u32, f32)> {
+        const INDEX_MASK: i32 = 0xffff;
+        debug_assert!(self.steps.len() <= INDEX_MASK as usize);
+        let mut results = Vec::with_capacity(indexes.len());
+        self.visit_products(
+            points,
+            indexes,
+            #[inline(always)]
+            |point, products| {
+                let (mut key_max, mut index) = (0, 0);
+                for (step, &product) in self.steps.iter().zip(products) {
+                    let bits = (step * product as f32).to_bits().cast_signed();
+                    key_max = key_max.max(bits & !INDEX_MASK | index);
+                    index += 1;
+                }
+                let product = f32::from_bits((key_max & !INDEX_MASK).cast_unsigned());
+                results.push(((key_max & INDEX_MASK).cast_unsigned(), point.step * product));
+            },
+        );
+        results
+    }
+
     /// Calls `visit` with the squared distances from each point at `indexes` in turn to the columns.
     #[inline(always)]
     pub(super) fn visit_distances(

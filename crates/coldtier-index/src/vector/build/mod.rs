@@ -1,8 +1,8 @@
 //! Builds the index of one column in bounded memory. The output depends only on the input.
 
-mod calibration;
 mod cluster_order;
 mod clustering;
+mod covariance;
 mod encoding;
 mod kmeans;
 mod loader;
@@ -10,33 +10,38 @@ mod matrix;
 mod ordered_copy;
 mod points;
 mod reassignment;
+mod residual_lists;
 mod shaping;
-mod temperature;
 
 use std::io::Write;
 use std::ops::Range;
 
-use self::calibration::{Calibration, Calibrator};
 use self::encoding::{ClusterEncoder, Encoder};
 use self::loader::VectorLoader;
-use self::ordered_copy::CopyOrder;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
-use super::codes::ErrorSample;
+use self::ordered_copy::{CopyOrder, write_copy};
+use self::residual_lists::{ResidualLists, ResidualLoader};
+use super::codes::{BlockWriter, ErrorSample, get_block_length};
 use super::digests::DigestTables;
-use super::directory::{Directory, DirectoryWriter, split_cluster};
+use super::directory::{DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
-use super::index::{Header, HeaderExtensions};
-use super::space::VectorClass;
-use crate::compat::projection::CodeSize;
+use super::index::{Header, HeaderExtensions, ProbeModel};
+use super::routing::{ClusterProfile, RoutingHeader, encode_profiles};
+use super::space::{VectorClass, get_padded_dimension_count};
+use crate::format::FormatVersion;
 use crate::format::size_threshold::resolve_threshold;
 use crate::model::{IndexError, Result, VectorType};
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
 /// A column of at most this many bytes and rows gets no codes: scoring it takes a few microseconds.
 const UNCLUSTERED_LENGTH_MAX: usize = 64 << 10;
 const UNCLUSTERED_COUNT_MAX: usize = 128;
 
-/// The largest directory in a root, which every commit rewrites: 3,000 clusters of 768 dimensions.
-const ROOT_DIRECTORY_LENGTH_MAX: usize = 448 << 10;
+/// The largest directory in a root, where it saves a round: that of 400,000 rows of 768 dimensions.
+const ROOT_DIRECTORY_LENGTH_MAX: usize = 768 << 10;
+
+/// Shorter codes are scanned whole: a probe would cost as much in requests, and enlarge the root.
+const ROUTED_CODES_LENGTH_MIN: usize = 1_600_000;
 
 /// The limits of the clusters that are encoded, in parallel, before they are written.
 const ENCODING_BATCH_LENGTH_MAX: usize = 128;
@@ -62,7 +67,7 @@ struct WrittenCluster {
     positions: Range<u32>,
     /// The bytes of its blocks.
     codes: Range<u64>,
-    penalty: f32,
+    profile: ClusterProfile,
 }
 
 /// The vectors of a column. They are read several times, in any order, from several threads.
@@ -84,11 +89,18 @@ pub(crate) struct VectorLayout {
     cluster_sizes: Vec<u32>,
     unclustered_count: u32,
     zero_count: u32,
+    version: FormatVersion,
+    /// Whether the index gets [routing](super::routing).
+    is_routed: bool,
 }
 
 impl VectorLayout {
     /// Clusters the vectors of `source`. A large column uses the current rayon thread pool.
-    pub(crate) fn compute(vector_type: VectorType, source: &dyn VectorSource) -> Result<Self> {
+    pub(crate) fn compute(
+        vector_type: VectorType,
+        source: &dyn VectorSource,
+        version: FormatVersion,
+    ) -> Result<Self> {
         let loader = VectorLoader::new(vector_type, source);
         let select_class = |selected| -> Vec<u32> {
             let classes = (0..).zip(source.get_classes());
@@ -102,8 +114,11 @@ impl VectorLayout {
         {
             unclustered.append(&mut clustered);
         }
-        let clusters = clustering::cluster_vectors(&loader, clustered)?;
+        let is_routed = version >= FormatVersion::V4 && needs_routing(vector_type, clustered.len());
+        let clusters = clustering::cluster_vectors(&loader, clustered, is_routed)?;
         Ok(Self {
+            version,
+            is_routed: is_routed && clusters.len() > 1,
             vector_type,
             cluster_sizes: clusters.iter().map(|cluster| cluster.len() as u32).collect(),
             unclustered_count: unclustered.len() as u32,
@@ -135,7 +150,19 @@ impl VectorLayout {
     ) -> Result<Vec<u8>> {
         let (loader, data_offset) =
             (VectorLoader::new(self.vector_type, source), output.get_offset());
-        let (mut header, mut directory, clusters) = self.write_clusters(&loader, output)?;
+        let clustered = &self.order[..self.cluster_sizes.iter().sum::<u32>() as usize];
+        let center = loader.compute_center(clustered)?;
+        let encoder = Encoder::train(&loader, clustered, &center)?;
+        let encoder = ClusterEncoder { loader: &loader, center: &center, encoder: &encoder };
+        let (mut header, mut directory, clusters) = self.write_clusters(&encoder, output)?;
+        let mut residual_order = Vec::new();
+        if self.is_routed {
+            let (routing, bytes, order) = self.build_routing(&encoder, source, &clusters)?;
+            (header.routing, residual_order) = (Some(routing), order);
+            directory.extend(bytes);
+        }
+        header.is_directory_in_root =
+            directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX);
         if let Some(ordinals) = ordinals {
             header.has_ordinals = true;
             let encode_ordinal = |&index: &u32| ordinals[index as usize].to_le_bytes();
@@ -144,7 +171,6 @@ impl VectorLayout {
         if !header.is_directory_in_root {
             output.write_all(&std::mem::take(&mut directory))?;
         }
-        let clustered = &self.order[..header.clustered_count as usize];
         if let Some(mut order) = CopyOrder::compute(attributes, clustered) {
             if header.is_directory_in_root && clusters.len() <= COUNTED_CLUSTER_COUNT_MAX {
                 order.count_rows(&clusters);
@@ -152,23 +178,83 @@ impl VectorLayout {
             order.write_codes(&clusters, header.bit_count as usize, output)?;
             header.extensions.copy_layout = Some(order.layout);
         }
+        if let Some(routing) = &mut header.routing {
+            routing.residual_start = output.get_offset() - data_offset;
+            let mut indexes = vec![u32::MAX; clustered.len()];
+            residual_order
+                .iter()
+                .zip(0..)
+                .for_each(|(&position, index)| indexes[position as usize] = index);
+            write_copy(&clusters, &indexes, residual_order.len(), loader.bit_count, output)?;
+        }
         let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
         header.digest_tables = DigestTables::write(digests, data_offset, output)?;
-        let header = header.encode_header().map_err(|error| IndexError::Io(error.to_string()))?;
+        let header = header
+            .encode_header(self.version)
+            .map_err(|error| IndexError::Io(error.to_string()))?;
         Ok([header, directory].concat())
+    }
+
+    /// Returns the header and the bytes of the routing, and the positions of all residual lists.
+    fn build_routing(
+        &self,
+        &ClusterEncoder { loader, center, encoder }: &ClusterEncoder<'_>,
+        source: &dyn VectorSource,
+        written: &[WrittenCluster],
+    ) -> Result<(RoutingHeader, Vec<u8>, Vec<u32>)> {
+        let get_members = |Range { start, end }| &self.order[start as usize..end as usize];
+        let clusters = Vec::from_iter(written.iter().map(|c| get_members(c.positions.clone())));
+        let mut profiles = Vec::from_iter(written.iter().map(|cluster| cluster.profile));
+        let mut digests = Vec::new();
+        for (members, cluster_index) in clusters.iter().zip(0u32..) {
+            digests
+                .extend(members.iter().map(|&i| (source.get_digests()[i as usize], cluster_index)));
+        }
+        digests.sort_unstable();
+        digests.dedup();
+        for &(_, index) in digests.chunk_by(|a, b| a.0 == b.0).filter(|g| g.len() > 1).flatten() {
+            profiles[index as usize].has_external_copy = true;
+        }
+
+        let residuals = ResidualLoader { loader, center, clusters: &clusters };
+        let ResidualLists { lists, centroids } = residuals.build_lists()?;
+        let (mut bytes, mut order) = (encode_profiles(&profiles), Vec::new());
+        for list in lists.iter().chain([&Vec::new()]) {
+            bytes.extend((order.len() as u32).to_le_bytes());
+            order.extend(list);
+        }
+        let size = loader.bit_count;
+        let encode_block = |centroids: &&[f32]| {
+            let (mut block, origin) = (BlockWriter::default(), vec![0.0; size]);
+            for (centroid, code) in centroids.chunks(size).zip(encoder.encode_residuals(centroids))
+            {
+                // This penalty leaves only the product with the query.
+                let penalty = -Simd::detect().compute_dot_product(centroid, centroid);
+                block.add_residual(centroid, code.as_ref(), &origin, penalty);
+            }
+            block.into_bytes()
+        };
+        let batches = Vec::from_iter(centroids.chunks(BLOCK_ROW_COUNT * size));
+        bytes.extend(loader.parallelism.map_items(&batches, encode_block).concat());
+        let clustered = get_members(0..self.cluster_sizes.iter().sum());
+        let header = RoutingHeader {
+            cosine_deviation: residuals.measure_cosine_deviation(clustered)?,
+            residual_list_count: lists.len() as u32,
+            residual_row_count: order.len() as u32,
+            residual_start: 0,
+        };
+        Ok((header, bytes, order))
     }
 
     /// Writes the clusters, and returns their header, directory and locations.
     fn write_clusters(
         &self,
-        loader: &VectorLoader<'_>,
+        encoder: &ClusterEncoder<'_>,
         output: &mut dyn IndexOutput,
     ) -> Result<(Header, Vec<u8>, Vec<WrittenCluster>)> {
         let clustered_count: u32 = self.cluster_sizes.iter().sum();
         let clustered = &self.order[..clustered_count as usize];
-        let center = loader.compute_center(clustered)?;
-        let mut calibrator = Calibrator::new(loader, clustered, &center)?;
-        let encoder = Encoder::train(loader, clustered, &center)?;
+        let loader = encoder.loader;
         let (mut directory, mut errors) = (DirectoryWriter::default(), Vec::new());
 
         let positions = self.cluster_sizes.iter().scan(0, |end, &size| {
@@ -176,28 +262,25 @@ impl VectorLayout {
             Some(*end - size..*end)
         });
         let contents = Vec::from_iter(positions);
-        let cluster_encoder = ClusterEncoder { loader, center: &center, encoder: &encoder };
         let mut clusters = Vec::with_capacity(contents.len());
         let batch_length = ENCODING_BATCH_ROW_COUNT_MAX * contents.len() / clustered.len().max(1);
         for batch in contents.chunks(batch_length.clamp(1, ENCODING_BATCH_LENGTH_MAX)) {
             let results = loader.parallelism.map_items(batch, |positions| {
-                let members = &clustered[positions.start as usize..positions.end as usize];
-                let (mut matches, mut position) = (Vec::new(), positions.start);
-                let cluster = cluster_encoder.encode_vectors(members, |vectors| {
-                    matches.extend(calibrator.find_matches(vectors, position));
-                    position += (vectors.len() / loader.bit_count) as u32;
-                })?;
-                Ok::<_, IndexError>((cluster, matches))
+                encoder.encode_vectors(&clustered[positions.start as usize..positions.end as usize])
             });
             for (result, positions) in results.into_iter().zip(batch) {
-                let (cluster, matches) = result?;
+                let cluster = result?;
                 output.write_all(&cluster.bytes)?;
                 let length = split_cluster(&cluster.bytes, loader.bit_count).1.len();
                 let codes = output.get_offset() - length as u64..output.get_offset();
                 clusters.push(WrittenCluster {
                     positions: positions.clone(),
                     codes,
-                    penalty: cluster.penalty,
+                    profile: ClusterProfile {
+                        penalty: cluster.penalty,
+                        radii: cluster.radii,
+                        has_external_copy: false,
+                    },
                 });
                 let code = cluster.centroid_code.as_ref();
                 directory.add_cluster(
@@ -206,17 +289,11 @@ impl VectorLayout {
                     code,
                     cluster.penalty,
                 );
-                calibrator.add_matches(matches);
                 errors.extend(cluster.error);
             }
         }
 
         let (directory, block_count) = directory.finish_directory();
-        let (dimension_count, bit_count) = (loader.bit_count, loader.bit_count);
-        let size = CodeSize { dimension_count, bit_count, has_packed_axes: true };
-        let view = Directory::new(&directory, self.cluster_sizes.len(), size);
-        let Calibration { depths, model: neighbor_model } =
-            calibrator.fit_model(&view, &self.cluster_sizes, loader.parallelism);
         let extensions = HeaderExtensions { has_packed_axes: true, ..Default::default() };
         let header = Header {
             vector_type: self.vector_type,
@@ -225,18 +302,25 @@ impl VectorLayout {
             zero_count: self.zero_count,
             cluster_count: self.cluster_sizes.len() as u32,
             block_count,
-            bit_count: bit_count as u32,
+            bit_count: loader.bit_count as u32,
             has_ordinals: false,
-            is_directory_in_root: directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX),
-            depths,
-            neighbor_model,
-            center,
+            is_directory_in_root: false,
+            probe_model: ProbeModel::create_default(clustered_count),
+            center: encoder.center.to_vec(),
             error_sample: ErrorSample::new(&errors),
             extensions,
             digest_tables: DigestTables::default(),
+            routing: None,
         };
         Ok((header, directory, clusters))
     }
+}
+
+/// Reports whether a column with the codes of `row_count` rows gets [routing](super::routing) in version 4.
+pub(crate) fn needs_routing(vector_type: VectorType, row_count: usize) -> bool {
+    let block_length =
+        get_block_length(get_padded_dimension_count(vector_type.dimension_count as usize));
+    row_count * block_length / BLOCK_ROW_COUNT >= resolve_threshold(ROUTED_CODES_LENGTH_MIN)
 }
 
 pub(crate) fn invert_permutation(permutation: &[u32]) -> Vec<u32> {

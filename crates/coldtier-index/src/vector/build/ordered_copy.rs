@@ -153,7 +153,7 @@ impl CopyOrder {
 }
 
 /// Appends `row_count` codes. `indexes` has the index of each position among them, or a greater one.
-fn write_copy(
+pub(super) fn write_copy(
     clusters: &[WrittenCluster],
     indexes: &[u32],
     row_count: usize,
@@ -185,7 +185,7 @@ fn write_copy(
                 locations[row_index] = position.to_le_bytes();
                 locations[BLOCK_ROW_COUNT + row_index] = cluster_index.to_le_bytes();
                 // A scan adds the cluster's score, which includes its penalty.
-                copy_code(block, source_index, target, row_index, -cluster.penalty);
+                copy_code(block, source_index, target, row_index, -cluster.profile.penalty);
             }
         }
         output.write_all(&bytes)?;
@@ -240,7 +240,8 @@ mod tests {
         let key = Some(BucketedAttribute { attribute_id, separators, buckets });
         let attributes = OrderingAttributes { category: None, key };
         let mut order = CopyOrder::compute(&attributes, &Vec::from_iter(0..8000)).unwrap();
-        let create_cluster = |positions| WrittenCluster { positions, codes: 0..0, penalty: 0.0 };
+        let create_cluster =
+            |positions| WrittenCluster { positions, codes: 0..0, profile: Default::default() };
         order.count_rows(&[0..4000, 4000..8000].map(create_cluster));
 
         let ranges = vec![KeyRange { start: vec![1], end: None }];

@@ -22,7 +22,7 @@ impl Point<'_> {
     }
 
     #[inline]
-    fn compute_product(self, other: Self, simd: Simd) -> f32 {
+    pub(super) fn compute_product(self, other: Self, simd: Simd) -> f32 {
         self.step * other.step * simd.compute_byte_dot_product(self.elements, other.elements) as f32
     }
 }
@@ -80,6 +80,12 @@ impl Points {
         self.elements.resize(start + self.chunks_per_point, [0; 64]);
         let elements = &mut self.elements[start..];
         let step = quantize_to_bytes(vector, PRODUCT_ELEMENT_MAX, elements.as_flattened_mut());
+        self.steps_and_squared_norms.push((step, compute_squared_norm(elements, step)));
+    }
+
+    /// Appends the elements and the step of `point`.
+    pub(super) fn add_point(&mut self, Point { elements, step, .. }: Point<'_>) {
+        self.elements.extend_from_slice(elements);
         self.steps_and_squared_norms.push((step, compute_squared_norm(elements, step)));
     }
 

@@ -5,13 +5,14 @@
 //! to cancel the error there is worth a larger error elsewhere. For source code this lowers the
 //! standard error by a third, at the same code length. See `journal/code-width.md`.
 
+use super::covariance::{ELEMENT_MAX, compute_covariance, convert_to_bytes, invert_matrix};
 use super::loader::{VectorLoader, select_sample};
 use super::matrix::PointMatrix;
 use super::points::Points;
 use crate::model::Result;
-use crate::simd::{PRODUCT_ELEMENT_MAX, Simd, round_to_byte, round_to_i16};
+use crate::simd::{Simd, round_to_i16};
 use crate::vector::codes::ShapedCode;
-use crate::vector::space::{add_scaled, add_scaled_rows};
+use crate::vector::space::add_scaled;
 
 /// The vectors from which the covariance is estimated; a multiple of 64.
 const SAMPLE_COUNT: usize = 4096;
@@ -33,13 +34,6 @@ const DIAGONAL_MAX: f32 = 512.0;
 
 /// The number of signs that the descent tests together.
 const LANE_COUNT: usize = 64;
-
-/// The units per standard deviation of an element of the sample.
-const SAMPLE_RESOLUTION: f32 = 10.0;
-const ELEMENT_MAX: f32 = PRODUCT_ELEMENT_MAX as f32;
-
-/// The pivots that are eliminated in one pass over a matrix. Their rows fit the first-level cache.
-const PIVOT_BLOCK_LENGTH: usize = 8;
 
 /// The state of the coordinate descent for one residual.
 struct Descent {
@@ -70,7 +64,9 @@ impl NoiseShaper {
     ) -> Result<Self> {
         let size = loader.bit_count;
         // With covariance `C` and saturation `s`, `C / (C + s) = 1 - s / (C + s)`.
-        let mut matrix = compute_covariance(loader, &select_sample(indexes, SAMPLE_COUNT), center)?;
+        let sample = select_sample(indexes, SAMPLE_COUNT);
+        let load_vectors = |indexes: &[u32]| loader.load_rotated(indexes, center);
+        let mut matrix = compute_covariance(size, &sample, load_vectors, loader.parallelism)?;
         matrix.iter_mut().step_by(size + 1).for_each(|variance| *variance += WEIGHT_SATURATION);
         invert_matrix(&mut matrix, size);
         matrix.iter_mut().for_each(|element| *element *= -WEIGHT_SATURATION);
@@ -233,80 +229,4 @@ fn add_weights(
         sums[lane] = sums[lane].wrapping_add(i16::from(weights[lane]) * i16::from(sign));
     }
     sums
-}
-
-/// Rounds the result of `convert`, which is within [`ELEMENT_MAX`], for each of `values`.
-fn convert_to_bytes(values: &[f32], convert: impl Fn(f32) -> f32 + Copy) -> Vec<[i8; 64]> {
-    let mut bytes = vec![[0; 64]; values.len() / 64];
-    Simd::detect().vectorize(
-        #[inline(always)]
-        || {
-            for (byte, &value) in bytes.as_flattened_mut().iter_mut().zip(values) {
-                *byte = round_to_byte(convert(value)).cast_signed();
-            }
-        },
-    );
-    bytes
-}
-
-/// Returns the covariance of the rotated directions of `sample`, with a mean variance of 1.
-pub(super) fn compute_covariance(
-    loader: &VectorLoader<'_>,
-    sample: &[u32],
-    center: &[f32],
-) -> Result<Vec<f32>> {
-    let size = loader.bit_count;
-    let load_transposed = |indexes: &[u32; 64]| {
-        let mut columns = vec![[0; 64]; size];
-        for (lane, vector) in loader.load_rotated(indexes, center)?.chunks_exact(size).enumerate() {
-            let norm = Simd::detect().compute_dot_product(vector, vector).sqrt().max(1e-18);
-            let factor = SAMPLE_RESOLUTION * (size as f32).sqrt() / norm;
-            let elements =
-                convert_to_bytes(vector, move |x| (x * factor).clamp(-ELEMENT_MAX, ELEMENT_MAX));
-            columns
-                .iter_mut()
-                .zip(elements.as_flattened())
-                .for_each(|(column, &x)| column[lane] = x);
-        }
-        Ok(columns)
-    };
-    let blocks = loader.parallelism.map_items(sample.as_chunks().0, load_transposed);
-    let blocks = blocks.into_iter().collect::<Result<Vec<_>>>()?;
-    let elements = (0..size).flat_map(|index| blocks.iter().map(move |columns| columns[index]));
-    let step = (SAMPLE_RESOLUTION * (sample.len() as f32).sqrt()).recip();
-    let columns = Points::from_elements(elements.collect(), step, sample.len());
-    let indexes = columns.list_indexes();
-    let matrix = PointMatrix::new(&columns, &indexes);
-    let multiply_columns = |indexes: &[u32]| {
-        let mut rows = Vec::with_capacity(indexes.len() * size);
-        matrix.visit_products(&columns, indexes, |_, products| {
-            rows.extend(products.iter().map(|&product| step * step * product as f32));
-        });
-        rows
-    };
-    Ok(loader.parallelism.map_chunks(&indexes, multiply_columns).concat())
-}
-
-/// Inverts a positive definite `matrix` in place, by blocked Gauss-Jordan elimination.
-fn invert_matrix(matrix: &mut [f32], size: usize) {
-    for start in (0..size).step_by(PIVOT_BLOCK_LENGTH) {
-        let (before, rest) = matrix.split_at_mut(start * size);
-        let (pivot_rows, after) = rest.split_at_mut(PIVOT_BLOCK_LENGTH * size);
-        for offset in 0..PIVOT_BLOCK_LENGTH {
-            let mut pivot_row = pivot_rows[offset * size..][..size].to_vec();
-            let factor = std::mem::replace(&mut pivot_row[start + offset], 1.0).recip();
-            pivot_row.iter_mut().for_each(|element| *element *= factor);
-            for row in pivot_rows.chunks_exact_mut(size) {
-                let factor = -std::mem::take(&mut row[start + offset]);
-                add_scaled(row, factor, &pivot_row);
-            }
-            pivot_rows[offset * size..][..size].copy_from_slice(&pivot_row);
-        }
-        for row in before.chunks_exact_mut(size).chain(after.chunks_exact_mut(size)) {
-            let addends: [_; PIVOT_BLOCK_LENGTH] = std::array::from_fn(|offset| {
-                (-std::mem::take(&mut row[start + offset]), &pivot_rows[offset * size..][..size])
-            });
-            add_scaled_rows(row, &addends);
-        }
-    }
 }

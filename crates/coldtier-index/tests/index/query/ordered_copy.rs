@@ -82,9 +82,7 @@ fn filter_on_an_attribute_with_one_value_reads_each_code_once_in_two_rounds() {
     assert_filtered_reads(&create_namespace(0), &filter, 0.95);
 }
 
-/// A known issue: a search scans the codes of all matches.
 #[test]
-#[should_panic(expected = "4 filters read over 0.4 of the codes")]
 fn filters_with_many_matches_read_few_codes() {
     let [one_size, several_sizes] = [0, 3].map(create_namespace);
     let size_filter = create_filter("size", Predicate::Compare(Comparison::Eq, Value::Int(0)));
@@ -145,6 +143,7 @@ fn recall_holds_after_the_nearest_rows_are_deleted() {
     for seed in 0..QUERY_COUNT {
         let vector = generate_vector(seed * 7 % TOPIC_COUNT, ROW_COUNT + seed);
         let search = VectorSearch {
+            depth: SearchDepth::DEFAULT,
             attribute_id: original.schema.attributes["vector"].id,
             vector: &vector,
             metric: DistanceMetric::EuclideanSquared,

@@ -227,7 +227,14 @@ fn search_returns_few_of_many_ties() {
     for (vector, is_exact) in [(vec![0.0; DIMENSION_COUNT], false), (generate_vector(1), true)] {
         let (attribute_id, metric) =
             (snapshot.schema.attributes["vector"].id, DistanceMetric::CosineDistance);
-        let search = &VectorSearch { attribute_id, vector: &vector, metric, top_k: 10, is_exact };
+        let search = &VectorSearch {
+            attribute_id,
+            vector: &vector,
+            metric,
+            top_k: 10,
+            is_exact,
+            depth: SearchDepth::DEFAULT,
+        };
         let find = |reader| async move { search_vectors(snapshot, &reader, search).await };
         let neighbor_count = namespace.run_plan(find).0.unwrap().len();
         assert!(neighbor_count < 2000, "{neighbor_count} neighbors");

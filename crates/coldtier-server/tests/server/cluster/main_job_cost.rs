@@ -58,12 +58,12 @@ async fn mix_on_10_000_rows_is_within_its_budget() {
 async fn mix_on_50_000_rows_is_within_its_budget() {
     let budget = Cost {
         cold_round_trips: 3.05,
-        cold_gets: 18.3,
-        cold_megabytes: 4.9,
-        scanned_codes: 42500.0,
+        cold_gets: 16.0,
+        cold_megabytes: 1.7,
+        scanned_codes: 7400.0,
         warm_storage_requests: 0.0,
         save_puts: 1.2,
-        save_put_megabytes: 0.65,
+        save_put_megabytes: 0.85,
     };
     check_cost(&measure_cost(50_000).await, &budget);
 }

@@ -116,7 +116,14 @@ impl Fixture {
 
     fn create_search<'a>(&self, vector: &'a [f32], top_k: usize) -> VectorSearch<'a> {
         let Self { attribute_id, metric, .. } = *self;
-        VectorSearch { attribute_id, vector, metric, top_k, is_exact: false }
+        VectorSearch {
+            attribute_id,
+            vector,
+            metric,
+            top_k,
+            is_exact: false,
+            depth: SearchDepth::DEFAULT,
+        }
     }
 
     /// Runs `search`. A filter takes one round to produce its `matches`, like a real one.

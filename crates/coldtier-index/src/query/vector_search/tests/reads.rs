@@ -26,30 +26,44 @@ fn reads_codes_and_then_rows_whatever_the_filter_and_column() {
     }
 }
 
-fn assert_first_round_reads_few_clusters(threshold_divisor: usize) {
-    let fixture = Fixture::build(CosineDistance, generate_topical(1, 20_000, 3.0));
-    let header =
-        &fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap().header;
-    let query = &generate_topical(2, 1, 3.0)[0];
-    let list_rounds = || fixture.try_search(&fixture.create_search(query, 10), None).1;
-    let read_count = count_ranges(&run_with_divided_thresholds(threshold_divisor, list_rounds)[0]);
-    assert!(
-        read_count < header.cluster_count as usize / 5,
-        "the first round reads at least a fifth of the clusters: {read_count}"
-    );
-}
-
-/// Only the first round is bounded. Later ones scan the other clusters.
 #[test]
 fn probes_only_part_of_structured_data() {
-    assert_first_round_reads_few_clusters(MODELED_DIVISOR);
+    // Repeating the elements keeps the distances, and gives the codes the length of a real column's.
+    let widen = |vectors: Vec<Vec<f32>>| Vec::from_iter(vectors.iter().map(|v| v.repeat(8)));
+    let fixture = Fixture::build(CosineDistance, widen(generate_topical(1, 20_000, 3.0)));
+    let header =
+        &fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap().header;
+    for query in &widen(generate_topical(2, 20, 3.0)) {
+        let rounds = fixture.try_search(&fixture.create_search(query, 10), None).1;
+        let read_count = count_ranges(&rounds[0]);
+        assert!(
+            read_count < header.cluster_count as usize / 5,
+            "the first round reads at least a fifth of the clusters: {read_count}"
+        );
+        assert_eq!(rounds.len(), 2);
+        let search =
+            VectorSearch { depth: SearchDepth::WHOLE_SCAN, ..fixture.create_search(query, 10) };
+        let rounds = fixture.try_search(&search, None).1;
+        assert_eq!(count_ranges(&rounds[0]), header.cluster_count as usize);
+    }
 }
 
-/// A known issue: a search scans all codes.
 #[test]
-#[should_panic(expected = "the first round reads at least a fifth of the clusters")]
-fn probes_only_part_of_structured_data_with_default_thresholds() {
-    assert_first_round_reads_few_clusters(1);
+fn routed_and_unrouted_segments_read_their_codes_in_one_round() {
+    let widen = |vectors: Vec<Vec<f32>>| Vec::from_iter(vectors.iter().map(|v| v.repeat(8)));
+    let vectors = widen(generate_topical(1, 22_000, 3.0));
+    let sizes = [20_000, 2000];
+    let mut fixture =
+        Fixture::build_with(CosineDistance, ElementType::F32, FIRST_COLUMN, vectors, &sizes);
+    let is_routed = |live: &LiveSegment| {
+        live.segment.get_vector_index(FIRST_COLUMN).unwrap().header.routing.is_some()
+    };
+    assert!(fixture.snapshot.segments.iter().map(is_routed).eq([true, false]));
+    fixture.delete_rows(|row| row % 23 == 0);
+    for query in &widen(generate_topical(2, 20, 3.0)) {
+        let rounds = fixture.try_search(&fixture.create_search(query, 10), None).1;
+        assert_eq!(rounds[0].len(), 2, "the first round omits a segment");
+    }
 }
 
 /// Returns the mean counts of the row blocks and of all ranges in the second round of a search.
@@ -97,7 +111,7 @@ fn many_segments_read_few_ranges_including_their_digests() {
 #[test]
 fn large_directory_costs_one_round_beside_the_filter() {
     // The largest dimension count reaches the limits of the root and of a partition soonest.
-    let (row_count, dimension_count) = (24_000, 10_752);
+    let (row_count, dimension_count) = (30_000, 10_752);
     let seeds = generate_uniform(1, row_count, 8);
     let vector_type =
         VectorType { dimension_count, element_type: ElementType::I8, metric: EuclideanSquared };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::*;
-use crate::vector::depth::get_whole_scan_length_max;
+use crate::query::vector_search::probe::get_batch_length_max;
 
 const ROW_COUNT: usize = 20_000;
 const DIMENSION_COUNT: usize = 256;
@@ -43,8 +43,7 @@ fn widen_vectors(vectors: &[Vec<f32>]) -> Vec<Vec<f32>> {
 /// Returns the rows of each query, when the first segment has `length_ratio` times the length of a whole scan.
 fn search_queries(fixture: &Fixture, queries: &[Vec<f32>], length_ratio: f64) -> Vec<Vec<usize>> {
     let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
-    let divisor =
-        length_ratio * get_whole_scan_length_max() as f64 / index.get_clusters_length() as f64;
+    let divisor = length_ratio * get_batch_length_max() as f64 / index.get_clusters_length() as f64;
     let search_query =
         |query: &Vec<f32>| fixture.search_rows(&fixture.create_search(query, 10), None);
     run_with_divided_thresholds(divisor as usize, || queries.iter().map(search_query).collect())
@@ -79,6 +78,10 @@ fn scattered_neighbors_are_found_in_a_segment_of_any_size() {
     assert_recall_of_mixed_topics(&[8.0]);
 }
 
+fn create_whole_scan<'a>(fixture: &Fixture, query: &'a [f32]) -> VectorSearch<'a> {
+    VectorSearch { depth: SearchDepth::WHOLE_SCAN, ..fixture.create_search(query, 10) }
+}
+
 fn count_code_bytes(round: &Round, codes: &Range<u64>) -> u64 {
     let ranges = round.values().flatten().filter(|range| codes.contains(&range.start));
     ranges.map(|range| range.end - range.start).sum()
@@ -90,9 +93,9 @@ fn measure_code_rounds() -> (Vec<u64>, u64) {
     let fixture = Fixture::build(CosineDistance, widen_vectors(&vectors));
     let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
     let (codes, batch_length) = (index.get_clusters_range(), index.get_clusters_length() / 4);
-    run_with_divided_thresholds(get_whole_scan_length_max().div_ceil(batch_length) as usize, || {
+    run_with_divided_thresholds(get_batch_length_max().div_ceil(batch_length) as usize, || {
         let query = &widen_vectors(&queries)[0];
-        let (_, rounds) = fixture.try_search(&fixture.create_search(query, 10), None);
+        let (_, rounds) = fixture.try_search(&create_whole_scan(&fixture, query), None);
         let lengths = Vec::from_iter(rounds.iter().map(|round| count_code_bytes(round, &codes)));
         assert_eq!(lengths.iter().sum::<u64>(), index.get_clusters_length(), "{lengths:?}");
         (lengths, batch_length)
@@ -126,14 +129,14 @@ fn joined_searches_hold_at_most_one_batch_of_codes() {
     for query_count in [1, 16] {
         let queries = &widen_vectors(&queries[..query_count]);
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
-            let searches = Vec::from_iter(queries.iter().map(|q| fixture.create_search(q, 10)));
+            let searches = Vec::from_iter(queries.iter().map(|q| create_whole_scan(fixture, q)));
             let run_search =
                 |search| search_filtered_vectors(&fixture.snapshot, &reader, search, None);
             futures::future::try_join_all(Vec::from_iter(searches.iter().map(run_search)))
                 .await
                 .unwrap()
         });
-        let divisor = get_whole_scan_length_max().div_ceil(batch_length) as usize;
+        let divisor = get_batch_length_max().div_ceil(batch_length) as usize;
         let (_, rounds) = run_with_divided_thresholds(divisor, || {
             plan.run_synchronously(|_, range| {
                 fixture.data[0].slice(range.start as usize..range.end as usize)

@@ -57,9 +57,6 @@ fn check_header(segment: &Segment) {
     let header = &segment.get_vector_index(FIRST_COLUMN).unwrap().header;
     assert!(!header.is_directory_in_root);
     assert_eq!(header.bit_count, 128, "the codes are projected from 192 dimensions");
-    let model = header.neighbor_model.unwrap();
-    assert!((0.05..0.07).contains(&model.temperature), "{model:?}");
-    assert!((0.9..1.1).contains(&model.query_norm), "{model:?}");
 }
 
 #[test]

@@ -1,0 +1,149 @@
+//! Predicts which clusters of a [routed](crate::vector::routing) column have rows near a query.
+//!
+//! A row at radius `r` from a centroid at distance `d` from the query has the squared distance
+//! `d^2 + r^2 - 2 d r cosine`. The cosine is taken to have a logistic distribution, whose tail is
+//! exponential like that of real embeddings, and the error of `d^2` widens it. A cluster's *mass* at a
+//! squared distance is the number of its matches that are then expected within it.
+
+use super::chance::{EXPONENT_MAX, combine_errors, compute_logistic};
+use super::prepared::PreparedQuery;
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
+use crate::vector::routing::{RADIUS_COUNT, Routing};
+
+/// The scale of the logistic distribution is this up to the typical deviation of the cosine, which is that
+/// of embeddings. Beyond it, the scale grows by this share of the deviation.
+const TYPICAL_TEMPERATURE: f32 = 0.046;
+pub(super) const TYPICAL_COSINE_DEVIATION: f32 = 0.13;
+const TEMPERATURE_SLOPE: f32 = 0.6;
+
+/// The scale that a normal error adds, relative to its deviation.
+const ERROR_WEIGHT: f32 = 0.5;
+
+/// A value of each of [`BLOCK_ROW_COUNT`] clusters.
+pub(super) type Lanes = [f32; BLOCK_ROW_COUNT];
+
+/// The distribution of the squared distances at one radius.
+#[derive(Clone, Copy, Default)]
+struct Shell {
+    medians: Lanes,
+    /// The reciprocals of the scales.
+    slopes: Lanes,
+}
+
+pub(super) struct ClusterModel {
+    blocks: Vec<[Shell; RADIUS_COUNT]>,
+}
+
+impl ClusterModel {
+    pub(super) fn new(query: &PreparedQuery<'_>, routing: &Routing<'_>) -> Self {
+        let excess = (routing.header.cosine_deviation - TYPICAL_COSINE_DEVIATION).max(0.0);
+        let temperature = TYPICAL_TEMPERATURE + TEMPERATURE_SLOPE * excess;
+        let unit_error = ERROR_WEIGHT * query.compute_unit_score_error();
+        let directory = query.get_directory();
+        let mut blocks = Vec::with_capacity(query.cluster_scores.len().div_ceil(BLOCK_ROW_COUNT));
+        let inputs =
+            query.cluster_scores.chunks(BLOCK_ROW_COUNT).zip(directory.iterate_centroid_factors());
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (block_index, (scores, [_, scales])) in inputs.enumerate() {
+                    let [mut squares, mut factors] = [[0.0; BLOCK_ROW_COUNT]; 2];
+                    match scores.first_chunk() {
+                        Some(&scores) => squares = scores,
+                        None => squares[..scores.len()].copy_from_slice(scores),
+                    }
+                    let penalties = routing.get_penalties(block_index);
+                    for lane in 0..BLOCK_ROW_COUNT {
+                        squares[lane] += query.squared_norm - penalties[lane];
+                        factors[lane] = 2.0 * temperature * squares[lane].abs().sqrt();
+                    }
+                    let mut shells = [Shell::default(); RADIUS_COUNT];
+                    for (quantile, shell) in shells.iter_mut().enumerate() {
+                        let radii = routing.get_radii(block_index, quantile);
+                        for lane in 0..BLOCK_ROW_COUNT {
+                            let (radius, error) = (radii[lane], unit_error * scales[lane]);
+                            shell.medians[lane] = squares[lane] + radius * radius;
+                            shell.slopes[lane] =
+                                combine_errors(factors[lane] * radius, error).recip();
+                        }
+                    }
+                    blocks.push(shells);
+                }
+            },
+        );
+        Self { blocks }
+    }
+
+    /// Returns the squared distances below which no match is expected, at which the first ones are, and
+    /// below which all are. `counts` are the matches of each cluster.
+    pub(super) fn bound_distances(&self, counts: &[Lanes]) -> [f32; 3] {
+        const FIRST_EXPONENT: f32 = 3.0;
+        let [mut low, mut first, mut high] = [[f32::MAX; BLOCK_ROW_COUNT]; 3];
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (shells, counts) in self.blocks.iter().zip(counts) {
+                    for shell in [&shells[0], &shells[RADIUS_COUNT - 1]] {
+                        for lane in 0..BLOCK_ROW_COUNT {
+                            let (median, scale) = (shell.medians[lane], shell.slopes[lane].recip());
+                            let lower = |bound: f32, value: f32| {
+                                if counts[lane] > 0.0 && value < bound { value } else { bound }
+                            };
+                            low[lane] = lower(low[lane], median - EXPONENT_MAX * scale);
+                            first[lane] = lower(first[lane], median - FIRST_EXPONENT * scale);
+                            high[lane] = lower(high[lane], -median - EXPONENT_MAX * scale);
+                        }
+                    }
+                }
+            },
+        );
+        let [low, first, high] =
+            [low, first, high].map(|lanes| lanes.into_iter().fold(f32::MAX, f32::min));
+        [low, first, -high]
+    }
+
+    /// Returns the total mass at the squared `distance`, and its derivative.
+    pub(super) fn sum_masses(&self, counts: &[Lanes], distance: f32) -> [f32; 2] {
+        let [mut masses, mut derivatives] = [[0.0; BLOCK_ROW_COUNT]; 2];
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (shells, counts) in self.blocks.iter().zip(counts) {
+                    for Shell { medians, slopes } in shells {
+                        for lane in 0..BLOCK_ROW_COUNT {
+                            let chance =
+                                compute_logistic((medians[lane] - distance) * slopes[lane]);
+                            masses[lane] += counts[lane] * chance;
+                            derivatives[lane] +=
+                                counts[lane] * chance * (1.0 - chance) * slopes[lane];
+                        }
+                    }
+                }
+            },
+        );
+        [masses, derivatives].map(|lanes| lanes.iter().sum::<f32>() / RADIUS_COUNT as f32)
+    }
+
+    /// Returns the mass of each cluster at the squared `distance`.
+    pub(super) fn compute_masses(&self, counts: &[Lanes], distance: f32) -> Vec<f32> {
+        let mut masses = vec![[0.0; BLOCK_ROW_COUNT]; self.blocks.len()];
+        Simd::detect().vectorize(
+            #[inline(always)]
+            || {
+                for ((shells, counts), masses) in self.blocks.iter().zip(counts).zip(&mut masses) {
+                    let mut sums = [0.0; BLOCK_ROW_COUNT];
+                    for Shell { medians, slopes } in shells {
+                        for lane in 0..BLOCK_ROW_COUNT {
+                            sums[lane] +=
+                                compute_logistic((medians[lane] - distance) * slopes[lane]);
+                        }
+                    }
+                    for lane in 0..BLOCK_ROW_COUNT {
+                        masses[lane] = counts[lane] * sums[lane] / RADIUS_COUNT as f32;
+                    }
+                }
+            },
+        );
+        masses.into_flattened()
+    }
+}

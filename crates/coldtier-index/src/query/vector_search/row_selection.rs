@@ -1,0 +1,88 @@
+//! Chooses the candidates whose rows are worth their requests.
+
+use super::candidates::Candidate;
+use super::chance::{EXPONENT_MAX, NORMAL_SLOPE, compute_logistic, find_distance};
+use super::column::MatchingRows;
+use super::extents::{Prices, WeightedRange, select_ranges};
+use super::selection::Goal;
+
+/// A row is worth a request of its own at this probability of being a neighbor.
+const REQUEST_CHANCE: f32 = 0.15;
+
+/// Whatever they cost, the dropped candidates are expected to hold at most this share of the neighbors.
+const DROPPED_SHARE_MAX: f32 = 0.03;
+
+/// Above this many candidates for each neighbor, the predicted distance rises by this many standard errors.
+const DENSE_CANDIDATE_RATIO: f32 = 8.0;
+const DENSE_ERROR_COUNT: f32 = 1.3;
+
+/// Returns the probability that the row of `candidate` is within the squared `distance`.
+#[inline(always)]
+pub(super) fn compute_chance(candidate: &Candidate, distance: f32, error_factor: f32) -> f32 {
+    compute_logistic(
+        NORMAL_SLOPE * (candidate.estimate - distance) / (error_factor * candidate.error),
+    )
+}
+
+/// Removes and returns the unlikely ones among the sorted `candidates` that would cost a request.
+pub(super) fn drop_costly_candidates(
+    candidates: &mut Vec<Candidate>,
+    rows: &[MatchingRows<'_>],
+    goal: Goal,
+) -> Vec<Candidate> {
+    if candidates.len() <= goal.neighbor_count {
+        return Vec::new();
+    }
+    let distance = predict_last_distance(candidates, goal.neighbor_count);
+    // Among dense estimates, the least are partly the largest errors. The distance that the verification
+    // finds is then greater, and it would ask for the dropped candidates.
+    let is_dense = candidates.len() as f32 > DENSE_CANDIDATE_RATIO * goal.neighbor_count as f32;
+    let margin = if is_dense { DENSE_ERROR_COUNT } else { 0.0 };
+    let create_range = |candidate: &Candidate| WeightedRange {
+        bytes: rows[candidate.column_index as usize].column.estimate_row_range(candidate.position),
+        weight: compute_chance(candidate, distance + margin * candidate.error, 1.0),
+    };
+    let ranges = Vec::from_iter(candidates.iter().map(create_range));
+    let dropped_weight_max = DROPPED_SHARE_MAX * goal.neighbor_count as f32 / goal.depth.0;
+    let mut chance = REQUEST_CHANCE / goal.depth.0;
+    for _ in 0..4 {
+        let mut selection = Vec::with_capacity(candidates.len());
+        for group in candidates.chunk_by(|a, b| a.column_index == b.column_index) {
+            let column = rows[group[0].column_index as usize].column;
+            let request_cost = column.get_request_cost();
+            let prices = Prices { request_cost, bytes_per_weight: request_cost / chance };
+            selection.extend(match column.are_rows_free {
+                true => vec![true; group.len()],
+                false => select_ranges(&ranges[selection.len()..][..group.len()], prices),
+            });
+        }
+        let dropped = ranges.iter().zip(&selection).filter(|(_, is_read)| !**is_read);
+        if dropped.map(|(range, _)| range.weight).sum::<f32>() <= dropped_weight_max {
+            // Equal vectors of a cluster have equal estimates, and only their ids order them.
+            let kept = candidates.iter().zip(&selection).filter(|(_, is_read)| **is_read);
+            let mut estimates = Vec::from_iter(kept.map(|(c, _)| c.estimate.to_bits()));
+            estimates.sort_unstable();
+            let is_dropped =
+                |c: &mut Candidate| estimates.binary_search(&c.estimate.to_bits()).is_err();
+            return candidates.extract_if(.., is_dropped).collect();
+        }
+        chance /= 2.0;
+    }
+    Vec::new()
+}
+
+/// Returns the squared distance within which `count` of the more numerous `candidates` are expected.
+fn predict_last_distance(candidates: &[Candidate], count: usize) -> f32 {
+    let mut estimates = Vec::from_iter(candidates.iter().map(|candidate| candidate.estimate));
+    let first = *estimates.select_nth_unstable_by(count - 1, f32::total_cmp).1;
+    let extend = |[low, high]: [f32; 2], &Candidate { estimate, error, .. }: &Candidate| {
+        [low.min(estimate - EXPONENT_MAX * error), high.max(estimate + EXPONENT_MAX * error)]
+    };
+    let sum_chances = |distance| {
+        candidates.iter().fold([0.0; 2], |[sum, derivative], candidate| {
+            let chance = compute_chance(candidate, distance, 1.0);
+            [sum + chance, derivative + chance * (1.0 - chance) * NORMAL_SLOPE / candidate.error]
+        })
+    };
+    find_distance(count as f32, candidates.iter().fold([first; 2], extend), first, sum_chances)
+}
