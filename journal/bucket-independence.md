@@ -42,7 +42,11 @@ fail, hang or land late. `tests/mutations/patches/mirror-*` weaken each rule.
 Its first runs with several buckets failed 1% of the seeds, all in the checker: it did not know where markers live, that a deletion may make a marker pending, or that
 a striped segment depends on every bucket.
 
+In the three runs of [slow nodes](slow-nodes.md#measurements), the map's bucket and then another of four were unreachable for 10 s. No query or save of the other buckets failed, none of
+the queries took over 37 ms, and every node stayed ready.
+
 ## Limits
 
+- A branch also depends on its source's bucket.
 - The map cannot change during the outage. A node that fails then keeps its slots, whose reads go to their successors and whose writes wait. No node can start.
 - A purge needs the current members, and so the map's bucket.

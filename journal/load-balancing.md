@@ -15,11 +15,14 @@ Only the last was built.
 | Overloaded owners give slots away | Each join or eviction evens out the counts again, and undoes that. |
 | **Quotas of slots by capacity, and exchanges of heavy slots for light ones between two nodes** | Chosen. The two do not interfere, the map has no weights, and a balanced cluster makes no edit. |
 
-A node measures the CPU time of each slot's requests over 15 s. Work as a replica or a worker counts toward its load, but cannot be exchanged. If it is 12% above the mean of
+A node measures the CPU time of each slot's requests over 30 s. Work as a replica or a worker counts toward its load, but cannot be exchanged. If it is 15% above the mean of
 eight random members twice in a row, it evens out its load with the lightest of them. Both load the other's namespaces first, and the coordinator applies all moves or none.
 
 Against oscillation:
 
 - The first 3 s of a slot are not measured, and a node with a slot of under 9 s takes no part. So nothing moves during a deploy or just after a failure.
 - An exchange never shifts more than the difference, so a slot that is heavier than that stays. Replicas divide such a namespace.
-- An exchange must shift 3% of the node's load, and a node below 5% of its capacity starts none.
+- An exchange must shift 3% of the node's load, and a node below 10% of its capacity starts none.
+
+The first version had 15 s, 12% and 5%. Among six nodes at a sixth of their capacity, with branch switches of 2,000 rows, it made 18 exchanges in 6.5 minutes.
+The present one made 5, 8 and 2 in runs of 4 minutes, each with eight failures.

@@ -49,3 +49,23 @@ While its threads or peer links are slow, it also fails `/readyz`, since it dela
 ## Not detected
 
 Packet loss below about 30%, a slow link to only some peers, slow uploads alone, and either peer link of a cluster of two.
+
+## Measurements
+
+```sh
+coldtier bench run failure --nodes 6 --zones 3 --buckets a,b,c,d --cores-per-node 1 --namespaces 60 --rows 2000 --rate 400 \
+  --warmup 40s --duration 10s --recovery 2s --check-count 300 --traffic-seed N \
+  --failures kill-zone,pause-zone,map-bucket,data-bucket,starvation,contention,store-link,peer-link
+```
+
+Three runs of a development build, on a machine whose 32 cores had a load average of 70 to 110. The nodes used a sixth of their cores, so this is not peak load. No answer was wrong.
+The figures of the problem come from another script, and the versions did not alternate.
+
+| Failure | p99 through the others from 5 s on, ms | Failed queries |
+|---|---|---|
+| Runs for 10 of each 100 ms | 15.0, 10.8, 13.0 | 0 |
+| Store link adds 700 ms | 13.1, 11.3, 11.3 | 0 |
+| Peer links add 30 ms each way | 18.7, 11.9, 9.7 | 0 |
+| Nine busy processes on its core | **33.6, 41.3, 46.1** | 37 before the demotion, 0, 0 |
+
+Each run had exactly four demotions. The last row misses 25 ms although its node was demoted; the cause is not established. A slow disk was tested only in virtual time.

@@ -35,3 +35,15 @@ Reports also waited 500 ms for each group of paused coordinators: 4.75 s until e
 been silent for 500 ms, and skips members that have been silent for 250 ms. The test's three seeds are below 4.7 s.
 
 With two zones, the loss of one leaves no majority, and so takes the 11 s of a takeover.
+
+## Measurements
+
+The three runs of [slow nodes](slow-nodes.md#measurements), for the 10 s after two of six nodes failed. No query or save through the others failed.
+
+| Zone | Slowest query, ms | Over 50 ms | More than one round trip | p99 from 5 s on, ms | Writes resumed, s |
+|---|---|---|---|---|---|
+| Killed | 372, 376, 369 | 7.2%, 7.2%, 10.6% | 0.2%, 0.1%, 0.5% | 16.5, 12.8, 9.5 | 4.1, 4.1, 4.1 |
+| Paused | 629, 628, 596 | 11.5%, 10.1%, 10.8% | 0.7%, 0.5%, 0.2% | 13.9, 12.1, 12.3 | 4.2, 4.2, 4.4 |
+
+Between zones, the nodes sent 12.9 to 15.9 KB for each query, writes included. At $0.02 a gigabyte, that is $0.26 to $0.32 for a million queries, or about $500 a day at 20,000 a second.
+Two thirds of the forwarded requests cross a zone, since a client chooses its node at random.
