@@ -26,3 +26,10 @@ Against oscillation:
 
 The first version had 15 s, 12% and 5%. Among six nodes at a sixth of their capacity, with branch switches of 2,000 rows, it made 18 exchanges in 6.5 minutes.
 The present one made 5, 8 and 2 in runs of 4 minutes, each with eight failures.
+
+## Measurements
+
+After 40 s of Zipf traffic over 60 namespaces, the busiest of six nodes had 1.37, 1.18 and 1.53 times the mean CPU time. The first namespace alone has 21% of that traffic, or 1.3 nodes' share.
+In virtual time, 12 nodes of two sizes go from over 1.6 to under 1.3 within 75 s, and then stop exchanging.
+
+A run of 102 processes gave no figure: the machine's load average exceeded 200, and the benchmark lost a connection.
