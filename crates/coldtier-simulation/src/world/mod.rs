@@ -277,6 +277,9 @@ impl World {
         {
             self.count_event("head swaps with several stripes");
         }
+        if head.live_keys.iter().any(|key| key.contains("/checkpoints-")) {
+            self.count_event("head swaps with a deletion object");
+        }
         if !head.checkpoint_page_keys.is_empty() {
             self.count_event("head swaps with checkpoint pages");
         }

@@ -49,6 +49,7 @@ fn quick_seeds_keep_every_guarantee() {
         "retried tasks",
         "head swaps with several stripes",
         "head swaps with checkpoint pages",
+        "head swaps with a deletion object",
     ] {
         assert!(event_counts[name] > 50, "{event_counts:?}");
     }
