@@ -19,11 +19,32 @@ The commit subtracts the newer deletions, and searches only the segments that ar
 | The owner loads the id field and the filtered value fields of units: requests of the second save | 3 | 1, the swap |
 
 A write of up to 64 ids to a namespace below 187,500 rows keeps its single plan. Any other write searches *all* segments early: leaving the small ones to the commit would give a cold save a further round.
+A filter that needs a scan, such as a regex, stays in the commit. Otherwise the writes of one namespace could take every thread for scans.
 
 Two options were not built:
 
 - **A Bloom filter of ids in each segment.** It does not help the delete by path, and cannot locate a row that exists. The fields are exact, need no new format, and are under a tenth of the data.
 - **Lookups on the workers.** Each save would then wait for the slowest of all workers, and make them load a namespace that nobody queries.
+
+### Through HTTP
+
+Four nodes served 2M rows in two full segments, with links of 200 MB/s and no disk cache. Open-loop saves replaced 10 random ids and deleted by path.
+The nodes were a development build on a heavily loaded machine, so the latencies are upper bounds. Runs alternated, and "before" also lacks the next section's changes. Cells have three runs.
+
+| | Before | After |
+|---|---|---|
+| 30 saves a second: failed, of 300 | 206, 195, 195 | 0, 0, 0 |
+| p50 ms | 2,419, 2,418, 2,431 | 198, 164, 174 |
+| p99 ms | 5,262, 5,171, 5,239 | 295, 255, 289 |
+| 2 saves a second: p50 ms | 232, 226, 217 | 121, 101, 112 |
+| Slowest of 24, ms | 358, 264, 255 | 148, 110, 209 |
+| GETs for each save | 2.6, 2.4, 2.7 | 0, 0, 0 |
+| PUTs for each save | 1.08, 1.12, 1.17 | 1.08, 1.08, 1.04 |
+| KB PUT for each save | 340, 445, 401 | 448, 433, 410 |
+| One cold save, ms | 478, 486, 503 | 596, 390, 390 |
+
+Two latency targets are missed. At 30 saves a second, a save first waits for the swap in flight, so its median is at least 1.5 swaps.
+A cold save needs four rounds where a stub stands for a root: the head, the roots, the lookups and the swap.
 
 ## Editing sessions
 
@@ -69,3 +90,11 @@ Above 192 KiB of bitmaps, which takes over 1.5M rows, a commit writes all of the
 A head in memory has all deletions, so only the code that reads a stored head knows the object. 120 s after the last write, a swap returns the bitmaps to the head.
 An idle namespace thus reads the same bytes without the round. A cold query of a namespace that is being written takes five rounds instead of four.
 The commit that writes an object takes one PUT longer.
+
+## Bulk upserts stay on the owner
+
+In one load of 2M rows into four nodes, the owner used 411 of the nodes' 743 CPU seconds, and each row was written 4.2 times. The machine was too loaded for a rate.
+
+Sending bound documents to a builder was rejected without a prototype. The owner holds each body until its commit, within a budget of 96 MiB, or 20,000 rows.
+At an estimated 0.6 s for each write, that allows 33,000 rows a second wherever the segment is built. To reach 100,000, the node that receives a body must bind and build it,
+and send the owner only the descriptor and the ids.

@@ -17,6 +17,10 @@ use crate::namespace::Namespace;
 /// Below this part of `scattered_row_count_min`, a few ids take less time than a second plan.
 const ROW_COUNT_DIVISOR: u64 = 8;
 
+/// A filter that may cost this many short queries is a scan. It stays in the commit, so that the
+/// scans of one namespace take only one thread.
+const SCAN_COST_FACTOR: u64 = 256;
+
 impl PreparedWrite {
     /// Searches the segments of the cached head. After a failure, the commit repeats the search and
     /// reports the error, since only a commit verifies the head that an error depends on.
@@ -25,14 +29,19 @@ impl PreparedWrite {
         let (writer, segments) = (&self.writer, stored.head.get_segments());
         let row_count: u64 = segments.iter().map(HeadSegment::count_rows).sum();
         let is_large = row_count >= writer.config.scattered_row_count_min / ROW_COUNT_DIVISOR;
+        let stored_bytes = segments.iter().map(HeadSegment::get_stored_bytes).sum();
+        let select_pool = |row_count| self.operations.select_lookup_pool(row_count, stored_bytes);
         if segments.iter().all(HeadSegment::is_inline)
+            || select_pool(row_count / SCAN_COST_FACTOR) == Some(BlockingClass::WriteScan)
+            || self.operations.has_partial_patch()
             || !(is_large || self.operations.has_many_ids())
             || !self.is_schema_valid(&stored.head)
         {
             return;
         }
         scopeguard::defer!(Ticket::get_current().iter().for_each(|ticket| ticket.release_memory()));
-        let (reader, pool) = (&writer.segment_reader, self.select_lookup_pool(segments));
+        let pool = self.adjust_pool(select_pool(row_count).and(Some(BlockingClass::Foreground)));
+        let reader = &writer.segment_reader;
         let mut executor = reader.create_executor(&namespace.name, segments, context, pool);
         reader.record_segment_use(segments, &executor, true);
         let (snapshot, operations) =
@@ -49,8 +58,7 @@ impl PreparedWrite {
 
     /// Returns the pool that searches those of `segments` that have no lookup yet.
     pub(super) fn select_lookup_pool(&self, segments: &[HeadSegment]) -> Option<BlockingClass> {
-        // A partial patch also compares the values of its matches.
-        let lookups = self.lookups.get().filter(|_| !self.operations.has_partial_patch());
+        let lookups = self.lookups.get();
         let is_searched = |segment: &&HeadSegment| {
             lookups.is_none_or(|lookups| !lookups.contains_segment(SegmentId(segment.id)))
         };

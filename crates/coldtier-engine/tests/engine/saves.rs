@@ -21,7 +21,11 @@ fn create_rows(files: Range<u64>, revision: u64, payload_bytes: usize) -> Vec<Un
         let (id, mut payload) = (random.random(), vec![0; payload_bytes]);
         random.fill_bytes(&mut payload);
         let path = Value::String(format!("src/{}.rs", index / FILE_ROW_COUNT));
-        let attributes = vec![("path".into(), path), ("payload".into(), Value::Bytes(payload))];
+        let attributes = vec![
+            ("path".into(), path),
+            ("language".into(), Value::String("rs".into())),
+            ("payload".into(), Value::Bytes(payload)),
+        ];
         UntypedRow { id: Value::Uint(id), attributes }
     };
     (files.start * FILE_ROW_COUNT..files.end * FILE_ROW_COUNT).map(create_row).collect()
@@ -123,4 +127,22 @@ async fn editing_session_needs_few_puts_and_settles_afterwards() {
         let metadata = node.get_metadata().await;
         assert_eq!((metadata.row_count, metadata.unsettled_row_count), (20_000, 0));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scans_of_one_namespace_stay_serial() {
+    let node = start_scattered_owner().await;
+    let create_scan = |file: u64| {
+        let mut request = create_save(file, 1, 400);
+        let predicate = Predicate::Glob { pattern: "P?".into(), case_insensitive: true };
+        let scan = Filter::Attribute("language".into(), predicate);
+        request.delete_by_filter =
+            request.delete_by_filter.map(|path| Filter::Or(vec![path, scan]));
+        request
+    };
+    let start = Instant::now();
+    let outcomes = join_all((0..10).map(|index| node.write_rows(create_scan(index * 599)))).await;
+    assert!(outcomes.into_iter().all(|outcome| outcome.unwrap().row_counts.deleted == 10));
+    // Each write waits for the storage round of its path in turn.
+    assert!(start.elapsed() > Duration::from_millis(560), "{:?}", start.elapsed());
 }
