@@ -66,3 +66,17 @@ Choosing the clusters had 15% of a search, mostly in branches on whether a clust
 
 Two ideas were **not built**. Passes shared between subqueries would save only the lists that both probe, and an ordinary query probes a sixth of them.
 A prefix of each code would halve the bytes of a hard query only if the prefixes were stored apart, which is a change of the format.
+
+### Against faiss
+
+`scripts/compare_faiss.py` on Django with faiss 1.16.1, in three alternating runs at a load average above 100. Each faiss index is tuned to at least coldtier's mean recall.
+
+| Index | Recall@10, prose / code | Microseconds |
+|---|---|---|
+| coldtier, row numbers only | 0.957 / 0.972 | 129, 113, 160 |
+| `IVF512,PQ192x4fs,Refine(SQfp16)` | 0.949 / 0.992 | 423, 222, 314 |
+| `IVF512,PQ192x4fs,RFlat` | 0.952 / 0.994 | 283, 258, 268 |
+| `HNSW32,SQ8` | 0.954 / 0.994 | 249, 296, 301 |
+
+That is **1.9, 2.0 and 1.7 times** the best index of each run, against a target of 4. The noise also chose faiss settings with up to 0.01 more recall than needed, which favors coldtier.
+Four times would be about 55 microseconds, of which the scan alone takes 40 or more. So the target needs about half of the scanned bytes, and no faster kernel.

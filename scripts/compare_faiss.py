@@ -42,7 +42,7 @@ HNSW_SETTINGS = [
 ]
 IVF_SETTINGS = [
     f"nprobe={probe_count},k_factor_rf={rerank_factor}"
-    for probe_count in (24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 128, 160, 192)
+    for probe_count in (16, 20, 24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 128, 160, 192)
     for rerank_factor in (2, 3, 5, 8)
 ]
 # The settings of each index are in ascending order of cost.
@@ -68,13 +68,14 @@ def measure_coldtier(corpus_directory: Path) -> tuple[tuple[float, float], float
     options = [
         str(corpus_directory.resolve()),
         "--class",
-        "unfiltered",
+        "^unfiltered$",
         "--pass-count",
         str(PASS_COUNT),
     ]
     output = subprocess.check_output(BENCHMARK_COMMAND + options, cwd=REPOSITORY, text=True)
-    _, search_line, *_, class_line = (line.split() for line in output.splitlines())
-    return (float(class_line[1]), float(class_line[2])), float(search_line[-2])
+    _, search_line, *lines = (line.split() for line in output.splitlines())
+    recalls = {line[1]: float(line[2]) for line in lines if line[0] == "unfiltered"}
+    return (recalls["prose"], recalls["code"]), float(search_line[-2])
 
 
 def measure_recalls(
