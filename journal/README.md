@@ -7,19 +7,24 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Randomized trials of abandoned writes, and the cost of a confirmation](abandoned-write-trials.md)
 - [One admission point](admission.md)
 - [NEON kernels](arm.md)
+- [Backup, promotion and verification](backup.md)
 - [The baseline](baseline.md)
+- [Bounded segments](bounded-segments.md)
 - [Branches that share segments](branches.md)
+- [Leases that survive the loss of the map's bucket](bucket-independence.md)
 - [The cost of building a segment](build-cost.md)
 - [Build jobs and segment descriptors](build-jobs.md)
 - [Bulk ingest](bulk-ingest.md)
 - [The disk cache after a power loss](cache-after-power-loss.md)
 - [Surviving a cache loss](cache-loss.md)
 - [The block cache](cache.md)
+- [Cheap saves](cheap-saves.md)
 - [Checkpoints](checkpoints.md)
 - [Components and health states of the cluster crate](cluster-components.md)
 - [The second revision of the code tokenizer](code-tokenizer.md)
 - [Code width and noise shaping](code-width.md)
 - [Cold queries in large and edited namespaces](cold-queries.md)
+- [The CPU time of a cache loss](cold-read-cpu.md)
 - [The heaviest cold queries, and large namespaces](cold-tail.md)
 - [The commit log is one swapped object](commit-log.md)
 - [Congestion control](congestion-control.md)
@@ -34,6 +39,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Filtered vector search from the root](filtered-vector-search.md)
 - [Filters, orderings and aggregates](filters.md)
 - [Measuring the real shape: the fleet corpus, unattended runs and overload](fleet-benchmark.md)
+- [Loads beside queries on a limited link](fleet-loads.md)
 - [The fleet on real machines, step by step](fleet-machines.md)
 - [Full scale with the new read path and format](full-scale-version-2.md)
 - [What broke at full scale](full-scale.md)
@@ -47,6 +53,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Pruning keyword queries in large namespaces](keyword-pruning.md)
 - [Keyword search](keyword-search.md)
 - [Leases: strong reads without a storage request](lease.md)
+- [Placement by load](load-balancing.md)
 - [Load shedding](load-shedding.md)
 - [Recognizing a retry without wall clocks](logical-time-of-retries.md)
 - [Membership and placement](membership.md)
@@ -56,6 +63,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The slowest operators](operators.md)
 - [Past figures](past-figures.md)
 - [Regular expressions, globs and substrings](pattern-search.md)
+- [Channels between peers](peer-channels.md)
 - [Checking the promises from recorded histories](promise-check.md)
 - [Four fixes narrowed another promise](promises-that-fixes-narrowed.md)
 - [Proxies in front of the nodes](proxies.md)
@@ -63,17 +71,24 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The read path: two classes, one loader, one client a bucket](read-path.md)
 - [The read planner](read-planner.md)
 - [Real clients, real files and a first user](real-clients.md)
+- [The recall audit](recall-audit.md)
 - [Read replicas and warm standbys](replicas.md)
 - [Replicas, shorter codes and better clusters](replicated-codes.md)
+- [Throttling: stripes in one bucket, a remembered limit and a price by bandwidth](request-limit.md)
+- [The cost of a request outside its plan](request-overhead.md)
+- [Restore points](restore-points.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
 - [Review of the tests that format version 4 changed](review-of-tests-for-format-version-4.md)
+- [One query on many nodes](scatter.md)
 - [The request scheduler](scheduler.md)
 - [TLS, tenant isolation, limits and fuzzing](security.md)
 - [Segment layout](segment-layout.md)
 - [Reading clusters and rows by their worth](selection-by-value.md)
 - [The simulated store](simulated-store.md)
 - [Deterministic simulation](simulation.md)
+- [Slow nodes](slow-nodes.md)
 - [Slow queries of many namespaces](slow-tenants.md)
+- [Zones, and warm caches after their loss](standbys.md)
 - [Connections and credentials of the S3 client](storage-client.md)
 - [Storage outages and failing cache disks](storage-outage.md)
 - [Striping large segments](striping.md)
@@ -91,6 +106,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Pages and ties of approximate vector search](vector-pages-and-ties.md)
 - [Verifying a vector search](verified-vector-search.md)
 - [Warm queries](warm-queries.md)
+- [A cached namespace stays cached](warm-stays-warm.md)
 - [The mix with writes on three nodes](warm-throughput.md)
 - [Parsing requests](wire-parsing.md)
 - [The order of abandoned writes](write-ordering.md)

@@ -102,6 +102,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A full cache disk failed every purge](full-cache-disk-blocks-purge.md)
 - [A full cache disk repeated the load of a segment](full-cache-disk-repeats-loads.md)
 - [A fusion returned another subquery's value under a shared label](fused-label-collision.md)
+- [A slow handover gave unconfirmed writes a 429](handover-refuses-waiting-writes.md)
 - [An index rebuild never ended](hang-1-rebuild-never-ends.md)
 - [An isolated node took over, and locked the majority out](hang-10-takeover-by-isolated-node.md)
 - [A replaced process regained its name, and locked the newer one out](hang-11-older-process-regains-name.md)
