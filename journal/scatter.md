@@ -24,11 +24,39 @@ task, and `server/scatter/` chooses workers. Only the chosen options were built,
 | Failure of a worker | Reading storage during the next worker's load: at 1,000 queries a second, about 10,000 GETs a second for 11 s | A spare copy from 5 subqueries a second on. Both copies take tasks |
 | Hedge delay | A latency quantile of the namespace: tasks take from microseconds to seconds | Twice the slowest finished task of the same phase of the same query, plus 2 ms; at most 5% of tasks, and only to a warm node |
 | Overload | Refusing any task: with 40 tasks a query, a few percent of refusals waste most of the work | Only a unit's first task can be refused, and it is not sent to a cold node |
-| Large outputs | A reservation after the reply: too late to bound anything. The worker's ticket until the coordinator has memory: a cycle | The worker discards an output above 256 KiB or 12 KiB a row, and computes it again after the reservation |
+| Large outputs | A reservation after the reply: too late to bound anything. The worker's ticket until the coordinator has memory: a cycle | The worker discards an output above 1 MiB, or rows above 256 KiB and 12 KiB each, and computes it again after the reservation |
 | A scan of one segment | Always on helpers: the first regex on a warm namespace would become a cold query | A helper that lacks its range declines at once, and reads it for the next scan |
 
 Tasks have their own memory budget, and count as another tenant than their namespace's requests. So read replicas follow the load of
 coordination alone.
+
+## Measurements
+
+**Protocol cost.** 200,000 synthetic rows in 20 segments, 8 nodes, the mix at 200 queries a second, on a machine with a load of 48 to 60, so latencies
+mean nothing. A query had 41 tasks, and took 14.1 ms of CPU on all nodes with 30 saves a second, and 14.8 ms without in an overloaded run. In a profile the index had 31%, the kernel
+16%, the async runtime 10% and HTTP 6%. Each reply polled every task of its phase, which is now fixed; that gain was not measured.
+
+**Cold rounds.** On the same corpus, the mean rounds of 20 queries, with the head: keyword 3.0 and 3.05, vector 3.05 and 3.25, hybrid 3.05 and 3.25. One unit needs 3.
+A query waits for its slowest unit, so a rare further round in a unit becomes a common one in the query. Vector queries took 267 to 335 GETs, since each unit verifies its own 10 rows.
+
+**10M rows as one unit**, on 8 nodes with links of 200 MB/s, with an early version of the routed vector index. One cold query of each class, three runs:
+
+| Query | ms | Rounds | GETs | MB |
+|---|---|---|---|---|
+| Keyword, prose | 407 to 424 | 3 | 125 | 24 |
+| Keyword, code | 584 to 603 | 3 to 4 | 370 | 57 |
+| Vector, code | 2,844 to 2,858 | 8 | 311 | 405 |
+| Hybrid, code | 3,104 to 3,169 | 8 to 9 | 593 to 637 | 453 |
+| Hybrid, prose | 8,489 to 8,593 | 23 | 1,540 | 1,252 |
+
+**10M rows scattered: no figure.** Two keyword queries without a disk cache agreed with the oracle. Then three runs of `cold` (32 queries) and two of `monorepo` ended at their
+timeouts of 100 and 230 s, and printed nothing. They used 1 to 2 cores, the same at 200 and at 500 queries a second, so the traffic probably never began. The disk caches were
+on one virtual disk, and the workers' 22 GB of loads may have waited for it. That is a guess: repeat the run with the caches in memory before trusting any figure at this size.
+
+## Open
+
+Each unit still runs its approximate search alone, so bytes, requests and CPU time grow with the number of units. The bytes above are far beyond the budget of 48 MB, which
+eight links cannot make up for. The statistics phase can carry a shared bound, as it does for keyword scores.
 
 ## Wrong guesses
 
