@@ -32,4 +32,11 @@ The present one made 5, 8 and 2 in runs of 4 minutes, each with eight failures.
 After 40 s of Zipf traffic over 60 namespaces, the busiest of six nodes had 1.37, 1.18 and 1.53 times the mean CPU time. The first namespace alone has 21% of that traffic, or 1.3 nodes' share.
 In virtual time, 12 nodes of two sizes go from over 1.6 to under 1.3 within 75 s, and then stop exchanging.
 
+The same test, run once with 102 equal nodes, 1,500 namespaces and only queries, has this multiple of the mean on the busiest node. Its Zipf exponent is 0.45, at which the first
+namespace has about one node's share. With an exponent of 1 the bound also needs replicas, and that was not measured. The p99 stayed at 4 ms.
+
+| Seconds | 0 | 15 | 30 | 45 | 75 to 120 |
+|---|--:|--:|--:|--:|--:|
+| Busiest node | 1.88 | 1.42 | 1.26 | 1.19 | 1.15 |
+
 A run of 102 processes gave no figure: the machine's load average exceeded 200, and the benchmark lost a connection.
