@@ -2,7 +2,6 @@
 //! delays no write. See `journal/cheap-saves.md`.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use tokio::sync::oneshot;
 
@@ -13,9 +12,6 @@ use crate::context::MAINTENANCE_TIMEOUT;
 use crate::error::CommitResult;
 use crate::namespace::Namespace;
 
-/// The longest time for which maintenance waits for a write.
-const POSTPONEMENT_MAX: Duration = Duration::from_secs(60);
-
 impl Committer {
     /// Commits `mutation` with the next swap, or by itself once no write is expected.
     pub(crate) async fn commit_with_next_write(
@@ -24,10 +20,12 @@ impl Committer {
         mutation: Arc<dyn Mutation>,
     ) -> CommitResult<Committed> {
         let queued_at = self.runtime.now();
+        // The grace period shrinks with the erasure deadline, which a delayed collection must meet.
+        let delay_max = self.config.garbage_grace_period / 2;
         let predict_delay = || {
             let now = self.runtime.now();
             let delay = namespace.write_activity.lock().predict_edit_delay(now);
-            delay.min(POSTPONEMENT_MAX.saturating_sub(now - queued_at))
+            delay.min(delay_max.saturating_sub(now - queued_at))
         };
         let mut delay = predict_delay();
         if delay.is_zero() {

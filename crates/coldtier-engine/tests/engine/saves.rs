@@ -146,3 +146,37 @@ async fn scans_of_one_namespace_stay_serial() {
     // Each write waits for the storage round of its path in turn.
     assert!(start.elapsed() > Duration::from_millis(560), "{:?}", start.elapsed());
 }
+
+/// Returns an owner whose flush has ended, and waits for the next save.
+async fn start_postponed_flush(config: EngineConfig) -> TestNode {
+    let config = EngineConfig { tail_bytes: 64 << 10, ..config };
+    let node = TestNode::start_owner().await.start_peer(config).activate().await;
+    load_files(&node, 0..200, 400).await;
+    for revision in 1..100 {
+        sleep_seconds(30).await;
+        save_file(&node, revision, revision, 400).await;
+        sleep_seconds(1).await;
+        if node.engine.get_metrics().compaction_backlog > 0 {
+            return node;
+        }
+    }
+    panic!("no flush was postponed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_does_not_wait_for_the_next_save() {
+    let node = start_postponed_flush(EngineConfig::default()).await;
+    let start = Instant::now();
+    node.engine.purge_namespace(&node.name).await.unwrap();
+    assert!(start.elapsed() < Duration::from_secs(10), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_erasure_deadline_bounds_the_wait_for_a_save() {
+    let erasure_deadline = Duration::from_secs(640);
+    let node = start_postponed_flush(EngineConfig { erasure_deadline, ..Default::default() }).await;
+    let sequence = node.get_metadata().await.head_sequence;
+    sleep_seconds(11).await;
+    assert_eq!(node.engine.get_metrics().compaction_backlog, 0);
+    assert!(node.get_metadata().await.head_sequence > sequence);
+}
