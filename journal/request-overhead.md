@@ -31,6 +31,9 @@ Outside the plans and the builds, no function has 1%, apart from copies and the 
 | A pool without spinning for the functions of requests | `sched_yield` had 1.3% of the profile. Not timed as a pair |
 | At most as many blocks wait for the disk as the memory cache may hold | Up to 192 MiB had been outside the bound of a small cache. A unit test has the counts |
 
+With those changes, channels and the routed index together, one pair of clusters on the same three cores gave **548 queries per CPU second against 433 of release 0.3.0**: 2 namespaces of 50,000 rows, at a load average
+of 80 to 280. The target of 2,000 is missed. No run was on a quiet machine; `scripts/measure_throughput.sh` makes one.
+
 ## What gained nothing
 
 | Option | Result |
@@ -45,6 +48,8 @@ A node that answers a query in Q and refuses one in R has, at F times its capaci
 In a profile at F = 8, requests outside their handlers had 43% of the core, and r was about 0.05. Half of that was the kernel's `recv` and `writev`, and a third hyper.
 So a refusal that cost nothing in this process would just reach the target, and each gain in Q moves it further away. What the node can still save is the work of the writes that it refuses meanwhile.
 The remaining gap needs refusals before the node, or clients that multiplex their requests.
+
+That run, on 4 namespaces and before the other changes, kept 40% of its capacity and did not recover in 8 s. The workload was not run again.
 
 ## Retries
 

@@ -61,3 +61,6 @@ of the total. API keys are ranked too, and a light key does not yield to the lig
 And a budget of a third of the total made the busiest ordinary namespace heavy beside a tenant with half of the load.
 
 Under one key, a namespace below a sixtieth of the cores is always light, so a tenant with over 60 equal ones is not separated from the others. It then gets its turns by namespace.
+
+**No gain in latency has been shown.** `hot-tenant --tenant-namespaces 16` ran once with and without the first setting, at a load average of 75 and a send delay of up to 11 ms. The others' p99 was 4.3 and 5.2 times
+their idle one without it (saturating and expensive queries), and 4.7 and 8.2 times with it. None of their requests failed. The final setting has only unit tests.
