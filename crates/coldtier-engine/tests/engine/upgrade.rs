@@ -2,6 +2,7 @@
 
 use coldtier_engine::{CloneMode, Consistency, EngineError, HeadSummary};
 use coldtier_index::format::FormatVersion;
+use coldtier_index::model::{DeclaredType, ElementType, Value, Vector};
 use coldtier_storage::backend::Operation;
 use coldtier_storage::{BackendError, StorageError, keys};
 
@@ -179,4 +180,34 @@ async fn node_with_an_outdated_map_does_not_lower_the_version_of_a_head() {
     node.set_write_version(FormatVersion::V3);
     node.write_rows(create_upsert(1..2)).await.unwrap();
     assert_eq!(get_head_version(&node), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_segments_that_gain_routing_leave_version_3() {
+    const DIMENSION_COUNT: u64 = 4096;
+    let large = TestNode::start_owner().await;
+    let small = large.select_namespace("small");
+    large.set_write_version(FormatVersion::V3);
+    for (node, row_count) in [(&large, 3200), (&small, 300)] {
+        let generate_row = |id: u64| {
+            let elements = (0..DIMENSION_COUNT).map(|axis| ((id + 1) * (axis + 1) % 4099) as i8);
+            create_row(id, "vector", Value::Vector(Vector::I8(elements.collect())))
+        };
+        let mut request = create_upsert(0..0);
+        request.upserts = (0..row_count).map(generate_row).collect();
+        for (_, change) in request.schema.iter_mut().filter(|(_, change)| change.ann.is_some()) {
+            change.declared_type =
+                Some(DeclaredType::Vector(DIMENSION_COUNT as u32, ElementType::I8));
+        }
+        node.write_rows(request).await.unwrap();
+    }
+    for (write_version, expected) in [(FormatVersion::V3, [3, 3]), (FormatVersion::V4, [4, 3])] {
+        large.set_write_version(write_version);
+        tokio::join!(sweep_namespace(&large), sweep_namespace(&small));
+        sleep_seconds(20).await;
+        for (node, expected) in [&large, &small].into_iter().zip(expected) {
+            assert_eq!(list_segment_versions(node).await, [expected], "{}", node.name);
+        }
+        assert_eq!(get_progress(&large)[1..], [0, 0]);
+    }
 }

@@ -34,7 +34,8 @@ type ProfileBlock = [ProfileRow; 1 + RADIUS_COUNT];
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RoutingHeader {
     /// The standard deviation of the cosine between a row's residual and another row's offset from
-    /// the same centroid.
+    /// the same centroid, or the origin's if that is greater: where norms vary, a short query prefers the
+    /// short rows of every cluster.
     pub(crate) cosine_deviation: f32,
     pub(crate) residual_list_count: u32,
     /// The rows of all residual lists.

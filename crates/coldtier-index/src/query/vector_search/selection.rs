@@ -22,8 +22,8 @@ use crate::vector::routing::Routing;
 const MASS_PER_NEIGHBOR: f32 = 3.0;
 
 /// The bytes that all of that mass is worth, for ten neighbors and this length of all codes. They grow
-/// with that length to the power of 3/4.
-const NEIGHBORS_VALUE: f32 = 12e6;
+/// with that length to the power of 5/8.
+const NEIGHBORS_VALUE: f32 = 14e6;
 const REFERENCE_CODES_LENGTH: f32 = 6e6;
 
 /// Whatever it costs, a first probe leaves at most this share of the mass unread, times the squared
@@ -40,6 +40,14 @@ const UNREAD_MASS_TOLERANCE: f32 = 40.0;
 
 /// Those bounds fall beyond this multiple of the typical deviation of the cosine.
 const DEVIATION_TOLERANCE: f32 = 1.2;
+
+/// Where most rows match but fewer near ones do, a filter or a deletion may have removed just the nearest
+/// rows of each cluster, which its count does not show. The first probe is then for this many times the
+/// neighbors, and deeper by this factor.
+const OPPOSED_OVERALL_DENSITY_MIN: f32 = 0.7;
+const OPPOSED_DENSITY_RATIO_MAX: f32 = 0.8;
+const OPPOSED_RANK_FACTOR: usize = 4;
+const OPPOSED_DEPTH_FACTOR: f32 = 1.5;
 
 /// A cluster that is worth less than this share of its bytes is not scanned, even if a request covers it.
 const SCANNED_VALUE_RATIO_MIN: f32 = 0.1;
@@ -80,8 +88,11 @@ pub(super) enum Selection {
 }
 
 /// Returns the selection of each of `columns` for a first probe.
-pub(super) fn select_first_clusters(columns: &[ModeledColumn<'_>], goal: Goal) -> Vec<Selection> {
-    let mass = MASS_PER_NEIGHBOR * goal.neighbor_count as f32;
+pub(super) fn select_first_clusters(
+    columns: &[ModeledColumn<'_>],
+    mut goal: Goal,
+) -> Vec<Selection> {
+    let mut mass = MASS_PER_NEIGHBOR * goal.neighbor_count as f32;
     let (mut low, mut first, mut high) = (f32::MAX, f32::MAX, f32::MIN);
     for column in columns {
         let bounds = column.model.bound_distances(column.certain_counts);
@@ -91,11 +102,19 @@ pub(super) fn select_first_clusters(columns: &[ModeledColumn<'_>], goal: Goal) -
         let sums = columns.iter().map(|c| c.model.sum_masses(c.certain_counts, distance));
         sums.fold([0.0; 2], |total, sum| [total[0] + sum[0], total[1] + sum[1]])
     };
-    let distance = find_distance(mass, [low, high], first, sum_masses);
     if low > high {
         return columns.iter().map(|_| Selection::All).collect();
     }
-    let unread_mass_max = bound_unread_share(columns, goal, distance, mass) * mass;
+    let mut distance = find_distance(mass, [low, high], first, sum_masses);
+    let mut density = MatchDensity::measure(columns, distance, mass);
+    if density.are_nearest_rows_removed() {
+        goal.depth.0 *= OPPOSED_DEPTH_FACTOR;
+        goal.neighbor_count *= OPPOSED_RANK_FACTOR;
+        mass *= OPPOSED_RANK_FACTOR as f32;
+        distance = find_distance(mass, [low, high], distance, sum_masses);
+        density = MatchDensity::measure(columns, distance, mass);
+    }
+    let unread_mass_max = bound_unread_share(columns, goal, density) * mass;
     let masses = compute_masses(columns, distance);
     select_by_mass(columns, masses, compute_value(columns, goal) / mass, unread_mass_max)
 }
@@ -116,7 +135,8 @@ pub(super) fn select_further_clusters(
     // The neighbors of other columns or of the residual lists have no mass.
     let predicted_mass = MASS_PER_NEIGHBOR * goal.neighbor_count as f32;
     let total_mass = total_mass.max(predicted_mass);
-    let share_max = bound_unread_share(columns, goal, distance, total_mass);
+    let density = MatchDensity::measure(columns, distance, total_mass);
+    let share_max = bound_unread_share(columns, goal, density);
     let mass_max = share_max
         * (UNREAD_SHARE_TOLERANCE * total_mass)
             .min(UNREAD_MASS_TOLERANCE * compute_tail_factor(columns) * predicted_mass);
@@ -132,24 +152,45 @@ fn sum_values(values: &[f32]) -> f32 {
     Simd::detect().sum_terms(values, values, |x, _| x)
 }
 
-/// Returns the share of the `mass` of the matches at the squared `distance` that a probe may leave unread.
-fn bound_unread_share(columns: &[ModeledColumn<'_>], goal: Goal, distance: f32, mass: f32) -> f32 {
-    let (mut row_count, mut match_count) = (0.0, 0.0);
-    for ModeledColumn { column, certain_counts, .. } in columns {
-        row_count += column.index.header.clustered_count as f32;
-        match_count += sum_values(certain_counts.as_flattened());
-    }
-    let mut rarity = row_count / goal.neighbor_count as f32;
-    if match_count < row_count {
-        // The rows that a filter or a deletion removes may be the nearest.
+/// The share of the rows that match.
+#[derive(Clone, Copy)]
+struct MatchDensity {
+    row_count: f32,
+    overall: f32,
+    /// Among the rows that are expected within a distance of the query.
+    near: f32,
+}
+
+impl MatchDensity {
+    /// `mass` is that of the matches at the squared `distance`.
+    fn measure(columns: &[ModeledColumn<'_>], distance: f32, mass: f32) -> Self {
+        let (mut row_count, mut match_count) = (0.0, 0.0);
+        for ModeledColumn { column, certain_counts, .. } in columns {
+            row_count += column.index.header.clustered_count as f32;
+            match_count += sum_values(certain_counts.as_flattened());
+        }
         let sum_all_masses =
             |ModeledColumn { query, model, certain_counts, .. }: &ModeledColumn<'_>| {
                 let mut sizes = certain_counts.to_vec();
                 query.get_directory().count_cluster_rows(sizes.as_flattened_mut());
                 model.sum_masses(&sizes, distance)[0]
             };
-        rarity /= (columns.iter().map(sum_all_masses).sum::<f32>() / mass).max(1.0);
+        let near = match match_count < row_count {
+            true => (mass / columns.iter().map(sum_all_masses).sum::<f32>()).min(1.0),
+            false => 1.0,
+        };
+        Self { row_count, overall: match_count / row_count, near }
     }
+
+    fn are_nearest_rows_removed(self) -> bool {
+        self.overall > OPPOSED_OVERALL_DENSITY_MIN
+            && self.near < OPPOSED_DENSITY_RATIO_MAX * self.overall
+    }
+}
+
+/// Returns the share of the mass that a probe may leave unread.
+fn bound_unread_share(columns: &[ModeledColumn<'_>], goal: Goal, density: MatchDensity) -> f32 {
+    let rarity = density.row_count * density.near / goal.neighbor_count as f32;
     let doubling_count = compute_logarithm(rarity.max(RARITY_MIN)) / std::f32::consts::LN_2;
     (UNREAD_SHARE_FACTOR * doubling_count * doubling_count).min(UNREAD_SHARE_MAX)
         * compute_tail_factor(columns)
@@ -178,7 +219,7 @@ fn compute_length_ratio(columns: &[ModeledColumn<'_>]) -> f32 {
 fn compute_value(columns: &[ModeledColumn<'_>], goal: Goal) -> f32 {
     let ratio = compute_length_ratio(columns).max(1.0);
     let count_factor = (goal.neighbor_count as f32 / 10.0).sqrt();
-    NEIGHBORS_VALUE * (ratio * ratio.sqrt()).sqrt() * count_factor * goal.depth.0
+    NEIGHBORS_VALUE * (ratio * ratio.sqrt().sqrt()).sqrt() * count_factor * goal.depth.0
 }
 
 /// Selects the clusters whose `masses` are worth their cost at `price`, or more to leave at most

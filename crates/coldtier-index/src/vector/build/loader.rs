@@ -108,6 +108,15 @@ impl<'a> VectorLoader<'a> {
         Ok((0..self.vector_type.dimension_count as usize).map(compute_median).collect())
     }
 
+    /// Reports whether over three quarters of the elements of a sample of `indexes` are zero.
+    pub(super) fn is_sparse(&self, indexes: &[u32]) -> Result<bool> {
+        let (sample, mut nonzero_count) = (select_sample(indexes, CENTER_SAMPLE_COUNT_MAX), 0);
+        self.visit_vectors(&sample, &[], |vector| {
+            nonzero_count += vector.iter().filter(|&&element| element != 0.0).count();
+        })?;
+        Ok(4 * nonzero_count < sample.len() * self.vector_type.dimension_count as usize)
+    }
+
     /// Loads the vectors of `indexes`, relative to `center`, at one byte per element.
     pub(super) fn load_points(&self, indexes: &[u32], center: &[f32]) -> Result<Points> {
         let load_chunk = |chunk: &[u32]| {

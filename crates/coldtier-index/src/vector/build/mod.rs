@@ -114,7 +114,10 @@ impl VectorLayout {
         {
             unclustered.append(&mut clustered);
         }
-        let is_routed = version >= FormatVersion::V4 && needs_routing(vector_type, clustered.len());
+        // Sparse neighbors share single coordinates, which no centroid or radius predicts.
+        let is_routed = version >= FormatVersion::V4
+            && needs_routing(vector_type, clustered.len())
+            && !loader.is_sparse(&clustered)?;
         let clusters = clustering::cluster_vectors(&loader, clustered, is_routed)?;
         Ok(Self {
             version,

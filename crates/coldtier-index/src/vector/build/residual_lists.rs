@@ -12,6 +12,7 @@ use super::points::{Point, Points, sum_points};
 use crate::model::Result;
 use crate::simd::Simd;
 use crate::vector::directory::pack_key;
+use crate::vector::rotation::rotate_vector;
 use crate::vector::space::add_scaled;
 
 /// The number of lists is this multiple of the square root of the number of rows.
@@ -103,22 +104,35 @@ impl ResidualLoader<'_> {
         let (simd, size) = (Simd::detect(), self.loader.bit_count);
         let sample = select_sample(clustered, DEVIATION_SAMPLE_COUNT);
         let others = self.loader.load_rotated(&sample, self.center)?;
-        let (mut sum, mut count) = (0.0, 0.0_f32);
+        let mut origin = vec![0.0; size];
+        add_scaled(&mut origin, -1.0, self.center);
+        rotate_vector(&mut origin, &mut vec![0.0; size]);
+        let compute_norm = |vector: &[f32]| simd.compute_dot_product(vector, vector).sqrt();
+        let (mut cosines, mut radial_cosines) = (Vec::new(), Vec::new());
         for index in select_sample(&self.list_clusters(), DEVIATION_SAMPLE_COUNT) {
             let (mean, residuals) = self.load_residuals(self.clusters[index as usize])?;
+            let mut norms = Vec::new();
             for (residual, other) in residuals.chunks(size).zip(others.chunks(size)) {
                 let mut offset = other.to_vec();
                 add_scaled(&mut offset, -1.0, &mean);
-                let [residual_norm, offset_norm] = [residual, &offset]
-                    .map(|vector| simd.compute_dot_product(vector, vector).sqrt());
-                let cosine =
-                    simd.compute_dot_product(residual, &offset) / residual_norm / offset_norm;
-                if cosine.is_finite() {
-                    (sum, count) = (sum + (cosine * cosine).min(1.0), count + 1.0);
-                }
+                let product = simd.compute_dot_product(residual, &offset);
+                cosines.push(product / compute_norm(residual) / compute_norm(&offset));
+                let mut row = mean.clone();
+                add_scaled(&mut row, 1.0, residual);
+                add_scaled(&mut row, -1.0, &origin);
+                norms.push([&row, residual].map(compute_norm));
             }
+            let [row_norm, residual_norm] = [0, 1].map(|index| {
+                norms.iter().map(|pair| pair[index]).sum::<f32>() / norms.len() as f32
+            });
+            radial_cosines.extend(norms.iter().map(|[norm, _]| (norm - row_norm) / residual_norm));
         }
-        Ok((sum / count.max(1.0)).sqrt())
+        let compute_deviation = |mut cosines: Vec<f32>| {
+            cosines.retain(|cosine| cosine.is_finite());
+            let sum: f32 = cosines.iter().map(|cosine| (cosine * cosine).min(1.0)).sum();
+            (sum / cosines.len().max(1) as f32).sqrt()
+        };
+        Ok(compute_deviation(cosines).max(compute_deviation(radial_cosines)))
     }
 
     pub(super) fn build_lists(&self) -> Result<ResidualLists> {

@@ -247,3 +247,62 @@ fn recall_holds_in_a_large_segment_without_cluster_structure() {
     let queries: Vec<_> = widen(generate_uniform(2, 20, 384));
     assert_unfiltered_recall("no structure", &fixture, &queries, 10);
 }
+
+/// Returns overlapping topics with enough dimensions and rows for routing.
+fn generate_routed_topics(seed: u64, count: usize) -> Vec<Vec<f32>> {
+    let (topics, mut vectors) = (generate_uniform(0, 400, 512), generate_uniform(seed, count, 512));
+    for (row, vector) in vectors.iter_mut().enumerate() {
+        for (axis, value) in vector.iter_mut().enumerate() {
+            *value = (*value + topics[row % 400][axis] + topics[row % 23][axis])
+                / (axis as f32 + 16.0).sqrt();
+        }
+    }
+    vectors
+}
+
+#[test]
+fn recall_holds_for_short_queries_among_rows_of_unequal_norms() {
+    let (mut vectors, mut random) = (generate_routed_topics(1, 24_000), SmallRng::seed_from_u64(0));
+    for vector in &mut vectors {
+        let factor = (0..4).map(|_| random.random_range(-0.3..0.3f32)).sum::<f32>().exp();
+        vector.iter_mut().for_each(|value| *value *= factor);
+    }
+    let mut queries = generate_routed_topics(2, 20);
+    queries.iter_mut().flatten().for_each(|value| *value *= 0.1);
+    assert_recall_before_and_after_deletions(Fixture::build(EuclideanSquared, vectors), &queries);
+}
+
+#[test]
+fn recall_holds_in_a_routed_segment_after_the_nearest_rows_are_deleted() {
+    let fixture = Fixture::build(CosineDistance, generate_routed_topics(1, 24_000));
+    assert_recall_before_and_after_deletions(fixture, &generate_routed_topics(2, 20));
+}
+
+fn assert_recall_before_and_after_deletions(mut fixture: Fixture, queries: &[Vec<f32>]) {
+    let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
+    assert!(index.header.routing.is_some());
+    assert_unfiltered_recall("all rows", &fixture, queries, 10);
+    let mut deleted = RoaringBitmap::new();
+    for query in queries {
+        let ranked = fixture.rank_rows(&fixture.create_search(query, 10), |_| true);
+        deleted.extend(ranked[..100].iter().map(|&row| row as u32));
+    }
+    fixture.delete_rows(|row| deleted.contains(row as u32));
+    assert_unfiltered_recall("nearest rows deleted", &fixture, queries, 10);
+}
+
+#[test]
+fn recall_holds_for_sparse_vectors() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let mut generate_vector = |_| {
+        let mut vector = vec![0.0; 512];
+        for _ in 0..8 {
+            let rank = random.random_range(1e-3..1.0f64).powi(-5) as usize;
+            vector[rank % 512] = random.random_range(0.1..1.0);
+        }
+        vector
+    };
+    let [vectors, queries] =
+        [24_000, 30].map(|count| Vec::from_iter((0..count).map(&mut generate_vector)));
+    assert_unfiltered_recall("sparse", &Fixture::build(CosineDistance, vectors), &queries, 10);
+}

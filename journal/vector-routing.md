@@ -1,0 +1,57 @@
+# Vector search without a whole scan
+
+## Problem
+
+Release 0.3 read every code, because no rule on centroid distances finds a row that shares only a rare topic with the query
+(`bugs/recall-is-low-for-query-with-rare-and-common-topic.md`). A cold query of 50,000 rows read 6.4 MB for a recall of 0.996, where 0.95 is the target.
+
+## Design
+
+| Part | Module |
+|---|---|
+| Clusters of 48 rows at 50,000, growing with the power 3/8, each with four radii | `vector/routing.rs` |
+| Residual lists: spherical k-means on whitened residuals, seeded by the longest | `vector/build/residual_lists.rs` |
+| The *mass* of a cluster: its matches that are expected within a distance | `vector_search/cluster_model.rs` |
+| One distance and one price for all segments, and a second probe for a diffuse query | `vector_search/selection.rs` |
+| Candidates are dropped where their probability is not worth a request | `vector_search/row_selection.rs` |
+
+The clusters keep their stored `i8` centroids and shaped codes. Codes relative to a decoded one-bit centroid would save an estimated fifth of the bytes,
+but raise the error of every estimate, and so the row requests, which are the tighter budget. That was calculated, not built.
+The whitening needs no eigenvectors: the lists use the metric of the inverse covariance, and only centroids and lengths are multiplied by it.
+
+The calibrated depths, the neighbor model and the miss estimate are deleted. Segments of earlier versions are scanned whole.
+
+## Each part by itself
+
+`vector_benchmark --queries study_queries`, Django with all-mpnet-base-v2, 49,875 rows. Requests and bytes omit the head.
+These rows use the first constants (temperature 0.042, value 8 MB, unread share 0.2), and change one thing each.
+
+| Variant | prose: recall, GETs, MB | code | rare | rare+prose | word | Prose with a further round |
+|---|---|---|--:|--:|--:|--:|
+| Whole scan of 0.3 (other queries) | 0.996, 17.6, 6.40 | 0.999, 11.5, 6.20 | | | | 1% |
+| Clusters alone | 0.900, 11.1, 0.97 | 0.920, 6.2, 0.40 | 0.832 | 0.732 | 0.917 | 1% |
+| With residual lists | 0.942, 15.5, 1.08 | 0.963, 9.8, 0.49 | 0.990 | 0.970 | 0.949 | 1% |
+| With a second probe above a mass of 8 | 0.946, 16.2, 1.22 | 0.963, 9.8, 0.49 | 0.990 | 0.977 | 0.978 | 3% |
+| The same, without dropping candidates | 0.952, 18.4, 1.30 | 0.966, 10.6, 0.54 | 0.997 | 0.986 | 0.981 | 2.5% |
+
+The residual lists gain four points even for ordinary queries. A threshold of four standard deviations on their score, instead of 3.2,
+cut their requests from 3.9 to 1.6.
+
+## What the data showed
+
+- The probability that a row is a neighbor falls exponentially with the cosine that it needs, by a factor of e for each 0.04 to 0.047, on three models and for all
+  kinds of query except rare topics. The factor in front varies 20-fold. So the *share* of the mass that is unread predicts recall, and the mass itself does not:
+  the median unread mass of prose is 1.3 on Django, and 5.2 with e5, whose recall is higher.
+- A coordinate search over the weights of the radii, of the centroid's error and of the cluster's size improved nothing. Only the temperature and the threshold of the residual lists moved.
+
+## What failed
+
+- **A limit on the unread mass alone** gave 46% of e5 prose a further round; a later run without a second probe had 26%. The limit is now mostly relative.
+- **A fixed unread share of 0.15 to 0.2** read 29 MB for prose at 1M rows, and lost recall behind selective filters (0.93). The share now grows with the rarity of a neighbor.
+- **A relative limit in few effective dimensions**: with the nearest 200 rows excluded, 12-dimensional data fell to 0.735. Their cosines have no long tail, so the limits shrink with the cosine's deviation.
+- **Verifying by the unscored share of all probability**, instead of by its sum, saved rounds but lowered near-duplicates to 0.86. A sum of 0.3 for each neighbor also failed a recall test, and 0.2 passes.
+- **Dropping candidates among 70 matches** gave 0.925 on Cauchy elements, whose estimates are mere noise. Nothing is dropped where an eighth of the matches are candidates.
+- **Reading the unrouted segments while opening the others** cost every query of two segments a round. The fleet's benchmark found it; a benchmark of one segment cannot.
+- **The first model missed three cases** that an independent test found: short queries among rows of unequal norms (0.785), sparse vectors (0.81), and the deletion of each query's 100 nearest rows (0.91).
+  The deviation now includes the radial direction, sparse columns are not routed, and a probe deepens where near rows match less often than others.
+  A calibration on sample rows at build time would cover this kind in general, and is not built.
