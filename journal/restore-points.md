@@ -46,6 +46,31 @@ Upserts do not count, since a reindex is no mistake; periodic points cover them.
 A point expires at the latest when its oldest deleted row reaches 5/8 of the erasure deadline, like a pin. The sweep rewrites segments earlier by the
 retention, so this shortens no point while sweeps run. With the defaults the rewrite stays at 15 days.
 
+## Measurements
+
+`scripts/time_restore_points.py`, development build, one node, one run each. `cost` sends 24 intervals of 20 saves, which stands for one day of edits.
+A save replaces the 10 rows of one file, chosen with Zipf exponent 1.3. The intervals last 3 s, so no idle merge runs between them.
+
+| Rows | Restore points | PUTs a save | Stored | Live |
+|---|---|---|---|---|
+| 2,000 | 0 | 1.188 | 8.3 MB | 8.3 MB |
+| 2,000 | 24 | 1.208 | 70.5 MB | 8.3 MB |
+| 20,000 | 0 | 1.158 | 85.6 MB | 85.4 MB |
+| 20,000 | 25 | 1.179 | 295.4 MB | 85.4 MB |
+
+A point is one PUT, so 0.05 a save here. The runs differ by less, since their merges differ. The bytes are the larger cost: each rewrite of the base
+segment leaves a copy for a day. A namespace that is edited in every hour of a day stores 3.5 to 8.5 times its size on that day, and an idle one nothing more.
+A longer `--restore-point-interval` bounds the copies. Thinning out older periodic points would too, and is not built.
+
+A restore of a deleted namespace, with empty caches on the `brief` profile, three runs each:
+
+| Rows | CLI | Python |
+|---|---|---|
+| 1,000 | 0.294, 0.308, 0.308 s | 0.271, 0.263, 0.273 s |
+| 200,000 | 0.397, 0.441, 0.341 s | 0.270, 0.290, 0.354 s |
+
+It takes three round trips at any size: the head, the record with the marker, and the swap. Over a live namespace, the record of that adds one.
+
 ## Wrong guesses
 
 - A restore of the current snapshot first made no restore point. It advances the time of the last write, so a repeat of `--as-of TIME` selected an older snapshot.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_storage::keys;
+use futures::FutureExt;
 use futures::stream::{self, StreamExt};
 
 use super::Backup;
@@ -54,7 +55,9 @@ impl Backup {
                     tracing::warn!(%error, "cannot list a slot for the backup");
                 }
             };
-            let groups = stream::iter(0..SLOT_GROUP_COUNT);
+            // A pass checks 16,384 leases on a request thread.
+            let groups = stream::iter(0..SLOT_GROUP_COUNT)
+                .then(|group| self.runtime.yield_to_ready_tasks().map(move |()| group));
             groups.for_each_concurrent(LISTING_CONCURRENCY, list_group).await;
         }
     }
