@@ -47,3 +47,36 @@ The backup never accepts a head with a lower sequence, nor writes for a primary 
 first and swaps once. Deleting and then restoring would send a tombstone to the backup.
 
 `verify` first compared only sequences. The test of a rolled-back bucket showed that maintenance soon reaches the same sequence, so it compares swap ids too.
+
+## Found by the simulation
+
+The first copy of a recreated namespace stored its pending marker before any head. After a promotion in between, a marker of a later incarnation meant a lost
+head, and queries got a 500. A tombstone now precedes such a marker.
+
+## Measurements
+
+`scripts/measure_recovery.py`: 100,000 namespaces of 4 rows and 6 of 10,000, three nodes, two simulated stores, development build, on a machine with a
+load of 60 to 280 from other work.
+
+**First copy** (`load`, `instant` profile, two runs): complete 9 and 13 s after the end of a load of 160 and 214 s.
+
+**Faults and promotion** (`run --faults --destroy --seconds 150 --query-rate 600`, `brief`, one run). A node was killed or paused for 10 s of every 40, under
+200 writes a second. The nodes were overloaded: 13% of the queries got a 429 or reached a stopped node, so this run has no p99.
+
+| | Result | Target |
+|---|---|---|
+| Lag | median 14.7 s, maximum 32.2 s | 60 s |
+| From the loss of the primary store to a served write and query | 22.6 s | 120 s |
+| Reported time, before the loss | 12.3 s | |
+| Of 100,000 namespaces and 30,349 acknowledged writes: unreadable, partial, missing from before that time, repeated version | 0, 0, 0, 0 | 0 |
+| Lost writes from after that time | 789 | |
+
+**Warm p99** (`run --seconds 40 --query-rate 100 --write-rate 50`, no faults, alternating, 3,957 queries a run). The nodes, both stores and the clients shared three cores.
+
+| Lease check | Without a backup | With one |
+|---|---|---|
+| All 16,384 slots at once, every second | 20.9, 11.5, 11.5 ms | 25.4, 15.0, 13.6 ms |
+| Yields after each 64 slots | 10.3, 9.2, 9.5 ms | 9.9, 17.6, 8.0 ms |
+
+The target is a rise below 20%, and these runs do not show it. They vary more than that, so the gain of the yield is not established either. The backup's store
+and its requests compete for the same cores here. A quiet machine, with the stores on cores of their own, would decide it.
