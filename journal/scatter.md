@@ -53,6 +53,18 @@ A query waits for its slowest unit, so a rare further round in a unit becomes a 
 timeouts of 100 and 230 s, and printed nothing. They used 1 to 2 cores, the same at 200 and at 500 queries a second, so the traffic probably never began. The disk caches were
 on one virtual disk, and the workers' 22 GB of loads may have waited for it. That is a guess: repeat the run with the caches in memory before trusting any figure at this size.
 
+**3M rows on 4 nodes**, in segments of 3.5, 2.9 and 0.6 GB, with disk caches in memory and links of 200 MB/s. A development build, on 12 cores of a machine with a load above 110. Nothing hung.
+
+| Cold query, 2 of each | ms | Most rounds | GETs | MB |
+|---|---|---|---|---|
+| Keyword, prose; code | 373 to 383; 411 to 414 | 4 | 62; 117 | 11; 20 |
+| Vector, prose; code | 521 to 575; 441 to 503 | 5 | 128; 135 | 83; 54 |
+| Hybrid, prose; code | 497 to 671; 480 to 726 | 5; 8 | 253; 249 | 89; 85 |
+
+`monorepo` at 64 queries a second took 67 ms of CPU for each, and missed its target: 429s were 13% of the queries before the busiest node was killed, 76% in the 20 s after it, and 14% later. No answer was
+wrong. The killed node had the only copy of the largest segment. The owner should have had the spare, but its writes had loaded that object's id and path indexes, and the loader took the object for
+resident. An object whose ranges grow now loses that state. The run was not repeated, and the 429s before the kill are unexplained beyond the lack of CPU.
+
 ## Open
 
 Each unit still runs its approximate search alone, so bytes, requests and CPU time grow with the number of units. The bytes above are far beyond the budget of 48 MB, which

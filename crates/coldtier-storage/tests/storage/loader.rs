@@ -210,3 +210,15 @@ async fn new_object_is_cached_before_its_commit_if_its_predecessor_is() {
     successor.inherit_demand(&[0..16 * MIB], &[cold]).await;
     assert_eq!(successor.count_missing_bytes(&[0..16 * MIB]), 16 * MIB);
 }
+
+#[tokio::test(start_paused = true)]
+async fn object_whose_part_is_resident_is_loaded_whole_after_a_use_of_all_of_it() {
+    let fixture = Fixture::new(8 * MIB).await;
+    let object = fixture.open_uncached();
+    object.record_partial_use(&[0..MIB], LoadPolicy::Speculative);
+    sleep(10 * LATENCY).await;
+    assert_eq!(object.count_missing_bytes(&[0..8 * MIB]), 7 * MIB);
+    object.record_use(&[0..8 * MIB], LoadPolicy::Speculative);
+    sleep(10 * LATENCY).await;
+    assert_eq!(object.count_missing_bytes(&[0..8 * MIB]), 0);
+}

@@ -119,8 +119,14 @@ impl CachedObject {
         if !is_counted && policy != LoadPolicy::Unconditional {
             return;
         }
+        let earlier_bytes = sum_lengths(&demand.ranges);
         demand.ranges = self.limit_ranges(ranges);
+        let has_grown = earlier_bytes > 0 && sum_lengths(&demand.ranges) > earlier_bytes;
         drop(demand);
+        if has_grown && policy != LoadPolicy::Unconditional {
+            // It was resident only with the earlier ranges.
+            self.tiers.loader.residents.remove_object(self.object.id);
+        }
         if policy == LoadPolicy::Unconditional || !self.is_resident() {
             self.queue_load(policy);
         }
