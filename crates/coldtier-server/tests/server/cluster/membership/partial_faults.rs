@@ -78,8 +78,13 @@ async fn node_joins_although_one_member_cannot_reach_it() {
 
 #[tokio::test(start_paused = true)]
 async fn slow_links_fail_no_write_and_evict_nobody() {
-    for (slow_count, round_trip_ms) in [(1, 300), (1, 600), (3, 600), (3, 700)] {
-        let mut cluster = TestCluster::start_with_large_first_node(3).await;
+    let cases = [(1, 300), (1, 600), (3, 600), (3, 700)];
+    let cases = cases.into_iter().flat_map(|case| [(case, false), (case, true)]);
+    for ((slow_count, round_trip_ms), may_demote) in cases {
+        let mut cluster = match may_demote {
+            true => TestCluster::start(3).await,
+            false => TestCluster::start_with_large_first_node(3).await,
+        };
         let map = cluster.read_map();
         for index in 0..slow_count {
             add_proxy(&cluster, index, move |request: Request, next: Next| async move {
@@ -90,7 +95,9 @@ async fn slow_links_fail_no_write_and_evict_nobody() {
             });
         }
         assert_all_writes_succeed(&cluster, &[0, 1, 2]).await;
-        assert_eq!(cluster.read_map().get_members(), map.get_members());
+        let mut members = cluster.read_map().get_members().to_vec();
+        members.iter_mut().for_each(|member| member.is_slow &= !may_demote);
+        assert_eq!(members, map.get_members());
         cluster.start_nodes(3..4);
         cluster.wait_until_converged().await;
     }

@@ -96,12 +96,17 @@ async fn warm_queries_and_idle_namespaces_send_no_storage_request() {
             assert_eq!(client.list_ids().await, [1]);
         }
         // The standby of a busy namespace loads it once.
+        let initial_epoch = cluster.read_map().get_epoch();
+        cluster.take_requested_keys();
         for _ in 0..100 {
             assert_eq!(client.list_ids().await, [1]);
         }
         sleep(Duration::from_secs(20)).await;
         let map_epoch = cluster.read_map().get_epoch();
-        cluster.take_requested_keys();
+        let mut keys = cluster.take_requested_keys();
+        keys.sort();
+        assert!(keys.windows(2).all(|pair| pair[0] != pair[1]), "{keys:?}");
+        assert!(map_epoch <= initial_epoch + 1);
         for index in 0..1000 {
             assert_eq!(cluster.create_client(index % NODE_COUNT, NAMESPACE).list_ids().await, [1]);
         }
