@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Runtime;
 use coldtier_storage::Storage;
 
@@ -57,7 +58,8 @@ impl Backup {
             self.catalog.read_uncached_head(name, &create_sweep_context(&self.runtime)).await?;
         let mut names = BTreeSet::from_iter(list_origins(&stored.head).chain([name.clone()]));
         let outcome = self.collector.purge_namespace(name).await?;
-        if self.is_foreign() {
+        // A cluster that writes version 3 has copied nothing.
+        if self.is_foreign() || self.format.get_write_version() < FormatVersion::V4 {
             return Ok(outcome);
         }
         let deadline = self.runtime.now() + PURGE_TIMEOUT + stored.head.compute_rewrite_timeout();

@@ -58,7 +58,9 @@ pub(crate) async fn read_head(
 impl Log {
     /// Reports whether this log is neither `other` nor later.
     pub(super) fn lacks_commits_of(&self, other: &Self) -> bool {
+        let lineage = self.extension.lineage;
         self.sequence < other.sequence
+            || (other.sequence > 0 && lineage != 0 && lineage != other.extension.lineage)
             || (self.sequence == other.sequence && self.list_swap_ids().ne(other.list_swap_ids()))
     }
 }

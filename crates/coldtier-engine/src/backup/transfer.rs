@@ -156,8 +156,8 @@ impl Backup {
                     continue;
                 }
                 return Err(create_error(format!(
-                    "the primary store has lost commits: its head has sequence {}, and that of the \
-                     backup {}; restore the namespace from the backup",
+                    "the primary store has lost commits: its head with sequence {} does not follow \
+                     that of the backup with {}; restore the namespace from the backup",
                     log.sequence, copied_log.sequence
                 ))
                 .into());
@@ -219,6 +219,7 @@ impl Backup {
             let mut tombstone = Head::default();
             tombstone.log.incarnation = head.log.incarnation;
             tombstone.log.record_swap(self.runtime.generate_u64(), 1);
+            tombstone.log.extension.lineage = head.log.extension.lineage;
             self.swap_copy(name, &tombstone, None).await?;
             return Err(CommitError::Stale);
         }

@@ -77,6 +77,9 @@ impl Head {
         // A node with an outdated map must not drop the records of a later version.
         let version = write_version.max(self.log.format_version).max(self.get_required_version());
         self.log.format_version = version;
+        if version < FormatVersion::V4 {
+            self.log.extension.lineage = 0;
+        }
         let contents = self.contents.as_ref().map(|contents| ContentsRecord {
             schema: contents.schema.clone(),
             segments: (contents.segments.iter())

@@ -183,6 +183,7 @@ impl Mutation for BackupRestore {
         if head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
+        head.log.extension.lineage = 0;
         Ok(replace_contents(head, self.contents.clone(), scope.now_ms))
     }
 }

@@ -391,6 +391,39 @@ async fn backup_follows_a_restored_primary_or_reports_its_rollback() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn namespace_that_is_lost_and_created_again_does_not_replace_its_copy() {
+    let mut fixture = Fixture::start().await;
+    fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+    fixture.wait_for_backup().await;
+    for key in
+        fixture.node.store.objects.list_keys().iter().filter(|key| key.contains("repository"))
+    {
+        replace_object(&fixture.node.store, key, None);
+    }
+    fixture.fail_over().await;
+    for id in 0..20 {
+        fixture.node.write_rows(create_upsert(id..id + 1)).await.unwrap();
+        sleep_seconds(5).await;
+    }
+    assert!(fixture.get_status().failures[0].1.contains("has lost commits"));
+    fixture.restore_from_backup(&fixture.node, &fixture.node).await.unwrap();
+    fixture.node.assert_ids(0..3000).await;
+    fixture.wait_for_backup().await;
+    assert_eq!(fixture.get_status().failures, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_does_not_wait_for_the_backup_in_format_version_3() {
+    let fixture = Fixture::start().await;
+    fixture.node.set_write_version(FormatVersion::V3);
+    sleep_seconds(60).await;
+    fixture.node.write_rows(create_upsert(0..300)).await.unwrap();
+    fixture.node.write_rows(create_delete(0..1)).await.unwrap();
+    let outcome = fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap();
+    assert_eq!(outcome.retained_object_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn emptied_primary_store_does_not_overwrite_the_backup() {
     let mut fixture = Fixture::start().await;
     fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();

@@ -99,7 +99,12 @@ async fn slow_links_fail_no_write_and_evict_nobody() {
         members.iter_mut().for_each(|member| member.is_slow &= !may_demote);
         assert_eq!(members, map.get_members());
         cluster.start_nodes(3..4);
-        cluster.wait_until_converged().await;
+        if may_demote {
+            // A demoted node is not ready while its link is slow.
+            cluster.wait_until(|| cluster.get_cluster(3).is_ready()).await;
+        } else {
+            cluster.wait_until_converged().await;
+        }
     }
 }
 
