@@ -28,9 +28,11 @@ fn break_link(cluster: &TestCluster, source: usize, target: usize) {
 
 /// Writes through each of `indexes` to a namespace of each.
 async fn assert_all_writes_succeed(cluster: &TestCluster, indexes: &[usize]) {
-    for &owner in indexes {
+    // A demoted node owns no namespace later on.
+    let names = Vec::from_iter(indexes.iter().map(|&owner| cluster.find_namespace(owner)));
+    for (owner, name) in indexes.iter().zip(&names) {
         for &entry in indexes {
-            let client = cluster.create_client(entry, &cluster.find_namespace(owner));
+            let client = cluster.create_client(entry, name);
             assert_eq!(client.write_value(entry as u64).await, Ok(()), "{entry} to {owner}");
             assert_eq!(client.read_value().await, Ok(entry as u64));
         }
