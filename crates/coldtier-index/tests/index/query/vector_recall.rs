@@ -248,6 +248,13 @@ fn recall_holds_with_shaped_codes() {
     assert_recall(create_layout(&[24_000], 384), &DISTRIBUTIONS);
 }
 
+/// These codes exceed the length from which a search probes only a part of them.
+#[test]
+fn recall_holds_with_routing() {
+    let distributions = [&DISTRIBUTIONS[..], &RESCALED_DISTRIBUTIONS].concat();
+    assert_recall(create_layout(&[30_000], 384), &distributions);
+}
+
 #[test]
 fn recall_holds_at_production_size() {
     assert_recall(create_layout(&[125_000], 768), &[Distribution::Drift]);

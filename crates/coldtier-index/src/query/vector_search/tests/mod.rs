@@ -32,8 +32,8 @@ const FIRST_COLUMN: AttributeId = AttributeId(0);
 /// If present, holds the vectors while [`FIRST_COLUMN`] holds unrelated ones.
 const SECOND_COLUMN: AttributeId = AttributeId(1);
 
-/// With this divisor of the thresholds, a search relies on its models from 128 KB of codes.
-const MODELED_DIVISOR: usize = 1000;
+/// With this divisor of the thresholds, a search scans its codes in batches of 128 KB.
+const BATCHED_DIVISOR: usize = 1000;
 
 /// A snapshot whose data is not cached. A row is identified by its index in `vectors`.
 struct Fixture {

@@ -4,7 +4,7 @@ use super::*;
 
 const QUERY_COUNT: usize = 50;
 
-/// Asserts the mean recall of `queries`, with a whole and with a modeled scan. `create_filter` returns the matching rows of a query.
+/// Asserts the mean recall of `queries`, with the default and with small batches. `create_filter` returns the matching rows of a query.
 pub(super) fn assert_recall<F: Fn(usize) -> bool>(
     label: &str,
     fixture: &Fixture,
@@ -24,7 +24,7 @@ pub(super) fn assert_recall<F: Fn(usize) -> bool>(
         let matches = filter.as_ref().map(|_| fixture.select_rows(is_match));
         let mut expected = fixture.rank_rows(&search, is_match);
         expected.truncate(top_k);
-        for (found_count, divisor) in found_counts.iter_mut().zip([1, MODELED_DIVISOR]) {
+        for (found_count, divisor) in found_counts.iter_mut().zip([1, BATCHED_DIVISOR]) {
             let search_rows = || fixture.search_rows(&search, matches.clone());
             let rows = run_with_divided_thresholds(divisor, search_rows);
             let is_valid = rows.len() >= expected.len() && rows.iter().all(|&row| is_match(row));
@@ -276,6 +276,17 @@ fn recall_holds_for_short_queries_among_rows_of_unequal_norms() {
 fn recall_holds_in_a_routed_segment_after_the_nearest_rows_are_deleted() {
     let fixture = Fixture::build(CosineDistance, generate_routed_topics(1, 24_000));
     assert_recall_before_and_after_deletions(fixture, &generate_routed_topics(2, 20));
+}
+
+#[test]
+fn recall_holds_in_a_further_routed_column_for_any_top_k() {
+    let (vectors, queries) = (generate_routed_topics(1, 24_000), generate_routed_topics(2, 20));
+    let mut fixture = Fixture::build_with(CosineDistance, ElementType::F32, SECOND_COLUMN, vectors, &[23_000, 1000]);
+    for top_k in [1, 10, 1000] {
+        assert_unfiltered_recall("all rows", &fixture, &queries, top_k);
+    }
+    fixture.delete_rows(|row| row % 3 == 0);
+    assert_unfiltered_recall("deletions", &fixture, &queries, 10);
 }
 
 fn assert_recall_before_and_after_deletions(mut fixture: Fixture, queries: &[Vec<f32>]) {
