@@ -55,3 +55,28 @@ cut their requests from 3.9 to 1.6.
 - **The first model missed three cases** that an independent test found: short queries among rows of unequal norms (0.785), sparse vectors (0.81), and the deletion of each query's 100 nearest rows (0.91).
   The deviation now includes the radial direction, sparse columns are not routed, and a probe deepens where near rows match less often than others.
   A calibration on sample rows at build time would cover this kind in general, and is not built.
+- **One tolerance for all queries** left three synthetic classes at 0.90 to 0.93 once a test routed every distribution: duplicates and distant dense groups. Results with many ties, and outliers, now take a second probe sooner.
+
+## Results
+
+Recall@10, then GETs and MB without the head, for 40 to 200 queries a kind, so differences of 0.01 are noise. One run each, before the last change above, which only deepens probes.
+The constants were tuned on Django, e5, the CSV corpus, Linux and the synthetic fleet. The held-out corpus served only to reproduce the three missed cases.
+
+| Corpus | prose | code | question | identifier | word | rare | rare+prose | rare+code | Prose with a further round |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Django, mpnet | 0.966, 14, 1.5 | 0.974, 9, 0.6 | 0.957 | 0.954 | 0.965 | 0.992 | 0.981 | 0.976 | 0.5% |
+| Django in three segments, 4% deleted | 0.957, 18, 1.9 | 0.975, 13, 1.0 | | | | | | | 0% |
+| Crates, e5 | 0.989, 51, 6.7 | 0.998, 12, 1.8 | 0.992 | 0.980 | 1.000 | 0.997 | 0.998 | 0.997 | 7% |
+| Python, MiniLM | 0.989, 16, 2.2 | 0.983, 8, 0.8 | 0.985 | 0.980 | 0.992 | 0.993 | 0.988 | 0.991 | 3% |
+| CSV, MiniLM | 0.987, 11, 2.0 | 0.997, 6, 1.0 | 0.992 | 0.993 | 0.981 | 1.000 | 1.000 | 0.991 | 4.5% |
+| Held out, multi-qa | 0.981, 21, 2.7 | 0.979, 10, 1.2 | 0.983 | 0.983 | 0.975 | 0.995 | 0.995 | 0.983 | 1.5% |
+| Linux, MiniLM, 1M rows | 0.966, 116, 21 | 0.978, 18, 5.3 | 0.982 | 0.953 | 0.957 | 0.983 | 0.964 | 0.983 | 5% |
+
+On Django, 24 filters from 0.01% to 99%, including opposing ones, have at least 0.966. The whole scan of e5 prose took 66 GETs and 11.5 MB.
+
+## What is missing
+
+- At 1M rows, prose exceeds the budget of 36 GETs and 12 MB. Half of its GETs are rows, as with e5: codes of 384 bits leave hundreds of candidates. Longer codes should close that.
+- A filter on an attribute without an ordered copy still reads all 6 MB of codes, to save a round.
+- The units of a scattered query do not share a distance, so its cost is linear in their number.
+- The root grew from 203 to 375 KB at 50,000 rows, and a save puts 0.79 MB instead of at most 0.65.

@@ -172,7 +172,13 @@ impl<'a> ApproximateSearch<'a> {
                 threshold.is_infinite() && unscanned.iter().any(|positions| !positions.is_empty());
             let clusters = match is_threshold_pending {
                 true => vec![Vec::new(); rows.len()],
-                false => select_unread_clusters(&mut probes, rows, goal, threshold)?,
+                false => select_unread_clusters(
+                    &mut probes,
+                    rows,
+                    goal,
+                    threshold,
+                    progress.is_strict(),
+                )?,
             };
             let is_extended = clusters.iter().any(|clusters| !clusters.is_empty());
             let is_extension_free = (rows.iter().zip(&clusters))

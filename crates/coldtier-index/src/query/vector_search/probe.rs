@@ -129,6 +129,7 @@ pub(super) fn select_unread_clusters(
     rows: &[MatchingRows<'_>],
     goal: Goal,
     distance: f32,
+    is_strict: bool,
 ) -> Result<Vec<Vec<u32>>> {
     for (probe, rows) in probes.iter_mut().zip(rows) {
         probe.iter_mut().for_each(|probe| probe.count_matches(rows));
@@ -145,7 +146,8 @@ pub(super) fn select_unread_clusters(
             possible_counts: counts,
         })
     }));
-    let mut selections = select_further_clusters(&columns, goal, distance).into_iter().flatten();
+    let mut selections =
+        select_further_clusters(&columns, goal, distance, is_strict).into_iter().flatten();
     let list_clusters = |(probe, rows): (&mut Option<Probe<'_>>, &MatchingRows<'_>)| {
         let Some(probe) = probe else { return Ok(Vec::new()) };
         let counts = MatchCounts::Exact(rows);

@@ -38,6 +38,10 @@ const RARITY_MIN: f32 = 16.0;
 const UNREAD_SHARE_TOLERANCE: f32 = 2.0;
 const UNREAD_MASS_TOLERANCE: f32 = 40.0;
 
+/// The same for a result of many copies, which are missed together, and for an outlier.
+const STRICT_SHARE_TOLERANCE: f32 = 1.25;
+const STRICT_MASS_TOLERANCE: f32 = 6.0;
+
 /// Those bounds fall beyond this multiple of the typical deviation of the cosine.
 const DEVIATION_TOLERANCE: f32 = 1.2;
 
@@ -125,6 +129,7 @@ pub(super) fn select_further_clusters(
     columns: &[ModeledColumn<'_>],
     goal: Goal,
     distance: f32,
+    is_strict: bool,
 ) -> Option<Vec<Selection>> {
     let mut masses = compute_masses(columns, distance);
     let total_mass: f32 = masses.iter().map(|masses| sum_values(masses)).sum();
@@ -137,9 +142,13 @@ pub(super) fn select_further_clusters(
     let total_mass = total_mass.max(predicted_mass);
     let density = MatchDensity::measure(columns, distance, total_mass);
     let share_max = bound_unread_share(columns, goal, density);
+    let (share_tolerance, mass_tolerance) = match is_strict {
+        true => (STRICT_SHARE_TOLERANCE, STRICT_MASS_TOLERANCE),
+        false => (UNREAD_SHARE_TOLERANCE, UNREAD_MASS_TOLERANCE),
+    };
     let mass_max = share_max
-        * (UNREAD_SHARE_TOLERANCE * total_mass)
-            .min(UNREAD_MASS_TOLERANCE * compute_tail_factor(columns) * predicted_mass);
+        * (share_tolerance * total_mass)
+            .min(mass_tolerance * compute_tail_factor(columns) * predicted_mass);
     if unread_mass <= mass_max {
         return None;
     }

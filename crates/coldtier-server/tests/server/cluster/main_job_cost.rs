@@ -68,6 +68,14 @@ async fn mix_on_50_000_rows_is_within_its_budget() {
     check_cost(&measure_cost(50_000).await, &budget);
 }
 
+/// A known issue: each head repeats the root of a routed segment, which is almost twice as large.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a save puts over 0.65 MB")]
+async fn save_on_50_000_rows_puts_no_more_than_without_routing() {
+    let megabytes = measure_cost(50_000).await.save_put_megabytes;
+    assert!(megabytes <= 0.65, "a save puts over 0.65 MB: {megabytes}");
+}
+
 fn check_cost(cost: &Cost, budget: &Cost) {
     for ((name, value), (_, limit)) in cost.list_fields().into_iter().zip(budget.list_fields()) {
         assert!(value <= limit, "{name} exceeds its budget of {limit}: {cost:#?}");

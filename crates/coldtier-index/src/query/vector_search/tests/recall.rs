@@ -281,7 +281,13 @@ fn recall_holds_in_a_routed_segment_after_the_nearest_rows_are_deleted() {
 #[test]
 fn recall_holds_in_a_further_routed_column_for_any_top_k() {
     let (vectors, queries) = (generate_routed_topics(1, 24_000), generate_routed_topics(2, 20));
-    let mut fixture = Fixture::build_with(CosineDistance, ElementType::F32, SECOND_COLUMN, vectors, &[23_000, 1000]);
+    let mut fixture = Fixture::build_with(
+        CosineDistance,
+        ElementType::F32,
+        SECOND_COLUMN,
+        vectors,
+        &[23_000, 1000],
+    );
     for top_k in [1, 10, 1000] {
         assert_unfiltered_recall("all rows", &fixture, &queries, top_k);
     }
