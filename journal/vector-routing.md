@@ -55,11 +55,13 @@ cut their requests from 3.9 to 1.6.
 - **The first model missed three cases** that an independent test found: short queries among rows of unequal norms (0.785), sparse vectors (0.81), and the deletion of each query's 100 nearest rows (0.91).
   The deviation now includes the radial direction, sparse columns are not routed, and a probe deepens where near rows match less often than others.
   A calibration on sample rows at build time would cover this kind in general, and is not built.
-- **One tolerance for all queries** left three synthetic classes at 0.90 to 0.93 once a test routed every distribution: duplicates and distant dense groups. Results with many ties, and outliers, now take a second probe sooner.
+- **One tolerance for all queries** left three synthetic classes at 0.90 to 0.93 once a test routed every distribution: duplicates and distant dense groups. Results with many ties, outliers, and segments with over a tenth deleted now take a second probe sooner.
+- **Counting zeros** did not identify mixtures of few features: rotated or with noise, they had 0.82 to 0.85. Their cosines have a long tail: the 99th percentile is 3.9 times the 84th, against 2.2 to 2.9 in six corpora of embeddings. That ratio now widens the deviation. The kurtosis does not separate them (6.2, and 6.9 with e5).
+- **A dearer request for small filtered probes** changed no count. Dropping a third more candidates behind a filter brought the cold test of 20,000 rows from 21 requests within its 20.
 
 ## Results
 
-Recall@10, then GETs and MB without the head, for 40 to 200 queries a kind, so differences of 0.01 are noise. One run each, before the last change above, which only deepens probes.
+Recall@10, then GETs and MB without the head, for 40 to 200 queries a kind, so differences of 0.01 are noise. One run each, before the last three changes above.
 The constants were tuned on Django, e5, the CSV corpus, Linux and the synthetic fleet. The held-out corpus served only to reproduce the three missed cases.
 
 | Corpus | prose | code | question | identifier | word | rare | rare+prose | rare+code | Prose with a further round |
@@ -72,7 +74,7 @@ The constants were tuned on Django, e5, the CSV corpus, Linux and the synthetic 
 | Held out, multi-qa | 0.981, 21, 2.7 | 0.979, 10, 1.2 | 0.983 | 0.983 | 0.975 | 0.995 | 0.995 | 0.983 | 1.5% |
 | Linux, MiniLM, 1M rows | 0.966, 116, 21 | 0.978, 18, 5.3 | 0.982 | 0.953 | 0.957 | 0.983 | 0.964 | 0.983 | 5% |
 
-On Django, 24 filters from 0.01% to 99%, including opposing ones, have at least 0.966. The whole scan of e5 prose took 66 GETs and 11.5 MB.
+On Django, 25 filters from 0.01% to 99%, including opposing ones, have at least 0.966. The whole scan of e5 prose took 66 GETs and 11.5 MB.
 
 ## What is missing
 

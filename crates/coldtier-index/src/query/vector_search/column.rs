@@ -51,6 +51,7 @@ pub(super) struct Column<'a> {
     /// Whether all clusters are requested beside the filter. That saves a round only if every
     /// segment then has its codes.
     pub(super) is_speculative: bool,
+    pub(super) is_filtered: bool,
     is_selective: bool,
     /// Whether the rows are in the head or read whole.
     pub(super) are_rows_free: bool,
@@ -97,6 +98,7 @@ impl<'a> Column<'a> {
                 index,
                 zero_count,
                 is_speculative: false,
+                is_filtered: filter.is_some(),
                 is_selective,
                 are_rows_free: is_read_whole || is_inline,
                 copy: None,
@@ -164,6 +166,11 @@ impl<'a> Column<'a> {
     /// Returns the live positions of a column that awaits no ordinals, unless that is all of them.
     pub(super) fn get_live_mask(&self) -> Option<BitMask> {
         self.live.get_live_rows().map(BitMask::from_bit_set)
+    }
+
+    /// Reports whether over a tenth of the rows are deleted.
+    pub(super) fn has_many_deletions(&self) -> bool {
+        10 * self.live.deleted.len() > u64::from(self.live.segment.get_row_count())
     }
 
     /// Returns about the bytes of the row at `position`. Those of a further column are all apart.

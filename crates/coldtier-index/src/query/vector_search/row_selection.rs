@@ -12,6 +12,9 @@ const REQUEST_CHANCE: f32 = 0.15;
 /// Whatever they cost, the dropped candidates are expected to hold at most this share of the neighbors.
 const DROPPED_SHARE_MAX: f32 = 0.03;
 
+/// Both rise by this factor behind a filter, whose neighbors are farther apart, and whose probe misses fewer.
+const FILTERED_TOLERANCE: f32 = 4.0 / 3.0;
+
 /// Above this many candidates for each neighbor, the predicted distance rises by this many standard errors.
 const DENSE_CANDIDATE_RATIO: f32 = 8.0;
 const DENSE_ERROR_COUNT: f32 = 1.3;
@@ -43,8 +46,11 @@ pub(super) fn drop_costly_candidates(
         weight: compute_chance(candidate, distance + margin * candidate.error, 1.0),
     };
     let ranges = Vec::from_iter(candidates.iter().map(create_range));
-    let dropped_weight_max = DROPPED_SHARE_MAX * goal.neighbor_count as f32 / goal.depth.0;
-    let mut chance = REQUEST_CHANCE / goal.depth.0;
+    let tolerance =
+        if rows.iter().any(|rows| rows.column.is_filtered) { FILTERED_TOLERANCE } else { 1.0 };
+    let dropped_weight_max =
+        tolerance * DROPPED_SHARE_MAX * goal.neighbor_count as f32 / goal.depth.0;
+    let mut chance = tolerance * REQUEST_CHANCE / goal.depth.0;
     for _ in 0..4 {
         let mut selection = Vec::with_capacity(candidates.len());
         for group in candidates.chunk_by(|a, b| a.column_index == b.column_index) {

@@ -38,7 +38,8 @@ const RARITY_MIN: f32 = 16.0;
 const UNREAD_SHARE_TOLERANCE: f32 = 2.0;
 const UNREAD_MASS_TOLERANCE: f32 = 40.0;
 
-/// The same for a result of many copies, which are missed together, and for an outlier.
+/// The same for a result of many copies, which are missed together, for an outlier, and after many
+/// deletions.
 const STRICT_SHARE_TOLERANCE: f32 = 1.25;
 const STRICT_MASS_TOLERANCE: f32 = 6.0;
 
@@ -142,10 +143,11 @@ pub(super) fn select_further_clusters(
     let total_mass = total_mass.max(predicted_mass);
     let density = MatchDensity::measure(columns, distance, total_mass);
     let share_max = bound_unread_share(columns, goal, density);
-    let (share_tolerance, mass_tolerance) = match is_strict {
-        true => (STRICT_SHARE_TOLERANCE, STRICT_MASS_TOLERANCE),
-        false => (UNREAD_SHARE_TOLERANCE, UNREAD_MASS_TOLERANCE),
-    };
+    let (share_tolerance, mass_tolerance) =
+        match is_strict || columns.iter().any(|c| c.column.has_many_deletions()) {
+            true => (STRICT_SHARE_TOLERANCE, STRICT_MASS_TOLERANCE),
+            false => (UNREAD_SHARE_TOLERANCE, UNREAD_MASS_TOLERANCE),
+        };
     let mass_max = share_max
         * (share_tolerance * total_mass)
             .min(mass_tolerance * compute_tail_factor(columns) * predicted_mass);

@@ -47,6 +47,21 @@ const OVERALL_LENGTH_WEIGHT: f32 = 0.1;
 /// The rows and clusters from which the deviation of the cosines is estimated.
 const DEVIATION_SAMPLE_COUNT: usize = 64;
 
+/// The ratio of the 99th to the 84th percentile of the cosines is 2.2 to 2.9 in embeddings, and about 3.9 in
+/// mixtures of a few features each.
+const TAIL_RATIO_MAX: f32 = 3.0;
+
+/// Returns the factor, at least 1, by which a long tail of the `cosines` widens their deviation. Rows that
+/// share one rare feature are neighbors there, whatever their clusters.
+fn measure_tail_factor(mut cosines: Vec<f32>) -> f32 {
+    cosines.retain(|cosine| cosine.is_finite());
+    cosines.sort_unstable_by(f32::total_cmp);
+    let [body, tail] =
+        [84, 99].map(|percent| cosines.get(cosines.len() * percent / 100).copied().unwrap_or(0.0));
+    let excess = (tail / body.max(f32::MIN_POSITIVE) / TAIL_RATIO_MAX).clamp(1.0, 2.0);
+    (0..5).map(|_| excess).product()
+}
+
 /// The second partition of a column.
 pub(super) struct ResidualLists {
     /// The positions of each list.
@@ -132,7 +147,9 @@ impl ResidualLoader<'_> {
             let sum: f32 = cosines.iter().map(|cosine| (cosine * cosine).min(1.0)).sum();
             (sum / cosines.len().max(1) as f32).sqrt()
         };
-        Ok(compute_deviation(cosines).max(compute_deviation(radial_cosines)))
+        let tail_factor = measure_tail_factor(cosines.clone());
+        let deviation = (tail_factor * compute_deviation(cosines)).min(1.0);
+        Ok(deviation.max(compute_deviation(radial_cosines)))
     }
 
     pub(super) fn build_lists(&self) -> Result<ResidualLists> {

@@ -311,15 +311,17 @@ fn assert_recall_before_and_after_deletions(mut fixture: Fixture, queries: &[Vec
 #[test]
 fn recall_holds_for_sparse_vectors() {
     let mut random = SmallRng::seed_from_u64(0);
-    let mut generate_vector = |_| {
-        let mut vector = vec![0.0; 512];
-        for _ in 0..8 {
-            let rank = random.random_range(1e-3..1.0f64).powi(-5) as usize;
-            vector[rank % 512] = random.random_range(0.1..1.0);
-        }
-        vector
-    };
-    let [vectors, queries] =
-        [24_000, 30].map(|count| Vec::from_iter((0..count).map(&mut generate_vector)));
-    assert_unfiltered_recall("sparse", &Fixture::build(CosineDistance, vectors), &queries, 10);
+    for noise in [0.0, 0.002] {
+        let mut generate_vector = |_| {
+            let mut vector = Vec::from_iter((0..512).map(|_| noise * random.random::<f32>()));
+            for _ in 0..8 {
+                let rank = random.random_range(1e-3..1.0f64).powi(-5) as usize;
+                vector[rank % 512] = random.random_range(0.1..1.0);
+            }
+            vector
+        };
+        let [vectors, queries] =
+            [24_000, 30].map(|count| Vec::from_iter((0..count).map(&mut generate_vector)));
+        assert_unfiltered_recall("sparse", &Fixture::build(CosineDistance, vectors), &queries, 10);
+    }
 }
