@@ -16,7 +16,10 @@ CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
 TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
-DETERMINISTIC_SCRIPTS: list[str] = ["incomplete_listing_hides_objects.py"]
+DETERMINISTIC_SCRIPTS: list[str] = [
+    "incomplete_listing_hides_objects.py",
+    "recall_is_low_for_mixtures_of_few_features.py --noise",
+]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
@@ -86,6 +89,8 @@ FIXED_SCRIPTS = [
     "purge_skips_cache_of_evicted_node.py --audit",
     "recall_is_low_for_query_with_rare_and_common_topic.py",
     "recall_is_low_through_ordered_copy.py",
+    "recall_is_low_for_mixtures_of_few_features.py",
+    "recreated_namespace_replaces_its_backup.py",
     "recall_route_exceeds_memory_bound.py",
     "recall_route_exceeds_memory_bound.py --long-list",
     "recall_route_exceeds_memory_bound.py --large-row",
