@@ -46,3 +46,27 @@ Three designs were rejected on paper or in the model:
 - **Pacing the first round of a query whose head is cached,** so that bursts yield to first queries. Without any bursts the model's p99 falls by only 6 to 9 ms.
 - **Loading only the indexes of less popular namespaces.** An index is a ninth of the bytes and half of the GETs. But those namespaces get two or three more queries in the minute,
   which saves about as many GETs as the displaced whole loads would.
+
+## The price of a request on a busy node
+
+On a loaded machine, with an earlier tuning of the vector index, a price of 200 KB and GETs of up to 1.5 MiB lowered the foreground GETs of a query from 7.42 to 6.34, and raised their bytes from 0.76 to 0.88 MB (one run each;
+the second also had another loader priority). A busy node now uses that price in rounds of up to 4 MB. Its effect on the p99 was not measured on an idle machine.
+
+## Result
+
+Command 1 of `docs/performance.md` with `--reuse-sources --check-count 30`, at `684c6d4f`, on ten cores of a machine that ran little else. No listed query failed, and no checked answer was wrong.
+The figures of a third run were lost, except for its slowest 1%.
+
+| Traffic seed | First queries: p99, p99.9 ms | Later: p50, p99 ms | CPU ms; requests; MB a query | First queries with a fourth round |
+|---|---|---|---|--:|
+| 0 | **412**, 527 | 5.2, 287 | **9.0**; **7.10**; 1.98 | 13 of 2,583 |
+| 1 | **412**, 571 | 4.1, 294 | **6.3**; **7.13**; **2.04** | 11 of 2,576 |
+| Target | 350, 600 | 15, 350 | 5; 7; 2 | |
+
+The slowest 1% of first queries took 467, 471 and 451 ms. They read 7 to 9 MB, beside 58 to 71 MB for other queries and only 9 to 12 MB for loads, and spent under 10 ms in the node.
+So **foreground bytes on a full link set the rest**. Of those 80 queries, 42 had over 100,000 rows, and 9 a fourth round.
+
+The first version of the routed index gave 16% of the first queries a fourth round: a small second segment read its codes before the large one chose its own. That is fixed.
+It also read 15.5 MB for synthetic prose at 280,000 rows, with a recall of 0.985, where a looser first probe read 7.8 MB with 0.971. The final index was not measured that way.
+
+Next, in this order: fewer bytes in the largest namespaces; then the two rejected kinds of pacing. The model that rejected them had a p99 of 330 ms and lighter bursts than these runs.
