@@ -218,18 +218,19 @@ Only `incomplete_listing_hides_objects.py` became a strict expected failure. The
 
 The other scripts were not run, since they measure a time, race requests, or wait for a fixed time.
 
-## From afb9588 to 2190106
+## From afb9588 to 2588eda
 
 This review read the changes and ran no test. Whether a segment has routing was computed from its size.
+The verdicts describe 2190106, and the last column 2588eda.
 
-| Change | Verdict | Replacement |
+| Change | Verdict | Now |
 |---|---|---|
-| The recall tests and scripts have the same data, seeds and thresholds | Equal, but most never reach the routed search, which a build adds from 1.6 MB of codes. 6 of 12 tests in `vector_search/tests/recall.rs` and 8 of 11 in `vector_recall.rs` scan whole. So do `top_k` 1 and 1,000, and 11 of the 12 `DISTRIBUTIONS` with independent queries. `MODELED_DIVISOR` no longer selects a model. | Add 32,000 rows of 384 dimensions for each distribution, and both `top_k` |
-| Those tests build segments of version 4 instead of 3 | Looser: no test has a large vector segment of version 3, or its rewrite by `gains_routing`. | Add version 3 to `test_earlier_recall.py`, and a test of the rewrite |
-| `main_job_cost.rs` at 50,000 rows: a save may PUT 0.85 MB instead of 0.65 | Looser, as the cost of a larger root. The budgets of GETs, bytes and codes fell. | Run the earlier bound as an expected failure |
-| `slow_links_fail_no_write_and_evict_nobody` gives node 0 most of the capacity | Looser: that prevents its demotion. No test writes to equal nodes over a link of 300 or 600 ms. | Also run equal nodes, and compare incarnations |
-| `warm_queries_and_idle_namespaces_send_no_storage_request` omits 100 queries and 20 s, and doubles the sweep interval | Looser, as the cost of standbys. The omitted part has no bound. | Allow one load and one map edit there |
-| The engine's `create_config` has no restore points | The assertions are equal, but no longer test the default. In particular, `erasure.rs` checks deadlines and purges only without them. | Run those with a sixteenth of the deadline as the retention |
+| The recall tests and scripts have the same data, seeds and thresholds | Equal, but most never reach the routed search, which a build adds from 1.6 MB of codes. 6 of 12 tests in `vector_search/tests/recall.rs` and 8 of 11 in `vector_recall.rs` scan whole. So do `top_k` 1 and 1,000, and 11 of the 12 `DISTRIBUTIONS` with independent queries. `MODELED_DIVISOR` no longer selects a model. | `recall_holds_with_routing` runs 16 distributions on 30,000 rows. Four further tests have routed segments, one with both `top_k` |
+| Those tests build segments of version 4 instead of 3 | Looser: no test has a large vector segment of version 3, or its rewrite by `gains_routing`. | The rewrite has a test. Open: add version 3 to `test_earlier_recall.py` |
+| `main_job_cost.rs` at 50,000 rows: a save may PUT 0.85 MB instead of 0.65 | Looser, as the cost of a larger root. The budgets of GETs, bytes and codes fell. | The earlier bound is an expected failure |
+| `slow_links_fail_no_write_and_evict_nobody` gives node 0 most of the capacity | Looser: that prevents its demotion. No test writes to equal nodes over a link of 300 or 600 ms. | It also runs equal nodes, which may be demoted. There, a fourth node must become ready, but not all must converge |
+| `warm_queries_and_idle_namespaces_send_no_storage_request` omits 100 queries and 20 s, and doubles the sweep interval | Looser, as the cost of standbys. The omitted part has no bound. | That part allows one request for each key, and one map edit |
+| The engine's `create_config` has no restore points | The assertions are equal, but no longer test the default. In particular, `erasure.rs` checks deadlines and purges only without them. | Open: run those with a sixteenth of the deadline as the retention |
 | The server's `garbage.rs` and `measure_churn` have no restore points | Equal: their bounds exclude them. | |
 | `loads_at_most_half_of_the_cache` allows three quarters | A changed limit, still exact. A new test checks that such a load does not evict itself. | |
 | `only_a_saturated_partition_gets_fewer_requests` expects 2 GETs instead of 4 | A changed price, still exact. | |
@@ -239,8 +240,8 @@ This review read the changes and ran no test. Whether a segment has routing was 
 | `dropped_weight_is_bounded`, `fit_recovers_the_temperature_at_any_scale` and the check of the neighbor model are deleted | Their code is gone. | |
 | Four other expected failures pass; `memory_bound_has_exceptions.py --short-uploads` must pass | Stricter. The one of slow tenants now uses real threads, and its query must still not be refused. | |
 | `upgrade.rs` and the server's `stored_format` expect segments of version 4; `versions.rs` builds version 3 explicitly | Equal: the versions and checksums are exact. | |
-| The simulation allows a pending marker to replace a past one, with several buckets | Runs with one bucket are as strict. The exemption does not require a failed bucket. | Require one |
+| The simulation allows a pending marker to replace a past one, with several buckets | Runs with one bucket are as strict. The exemption does not require a failed bucket. | Open: require one |
 | It counts the objects of restore points as used, and exempts mirrors and the backup's records | As strict: those objects must exist, and a mirror's epoch must not fall. | |
-| It accepts `snapshot_expired` for any restore, and that or `not_found` for any read of a restore point | A new check, which cannot detect a wrongly refused restore point. Only the event counts bound that. | Accept them only if the point or its record is gone |
+| It accepts `snapshot_expired` for any restore, and that or `not_found` for any read of a restore point | A new check, which cannot detect a wrongly refused restore point. Only the event counts bound that. | Open: accept them only if the point or its record is gone |
 | It has 20 kinds of faults instead of 15, and more options | The seeds and the earlier floors of the event counts are equal. | |
 | Four mutation patches; `compare_faiss.py`; new fields and constructors | Equal. The comparison gives faiss two more settings. | |
