@@ -49,7 +49,10 @@ const DEVIATION_SAMPLE_COUNT: usize = 64;
 
 /// The ratio of the 99th to the 84th percentile of the cosines is 2.2 to 2.9 in embeddings, and about 3.9 in
 /// mixtures of a few features each.
-const TAIL_RATIO_MAX: f32 = 3.0;
+const TAIL_RATIO_MAX: f32 = 2.9;
+
+/// The clusters from which that ratio is estimated. With 64, it missed some such mixtures.
+const TAIL_SAMPLE_COUNT: usize = 512;
 
 /// Returns the factor, at least 1, by which a long tail of the `cosines` widens their deviation. Rows that
 /// share one rare feature are neighbors there, whatever their clusters.
@@ -147,9 +150,31 @@ impl ResidualLoader<'_> {
             let sum: f32 = cosines.iter().map(|cosine| (cosine * cosine).min(1.0)).sum();
             (sum / cosines.len().max(1) as f32).sqrt()
         };
-        let tail_factor = measure_tail_factor(cosines.clone());
+        let tail_factor = measure_tail_factor(self.sample_tail_cosines(clustered)?);
         let deviation = (tail_factor * compute_deviation(cosines)).min(1.0);
         Ok(deviation.max(compute_deviation(radial_cosines)))
+    }
+
+    /// Returns the same cosines for a sample that is large enough for their 99th percentile.
+    fn sample_tail_cosines(&self, clustered: &[u32]) -> Result<Vec<f32>> {
+        let (simd, size) = (Simd::detect(), self.loader.bit_count);
+        let others = self
+            .loader
+            .load_rotated(&select_sample(clustered, 2 * TAIL_SAMPLE_COUNT + 1), self.center)?;
+        let (mut others, mut cosines) = (others.chunks(size).cycle(), Vec::new());
+        for index in select_sample(&self.list_clusters(), TAIL_SAMPLE_COUNT) {
+            let (mean, residuals) = self.load_residuals(self.clusters[index as usize])?;
+            for (residual, other) in residuals.chunks(size).zip(&mut others) {
+                let mut offset = other.to_vec();
+                add_scaled(&mut offset, -1.0, &mean);
+                let [residual_norm, offset_norm] =
+                    [residual, &offset].map(|v| simd.compute_dot_product(v, v).sqrt());
+                cosines.push(
+                    simd.compute_dot_product(residual, &offset) / residual_norm / offset_norm,
+                );
+            }
+        }
+        Ok(cosines)
     }
 
     pub(super) fn build_lists(&self) -> Result<ResidualLists> {
