@@ -72,6 +72,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The read planner](read-planner.md)
 - [Real clients, real files and a first user](real-clients.md)
 - [The recall audit](recall-audit.md)
+- [Merges on other nodes](remote-builds.md)
 - [Read replicas and warm standbys](replicas.md)
 - [Replicas, shorter codes and better clusters](replicated-codes.md)
 - [Throttling: stripes in one bucket, a remembered limit and a price by bandwidth](request-limit.md)
@@ -88,6 +89,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Deterministic simulation](simulation.md)
 - [Slow nodes](slow-nodes.md)
 - [Slow queries of many namespaces](slow-tenants.md)
+- [Roots outside the head](small-head.md)
 - [Zones, and warm caches after their loss](standbys.md)
 - [Connections and credentials of the S3 client](storage-client.md)
 - [Storage outages and failing cache disks](storage-outage.md)
@@ -104,6 +106,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Write filters that are true for no reason](vacuous-write-filters.md)
 - [The vector index](vector-index.md)
 - [Pages and ties of approximate vector search](vector-pages-and-ties.md)
+- [Vector search without a whole scan](vector-routing.md)
 - [Verifying a vector search](verified-vector-search.md)
 - [Warm queries](warm-queries.md)
 - [A cached namespace stays cached](warm-stays-warm.md)
