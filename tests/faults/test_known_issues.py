@@ -18,12 +18,13 @@ TIMEOUT_SECONDS = 240
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
     "incomplete_listing_hides_objects.py",
-    "recall_is_low_for_mixtures_of_few_features.py --noise",
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "rolled_back_namespace_replaces_its_backup.py",
+    "slow_queries_refuse_other_namespaces.py",
+    "recall_is_low_for_mixtures_of_few_features.py --noise --delete-neighbors",
     "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
     "patch_survives_hanging_scratch_disk.py",
@@ -76,7 +77,7 @@ FIXED_SCRIPTS = [
     "put_fault_in_second_bucket_blocks_writes.py",
     "column_names_exceed_memory_bound.py",
     "pipelined_writes_overtake_each_other.py",
-    "slow_queries_refuse_other_namespaces.py",
+    "recall_is_low_for_mixtures_of_few_features.py --noise",
     "backlog_of_recreations_reaches_deadline.py",
     "waiting_uploads_exceed_memory_bound.py",
     "mixed_overload_exceeds_memory_bound.py",

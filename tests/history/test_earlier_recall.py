@@ -67,7 +67,7 @@ def compute_distances(metric: str, rows: Matrix, queries: Matrix) -> Matrix:
     return np.asarray(-products / norms if metric == "cosine_distance" else norms**2 - 2 * products)
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 2, 3])
 def test_recall_holds_before_the_rewrite(cluster: Cluster, format_version: int) -> None:  # noqa: F811
     rows, query_classes = generate_data()
     options = [f"--max-format-version={format_version}"]

@@ -101,7 +101,11 @@ async fn purge_of_a_deleted_namespace_names_the_branches_that_retain_its_objects
 #[tokio::test(start_paused = true)]
 async fn deleted_row_leaves_copies_and_branches_by_its_deadline_despite_restarts() {
     // A step of the sweep takes 225 s, which is longer than any process runs.
-    let config = EngineConfig { erasure_deadline: Duration::from_hours(64), ..create_config() };
+    let config = EngineConfig {
+        erasure_deadline: Duration::from_hours(64),
+        restore_point_retention: Duration::from_hours(4),
+        ..create_config()
+    };
     let mut node = start_with_secret().await;
     node.write_rows(create_delete(0..1)).await.unwrap();
     node.revoke_lease();
@@ -200,7 +204,11 @@ async fn new_branch_does_not_receive_the_deleted_rows_of_the_tail() {
 
 /// Returns an owner of [`start_with_secret`] whose sweep takes an hour.
 async fn start_with_deadline_of_16_hours() -> TestNode {
-    let config = EngineConfig { erasure_deadline: Duration::from_hours(16), ..create_config() };
+    let config = EngineConfig {
+        erasure_deadline: Duration::from_hours(16),
+        restore_point_retention: Duration::from_hours(1),
+        ..create_config()
+    };
     let node = start_with_secret().await;
     node.revoke_lease();
     node.start_peer(config).activate().await
@@ -227,7 +235,11 @@ async fn pin_in_use_ends_in_time_for_the_deadline_of_its_deleted_rows() {
 
 #[tokio::test(start_paused = true)]
 async fn downtime_at_every_turn_of_a_slot_does_not_extend_the_deadline() {
-    let config = EngineConfig { erasure_deadline: Duration::from_hours(16), ..create_config() };
+    let config = EngineConfig {
+        erasure_deadline: Duration::from_hours(16),
+        restore_point_retention: Duration::from_hours(1),
+        ..create_config()
+    };
     // The cluster runs for a third of every sweep interval.
     for offset_minutes in [0, 20, 40] {
         let mut node = start_with_secret().await;
