@@ -36,6 +36,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Losing a node at peak load](failover.md)
 - [Fairness between namespaces](fairness.md)
 - [Figures until 0.3.0](figures-until-0.3.0.md)
+- [The main job with the routed vector index](figures-with-routing.md)
 - [Filtered vector search from the root](filtered-vector-search.md)
 - [Filters, orderings and aggregates](filters.md)
 - [Measuring the real shape: the fleet corpus, unattended runs and overload](fleet-benchmark.md)
