@@ -5,6 +5,8 @@
 //! column stores the ordinal of each position. The exact vectors are in the rows, not in the index.
 
 mod build;
+pub(crate) mod chance;
+pub(crate) mod cluster_model;
 pub(crate) mod codes;
 mod digests;
 pub(crate) mod directory;
@@ -12,6 +14,7 @@ pub(crate) mod distance;
 pub(crate) mod index;
 pub(crate) mod key_filter;
 pub(crate) mod ordered_copy;
+pub(crate) mod prepared;
 pub(crate) mod rotation;
 pub(crate) mod routing;
 pub(crate) mod space;

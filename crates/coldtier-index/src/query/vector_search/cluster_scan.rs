@@ -7,12 +7,12 @@ use rustc_hash::FxHashSet;
 
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
-use super::prepared::PreparedQuery;
 use crate::simd::{BLOCK_ROW_COUNT, Block, Simd, iterate_set_bits, prefetch_bytes};
 use crate::vector::codes::{get_block_length, get_scale, iterate_blocks, open_block};
 use crate::vector::directory::{
     POSITIONS_LENGTH, compute_centroid_distance, split_cluster, subtract_centroid,
 };
+use crate::vector::prepared::PreparedQuery;
 
 /// The number of blocks by which prefetching precedes the scan. Clusters are scattered and only a
 /// few blocks long, so the hardware prefetcher alone leaves the scan waiting for memory.

@@ -10,7 +10,6 @@ use super::candidates::{CandidateCollector, CollectorLimits};
 use super::cluster_scan::{ProbedCluster, scan_clusters};
 use super::column::MatchingRows;
 use super::match_counts::MatchCounts;
-use super::prepared::PreparedQuery;
 use super::probe::{compute_leading_length, list_nearest_clusters, read_clusters};
 use super::scan_depth::list_cluster_batches;
 use super::{Neighbor, VectorSearch};
@@ -20,6 +19,7 @@ use crate::simd::BLOCK_ROW_COUNT;
 use crate::vector::codes::{compute_squared_residual, iterate_blocks};
 use crate::vector::directory::{compute_centroid_distance, split_cluster, subtract_centroid};
 use crate::vector::distance::decode_elements;
+use crate::vector::prepared::PreparedQuery;
 use crate::vector::space::normalize_vector;
 
 /// An estimate exceeds its exact distance by this many standard errors with probability 10^-9.

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 
 use super::candidates::{Candidate, CandidateCollector};
-use super::chance::combine_errors;
 use super::cluster_scan::PREFETCH_DISTANCE;
 use super::column::MatchingRows;
-use super::prepared::PreparedQuery;
 use crate::simd::{BLOCK_ROW_COUNT, Simd, compute_mask, iterate_set_bits, prefetch_bytes};
+use crate::vector::chance::combine_errors;
 use crate::vector::codes::{get_scale, open_block};
 use crate::vector::ordered_copy::{LOCATIONS_LENGTH, get_copy_block_length};
+use crate::vector::prepared::PreparedQuery;
 
 /// Consecutive copy blocks.
 pub(super) struct CopyExtent {

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use super::cluster_model::Lanes;
 use super::column::MatchingRows;
 use super::mask::BitMask;
-use super::prepared::PreparedQuery;
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
+use crate::vector::cluster_model::Lanes;
 use crate::vector::ordered_copy::MatchBounds;
+use crate::vector::prepared::PreparedQuery;
 
 /// Where the number of matches in a cluster comes from.
 #[derive(Clone, Copy)]

@@ -10,8 +10,6 @@
 
 mod approximate;
 mod candidates;
-mod chance;
-mod cluster_model;
 mod cluster_scan;
 mod column;
 mod compat;
@@ -22,7 +20,6 @@ mod extents;
 mod mask;
 mod match_counts;
 mod outlier_queries;
-mod prepared;
 mod probe;
 mod row_selection;
 mod scan_depth;

@@ -2,9 +2,9 @@
 
 use super::candidates::Candidate;
 use super::column::MatchingRows;
-use super::prepared::PreparedQuery;
 use super::probe::Probe;
 use crate::compat::projection::RETAINED_VARIANCE_SHARE_MIN;
+use crate::vector::prepared::PreparedQuery;
 
 /// A query is an outlier at twice or half the distance from the center that any cluster has, or at
 /// three times the distance from its neighbors that those have from their centroids.

@@ -6,13 +6,11 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 
 use super::candidates::CandidateCollector;
-use super::cluster_model::{ClusterModel, Lanes};
 use super::cluster_scan::{ProbedCluster, scan_clusters};
 use super::column::{Column, MatchingRows};
 use super::copy_scan::{CopyExtent, scan_copy};
 use super::extents::compute_read_cost;
 use super::match_counts::MatchCounts;
-use super::prepared::PreparedQuery;
 use super::selection::{
     Goal, ModeledColumn, Selection, select_first_clusters, select_further_clusters,
     select_residual_rows,
@@ -21,7 +19,9 @@ use crate::format::size_threshold::resolve_threshold;
 use crate::model::{Result, SearchDepth};
 use crate::plan::try_join_all;
 use crate::simd::BLOCK_ROW_COUNT;
+use crate::vector::cluster_model::{ClusterModel, Lanes};
 use crate::vector::directory::{ClusterRanking, pack_key};
+use crate::vector::prepared::PreparedQuery;
 
 /// A search holds up to this many bytes of a segment's codes at once.
 const BATCH_LENGTH_MAX: usize = 128_000_000;
@@ -73,7 +73,8 @@ pub(super) async fn read_probes<'a>(
         let copy_ranges =
             column.copy.iter().filter(|copy| copy.is_preferred).flat_map(|c| &c.ranges);
         copy_ranges.for_each(|range| column.open_data().request_range(range.clone()));
-        let query = PreparedQuery::read(column, query).await?;
+        let directory = column.index.read_directory(column.open_data()).await?;
+        let query = PreparedQuery::new(column.index, directory, query);
         let probed = FixedBitSet::with_capacity(query.cluster_scores.len());
         let is_modeled = !(prefers_copy(column) || column.are_clusters_free())
             && goal.depth < SearchDepth::WHOLE_SCAN;

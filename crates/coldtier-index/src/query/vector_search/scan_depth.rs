@@ -6,9 +6,9 @@ use fixedbitset::FixedBitSet;
 use super::candidates::CandidateCollector;
 use super::cluster_scan::scan_clusters;
 use super::column::MatchingRows;
-use super::prepared::PreparedQuery;
 use super::probe::{get_batch_length_max, read_clusters};
 use crate::model::Result;
+use crate::vector::prepared::PreparedQuery;
 
 /// Divides the clusters with matches, except `excluded`, into batches that each fit one round.
 /// A batch starts with its nearest cluster, from which a scan derives its errors.

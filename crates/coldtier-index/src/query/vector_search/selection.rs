@@ -1,7 +1,7 @@
 //! Chooses the clusters and residual lists of routed columns. See `journal/vector-routing.md`.
 //!
 //! All columns share one squared distance and one price, so a column reads in proportion to its share
-//! of the [mass](super::cluster_model). The first probe predicts that distance from the total mass. A
+//! of the [mass](crate::vector::cluster_model). The first probe predicts that distance from the total mass. A
 //! second one follows if the unread mass at the found distance shows that the query is diffuse.
 //! No choice depends on the cache: a query has the same result cold and warm.
 
@@ -9,13 +9,13 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::chance::{compute_exponential, compute_logarithm, find_distance};
-use super::cluster_model::{ClusterModel, Lanes, TYPICAL_COSINE_DEVIATION};
 use super::column::Column;
 use super::extents::{Prices, WeightedRange, compute_read_cost, select_ranges};
-use super::prepared::PreparedQuery;
 use crate::model::SearchDepth;
 use crate::simd::{Simd, compute_mask, iterate_set_bits};
+use crate::vector::chance::{compute_exponential, compute_logarithm, find_distance};
+use crate::vector::cluster_model::{ClusterModel, Lanes, TYPICAL_COSINE_DEVIATION};
+use crate::vector::prepared::PreparedQuery;
 use crate::vector::routing::Routing;
 
 /// The total mass at the distance of the last neighbor, for each neighbor.

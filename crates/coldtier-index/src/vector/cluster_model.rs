@@ -7,20 +7,20 @@
 
 use super::chance::{EXPONENT_MAX, combine_errors, compute_logistic};
 use super::prepared::PreparedQuery;
+use super::routing::{RADIUS_COUNT, Routing};
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
-use crate::vector::routing::{RADIUS_COUNT, Routing};
 
 /// The scale of the logistic distribution is this up to the typical deviation of the cosine, which is that
 /// of embeddings. Beyond it, the scale grows by this share of the deviation.
 const TYPICAL_TEMPERATURE: f32 = 0.046;
-pub(super) const TYPICAL_COSINE_DEVIATION: f32 = 0.13;
+pub(crate) const TYPICAL_COSINE_DEVIATION: f32 = 0.13;
 const TEMPERATURE_SLOPE: f32 = 0.6;
 
 /// The scale that a normal error adds, relative to its deviation.
 const ERROR_WEIGHT: f32 = 0.5;
 
 /// A value of each of [`BLOCK_ROW_COUNT`] clusters.
-pub(super) type Lanes = [f32; BLOCK_ROW_COUNT];
+pub(crate) type Lanes = [f32; BLOCK_ROW_COUNT];
 
 /// The distribution of the squared distances at one radius.
 #[derive(Clone, Copy, Default)]
@@ -30,12 +30,12 @@ struct Shell {
     slopes: Lanes,
 }
 
-pub(super) struct ClusterModel {
+pub(crate) struct ClusterModel {
     blocks: Vec<[Shell; RADIUS_COUNT]>,
 }
 
 impl ClusterModel {
-    pub(super) fn new(query: &PreparedQuery<'_>, routing: &Routing<'_>) -> Self {
+    pub(crate) fn new(query: &PreparedQuery<'_>, routing: &Routing<'_>) -> Self {
         let excess = (routing.header.cosine_deviation - TYPICAL_COSINE_DEVIATION).max(0.0);
         let temperature = TYPICAL_TEMPERATURE + TEMPERATURE_SLOPE * excess;
         let unit_error = ERROR_WEIGHT * query.compute_unit_score_error();
@@ -76,7 +76,7 @@ impl ClusterModel {
 
     /// Returns the squared distances below which no match is expected, at which the first ones are, and
     /// below which all are. `counts` are the matches of each cluster.
-    pub(super) fn bound_distances(&self, counts: &[Lanes]) -> [f32; 3] {
+    pub(crate) fn bound_distances(&self, counts: &[Lanes]) -> [f32; 3] {
         const FIRST_EXPONENT: f32 = 3.0;
         let [mut low, mut first, mut high] = [[f32::MAX; BLOCK_ROW_COUNT]; 3];
         Simd::detect().vectorize(
@@ -103,7 +103,7 @@ impl ClusterModel {
     }
 
     /// Returns the total mass at the squared `distance`, and its derivative.
-    pub(super) fn sum_masses(&self, counts: &[Lanes], distance: f32) -> [f32; 2] {
+    pub(crate) fn sum_masses(&self, counts: &[Lanes], distance: f32) -> [f32; 2] {
         let [mut masses, mut derivatives] = [[0.0; BLOCK_ROW_COUNT]; 2];
         Simd::detect().vectorize(
             #[inline(always)]
@@ -125,7 +125,7 @@ impl ClusterModel {
     }
 
     /// Returns the mass of each cluster at the squared `distance`.
-    pub(super) fn compute_masses(&self, counts: &[Lanes], distance: f32) -> Vec<f32> {
+    pub(crate) fn compute_masses(&self, counts: &[Lanes], distance: f32) -> Vec<f32> {
         let mut masses = vec![[0.0; BLOCK_ROW_COUNT]; self.blocks.len()];
         Simd::detect().vectorize(
             #[inline(always)]

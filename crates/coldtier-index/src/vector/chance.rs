@@ -1,20 +1,20 @@
 //! Approximate probabilities that are vectorized, and have the same bits on every platform.
 
 /// The logistic function of this multiple of a standard normal variable approximates its distribution.
-pub(super) const NORMAL_SLOPE: f32 = 1.75;
+pub(crate) const NORMAL_SLOPE: f32 = 1.75;
 
 /// An exponent beyond this is treated as infinite.
-pub(super) const EXPONENT_MAX: f32 = 30.0;
+pub(crate) const EXPONENT_MAX: f32 = 30.0;
 
 /// Approximates `1 / (1 + exp(exponent))`.
 #[inline(always)]
-pub(super) fn compute_logistic(exponent: f32) -> f32 {
+pub(crate) fn compute_logistic(exponent: f32) -> f32 {
     1.0 / (1.0 + compute_exponential(exponent))
 }
 
 /// Approximates `exp(exponent)` within 4%, up to [`EXPONENT_MAX`] either way. The result for NaN is the least.
 #[inline(always)]
-pub(super) fn compute_exponential(exponent: f32) -> f32 {
+pub(crate) fn compute_exponential(exponent: f32) -> f32 {
     let exponent = if exponent > -EXPONENT_MAX { exponent } else { -EXPONENT_MAX };
     let exponent = if exponent < EXPONENT_MAX { exponent } else { EXPONENT_MAX };
     // The low bits of the sum are a rounded integer, which becomes an exponent and 13 bits of mantissa.
@@ -23,13 +23,13 @@ pub(super) fn compute_exponential(exponent: f32) -> f32 {
 }
 
 /// Approximates the natural logarithm of a positive `value` within 0.04.
-pub(super) fn compute_logarithm(value: f32) -> f32 {
+pub(crate) fn compute_logarithm(value: f32) -> f32 {
     (value.to_bits() as f32 / 8_388_608.0 - 126.96) * std::f32::consts::LN_2
 }
 
 /// Returns a distance in `low..=high` at which an ascending expected count is about `count`, or at
 /// least that. `evaluate` returns the count at a distance, and its derivative.
-pub(super) fn find_distance(
+pub(crate) fn find_distance(
     count: f32,
     [mut low, mut high]: [f32; 2],
     mut distance: f32,
@@ -53,7 +53,7 @@ pub(super) fn find_distance(
 /// Returns the standard error of the sum of two independent errors. It is positive, and no square
 /// overflows or underflows.
 #[inline(always)]
-pub(super) fn combine_errors(first: f32, second: f32) -> f32 {
+pub(crate) fn combine_errors(first: f32, second: f32) -> f32 {
     let (lesser, greater) = if first < second { (first, second) } else { (second, first) };
     let greater = if greater > f32::MIN_POSITIVE { greater } else { f32::MIN_POSITIVE };
     let ratio = lesser / greater;
