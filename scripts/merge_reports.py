@@ -81,6 +81,11 @@ def merge_values(key: str, shards: list[Any]) -> Any:
         case "slowest", _:
             queries = sorted(chain(*shards), key=lambda query: -query["latency_ms"])
             return queries[:SLOWEST_QUERY_COUNT]
+        case "time_by_latency", _:
+            buckets: dict[str, Counter[str]] = {}
+            for bound, sums in chain(*(shard.items() for shard in shards)):
+                buckets.setdefault(bound, Counter()).update(sums)
+            return buckets
         case "check", dict(first):
             return {name: sum((s[name] for s in shards[1:]), first[name]) for name in first}
         case _, dict(first):

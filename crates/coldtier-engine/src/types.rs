@@ -7,7 +7,7 @@ use std::time::Duration;
 use coldtier_index::model::{Filter, Id, Schema, VectorQuery};
 use coldtier_index::query::QueryResponse;
 use coldtier_runtime::Instant;
-use coldtier_storage::RequestCounters;
+use coldtier_storage::{Activity, RequestCounters};
 use serde::{Deserialize, Serialize};
 
 use crate::{NamespaceName, RestorePointReason, SnapshotSelector};
@@ -166,6 +166,40 @@ pub struct ReadStatistics {
     pub storage_bytes: u64,
     /// Bytes from the disk cache.
     pub disk_bytes: u64,
+    /// Where the time went on this node.
+    pub times: QueryTimes,
+}
+
+/// The microseconds of each [`Activity`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, serde::Deserialize)]
+#[allow(missing_docs, reason = "`Activity` describes the fields")]
+pub struct QueryTimes {
+    pub head_wait_us: u64,
+    pub storage_wait_us: u64,
+    pub disk_wait_us: u64,
+    pub queue_wait_us: u64,
+    pub compute_us: u64,
+}
+
+impl QueryTimes {
+    fn new(counters: &RequestCounters) -> Self {
+        let get_micros = |activity| counters.get_duration(activity).as_micros() as u64;
+        Self {
+            head_wait_us: get_micros(Activity::HeadWait),
+            storage_wait_us: get_micros(Activity::StorageWait),
+            disk_wait_us: get_micros(Activity::DiskWait),
+            queue_wait_us: get_micros(Activity::QueueWait),
+            compute_us: get_micros(Activity::Compute),
+        }
+    }
+
+    fn add_times(&mut self, other: Self) {
+        self.head_wait_us += other.head_wait_us;
+        self.storage_wait_us += other.storage_wait_us;
+        self.disk_wait_us += other.disk_wait_us;
+        self.queue_wait_us += other.queue_wait_us;
+        self.compute_us += other.compute_us;
+    }
 }
 
 impl ReadStatistics {
@@ -175,6 +209,7 @@ impl ReadStatistics {
             storage_requests: counters.get_request_count(),
             storage_bytes: counters.get_storage_bytes(),
             disk_bytes: counters.get_disk_bytes(),
+            times: QueryTimes::new(counters),
         }
     }
 
@@ -184,6 +219,7 @@ impl ReadStatistics {
         self.storage_requests += other.storage_requests;
         self.storage_bytes += other.storage_bytes;
         self.disk_bytes += other.disk_bytes;
+        self.times.add_times(other.times);
     }
 }
 

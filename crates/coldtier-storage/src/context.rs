@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use coldtier_runtime::{BlockingClass, Instant};
 
@@ -48,6 +49,21 @@ impl RequestContext {
     }
 }
 
+/// What a query spends its time on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// Reading or confirming the head.
+    HeadWait,
+    /// A round that reads object storage.
+    StorageWait,
+    /// A round that reads only the caches.
+    DiskWait,
+    /// Waiting for memory or a thread.
+    QueueWait,
+    /// Running the plan.
+    Compute,
+}
+
 /// The storage cost of one caller.
 #[derive(Debug, Default)]
 pub struct RequestCounters {
@@ -55,6 +71,8 @@ pub struct RequestCounters {
     shared_read_count: AtomicU64,
     storage_bytes: AtomicU64,
     disk_bytes: AtomicU64,
+    /// Indexed by [`Activity`].
+    activity_nanos: [AtomicU64; Activity::Compute as usize + 1],
     is_exempt: AtomicBool,
     is_admitted: AtomicBool,
     pub(crate) first_request_at: OnceLock<Instant>,
@@ -84,6 +102,17 @@ impl RequestCounters {
     /// Returns the bytes read from the disk cache.
     pub fn get_disk_bytes(&self) -> u64 {
         self.disk_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the sum of the recorded durations of `activity`.
+    pub fn get_duration(&self, activity: Activity) -> Duration {
+        Duration::from_nanos(self.activity_nanos[activity as usize].load(Ordering::Relaxed))
+    }
+
+    /// Adds to the time that the caller has spent on `activity`.
+    pub fn record_duration(&self, activity: Activity, duration: Duration) {
+        let nanos = duration.as_nanos() as u64;
+        self.activity_nanos[activity as usize].fetch_add(nanos, Ordering::Relaxed);
     }
 
     /// Returns whether a refusal would waste a response of the store, or save no request.

@@ -26,7 +26,7 @@ pub use backend::{
 pub use cache::{
     BlockCache, CacheConfig, CacheMetrics, CachedObject, DiskCacheConfig, LoadPolicy, UploadSource,
 };
-pub use context::{RequestClass, RequestContext, RequestCounters};
+pub use context::{Activity, RequestClass, RequestContext, RequestCounters};
 pub use error::StorageError;
 pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
 pub use object::{ObjectCopier, PipeReader, PipeWriter, create_upload_pipe};

@@ -21,7 +21,9 @@ use serde::Deserialize;
 use self::retry::RETRY_COUNT_HEADER;
 pub use self::retry::RetryHeaders;
 pub(crate) use self::wire::encode_bulk_write;
-pub use self::wire::{Performance, QueryResponse, decode_rows, encode_query, encode_write};
+pub use self::wire::{
+    Performance, QueryResponse, QueryTimes, decode_rows, encode_query, encode_write,
+};
 use crate::model::Query;
 use crate::random::Random;
 

@@ -18,6 +18,23 @@ pub struct Performance {
     pub storage_requests: u64,
     /// Bytes in all rounds.
     pub storage_bytes: u64,
+    /// The time on the answering node, rounded down.
+    #[serde(default)]
+    pub server_total_ms: u64,
+    /// Its parts. Releases before 0.4.0 state none.
+    #[serde(default)]
+    pub times: QueryTimes,
+}
+
+/// The microseconds that the answering node spent on each activity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the field names describe the activities")]
+pub struct QueryTimes {
+    pub head_wait_us: u64,
+    pub storage_wait_us: u64,
+    pub disk_wait_us: u64,
+    pub queue_wait_us: u64,
+    pub compute_us: u64,
 }
 
 /// A query's response. Its rows stay encoded, so that a timed phase does not pay for them.

@@ -11,7 +11,7 @@
 //!
 //! | Field of `results` | Contents |
 //! |---|---|
-//! | `first_queries`, `later_queries` | Percentiles and failures: in total, in the `initial_5_seconds`, `by_class`, `by_size` and `by_round_trips`. `slowest` lists 40 queries with their class, rows, round trips, GETs and bytes. |
+//! | `first_queries`, `later_queries` | Percentiles and failures: in total, in the `initial_5_seconds`, `by_class`, `by_size` and `by_round_trips`. `time_by_latency` sums where their time went, in buckets of 5 ms. `slowest` lists 40 queries with their class, rows, round trips, GETs and bytes. |
 //! | `writes`, `errors` | The latency of file saves and of branch switches, and the most frequent errors. |
 //! | `store_usage`, `node_usage` | The store's own counts, and the nodes' CPU time and highest resident memory, read every second. |
 //! | `per_query` | Node CPU time, store requests and MB, everything counted, divided by the queries. |

@@ -13,6 +13,7 @@ mod overload;
 mod scenario;
 mod steady;
 mod tail_report;
+mod time_report;
 mod time_series;
 mod window_report;
 

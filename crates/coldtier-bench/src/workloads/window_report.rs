@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 
 use super::Headline;
+use super::time_report::TimeReport;
 use super::time_series::{Interval, NodeUsage, UsageSeries};
 use crate::client::Performance;
 use crate::corpus::Corpus;
@@ -106,6 +107,7 @@ pub(super) struct QueryGroup {
     by_class: BTreeMap<String, QuerySummary>,
     by_size: BTreeMap<u64, QuerySummary>,
     by_round_trips: BTreeMap<u64, QuerySummary>,
+    time_by_latency: TimeReport,
     slowest: Vec<SlowQuery>,
 }
 
@@ -185,6 +187,9 @@ impl WindowReport {
             table::print_queries("    in the initial 5 s", &group.initial_5_seconds);
         }
         table::print_writes("  ", &self.writes);
+        for (name, group) in self.list_groups() {
+            group.time_by_latency.print_summary(&format!("{name} queries"));
+        }
         if let Some(QueryCost { node_cpu_ms, store_requests, store_megabytes }) = self.per_query {
             println!(
                 "  per query: {node_cpu_ms:.2} ms of node CPU, {store_requests:.2} store requests, \
@@ -263,6 +268,7 @@ impl QueryGroup {
             by_class: summarize_by_class(queries),
             by_size: summarize_by_size(queries, corpus.get_row_counts()),
             by_round_trips: summarize_by_round_trips(queries),
+            time_by_latency: TimeReport::new(corpus, queries),
             slowest: by_latency
                 .into_iter()
                 .filter_map(describe_query)

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use coldtier_index::model::{IndexError, QueryRequest};
 use coldtier_index::query::{self, QueryResponse};
 use coldtier_runtime::{BlockingClass, MemoryBudgets, Runtime, Ticket};
-use coldtier_storage::{RequestContext, Storage};
+use coldtier_storage::{Activity, RequestContext, Storage};
 use parking_lot::Mutex;
 
 use self::audit::{AuditState, apply_depth_level};
@@ -109,7 +109,9 @@ impl QueryService {
             && let Some(ticket) = Ticket::get_current()
         {
             // A query that is refused must not have read a head.
+            let started_at = self.runtime.now();
             ticket.reserve_miss_memory(0).await?;
+            context.counters.record_duration(Activity::QueueWait, self.runtime.now() - started_at);
         }
         if consistency.pinned_version.is_some()
             && let Some(period) = self.ownership.get_confirmed_period(namespace.slot)
@@ -121,8 +123,10 @@ impl QueryService {
         let request = Arc::new(request);
         let mut statistics = ReadStatistics::default();
         loop {
+            let started_at = self.runtime.now();
             let (loaded, head_round_trips) =
                 self.head_cache.load_head(&namespace, consistency, &context).await?;
+            context.counters.record_duration(Activity::HeadWait, self.runtime.now() - started_at);
             let read = |visible| {
                 self.query_head(&namespace, visible, &request, consistency.pinned_version, &context)
             };

@@ -9,8 +9,8 @@ use coldtier_index::plan::{
     CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round, SegmentCache, SegmentName,
 };
 use coldtier_index::segment::{RootLocation, Segment};
-use coldtier_runtime::{BlockingClass, Runtime, Ticket};
-use coldtier_storage::RequestContext;
+use coldtier_runtime::{BlockingClass, Instant, Runtime, Ticket};
+use coldtier_storage::{Activity, RequestContext};
 use futures::future::{BoxFuture, poll_immediate, try_join_all};
 
 use crate::head::SegmentObjects;
@@ -97,7 +97,7 @@ impl Executor {
                 result?;
             } else {
                 drop(step);
-                reservation.await?;
+                self.wait_for_reservation(reservation).await?;
                 (step, _guard) = self.run_until_reservation(create_plan()).await?;
                 if let Some(byte_count) = count_required_bytes(&step) {
                     self.shrink_memory(byte_count.max(held_bytes));
@@ -142,7 +142,9 @@ impl Executor {
         if let Some(ticket) = &self.ticket
             && self.pool == Some(BlockingClass::Foreground)
         {
+            let started_at = self.runtime.now();
             ticket.reserve_thread().await?;
+            self.record_activity(Activity::QueueWait, started_at);
         }
         let guard = plan.create_cancellation_guard();
         Ok((self.run_computation(|| (plan.advance_to_round(), plan)).await, guard))
@@ -150,13 +152,27 @@ impl Executor {
 
     /// Reads the roots that are not in the head, in one round.
     async fn load_roots(&mut self) -> Result<()> {
-        let earlier_wait_count = self.context.counters.count_storage_waits();
+        let start = self.start_round();
         let loads = self.objects.1.iter().map(|(name, segment)| self.load_root(*name, segment));
         try_join_all(Vec::from_iter(loads)).await?;
-        if self.context.counters.count_storage_waits() > earlier_wait_count {
-            self.round_trip_count += 1;
-        }
+        self.finish_round(start);
         Ok(())
+    }
+
+    /// Returns the argument of [`Self::finish_round`].
+    fn start_round(&self) -> (Instant, u64) {
+        (self.runtime.now(), self.context.counters.count_storage_waits())
+    }
+
+    fn finish_round(&mut self, (started_at, earlier_wait_count): (Instant, u64)) {
+        let has_waited = self.context.counters.count_storage_waits() > earlier_wait_count;
+        self.round_trip_count += u64::from(has_waited);
+        let activity = if has_waited { Activity::StorageWait } else { Activity::DiskWait };
+        self.record_activity(activity, started_at);
+    }
+
+    fn record_activity(&self, activity: Activity, started_at: Instant) {
+        self.context.counters.record_duration(activity, self.runtime.now() - started_at);
     }
 
     /// The box ends the compiler's recursion through the futures of every caller.
@@ -198,7 +214,8 @@ impl Executor {
                 Progress::Paused => {
                     self.pool.get_or_insert(BlockingClass::Foreground);
                     if plan.get_reserved_bytes() > 0 {
-                        self.reserve_memory(supplied_bytes + plan.get_reserved_bytes()).await?;
+                        let byte_count = supplied_bytes + plan.get_reserved_bytes();
+                        self.wait_for_reservation(self.reserve_memory(byte_count)).await?;
                     }
                     (progress, plan) =
                         self.run_computation(|| (plan.advance_to_round(), plan)).await;
@@ -221,7 +238,7 @@ impl Executor {
             if let Some(result) = poll_immediate(&mut reservation).await {
                 result?;
             } else {
-                reservation.await?;
+                self.wait_for_reservation(reservation).await?;
                 // The queries that held the memory may have read the same ranges.
                 (round, plan) = self.supply_cached_ranges(round, plan).await;
                 round_bytes = count_round_bytes(&round);
@@ -239,6 +256,14 @@ impl Executor {
             let Some(ticket) = ticket else { return Ok(()) };
             Ok(ticket.reserve_miss_memory(byte_count).await?)
         }
+    }
+
+    async fn wait_for_reservation(
+        &self,
+        reservation: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let started_at = self.runtime.now();
+        reservation.await.map(|()| self.record_activity(Activity::QueueWait, started_at))
     }
 
     fn get_held_bytes(&self) -> u64 {
@@ -276,6 +301,18 @@ impl Executor {
         &self,
         compute: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let (started_at, runtime) = (self.runtime.now(), self.runtime.clone());
+        let time_computation = move || (runtime.now(), compute(), runtime.now());
+        let (start, output, end) = self.run_on_pool(time_computation).await;
+        self.context.counters.record_duration(Activity::Compute, end - start);
+        self.record_activity(Activity::QueueWait, started_at + (end - start));
+        output
+    }
+
+    async fn run_on_pool<T: Send + 'static>(
+        &self,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         match self.pool {
             Some(pool) => self.runtime.run_blocking(pool, compute).await,
             None => compute(),
@@ -288,8 +325,7 @@ impl Executor {
         round: &Round,
         mut plan: Plan<'static, T>,
     ) -> Result<Plan<'static, T>> {
-        let counters = &self.context.counters;
-        let earlier_wait_count = counters.count_storage_waits();
+        let start = self.start_round();
         let fetches = round
             .iter()
             .map(|(name, ranges)| self.objects.0[name].fetch_ranges(ranges, &self.context));
@@ -301,12 +337,10 @@ impl Executor {
                 plan.run_deferred();
                 plan
             };
-            self.run_computation(compute).await
+            self.run_on_pool(compute).await
         };
         let (results, mut plan) = futures::join!(try_join_all(fetches), run_deferred);
-        if counters.count_storage_waits() > earlier_wait_count {
-            self.round_trip_count += 1;
-        }
+        self.finish_round(start);
         for ((&name, ranges), blocks) in round.iter().zip(results?) {
             for (range, bytes) in ranges.iter().zip(blocks) {
                 plan.supply_range(name, range.start, bytes);

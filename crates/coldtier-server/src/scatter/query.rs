@@ -164,7 +164,9 @@ impl<'a> ScatteredQuery<'a> {
     }
 
     fn record_reads(&self, statistics: ReadStatistics) {
-        let statistics = ReadStatistics { storage_round_trips: 0, ..statistics };
+        // The rounds and times of the workers overlap.
+        let times = Default::default();
+        let statistics = ReadStatistics { storage_round_trips: 0, times, ..statistics };
         self.state.lock().statistics.add_statistics(statistics);
     }
 }

@@ -41,5 +41,6 @@ fn count_reads(reads: &[&LogEntry]) -> Performance {
         storage_round_trips: count_round_trips(reads.iter().copied()) as u64,
         storage_requests: reads.len() as u64,
         storage_bytes: reads.iter().map(|read| read.response_bytes).sum(),
+        ..Performance::default()
     }
 }

@@ -100,10 +100,19 @@ fn describe_query() -> Value {
         "storage_requests": integer,
         "storage_bytes": integer,
     });
+    let times = json!({
+        "head_wait_us": integer,
+        "storage_wait_us": integer,
+        "disk_wait_us": integer,
+        "queue_wait_us": integer,
+        "compute_us": integer,
+    });
+    let details =
+        json!({"scanned_code_count": integer, "times": describe_object(times, json!({}))});
     let required = json!({
         "snapshot_version": integer,
         "billing": describe_object(billing, json!({})),
-        "performance": describe_object(performance, json!({"scanned_code_count": integer})),
+        "performance": describe_object(performance, details),
     });
     let mut result = json!({
         "rows": describe_array(refer_to("Row")),

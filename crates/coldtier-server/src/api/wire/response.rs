@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
-use coldtier_engine::{QueryOutcome, ReadStatistics, WriteOutcome};
+use coldtier_engine::{QueryOutcome, QueryTimes, ReadStatistics, WriteOutcome};
 use coldtier_index::model::{
     Fragment, Id, NamedValues, Value, Vector, format_datetime, format_uuid, measure_named_values,
 };
@@ -185,6 +185,7 @@ struct QueryPerformance {
     storage_requests: u64,
     storage_bytes: u64,
     scanned_code_count: u64,
+    times: QueryTimes,
 }
 
 /// Returns `cold` if a query read bytes from storage, `hot` if it used only memory, else `warm`.
@@ -249,7 +250,7 @@ pub(in crate::api) fn encode_query_response(
     };
     let result_size = get_result_size(outcome);
     let statistics = &outcome.statistics;
-    let ReadStatistics { storage_round_trips, storage_requests, storage_bytes, disk_bytes } =
+    let ReadStatistics { storage_round_trips, storage_requests, storage_bytes, disk_bytes, times } =
         *statistics;
     let miss_ratio = storage_bytes as f64 / (storage_bytes + disk_bytes).max(1) as f64;
     let body = QueryBody {
@@ -272,6 +273,7 @@ pub(in crate::api) fn encode_query_response(
             storage_requests,
             storage_bytes,
             scanned_code_count: outcome.response.scanned_code_count,
+            times,
         },
     };
     serialize_without_growth(&body, estimate_json_length(outcome, result_size, encoding))

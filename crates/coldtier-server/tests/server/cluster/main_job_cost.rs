@@ -114,7 +114,11 @@ async fn measure_cost(row_count: usize) -> Cost {
         let response = send_query(&client, query).await;
         let rows = decode_rows(response.to_string().as_bytes()).unwrap();
         recall += weight * oracle.verify_response(query, &rows).unwrap();
-        let get_share = |name: &str| weight * response["performance"][name].as_f64().unwrap();
+        let performance = &response["performance"];
+        let times = performance["times"].as_object().unwrap().values();
+        let total_us: u64 = times.map(|time| time.as_u64().unwrap()).sum();
+        assert!(total_us > 0 && performance["server_total_ms"] == total_us / 1000, "{performance}");
+        let get_share = |name: &str| weight * performance[name].as_f64().unwrap();
         cost.cold_round_trips += get_share("storage_round_trips");
         cost.cold_gets += get_share("storage_requests");
         cost.cold_megabytes += get_share("storage_bytes") / 1e6;
