@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from model import Json, State, apply_write, convert_rows, find_refusal, has_condition, list_row_ids
+from unions import find_union_errors, is_shadowed
 
 WRITE_KINDS = ("write", "delete", "read_only", "restore")
 MARKER_SECONDS_MAX = 120
@@ -108,6 +109,8 @@ def check_response(record: Json) -> Iterator[Violation]:
         fields = ("snapshot_version", "rows_affected", "rows_upserted", "rows_patched", "rows_deleted")
         if any(record["response"].get(field) != record["expected_response"].get(field) for field in fields):
             yield Violation("Idempotency", "the response to a keyed repeat differs from the first", record)
+    if "union_rows" in record:
+        yield from (Violation("ExactSnapshot", message, record) for message in find_union_errors(record))
     if "group_ids" not in record:
         return
     rows = record["rows"]
@@ -169,7 +172,9 @@ def matches_state(operation: Operation, state: State) -> bool:
         return state.rows is None
     if record.get("is_read_only", state.is_read_only) != state.is_read_only:
         return False
-    return state.rows is not None and ("rows" not in record or convert_rows(record["rows"]) == state.rows)
+    if state.rows is None or "rows" not in record:
+        return state.rows is not None
+    return convert_rows(record["rows"]) == tuple(row for row in state.rows if not is_shadowed(record, row))
 
 
 class OrderSearch:

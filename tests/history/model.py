@@ -44,7 +44,7 @@ def has_condition(body: Json) -> bool:
 def find_refusal(state: State, record: Json) -> int | None:
     """Returns the status with which `state` refuses the write `record`."""
     if record["kind"] == "restore":
-        return 400 if state.rows else 403 if state.is_read_only else None
+        return 400 if state.rows and "replaces" not in record else 403 if state.is_read_only else None
     if state.rows is None and "upsert_rows" not in record["body"]:
         return 404
     return 403 if state.is_read_only and record["kind"] != "read_only" else None

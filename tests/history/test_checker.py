@@ -87,6 +87,22 @@ def apply_keyed_repeat(records: list[Json], generator: random.Random) -> None:
     generator.choice(repeats)["response"]["snapshot_version"] += 1
 
 
+def list_union_queries(records: list[Json]) -> list[Json]:
+    return [record for record in records if record["kind"] == "union_query" and record["level"] == "strong" and "rows" in record]
+
+
+def make_union_query_stale(records: list[Json], generator: random.Random) -> None:
+    shift_times(generator.choice(list_union_queries(records)[:20]), 4)
+
+
+def hide_unshadowed_row(records: list[Json], generator: random.Random) -> None:
+    generator.choice([r for r in list_union_queries(records) if "shadowed_values" in r and r["rows"]])["rows"].pop()
+
+
+def change_union_score(records: list[Json], generator: random.Random) -> None:
+    generator.choice([record for record in list_union_queries(records) if record.get("ranking")])["ranking"][0][2] *= 1.01
+
+
 def main() -> int:
     lines_by_name = load_lines(Path(sys.argv[1]))
     histories = [
@@ -97,6 +113,7 @@ def main() -> int:
     mutations: list[Callable[[list[Json], random.Random], None]] = [
         *(lose_write, make_strong_query_stale, make_eventual_query_stale, reorder_write, apply_refused_write),
         *(replay_abandoned_write, change_row_count, change_row, hide_namespace, change_score, apply_keyed_repeat),
+        *(make_union_query_stale, hide_unshadowed_row, change_union_score),
     ]
     for mutate_records in mutations:
         verdicts: Counter[str] = Counter()

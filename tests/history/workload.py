@@ -22,6 +22,7 @@ import turbopuffer
 
 from consistency import RECEIPT_SECONDS, may_have_applied
 from model import Json
+from unions import build_union_query, list_union_records
 
 ROW_IDS = list(range(6))
 FIRST_BALLAST_ID = 1000
@@ -31,6 +32,7 @@ BALLAST_DIMENSIONS = 256
 WIDE_COPY_COUNT = 100
 WIDE_PADDING_BYTES = 33_000
 UNKNOWN_WRITE_COUNT_MAX = 3
+UNION_READER_COUNT = 3
 FINAL_TIMEOUT_SECONDS = 90
 SCHEMA: Json = {
     "stamp": {"type": "uint"},
@@ -97,6 +99,8 @@ class Recorder:
         )
         self.late_polls: set[asyncio.Task[None]] = set()
         self.avoided_until = [0.0] * len(self.urls)
+        # The namespaces that a query of several may name.
+        self.union_names: list[str] = []
 
     def choose_node(self) -> int:
         """Prefers the nodes without a recent connection failure, as a load balancer does."""
@@ -199,6 +203,16 @@ class Recorder:
             attempt, content, should_retry = await self.send_attempt("GET", location, None, timeout)
             poll_count += 1
         return [*attempts, [attempt[0], start, *attempt[2:]]], content, poll_count
+
+    async def run_union_reader(self) -> None:
+        while not self.is_stopping:
+            await asyncio.sleep(self.generator.expovariate(1 / self.options.pause_seconds))
+            if len(self.union_names) >= 2:
+                names = self.generator.sample(self.union_names, min(self.generator.randint(2, 4), len(self.union_names)))
+                path, body, details = build_union_query(self.generator, names, ["id", "Lt", FIRST_BALLAST_ID])
+                attempt, content, _ = await self.send_attempt("POST", path, orjson.dumps(body), 4)
+                for record in list_union_records(names, attempt, content, details):
+                    self.write_record(record)
 
     def write_record(self, record: Json) -> None:
         self.output.write(orjson.dumps(record, option=orjson.OPT_APPEND_NEWLINE))
@@ -454,6 +468,12 @@ class NamespaceWorkload:
             elif choice < 0.63:
                 await self.send_write({"read_only": True}, mode, "read_only")
                 await self.send_write({"read_only": False}, "persistent", "read_only")
+            elif choice < 0.75 and self.backups:
+                name, rows = generator.choice(self.backups)
+                field = generator.choice(["branch_from_namespace", "copy_from_namespace"])
+                await self.send_write(
+                    {field: {"source_namespace": name, "replace": True}}, mode, "restore", rows=rows, replaces=True
+                )
             else:
                 await self.send_write({}, mode, "delete")
                 if self.backups and generator.random() < 0.6:
@@ -497,6 +517,8 @@ class NamespaceWorkload:
             body = orjson.dumps({"upsert_rows": rows})
             while (await self.recorder.send_attempt("POST", self.path, body, 60))[0][3] != 200:
                 await asyncio.sleep(1)
+        if self.kind not in ("new", "wide"):
+            self.recorder.union_names.append(self.name)
         pause = self.recorder.options.pause_seconds
         readers = [self.run_reader(0.04) for _ in range(8)] if self.kind == "hot" else [self.run_reader(pause) for _ in range(2)]
         write_pause = {"wide": 2, "idle": 20}.get(self.kind, pause * 8)
@@ -522,7 +544,8 @@ async def record_workload(options: WorkloadOptions, worker_index: int) -> None:
             *(
                 run_namespace(recorder, f"{kind}-{options.seed}-{worker_index}-{index:03}", kind)
                 for index, kind in enumerate(kinds)
-            )
+            ),
+            *(recorder.run_union_reader() for _ in range(UNION_READER_COUNT)),
         )
         while not (options.directory / "stop").exists() and not clients.done():
             await asyncio.sleep(0.2)

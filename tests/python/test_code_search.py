@@ -8,6 +8,7 @@ from unittest.mock import Mock, call
 
 import pytest
 from code_search import checkout, embedding_cache, index
+from conftest import Cluster
 from turbopuffer.lib.namespace import Namespace
 
 
@@ -197,3 +198,45 @@ def test_excerpt_starts_at_the_best_line() -> None:
     expected = checkout.Chunk(11, "def parseResponse(body):\n    return body")
     assert chunk.select_excerpt("the responses", 2) == expected
     assert chunk.select_excerpt("?", 1) == checkout.Chunk(10, "import the_socket")
+
+
+def test_edits_are_searched_with_the_current_base_and_other_repositories(
+    cluster: Cluster, namespace_name: str, tmp_path: Path
+) -> None:
+    client = cluster.create_client()
+    base_name, other_name = f"{namespace_name}-main", f"{namespace_name}-other"
+    namespace, base, other = map(client.namespace, [namespace_name, base_name, other_name])
+    for path in ["edited.py", "kept.py", "removed.py"]:
+        (tmp_path / path).write_text("def close_socket()")
+    commit = ["-c", "user.name=a", "-c", "user.email=a@example.invalid", "commit", "--message=a"]
+    for arguments in (["init"], ["add", "--all"], commit):
+        checkout.run_git(tmp_path, *arguments)
+    sync_checkout(base, tmp_path)
+
+    def upload_file(target: Namespace, path: str) -> None:
+        changes = index.Changes([checkout.SourceFile(path, "def open_socket()")], [], 0)
+        index.apply_changes(target, changes, embed_texts, lambda file_count: None)
+
+    def sync_and_search() -> set[tuple[str | None, str]]:
+        index.create_overlay(namespace, base)
+        changes = index.find_changes(namespace, checkout.read_edited_files(tmp_path, "HEAD"))
+        index.apply_changes(namespace, changes, embed_texts, lambda file_count: None)
+        [vector], scope = (
+            embed_texts(["socket"]),
+            index.Scope(client, namespace_name, base_name, (other_name,)),
+        )
+        answer = index.search_chunks(namespace, "socket", vector, 100, None, scope)
+        return {(match.namespace, match.path) for match in answer.matches}
+
+    upload_file(other, "edited.py")
+    kept = {(base_name, "kept.py"), (other_name, "edited.py")}
+    assert sync_and_search() == kept | {(base_name, "edited.py"), (base_name, "removed.py")}
+    (tmp_path / "removed.py").unlink()
+    assert sync_and_search() == kept | {(base_name, "edited.py")}
+    for path in ["edited.py", "new.py"]:
+        (tmp_path / path).write_text("def reset_socket()")
+    upload_file(base, "merged.py")
+    kept |= {(base_name, "merged.py"), (namespace_name, "new.py")}
+    assert sync_and_search() == kept | {(namespace_name, "edited.py")}
+    checkout.run_git(tmp_path, "checkout", ".")
+    assert sync_and_search() == kept | {(base_name, "edited.py"), (base_name, "removed.py")}

@@ -76,6 +76,8 @@ pub use ordering::{
     ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,
     WriteOrigin, WritePosition,
 };
+pub use query::cost::is_binding_expensive;
+pub use query::held_snapshot::{HeldSnapshot, SnapshotSummary};
 pub use query::worker::{UnitTask, UnitWorker, WorkerRole};
 pub use recovery_types::*;
 pub use replication::preload::ActiveNamespace;

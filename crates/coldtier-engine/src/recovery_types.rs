@@ -41,17 +41,20 @@ pub enum RestorePointReason {
     RowPatch,
     /// A restore.
     Restore,
+    /// The replacement by a branch or a copy.
+    Replacement,
 }
 
 impl RestorePointReason {
     /// Every reason.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Periodic,
         Self::NamespaceDeletion,
         Self::ColumnDeletion,
         Self::RowDeletion,
         Self::RowPatch,
         Self::Restore,
+        Self::Replacement,
     ];
 
     /// Returns the name in responses and logs.
@@ -63,6 +66,7 @@ impl RestorePointReason {
             Self::RowDeletion => "row_deletion",
             Self::RowPatch => "row_patch",
             Self::Restore => "restore",
+            Self::Replacement => "replacement",
         }
     }
 }

@@ -221,6 +221,13 @@ impl ReadStatistics {
         self.disk_bytes += other.disk_bytes;
         self.times.add_times(other.times);
     }
+
+    /// Adds the cost of a read that ran at the same time, and whose times therefore overlap.
+    pub fn add_concurrent_statistics(&mut self, other: Self) {
+        let storage_round_trips = self.storage_round_trips.max(other.storage_round_trips);
+        self.add_statistics(Self { times: QueryTimes::default(), ..other });
+        self.storage_round_trips = storage_round_trips;
+    }
 }
 
 /// An answered query.

@@ -2,7 +2,7 @@
 //!
 //! From the bottom up: [`api`] serves a request on this node, `net` has the sockets, `rpc` the
 //! messages between nodes, and `routing` selects the node, helped by `replication` and `handover`.
-//! `scatter` runs one query of a large namespace on many nodes.
+//! `scatter` runs one query of a large namespace on many nodes, and `union` one of several namespaces.
 
 pub mod api;
 mod builders;
@@ -18,6 +18,7 @@ mod routing;
 mod rpc;
 mod scatter;
 mod serve;
+mod union;
 
 pub use coldtier_engine::SPLIT_UPSERTS_HINT;
 pub use coldtier_index::model::limits::VECTOR_ELEMENT_MAGNITUDE_MAX;

@@ -25,6 +25,7 @@ use crate::replication::{Replicas, Replicator};
 use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
 use crate::rpc::PeerClient;
 use crate::scatter::{Scatter, ScatterMetrics};
+use crate::union::Sessions;
 
 /// After a longer sync, the disk cache survives a restart of the process, but no reboot.
 const DISK_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
@@ -169,6 +170,7 @@ impl Node {
         let routing = Arc::new(Routing {
             runtime: runtime.clone(),
             storage: storage.clone(),
+            sessions: Sessions::new(&peers, &admission, &engine, &scatter),
             peers,
             replicator: replicator.clone(),
             scatter,
@@ -184,6 +186,7 @@ impl Node {
             metrics,
             api_state,
         });
+        routing.api_state.connect_unions(Arc::<Routing>::downgrade(&routing));
         let spawn_task =
             |task| runtime.spawn_scoped(TaskClass::Normal, runtime.exit_on_panic(task));
         Self {
@@ -224,6 +227,11 @@ impl Node {
     /// Returns the counters of scattered queries.
     pub fn get_scatter_metrics(&self) -> &ScatterMetrics {
         &self.routing.scatter.metrics
+    }
+
+    /// Returns the number of snapshots that this node holds for queries of several namespaces.
+    pub fn count_sessions(&self) -> usize {
+        self.routing.sessions.count_sessions()
     }
 
     /// Hands the node's slots to the other members. The node goes on serving and forwarding.

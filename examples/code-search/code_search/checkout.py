@@ -89,6 +89,14 @@ def read_source_files(root: Path) -> Iterator[SourceFile]:
     return filter(None, (read_source_file(root, path) for path in sorted(list_paths(root))))
 
 
+def read_edited_files(root: Path, commit: str) -> Iterator[SourceFile]:
+    """Yields the files that differ from `commit`. A deleted or skipped one has no text."""
+    changed = run_git(root, "diff", "-z", "--name-only", "--no-renames", commit, "--")
+    untracked = run_git(root, "ls-files", "-z", "--others", "--exclude-standard")
+    for path in sorted(set(filter(None, (changed + untracked).split("\0")))):
+        yield read_source_file(root, path) or SourceFile(escape_path(path), "")
+
+
 def list_paths(root: Path, is_in_submodule: bool = False) -> Iterator[str]:
     """Yields the paths that git does not ignore, also in submodules."""
     options = ["-z", "--deduplicate", "--cached", "--others", "--exclude-standard"]
@@ -107,6 +115,10 @@ def has_link(root: Path, path: str) -> bool:
     return any((root / prefix).is_symlink() for prefix in [Path(path), *Path(path).parents[:-1]])
 
 
+def escape_path(path: str) -> str:
+    return os.fsencode(path).decode(errors="backslashreplace")
+
+
 def unescape_path(path: str) -> str:
     """Returns the name on disk of a `SourceFile.path` whose bytes are not UTF-8."""
     escapes = re.compile(rb"\\x([89a-f][0-9a-f])")
@@ -121,7 +133,7 @@ def read_source_file(root: Path, path: str) -> SourceFile | None:
     text = file.read_bytes().decode("utf-8-sig", errors="replace")
     if not text.strip() or "\0" in text:
         return None
-    return SourceFile(os.fsencode(path).decode(errors="backslashreplace"), text)
+    return SourceFile(escape_path(path), text)
 
 
 def has_explicit_root() -> bool:

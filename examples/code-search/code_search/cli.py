@@ -7,6 +7,7 @@ import re
 import sys
 import textwrap
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
 from platformdirs import user_cache_path
@@ -29,17 +30,34 @@ def parse_arguments() -> argparse.Namespace:
     common.add_argument("-C", dest="directory", type=Path, help="the git checkout [default: .]")
     common.add_argument("--url", help=f"any node [default: $COLDTIER_URL or {DEFAULT_URL}]")
     common.add_argument("--namespace", help="[default: derived from the checkout's path]")
+    common.add_argument(
+        "--base", help="a namespace of the main branch, on which the edits are laid"
+    )
     url = os.environ.get("COLDTIER_URL") or DEFAULT_URL
-    defaults = argparse.Namespace(directory=Path(), url=url, namespace=None)
+    defaults = argparse.Namespace(directory=Path(), url=url, namespace=None, base=None)
 
     description = "Hybrid search over a git checkout."
     parser = argparse.ArgumentParser(description=description, parents=[common])
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("sync", parents=[common], help="upload changed files, remove deleted ones")
+    sync = commands.add_parser(
+        "sync", parents=[common], help="upload changed files, remove deleted ones"
+    )
+    sync.add_argument(
+        "--since",
+        default="HEAD",
+        help="with --base, the commit that edits differ from [default: HEAD]",
+    )
     ask = commands.add_parser("ask", parents=[common], help="find the code for a question")
     ask.add_argument("question", nargs="+")
     ask.add_argument("--top-k", type=int, default=5, help="number of results [default: 5]")
     ask.add_argument("--path", help="search only this file, directory or glob")
+    ask.add_argument(
+        "--also",
+        action="append",
+        default=[],
+        metavar="NAMESPACE",
+        help="search this repository too",
+    )
     arguments = parser.parse_args(namespace=defaults)
     if not arguments.url.startswith(("http://", "https://")):
         parser.error(f"--url is {arguments.url!r}, expected a URL such as {DEFAULT_URL}")
@@ -67,9 +85,9 @@ def derive_namespace_name(root: Path) -> str:
     return f"code-{name}-{hashlib.sha256(bytes(root)).hexdigest()[:8]}"
 
 
-def sync_checkout(namespace: Namespace, root: Path) -> None:
+def sync_files(namespace: Namespace, files: Iterable[checkout.SourceFile]) -> None:
     start_time = time.perf_counter()
-    changes = index.find_changes(namespace, checkout.read_source_files(root))
+    changes = index.find_changes(namespace, files)
     changed_count = len(changes.changed_files)
     cache = EmbeddingCache(user_cache_path("code-search") / CACHE_FILE_NAME, embed_texts)
     with tqdm(total=changed_count, unit="file", leave=False, disable=None) as progress_bar:
@@ -80,7 +98,9 @@ def sync_checkout(namespace: Namespace, root: Path) -> None:
     )
 
 
-def answer_question(namespace: Namespace, root: Path, arguments: argparse.Namespace) -> None:
+def answer_question(
+    namespace: Namespace, scope: index.Scope, root: Path, arguments: argparse.Namespace
+) -> None:
     question = " ".join(arguments.question)
     path = arguments.path and checkout.resolve_path(root, arguments.directory, arguments.path)
     # The cluster loads the namespace while this process loads the model.
@@ -89,11 +109,14 @@ def answer_question(namespace: Namespace, root: Path, arguments: argparse.Namesp
     start_time = time.perf_counter()
     [vector] = embed_texts([question])
     embedding_seconds = time.perf_counter() - start_time
-    answer = index.search_chunks(namespace, question, vector, arguments.top_k, path)
+    answer = index.search_chunks(namespace, question, vector, arguments.top_k, path, scope)
     for match in answer.matches:
         excerpt = match.chunk.select_excerpt(question, EXCERPT_LINE_COUNT)
-        note = "" if match.is_current(root) else " (changed since the last sync)"
-        print(f"{os.path.relpath(root / match.path)}:{excerpt.start_line}{note}")
+        if match.namespace in scope.others:
+            print(f"{match.namespace}:{match.path}:{excerpt.start_line}")
+        else:
+            note = "" if match.is_current(root) else " (changed since the last sync)"
+            print(f"{os.path.relpath(root / match.path)}:{excerpt.start_line}{note}")
         for line in textwrap.dedent(excerpt.text).split("\n"):
             print(f"    {line[:EXCERPT_WIDTH]}".rstrip())
         print()
@@ -110,17 +133,24 @@ def run_command() -> None:
     client = Turbopuffer(base_url=arguments.url, api_key=api_key)
     try:
         root = checkout.find_checkout_root(arguments.directory)
-        name = arguments.namespace or derive_namespace_name(root)
-        if arguments.command == "sync":
-            sync_checkout(client.namespace(name), root)
+        name = arguments.namespace or derive_namespace_name(root) + "-edits" * bool(arguments.base)
+        namespace = client.namespace(name)
+        if arguments.command == "ask":
+            scope = index.Scope(client, name, arguments.base, tuple(arguments.also))
+            answer_question(namespace, scope, root, arguments)
+        elif name == arguments.base:
+            sys.exit(f"error: --namespace and --base are both {name}, expected two namespaces")
+        elif arguments.base:
+            index.create_overlay(namespace, client.namespace(arguments.base))
+            sync_files(namespace, checkout.read_edited_files(root, arguments.since))
         else:
-            answer_question(client.namespace(name), root, arguments)
+            sync_files(namespace, checkout.read_source_files(root))
     except APIConnectionError:
         sys.exit(f"error: cannot reach {arguments.url}; start `coldtier dev`, or pass --url")
-    except NotFoundError:
-        sys.exit(f"error: namespace {name} does not exist; run `code-search sync` in {root}")
     except APIStatusError as error:
         cause = error.body.get("error", error) if isinstance(error.body, dict) else error
+        if isinstance(error, NotFoundError):
+            sys.exit(f"error: {cause}; run `code-search sync` in its checkout")
         sys.exit(f"error: {cause} (status {error.status_code})")
     except checkout.CheckoutError as error:
         sys.exit(f"error: {error}")

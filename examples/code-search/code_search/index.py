@@ -7,8 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from turbopuffer import NotFoundError
+from turbopuffer import NotFoundError, Turbopuffer
 from turbopuffer.lib.namespace import Namespace
+from turbopuffer.types import NamespaceMultiQueryResponse
 
 from code_search.checkout import Chunk, SourceFile, read_source_file, unescape_path
 from code_search.embedding_cache import EmbedTexts
@@ -34,6 +35,8 @@ class Changes:
 
 @dataclass(frozen=True)
 class Match:
+    # `None` in a search of one namespace.
+    namespace: str | None
     path: str
     file_hash: str
     chunk: Chunk
@@ -45,10 +48,37 @@ class Match:
 
 
 @dataclass(frozen=True)
+class Scope:
+    """The namespaces of a search that reads several."""
+
+    client: Turbopuffer
+    name: str
+    # The namespace `name` is an overlay of this one.
+    base: str | None
+    others: tuple[str, ...]
+
+    def list_targets(self) -> list[Any]:
+        overlay = {"namespace": self.name, "shadow_by": "path", "tombstone_attribute": "is_deleted"}
+        return [
+            {"namespace": self.base, "overlay": overlay} if self.base else self.name,
+            *self.others,
+        ]
+
+
+@dataclass(frozen=True)
 class Answer:
     matches: list[Match]
     search_seconds: float
     cache_temperature: str
+
+
+def create_overlay(namespace: Namespace, base: Namespace) -> None:
+    """Declares every attribute that a search names, since an overlay may have no row with it."""
+    types = {name: {"type": config.type} for name, config in base.schema().items()}
+    schema = types | SCHEMA | {"is_deleted": {"type": "bool"}}
+    schema["vector"]["ann"] = True
+    extra_body = {"create_namespace": True}
+    namespace.write(schema=schema, distance_metric="cosine_distance", extra_body=extra_body)
 
 
 def find_changes(namespace: Namespace, files: Iterable[SourceFile]) -> Changes:
@@ -99,14 +129,15 @@ def apply_changes(
     for files in group_files(changes.changed_files):
         rows = [row for file in files for row in build_rows(file)]
         vectors = embed_texts([f"{row['path']}\n{row['text']}" for row in rows])
+        rows = [row | {"vector": vector} for row, vector in zip(rows, vectors, strict=True)]
+        tombstones = [build_tombstone(file) for file in files if not file.text]
         namespace.write(
             # The filter applies first, and removes the chunks of the files' earlier versions.
             delete_by_filter=("path", "In", [file.path for file in files]),
-            upsert_rows=[
-                row | {"vector": vector} for row, vector in zip(rows, vectors, strict=True)
-            ],
+            upsert_rows=rows + tombstones,
             distance_metric="cosine_distance",
             schema=SCHEMA,
+            extra_body={"allow_missing_vectors": bool(tombstones)},
         )
         report_progress(len(files))
 
@@ -123,25 +154,34 @@ def group_files(files: list[SourceFile]) -> Iterator[list[SourceFile]]:
         yield batch
 
 
+def build_row(path: str, file_hash: str, chunk_index: int) -> dict[str, Any]:
+    row_id = f"{hashlib.sha256(path.encode()).hexdigest()[:32]}-{chunk_index}"
+    return {"id": row_id, "path": path, "file_hash": file_hash, "chunk_index": chunk_index}
+
+
 def build_rows(file: SourceFile) -> list[Any]:
-    path_hash, file_hash = hashlib.sha256(file.path.encode()).hexdigest(), file.compute_hash()
+    file_hash = file.compute_hash()
     return [
-        {
-            "id": f"{path_hash[:32]}-{chunk_index}",
-            "path": file.path,
-            "file_hash": file_hash,
-            "chunk_index": chunk_index,
-            "start_line": chunk.start_line,
-            "text": chunk.text,
-        }
+        build_row(file.path, file_hash, chunk_index)
+        | {"start_line": chunk.start_line, "text": chunk.text}
         for chunk_index, chunk in enumerate(file.split_into_chunks())
     ]
 
 
+def build_tombstone(file: SourceFile) -> Any:
+    """Returns the row of an overlay that hides `file` in its base."""
+    return build_row(file.path, file.compute_hash(), 0) | {"is_deleted": True}
+
+
 def search_chunks(
-    namespace: Namespace, question: str, vector: list[float], top_k: int, path: str | None = None
+    namespace: Namespace,
+    question: str,
+    vector: list[float],
+    top_k: int,
+    path: str | None = None,
+    scope: Scope | None = None,
 ) -> Answer:
-    """Runs a vector and a keyword search on one snapshot, and fuses their rankings.
+    """Runs a vector and a keyword search on one snapshot of each namespace, and fuses them.
 
     `path` is a glob that must match a file's path or one of its directories.
     """
@@ -154,10 +194,22 @@ def search_chunks(
     rankings = [("vector", "ANN", vector), ("text", "BM25", question)]
     queries: Any = [options | {"rank_by": ranking} for ranking in rankings]
     start_time = time.perf_counter()
-    response = namespace.multi_query(queries=queries, rerank_by=("RRF",), limit=top_k)
+    if scope and (scope.base or scope.others):
+        # The SDK has no method for this route.
+        body = {"queries": queries, "rerank_by": ["RRF"], "limit": top_k}
+        body["namespaces"] = scope.list_targets()
+        response = scope.client.post("/v2/query", body=body, cast_to=NamespaceMultiQueryResponse)
+    else:
+        response = namespace.multi_query(queries=queries, rerank_by=("RRF",), limit=top_k)
     search_seconds = time.perf_counter() - start_time
     rows: list[Any] = response.results[0].rows or []
     matches = [
-        Match(row["path"], row["file_hash"], Chunk(row["start_line"], row["text"])) for row in rows
+        Match(
+            getattr(row, "$namespace", None),
+            row["path"],
+            row["file_hash"],
+            Chunk(row["start_line"], row["text"]),
+        )
+        for row in rows
     ]
     return Answer(matches, search_seconds, response.performance.cache_temperature)

@@ -28,6 +28,7 @@ impl Engine {
         stored_keys: &[String],
     ) -> std::io::Result<()> {
         self.unit_worker.remove_units(Some(name));
+        self.query_service.remove_shadow_values(Some(name));
         self.compactor.cancel_merge_jobs(name, None).await;
         self.collector.erase_cached_objects(name, stored_keys).await
     }

@@ -182,6 +182,7 @@ impl Engine {
         self.environment.block_cache.evict_all_objects().await;
         self.environment.registry.clear();
         self.unit_worker.remove_units(None);
+        self.query_service.remove_shadow_values(None);
     }
 
     /// Returns the memory of cached heads and blocks.

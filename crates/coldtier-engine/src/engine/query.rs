@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use coldtier_index::model::QueryRequest;
+use coldtier_index::model::{QueryRequest, Value};
+use coldtier_index::query::BoundRequest;
 
 use crate::{
-    Consistency, Engine, NamespaceMetadata, NamespaceName, QueryOutcome, RecallRequest,
-    RecallSample, Result, UnitWorker,
+    Consistency, Engine, EngineError, HeldSnapshot, NamespaceMetadata, NamespaceName, QueryOutcome,
+    ReadStatistics, RecallRequest, RecallSample, Result, ScatteredHead, UnitWorker,
 };
 
 impl Engine {
@@ -44,6 +45,46 @@ impl Engine {
         consistency: Consistency,
     ) -> Result<QueryOutcome> {
         self.query_service.execute_query(name, request, consistency).await
+    }
+
+    /// Loads the snapshot of namespace `name` for a query of several namespaces. Unless that
+    /// `expects_reuse`, its segments are loaded whole only after further queries.
+    pub async fn hold_snapshot(
+        &self,
+        name: &NamespaceName,
+        consistency: Consistency,
+        expects_reuse: bool,
+    ) -> Result<(HeldSnapshot, ReadStatistics)> {
+        self.query_service.hold_snapshot(name, consistency, expects_reuse).await
+    }
+
+    /// Binds `request` to `held`, and divides that into units.
+    pub async fn bind_held_query(
+        &self,
+        held: &HeldSnapshot,
+        request: QueryRequest,
+    ) -> Result<(ScatteredHead, BoundRequest)> {
+        self.query_service.bind_held_query(held, request).await
+    }
+
+    /// Reports whether a query of `held` that has failed with `error` may succeed on a newer snapshot.
+    pub async fn recover_held_query(
+        &self,
+        held: &HeldSnapshot,
+        error: &EngineError,
+    ) -> Result<bool> {
+        self.query_service.recover_held_query(held, error).await
+    }
+
+    /// Returns the distinct values of `attribute` in the overlay `held`, and adds its reads to
+    /// `statistics`.
+    pub async fn read_shadow_values(
+        &self,
+        held: &HeldSnapshot,
+        attribute: &str,
+        statistics: &mut ReadStatistics,
+    ) -> Result<Arc<[Value]>> {
+        self.query_service.read_shadow_values(held, attribute, statistics).await
     }
 
     /// Returns the component that runs the tasks of scattered queries.

@@ -2,7 +2,10 @@
 
 use coldtier_index::model::WriteRequest;
 
-use crate::{CloneMode, Engine, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome};
+use crate::lifecycle::clone::DestinationRule;
+use crate::{
+    CloneMode, Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome,
+};
 
 impl Engine {
     /// Applies `request` atomically, and returns once it is durable and visible.
@@ -62,7 +65,26 @@ impl Engine {
         mode: CloneMode,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
-        self.lifecycle.clone_namespace(source, destination, mode, options).await
+        let operation = (mode, DestinationRule::RequireEmpty);
+        self.lifecycle.clone_namespace(source, destination, operation, options).await
+    }
+
+    /// Like [`Self::clone_namespace`], in one commit that also removes the rows and the schema of
+    /// `destination`. Those become a restore point.
+    pub async fn replace_namespace(
+        &self,
+        source: &NamespaceName,
+        destination: &NamespaceName,
+        mode: CloneMode,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        if source == destination {
+            return Err(EngineError::InvalidRequest(format!(
+                "namespace '{source}' cannot replace itself; use the route restore for an earlier snapshot"
+            )));
+        }
+        let operation = (mode, DestinationRule::Replace);
+        self.lifecycle.clone_namespace(source, destination, operation, options).await
     }
 
     /// Replaces the namespace by a tombstone. Its objects are deleted after the grace period.

@@ -7,7 +7,7 @@ use coldtier_storage::{RequestClass, RequestContext};
 use futures::future::{join, join3, try_join};
 
 use super::Lifecycle;
-use super::clone::{PreparedClone, check_empty, replace_segments};
+use super::clone::{DestinationRule, PreparedClone, replace_segments};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, ObjectName, StoredHead};
@@ -24,6 +24,7 @@ impl Lifecycle {
         source: &Arc<Namespace>,
         selector: Option<SnapshotSelector>,
         destination: &Arc<Namespace>,
+        rule: DestinationRule,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let (name, options) = (&destination.name, &options);
@@ -39,16 +40,21 @@ impl Lifecycle {
             self.committer.run_until_moved(name, options, reads).await?.0?;
             let prepare = |stored: Arc<StoredHead>| async move {
                 let attempt = BranchAttempt::new(name.clone(), &stored.head.log);
-                let contents = self.share_contents(
-                    source,
-                    selector,
-                    destination,
-                    &attempt,
-                    &stored.head,
-                    context,
-                );
+                let contents = async {
+                    // The commit refuses the operation, which then needs no checkpoint.
+                    rule.check_head(name, &stored.head).map_err(|_| CommitError::Stale)?;
+                    self.share_contents(
+                        source,
+                        selector,
+                        destination,
+                        &attempt,
+                        &stored.head,
+                        context,
+                    )
+                    .await
+                };
                 let contents = self.committer.run_until_moved(name, options, contents).await?;
-                PreparedClone::new(contents, &stored.head, Some(attempt))
+                PreparedClone::new(contents, &stored.head, Some(attempt), rule)
             };
             let outcome = self.committer.attempt_mutation(destination, options, context, prepare);
             if let Some(outcome) = outcome.await? {
@@ -66,8 +72,6 @@ impl Lifecycle {
         destination_head: &Head,
         context: &RequestContext,
     ) -> CommitResult<Contents> {
-        // The commit refuses the operation, which then needs no checkpoint.
-        check_empty(&destination.name, destination_head).map_err(|_| CommitError::Stale)?;
         let (snapshot, marker_result, ()) = join3(
             self.retention.retain_snapshot(source, selector, attempt, context),
             self.catalog.store_marker(&destination.name, destination_head, context),

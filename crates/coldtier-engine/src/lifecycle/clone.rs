@@ -10,13 +10,14 @@ use coldtier_storage::{RequestClass, RequestContext};
 use tokio::sync::oneshot;
 
 use super::Lifecycle;
+use super::restore::replace_contents;
 use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{BranchAttempt, Contents, Head, HeadSegment};
 use crate::ordering::WriteSet;
 use crate::{
-    CloneMode, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
+    CloneMode, EngineError, NamespaceName, OwnershipError, RestorePointReason, Result, WriteGuard,
     WriteOptions, WriteOutcome,
 };
 
@@ -24,12 +25,12 @@ use crate::{
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Lifecycle {
-    /// Implements [`crate::Engine::clone_namespace`].
+    /// Implements [`crate::Engine::clone_namespace`] and [`crate::Engine::replace_namespace`].
     pub(crate) async fn clone_namespace(
         self: &Arc<Self>,
         source: &NamespaceName,
         destination: &NamespaceName,
-        mode: CloneMode,
+        (mode, rule): (CloneMode, DestinationRule),
         mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let head_memory =
@@ -40,8 +41,9 @@ impl Lifecycle {
         let (lifecycle, source, destination) = (self.clone(), source.clone(), destination.clone());
         // A task of its own, so that it also cleans up after a cancelled caller.
         self.runtime.spawn(async move {
-            let _ = reply
-                .send(lifecycle.run_clone(&source, &destination, mode, options, head_memory).await);
+            let clone =
+                lifecycle.run_clone(&source, &destination, (mode, rule), options, head_memory);
+            let _ = reply.send(clone.await);
         });
         receiver.await.map_err(|_| EngineError::UnknownOutcome("its task stopped".into()))?
     }
@@ -50,7 +52,7 @@ impl Lifecycle {
         &self,
         source: &NamespaceName,
         destination: &NamespaceName,
-        mode: CloneMode,
+        (mode, rule): (CloneMode, DestinationRule),
         options: WriteOptions,
         head_memory: Option<Permit>,
     ) -> Result<WriteOutcome> {
@@ -63,9 +65,9 @@ impl Lifecycle {
             };
             options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
             let source = self.registry.open_namespace(source);
-            self.branch_namespace(&source, selector, &destination, options).await
+            self.branch_namespace(&source, selector, &destination, rule, options).await
         } else {
-            self.copy_namespace(source, &destination, options, head_memory).await
+            self.copy_namespace(source, &destination, rule, options, head_memory).await
         };
         let Err(error) = result else { return result };
         // In these cases the write may still apply, here or on the next owner.
@@ -109,12 +111,22 @@ impl WriteGuard for CallerGuard {
     }
 }
 
-pub(super) fn check_empty(name: &NamespaceName, head: &Head) -> Result<()> {
-    match head.contents.as_ref().map_or(0, Contents::count_rows) {
-        0 => head.check_writable(name),
-        row_count => Err(EngineError::InvalidRequest(format!(
-            "destination namespace '{name}' already exists with {row_count} rows"
-        ))),
+/// What a copy or a branch does with the rows of its destination.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DestinationRule {
+    RequireEmpty,
+    /// The swap that adds the new rows removes them.
+    Replace,
+}
+
+impl DestinationRule {
+    pub(super) fn check_head(self, name: &NamespaceName, head: &Head) -> Result<()> {
+        match head.contents.as_ref().map_or(0, Contents::count_rows) {
+            row_count @ 1.. if self == Self::RequireEmpty => Err(EngineError::InvalidRequest(
+                format!("destination namespace '{name}' already exists with {row_count} rows"),
+            )),
+            _ => head.check_writable(name),
+        }
     }
 }
 
@@ -133,6 +145,7 @@ pub(super) struct PreparedClone {
     incarnation: u64,
     /// `None` for a copy.
     attempt: Option<BranchAttempt>,
+    rule: DestinationRule,
 }
 
 impl PreparedClone {
@@ -141,10 +154,13 @@ impl PreparedClone {
         contents: CommitResult<Contents>,
         destination_head: &Head,
         attempt: Option<BranchAttempt>,
+        rule: DestinationRule,
     ) -> Result<Self> {
         match contents {
             Err(CommitError::Failed(error)) if !error.is_refusal() => Err(error),
-            _ => Ok(Self { contents, incarnation: destination_head.log.incarnation, attempt }),
+            _ => {
+                Ok(Self { contents, incarnation: destination_head.log.incarnation, attempt, rule })
+            }
         }
     }
 }
@@ -159,11 +175,12 @@ impl PreparedMutation for PreparedClone {
 #[async_trait]
 impl Mutation for PreparedClone {
     fn is_repeat_refusal(&self, refusal: &EngineError) -> bool {
-        matches!(refusal, EngineError::InvalidRequest(_))
+        self.rule == DestinationRule::RequireEmpty
+            && matches!(refusal, EngineError::InvalidRequest(_))
     }
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        check_empty(&scope.namespace.name, head)?;
+        self.rule.check_head(&scope.namespace.name, head)?;
         let (contents, now_ms) = (self.contents.clone()?, scope.now_ms);
         scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
@@ -177,9 +194,9 @@ impl Mutation for PreparedClone {
             head.log.extension.checkpoints.has_imported_references |=
                 head.log.snapshot_version == 0 && head.log.format_version >= FormatVersion::V4;
         }
-        head.remove_segments(scope.now_ms, |_| true);
-        let row_counts = RowCounts { upserted: contents.count_rows(), ..RowCounts::default() };
-        head.contents = Some(Contents { created_at_ms: now_ms, updated_at_ms: now_ms, ..contents });
-        Ok(WriteOutcome { row_counts, ..WriteOutcome::default() })
+        let is_destructive = self.rule == DestinationRule::Replace && head.contents.is_some();
+        let destruction = is_destructive.then_some(RestorePointReason::Replacement);
+        let contents = Contents { created_at_ms: now_ms, updated_at_ms: now_ms, ..contents };
+        Ok(WriteOutcome { destruction, ..replace_contents(head, contents, now_ms) })
     }
 }

@@ -11,7 +11,7 @@ use futures::future::{FutureExt, join, join_all, try_join};
 use parking_lot::Mutex;
 
 use super::Lifecycle;
-use super::clone::{PreparedClone, check_empty, replace_segments};
+use super::clone::{DestinationRule, PreparedClone, replace_segments};
 use super::copy_queue::QueuedCopy;
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
@@ -31,6 +31,7 @@ impl Lifecycle {
         &self,
         source_name: &NamespaceName,
         destination: &Arc<Namespace>,
+        rule: DestinationRule,
         mut options: WriteOptions,
         head_memory: Option<Permit>,
     ) -> Result<WriteOutcome> {
@@ -49,8 +50,9 @@ impl Lifecycle {
         let permit = &Mutex::new(None);
         if queued.has_objects() {
             // A write that overtakes a queued copy fails it, which matters unless it is refused anyway.
-            let is_empty = check_empty(name, &destination.get_cached_head().stored.head).is_ok();
-            (options.position.iter().filter(|position| is_empty || position.has_earlier_write()))
+            let may_apply =
+                rule.check_head(name, &destination.get_cached_head().stored.head).is_ok();
+            (options.position.iter().filter(|position| may_apply || position.has_earlier_write()))
                 .for_each(|position| position.set_write_set(WriteSet::create_global()));
             // A waiting copy pins no source, and the queue bounds the heads of the running ones.
             drop((source, source_head, head_memory));
@@ -67,15 +69,17 @@ impl Lifecycle {
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
             let (position, guard) = (options.position.as_ref(), &*options.guard);
             let prepare = |stored: Arc<StoredHead>| async move {
-                let copy = |visible| {
-                    self.copy_contents(source, visible, destination, &stored.head, guard, context)
+                let head = &stored.head;
+                let copy = |visible| async move {
+                    rule.check_head(name, head).map_err(|_| CommitError::Stale)?;
+                    self.copy_contents(source, visible, destination, head, guard, context).await
                 };
                 let contents = self.head_cache.get_newest_head(source).read_rows(copy).await;
                 // The commit waits for earlier writes, which may be copies that wait for this permit.
                 if position.is_some_and(WritePosition::has_earlier_write) {
                     *permit.lock() = None;
                 }
-                PreparedClone::new(contents, &stored.head, None)
+                PreparedClone::new(contents, &stored.head, None, rule)
             };
             let attempt = self.committer.attempt_mutation(destination, &options, context, prepare);
             if let Some(outcome) = attempt.await? {
@@ -98,7 +102,6 @@ impl Lifecycle {
         guard: &dyn WriteGuard,
         context: &RequestContext,
     ) -> CommitResult<Contents> {
-        check_empty(&destination.name, destination_head).map_err(|_| CommitError::Stale)?;
         let contents = source_head.head.get_contents(&source.name)?;
         let rename =
             |segment| rename_segment(segment, self.segment_writer.create_segment_name(destination));

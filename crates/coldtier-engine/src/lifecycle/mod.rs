@@ -2,7 +2,7 @@
 
 mod backup_restore;
 mod branch;
-mod clone;
+pub(crate) mod clone;
 mod copy;
 mod copy_queue;
 mod damaged_head;

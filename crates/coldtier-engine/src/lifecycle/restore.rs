@@ -102,7 +102,7 @@ impl Mutation for Restore {
     }
 }
 
-/// Gives `head` the restored `contents`.
+/// Gives `head` other `contents`. The outcome is that of a restore.
 pub(super) fn replace_contents(
     head: &mut Head,
     mut contents: Contents,

@@ -23,7 +23,13 @@ pub(crate) fn is_expensive(request: &QueryRequest, row_count: u64) -> bool {
     estimate.is_expensive(row_count)
 }
 
-/// Likewise for finding the rows that match `filter`.
+/// Reports whether binding `request` should run on the pool, since it compiles patterns or converts
+/// long lists.
+pub fn is_binding_expensive(request: &QueryRequest) -> bool {
+    is_expensive(request, 0)
+}
+
+/// Like [`is_expensive`], for finding the rows that match `filter`.
 pub(crate) fn is_filter_expensive(filter: &Filter, row_count: u64) -> bool {
     let mut estimate = Estimate::default();
     estimate.add_filter(filter);

@@ -3,6 +3,8 @@
 mod audit;
 pub(crate) mod cost;
 mod explain;
+pub(crate) mod held_snapshot;
+mod hidden_rows;
 pub(crate) mod metadata;
 mod missing_segments;
 mod recall;
@@ -20,6 +22,7 @@ use parking_lot::Mutex;
 
 use self::audit::{AuditState, apply_depth_level};
 use self::cost::is_expensive;
+use self::held_snapshot::ShadowValueCache;
 use crate::commit::Committer;
 use crate::compaction::Compactor;
 use crate::environment::Environment;
@@ -60,6 +63,7 @@ pub(crate) struct QueryService {
     format: Arc<dyn ClusterFormat>,
     memory: MemoryBudgets,
     audit_state: Mutex<AuditState>,
+    shadow_values: ShadowValueCache,
 }
 
 impl QueryService {
@@ -86,6 +90,7 @@ impl QueryService {
             format: environment.format.clone(),
             memory: environment.memory.clone(),
             audit_state: Mutex::default(),
+            shadow_values: ShadowValueCache::new(&environment.runtime),
         })
     }
 
@@ -102,17 +107,8 @@ impl QueryService {
                 "min_snapshot_version {minimum} is above the pinned snapshot_version {version}"
             )));
         }
-        let namespace = self.registry.open_namespace(name);
         let context = self.head_cache.create_query_context(name);
-        namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
-        if namespace.get_cached_head().confirmed_at.is_none()
-            && let Some(ticket) = Ticket::get_current()
-        {
-            // A query that is refused must not have read a head.
-            let started_at = self.runtime.now();
-            ticket.reserve_miss_memory(0).await?;
-            context.counters.record_duration(Activity::QueueWait, self.runtime.now() - started_at);
-        }
+        let namespace = self.admit_query(name, &context).await?;
         if consistency.pinned_version.is_some()
             && let Some(period) = self.ownership.get_confirmed_period(namespace.slot)
         {
@@ -178,6 +174,25 @@ impl QueryService {
             }
             statistics.storage_round_trips += 1;
         }
+    }
+
+    /// Counts a query of namespace `name`, and reserves the memory of its head unless that is cached.
+    async fn admit_query(
+        &self,
+        name: &NamespaceName,
+        context: &RequestContext,
+    ) -> Result<Arc<Namespace>> {
+        let namespace = self.registry.open_namespace(name);
+        namespace.query_rate.lock().add_amount(1.0, self.runtime.now());
+        if namespace.get_cached_head().confirmed_at.is_none()
+            && let Some(ticket) = Ticket::get_current()
+        {
+            // A query that is refused must not have read a head.
+            let started_at = self.runtime.now();
+            ticket.reserve_miss_memory(0).await?;
+            context.counters.record_duration(Activity::QueueWait, self.runtime.now() - started_at);
+        }
+        Ok(namespace)
     }
 
     /// Runs `request` on `visible`, or on the pinned head with `pinned_version`.

@@ -8,7 +8,7 @@ use coldtier_index::query::{BoundRequest, QueryResponse};
 use coldtier_runtime::{BlockingClass, Instant};
 
 use super::QueryService;
-use super::cost::is_expensive;
+use super::cost::is_binding_expensive;
 use crate::head::{Contents, StoredHead};
 use crate::unit::UnitRule;
 use crate::unit::scan::{count_scan_parts, is_divisible};
@@ -32,13 +32,24 @@ impl QueryService {
         statistics: &mut ReadStatistics,
     ) -> Result<Option<QueryResponse>> {
         let Some(client) = self.segment_reader.get_unit_client() else { return Ok(None) };
-        let segments = stored.head.get_segments();
-        let has_workers = self.segment_reader.select_workers(segments).is_some();
+        let (head, request) = self.prepare_units(name, stored, request).await?;
+        if head.is_single_unit() {
+            return Ok(None);
+        }
+        client.scatter_query(head, Arc::new(request), mode, deadline, statistics).await.map(Some)
+    }
+
+    /// Binds `request` to `stored`, and decides how it divides the segments.
+    pub(super) async fn prepare_units(
+        &self,
+        name: &NamespaceName,
+        stored: &Arc<StoredHead>,
+        request: &Arc<QueryRequest>,
+    ) -> Result<(ScatteredHead, BoundRequest)> {
         let mut head = ScatteredHead::new(name, stored, UnitRule::new(&self.config));
-        head.has_workers = has_workers;
+        head.has_workers = self.segment_reader.select_workers(stored.head.get_segments()).is_some();
         let (request, part_bytes) = (request.clone(), self.config.scan_part_bytes);
-        // Such a request compiles patterns, or converts long lists.
-        let is_expensive = is_expensive(&request, 0);
+        let is_expensive = is_binding_expensive(&request);
         let prepare = move || -> Result<_> {
             let contents = head.stored.head.get_contents(&head.name)?;
             let bound = BoundRequest::bind(&contents.schema, &request, || Ok(()))?;
@@ -46,15 +57,11 @@ impl QueryService {
                 true => count_scan_parts(contents, head.rule, bound.get_request(), part_bytes),
                 false => BTreeMap::new(),
             };
-            Ok((head, Arc::new(bound)))
+            Ok((head, bound))
         };
-        let (head, request) = match is_expensive {
-            true => self.runtime.run_blocking(BlockingClass::Foreground, prepare).await?,
-            false => prepare()?,
-        };
-        if !has_workers && head.part_counts.is_empty() {
-            return Ok(None);
+        match is_expensive {
+            true => self.runtime.run_blocking(BlockingClass::Foreground, prepare).await,
+            false => prepare(),
         }
-        client.scatter_query(head, request, mode, deadline, statistics).await.map(Some)
     }
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use coldtier_index::plan::Plan;
 use coldtier_index::query::{BoundRequest, Task, TaskOutput, UnitSession};
-use coldtier_runtime::{BlockingClass, ExpiringMap};
+use coldtier_runtime::{BlockingClass, ExpiringMap, Ticket};
 use coldtier_storage::{BlockCache, LoadPolicy, RequestContext};
 
 use super::cost::is_expensive;
+use super::hidden_rows::HiddenRowCache;
 use crate::environment::Environment;
 use crate::head::HeadSegment;
 use crate::snapshot::HeadCache;
@@ -71,6 +72,7 @@ pub struct UnitWorker {
     head_cache: Arc<HeadCache>,
     segment_reader: Arc<SegmentReader>,
     known_units: KnownUnits,
+    hidden_rows: HiddenRowCache,
     sessions: ExpiringMap<SessionKey, UnitSession>,
 }
 
@@ -86,6 +88,7 @@ impl UnitWorker {
             head_cache: head_cache.clone(),
             segment_reader: segment_reader.clone(),
             known_units: KnownUnits::new(runtime, config.head_cache_bytes),
+            hidden_rows: HiddenRowCache::new(runtime),
             sessions: ExpiringMap::new(runtime, SESSION_LIFETIME, SESSION_CAPACITY_BYTES),
         })
     }
@@ -97,7 +100,11 @@ impl UnitWorker {
 
     /// Runs `task` with the current ticket, and returns what it has read.
     pub async fn run_task(&self, task: UnitTask) -> (Result<TaskOutput>, ReadStatistics) {
-        let context = self.head_cache.create_query_context(&task.unit.name);
+        let mut context = self.head_cache.create_query_context(&task.unit.name);
+        // The tasks of a query of many namespaces have one share of the store together.
+        if let Some(ticket) = Ticket::get_current() {
+            context.tenant = !ticket.get_holder().tenant;
+        }
         let (result, round_trip_count) = self.run_in_session(task, &context).await;
         (result, ReadStatistics::new(round_trip_count, &context.counters))
     }
@@ -117,8 +124,8 @@ impl UnitWorker {
         let mut executor = self.segment_reader.create_unit_executor(&unit, context, pool);
         executor.set_mode(mode);
         executor.is_cache_only |= role == WorkerRole::OptionalHelper;
-        let key =
-            task.get_session_index().map(|index| (query_id, unit.segments[0].id, part, index));
+        let segment_id = unit.segments.first().map_or(0, |segment| segment.id);
+        let key = task.get_session_index().map(|index| (query_id, segment_id, part, index));
         let has_successor = task.has_successor();
         let result = match key.and_then(|key| self.sessions.remove_value(&key)) {
             Some(session) => {
@@ -132,7 +139,14 @@ impl UnitWorker {
                     self.segment_reader.record_unit_use(&unit, &executor);
                 }
                 let create_part = |part| Arc::new(unit.create_part_snapshot(part));
-                let snapshot = part.map_or_else(|| unit.snapshot.clone(), create_part);
+                let mut snapshot = part.map_or_else(|| unit.snapshot.clone(), create_part);
+                if let Some(hidden) = &request.hidden_rows {
+                    let search = self.hidden_rows.hide_rows(&snapshot, hidden, &mut executor);
+                    snapshot = match Box::pin(search).await {
+                        Ok(snapshot) => Arc::new(snapshot),
+                        Err(error) => return (Err(error), executor.round_trip_count),
+                    };
+                }
                 let create_future = |reader| {
                     UnitSession::new(snapshot.clone(), reader, request.clone())
                         .run_task(task.clone())

@@ -67,6 +67,13 @@ impl<'a> LoadedHead<'a> {
         VisibleHead(self.stored)
     }
 
+    /// Returns the head at once, with the end of that wait. The caller must publish nothing that it
+    /// has read before then.
+    pub(crate) fn delegate_wait(self) -> (VisibleHead, Option<Instant>) {
+        let has_lease = self.head_cache.ownership.get_activation_time(self.slot).is_some();
+        (VisibleHead(self.stored), self.visible_at.filter(|_| !has_lease))
+    }
+
     /// Runs `read` during that wait, and returns its result afterwards. `read` must publish rows
     /// only through its result.
     pub(crate) async fn read_rows<F: Future>(

@@ -174,6 +174,18 @@ impl ScatteredHead {
         self.has_workers
     }
 
+    /// Reports whether the query gains nothing from other nodes.
+    pub fn is_single_unit(&self) -> bool {
+        !self.has_workers && self.part_counts.is_empty()
+    }
+
+    /// Returns all segments, of which there may be none, as a unit that stays on this node.
+    pub fn create_single_unit(&self) -> Unit {
+        let contents = self.stored.head.contents.as_ref().expect("a tombstone has no segments");
+        let unit = Unit::new(&self.name, &contents.schema, contents.segments.clone());
+        Unit { objects: self.stored.objects.clone(), ..unit }
+    }
+
     /// Returns the number of parts into which the query divides `unit`.
     pub fn count_parts(&self, unit: &Unit) -> u32 {
         self.part_counts.get(&unit.segments[0].id).copied().unwrap_or(1)

@@ -53,3 +53,12 @@ pub const OPERATOR_COUNT_MAX: usize = 10_000;
 pub const LIST_LENGTH_MAX: usize = 100_000;
 /// Magnitude of a weight, a BM25 parameter or a curve exponent.
 pub const SCORE_PARAMETER_MAX: f64 = 1e9;
+
+/// The namespaces of one query, overlays included.
+pub const QUERIED_NAMESPACE_COUNT_MAX: usize = 256;
+
+/// The distinct values by which an overlay shadows its base.
+pub const SHADOWED_VALUE_COUNT_MAX: usize = RESULT_ROW_COUNT_MAX;
+
+/// The logical size of those values.
+pub const SHADOWED_BYTES_MAX: usize = 1 << 20;

@@ -22,6 +22,7 @@
 //! two each time that it needs more candidates. A request that would exceed its [`memory`] otherwise
 //! evaluates its operands or its subqueries in batches.
 
+mod compatibility;
 mod context;
 mod fetch;
 mod filter;
@@ -45,6 +46,7 @@ mod vector_search;
 
 use roaring::RoaringBitmap;
 
+pub use self::compatibility::MergedAttributes;
 use self::context::Context;
 pub use self::fetch::FetchedRows;
 use self::filter::CompiledFilter;
@@ -58,7 +60,7 @@ use self::row_set::RowSet;
 pub use self::session::UnitSession;
 pub use self::statistics::Statistics;
 pub use self::task::{QueryUnit, RowAddress, ScoreScope, Task, TaskOutput};
-pub use self::unit::BoundRequest;
+pub use self::unit::{BoundRequest, HiddenRows};
 use self::unit::{LocalUnit, UnitMemory};
 pub use self::values::{KeyTuple, LongKeyForm};
 pub use self::vector_presence::find_rows_with_vectors;

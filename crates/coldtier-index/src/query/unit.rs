@@ -21,7 +21,7 @@ use super::statistics::Statistics;
 use super::task::{QueryUnit, RowAddress, ScoreScope, Task, TaskOutput, create_mismatch_error};
 use super::values::read_key_tuples;
 use crate::model::bind::{ExpressionSize, bind_query};
-use crate::model::{Id, Query, QueryRequest, Result, RowQuery, Schema};
+use crate::model::{Filter, Id, Query, QueryRequest, Result, RowQuery, Schema};
 use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
 
@@ -30,6 +30,18 @@ use crate::segment::Snapshot;
 pub struct BoundRequest {
     pub(super) request: QueryRequest,
     sizes: Vec<ExpressionSize>,
+    /// The rows that whoever runs a task must first remove from its snapshot, with
+    /// [`LiveSegment::hide_rows`](crate::segment::LiveSegment::hide_rows).
+    pub hidden_rows: Option<HiddenRows>,
+}
+
+/// Rows that a query treats as deleted. Unlike a filter, that also removes them from its statistics.
+#[derive(Serialize, Deserialize)]
+pub struct HiddenRows {
+    /// The bound filter that matches them.
+    pub filter: Filter,
+    /// Identifies `filter` and the schema to which it is bound.
+    pub digest: u128,
 }
 
 impl BoundRequest {
@@ -44,7 +56,7 @@ impl BoundRequest {
             sizes.push(size);
             check_cancellation()
         })?;
-        Ok(Self { request, sizes })
+        Ok(Self { request, sizes, hidden_rows: None })
     }
 
     /// Returns the request with its operands in their attributes' types.
@@ -123,7 +135,7 @@ impl<'a> LocalUnit<'a> {
     pub(super) fn new(
         snapshot: &'a Snapshot,
         reader: &'a Reader,
-        BoundRequest { request, sizes }: &'a BoundRequest,
+        BoundRequest { request, sizes, .. }: &'a BoundRequest,
         memory: &'a UnitMemory,
         is_partial: bool,
     ) -> Self {

@@ -82,7 +82,10 @@ impl DeletedPostingCache {
 }
 
 /// Counts the postings of `ordinals`, which ascend.
-fn count_by_seeking(postings: &Postings, ordinals: impl Iterator<Item = u32>) -> Result<u32> {
+pub(super) fn count_by_seeking(
+    postings: &Postings,
+    ordinals: impl Iterator<Item = u32>,
+) -> Result<u32> {
     let mut ordinals = ordinals.peekable();
     let Some(&first) = ordinals.peek() else { return Ok(0) };
     SuspendedCursor::default().resume_at(postings, first, |cursor| {

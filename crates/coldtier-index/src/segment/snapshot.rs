@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::deleted_postings::DeletedPostingCache;
+use super::deleted_postings::{DeletedPostingCache, count_by_seeking};
 use super::{FieldTotals, Segment, Term};
 use crate::model::{Attribute, AttributeId, Result, Schema};
 use crate::plan::Reader;
@@ -57,6 +57,9 @@ struct DeletionCache {
     live_rows: OnceLock<FixedBitSet>,
     totals: Mutex<Vec<CachedTotals>>,
     deleted_postings: DeletedPostingCache,
+    /// The segment from which [`LiveSegment::hide_rows`] has derived this one, and the live ordinals
+    /// of it that are hidden.
+    parent: Option<(LiveSegment, Vec<u32>)>,
 }
 
 #[derive(Clone, Debug)]
@@ -93,7 +96,23 @@ impl LiveSegment {
             id: self.id,
             segment: self.segment.clone(),
             deleted: Arc::new(&*self.deleted | newly_deleted),
-            cache: Arc::new(DeletionCache { live_rows, totals, deleted_postings }),
+            cache: Arc::new(DeletionCache { live_rows, totals, deleted_postings, parent: None }),
+        }
+    }
+
+    /// Like [`Self::without_rows`], for one query. What that query derives from this segment's own
+    /// deletions stays in this segment's cache, so it pays only for `ordinals`.
+    pub fn hide_rows(&self, ordinals: &RoaringBitmap) -> Self {
+        let hidden = ordinals - &*self.deleted;
+        if hidden.is_empty() {
+            return self.clone();
+        }
+        let parent = Some((self.clone(), hidden.iter().collect()));
+        Self {
+            id: self.id,
+            segment: self.segment.clone(),
+            deleted: Arc::new(hidden | &*self.deleted),
+            cache: Arc::new(DeletionCache { parent, ..DeletionCache::default() }),
         }
     }
 
@@ -117,6 +136,12 @@ impl LiveSegment {
     /// Returns the rows that are not deleted, or `None` if that is all of them.
     pub(crate) fn get_live_rows(&self) -> Option<&FixedBitSet> {
         let compute_rows = || {
+            if let Some((parent, hidden)) = &self.cache.parent
+                && let Some(mut rows) = parent.get_live_rows().cloned()
+            {
+                hidden.iter().for_each(|&ordinal| rows.remove(ordinal as usize));
+                return rows;
+            }
             let row_count = self.segment.get_row_count();
             let mut rows = FixedBitSet::with_capacity(row_count as usize);
             self.deleted.range(..row_count).for_each(|ordinal| rows.insert(ordinal as usize));
@@ -129,6 +154,23 @@ impl LiveSegment {
     /// Returns the totals of a full-text attribute over the live rows. It reads the lengths of the
     /// rows that were deleted since the previous call, in at most one round.
     pub(crate) async fn read_text_totals(
+        &self,
+        reader: &Reader,
+        name: &str,
+        attribute: &Attribute,
+    ) -> Result<FieldTotals> {
+        let Some((parent, hidden)) = &self.cache.parent else {
+            return self.read_cached_totals(reader, name, attribute).await;
+        };
+        let column = self.segment.open_text_field(reader, name, attribute)?.get_column();
+        let (totals, lengths) = futures::try_join!(
+            parent.read_cached_totals(reader, name, attribute),
+            column.read_values(hidden)
+        )?;
+        Ok(subtract_lengths(totals, lengths))
+    }
+
+    async fn read_cached_totals(
         &self,
         reader: &Reader,
         name: &str,
@@ -158,10 +200,7 @@ impl LiveSegment {
             }
             _ => self.deleted.iter().collect(),
         };
-        for length in field.get_column().read_values(&deleted).await?.into_iter().flatten() {
-            totals.document_count = totals.document_count.saturating_sub(1);
-            totals.token_count = totals.token_count.saturating_sub(length.into());
-        }
+        let totals = subtract_lengths(totals, field.get_column().read_values(&deleted).await?);
         let mut cache = self.cache.totals.lock();
         cache.retain(|entry| entry.attribute_id != attribute.id);
         cache.push(CachedTotals {
@@ -179,6 +218,14 @@ impl LiveSegment {
         attribute_id: AttributeId,
         terms: &[Option<Term>],
     ) -> Result<Vec<u32>> {
+        if let Some((parent, hidden)) = &self.cache.parent {
+            let mut counts = parent.count_live_postings(attribute_id, terms)?;
+            for (count, term) in counts.iter_mut().zip(terms) {
+                let Some(term) = term else { continue };
+                *count -= count_by_seeking(&term.postings, hidden.iter().copied())?;
+            }
+            return Ok(counts);
+        }
         let count_live = |term: &Option<Term>| {
             let Some(term) = term else { return Ok(0) };
             let deleted_count =
@@ -191,4 +238,12 @@ impl LiveSegment {
     fn get_cached_totals(&self, attribute_id: AttributeId) -> Option<CachedTotals> {
         self.cache.totals.lock().iter().find(|entry| entry.attribute_id == attribute_id).cloned()
     }
+}
+
+fn subtract_lengths(mut totals: FieldTotals, lengths: Vec<Option<u32>>) -> FieldTotals {
+    for length in lengths.into_iter().flatten() {
+        totals.document_count = totals.document_count.saturating_sub(1);
+        totals.token_count = totals.token_count.saturating_sub(length.into());
+    }
+    totals
 }

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::UnknownMessage;
-use coldtier_engine::{EngineError, InvalidNamespaceName, OwnershipError};
+use coldtier_engine::{EngineError, InvalidNamespaceName, NamespaceName, OwnershipError};
 use coldtier_index::model::IndexError;
 use coldtier_runtime::Overloaded;
 use coldtier_storage::StorageError;
@@ -100,6 +100,39 @@ impl ApiError {
     /// Creates an error. `message` must not name another tenant's namespace.
     pub(crate) fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into(), unavailable_key: None }
+    }
+
+    /// Restores the error of a read that another node has answered with `status`.
+    pub(crate) fn from_status(status: u16, message: String) -> Self {
+        use ErrorKind::*;
+        let kinds = [
+            InvalidRequest,
+            Unauthenticated,
+            Forbidden,
+            NotFound,
+            IndexNotReady,
+            Overloaded,
+            Unavailable,
+        ];
+        let kind = kinds.into_iter().find(|kind| kind.get_status_and_code().0 == status);
+        Self::new(kind.unwrap_or(Internal), message)
+    }
+
+    /// Like [`Self::from_status`], with the message of an error response's `body`.
+    pub(crate) fn from_response(status: StatusCode, body: &[u8]) -> Self {
+        let body: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+        let message = body["error"].as_str().map_or_else(|| status.to_string(), str::to_owned);
+        Self::from_status(status.as_u16(), message)
+    }
+
+    /// Names the namespace that has failed a query of several, unless the message does.
+    pub(crate) fn add_namespace(self, name: &NamespaceName) -> Self {
+        let subject = format!("namespace '{name}'");
+        if self.message.contains(&subject) { self } else { self.add_context(subject) }
+    }
+
+    pub(crate) fn get_status(&self) -> StatusCode {
+        self.kind.get_status_and_code().0
     }
 
     pub(crate) fn get_kind(&self) -> ErrorKind {

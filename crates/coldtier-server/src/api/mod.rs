@@ -14,10 +14,11 @@ mod openapi;
 mod request_layer;
 mod retry;
 mod route;
+mod union;
 mod usage;
 mod wire;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use coldtier_cluster::ReadinessError;
 use coldtier_engine::Engine;
@@ -37,7 +38,8 @@ pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
 pub(crate) use request_layer::{BodyBudget, Forwarded, process_request};
 pub(crate) use retry::{WriteAttempt, estimate_operation_start};
-pub(crate) use route::{NamespaceOperation, Route};
+pub(crate) use route::{NamespaceOperation, Route, SESSION_PATH_SEGMENT};
+pub(crate) use union::{Overlay, UnionOutcome, UnionQuery, UnionService, UnionTarget};
 pub use wire::replace_lone_surrogates;
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
@@ -103,6 +105,7 @@ impl ApiState {
             metrics: metrics::RequestMetrics::new(),
             usage: usage::UsageTracker::new(runtime.now()),
             slow_query_log: handlers::SlowQueryLog::default(),
+            unions: OnceLock::new(),
             runtime,
             engine,
             storage,
@@ -111,6 +114,11 @@ impl ApiState {
             api_keys,
             node,
         }))
+    }
+
+    /// Completes the state. The routing layer holds it, and so is created later.
+    pub(crate) fn connect_unions(&self, unions: Weak<dyn UnionService>) {
+        self.0.unions.get_or_init(|| unions);
     }
 
     /// Returns whether `headers` have a valid API key, or the node requires none.
@@ -127,6 +135,7 @@ struct Api {
     admission: Arc<Admission>,
     api_keys: ApiKeys,
     node: Arc<dyn NodeMonitor>,
+    unions: OnceLock<Weak<dyn UnionService>>,
     bodies: body::BodyReader,
     metrics: metrics::RequestMetrics,
     usage: usage::UsageTracker,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coldtier_engine::{EngineError, NamespaceName};
 use coldtier_runtime::{BodyStage, FairQueue, Holder, RequestKind, Ticket, catch_panic};
 use http::request::Parts;
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderValue, StatusCode, header};
 use twox_hash::XxHash3_64;
 
 use super::auth::Grant;
@@ -49,8 +49,15 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let label = route.as_ref().map_or("unknown", Route::get_label);
     let is_read = route.as_ref().is_ok_and(|route| !route.is_write());
     let tenant = route.as_ref().ok().and_then(Route::get_namespace);
+    let tenant = match route {
+        // Such a query has the share of one namespace, however many it reads.
+        Ok(Route::QueryNamespaces) => Some(XxHash3_64::oneshot(
+            request.headers().get(header::AUTHORIZATION).map_or(b"", HeaderValue::as_bytes),
+        )),
+        _ => tenant.map(NamespaceName::compute_tenant),
+    };
     let is_client_read = is_read && !is_forwarded && tenant.is_some();
-    let tenant = tenant.map_or(0, NamespaceName::compute_tenant);
+    let tenant = tenant.unwrap_or(0);
 
     let (mut parts, mut body) = request.into_parts();
     let is_bulk = is_large_body(&body);
@@ -173,6 +180,12 @@ async fn admit_request(
     parts: &mut Parts,
     body: &mut Body,
 ) -> Result<BufferedBody> {
+    if matches!(route, Route::Namespace(_, NamespaceOperation::OpenSession))
+        && parts.extensions.get::<Forwarded>().is_none()
+    {
+        let message = format!("no route {} {}", parts.method, parts.uri.path());
+        return Err(ApiError::new(ErrorKind::NotFound, message));
+    }
     // The write of a poll has passed the limits already.
     let is_poll = matches!(route, Route::Namespace(_, NamespaceOperation::PollWrite));
     let body = match route.get_required_permission() {

@@ -32,6 +32,8 @@ pub(crate) enum Route {
     ListStoredNamespaces,
     /// `GET /v1/namespaces`.
     ListNamespaces,
+    /// `POST /v2/query`.
+    QueryNamespaces,
     /// An operation on one namespace.
     Namespace(NamespaceName, NamespaceOperation),
 }
@@ -57,10 +59,15 @@ pub(crate) enum NamespaceOperation {
     UpdateSchema,
     WarmCache,
     Inspect,
+    /// Only the coordinator of a query of several namespaces sends this.
+    OpenSession,
 }
 
+/// Follows the namespace in the path of [`NamespaceOperation::OpenSession`].
+pub(crate) const SESSION_PATH_SEGMENT: &str = "_session";
+
 /// The method and path segments of each route that names no namespace.
-pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 11] = [
+pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 12] = [
     ("GET", &["healthz"], Route::GetHealth),
     ("GET", &["readyz"], Route::GetReadiness),
     ("GET", &["readyz", "reads"], Route::GetReadReadiness),
@@ -72,6 +79,7 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 11] = [
     ("POST", &["admin", "backup"], Route::RequestBackup),
     ("GET", &["admin", "stored-namespaces"], Route::ListStoredNamespaces),
     ("GET", &["v1", "namespaces"], Route::ListNamespaces),
+    ("POST", &["v2", "query"], Route::QueryNamespaces),
 ];
 
 /// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
@@ -101,7 +109,7 @@ impl Route {
     pub(crate) fn parse(method: &Method, path: &str) -> Result<Self> {
         let segments: Vec<&str> = path.split('/').skip(1).take(8).collect();
         let segments = match segments.as_slice() {
-            [_, "v1" | "v2", "namespaces", ..] => &segments[1..],
+            [_, "v1" | "v2", "namespaces", ..] | [_, "v2", "query"] => &segments[1..],
             segments => segments,
         };
         let not_found = || ApiError::new(ErrorKind::NotFound, format!("no route {method} {path}"));
@@ -111,6 +119,9 @@ impl Route {
             }
             ("GET", ["v1" | "v2", "namespaces", name, "operations", _]) => {
                 Ok(Self::Namespace(NamespaceName::parse(name)?, NamespaceOperation::PollWrite))
+            }
+            ("POST", ["v2", "namespaces", name, SESSION_PATH_SEGMENT]) => {
+                Ok(Self::Namespace(NamespaceName::parse(name)?, NamespaceOperation::OpenSession))
             }
             (method, [version, "namespaces", name, suffix @ ..]) => {
                 let operation = find_operation(method, version, suffix).ok_or_else(not_found)?;
@@ -161,10 +172,11 @@ impl Route {
                 | UpdateSchema,
             ) => Some(Permission::Write),
             Self::ListNamespaces
+            | Self::QueryNamespaces
             | Self::Namespace(
                 _,
                 Query | ExplainQuery | PinSnapshot | QuerySnapshot | MeasureRecall | GetMetadata
-                | GetSchema | WarmCache | ListRestorePoints,
+                | GetSchema | WarmCache | ListRestorePoints | OpenSession,
             ) => Some(Permission::Read),
         }
     }
@@ -184,6 +196,8 @@ impl Route {
             Self::RequestBackup => "request_backup",
             Self::ListStoredNamespaces => "list_stored_namespaces",
             Self::ListNamespaces => "list_namespaces",
+            Self::QueryNamespaces => "query_namespaces",
+            Self::Namespace(_, OpenSession) => "open_session",
             Self::Namespace(_, Write) => "write",
             Self::Namespace(_, Delete) => "delete_namespace",
             Self::Namespace(_, Purge) => "purge_namespace",

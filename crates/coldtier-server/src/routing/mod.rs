@@ -11,6 +11,7 @@ mod ownership;
 mod peer;
 mod purge;
 mod read;
+mod union;
 mod write;
 
 use std::convert::Infallible;
@@ -40,6 +41,7 @@ use crate::net::listener::RequestService;
 use crate::replication::{PendingReads, Replicator};
 use crate::rpc::{PEER_PATH, PeerClient};
 use crate::scatter::Scatter;
+use crate::union::Sessions;
 use authentication::{
     create_rejection, has_peer_header, receive_message, reject_or_relay_request, serve_peer_request,
 };
@@ -69,6 +71,7 @@ pub(crate) struct Routing {
     pub(crate) peers: PeerClient,
     pub(crate) replicator: Arc<Replicator>,
     pub(crate) scatter: Arc<Scatter>,
+    pub(crate) sessions: Arc<Sessions>,
     pub(crate) builders: Arc<Builders>,
     pub(crate) handover: Arc<Handover>,
     pub(crate) resumed_reads: Arc<FairQueue>,
@@ -213,7 +216,7 @@ impl NamespaceRequest {
 async fn route_request(routing: &Arc<Routing>, parts: Parts, body: Bytes) -> Response {
     let route = parts.extensions.get::<Route>();
     // Even a read may store a tombstone, which the members could not decode.
-    if matches!(route, Some(Route::Namespace(..) | Route::ListNamespaces))
+    if matches!(route, Some(Route::Namespace(..) | Route::ListNamespaces | Route::QueryNamespaces))
         && let Err(error) = routing.cluster.get_map().check_member_versions()
     {
         return ApiError::new(ErrorKind::Unavailable, error.to_string()).into_response();

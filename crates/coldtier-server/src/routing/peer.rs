@@ -93,6 +93,7 @@ async fn answer_message(
         PeerMessage::RunTask(task) => {
             encode_message(&Box::pin(routing.scatter.worker.answer_task(task)).await)
         }
+        PeerMessage::Session(message) => Box::pin(routing.sessions.answer_message(message)).await,
         PeerMessage::DescribeUnit(unit) => {
             encode_message(&routing.scatter.worker.open_unit(unit).await?)
         }

@@ -62,6 +62,10 @@ enum Target {
     Successor,
 }
 
+/// The extension of a read that skips these nodes, which have just failed its sender.
+#[derive(Clone)]
+pub(super) struct FailedNodes(pub(super) Vec<Incarnation>);
+
 /// One read on its way through its targets.
 struct Read<'a> {
     routing: &'a Arc<Routing>,
@@ -169,6 +173,9 @@ impl Routing {
             excluded_nodes: vec![self.cluster.get_incarnation()],
             overload_response: None,
         };
+        if let Some(FailedNodes(nodes)) = request.parts.extensions.get() {
+            read.excluded_nodes.extend(nodes);
+        }
         match read.select_targets() {
             Some(targets) => read.try_targets(targets).await,
             None => create_refusal(read.map.get_epoch(), EngineError::from(NotOwner).into()),
@@ -430,8 +437,11 @@ impl<'a> Read<'a> {
     }
 
     fn is_query(&self) -> bool {
-        let route = self.request.parts.extensions.get();
-        matches!(route, Some(Route::Namespace(_, NamespaceOperation::Query)))
+        use NamespaceOperation::{OpenSession, Query};
+        matches!(
+            self.request.parts.extensions.get(),
+            Some(Route::Namespace(_, Query | OpenSession))
+        )
     }
 
     fn is_owner(&self) -> bool {

@@ -10,6 +10,7 @@ use coldtier_engine::{
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::sessions::SessionMessage;
 use super::units::{ObjectRequest, TaskMessage};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,6 +73,8 @@ pub(crate) enum PeerMessage {
     RunMerge { owner: Incarnation, job: Box<MergeJob> },
     /// Cancels a merge. The reply is `()`, and is sent when the merge uploads nothing more.
     CancelMerge { name: NamespaceName, output_name: SegmentName },
+    /// Concerns the sessions of a query of several namespaces. Since format version 4.
+    Session(SessionMessage),
 }
 
 /// A replica's request for the current head.

@@ -1,6 +1,7 @@
 //! The messages that nodes exchange on their request threads. `routing` dispatches them.
 
 mod message;
+mod sessions;
 mod units;
 
 use std::time::Duration;
@@ -11,6 +12,9 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use message::{
     EntryReply, HeadCheck, OwnerRequest, PeerMessage, PolledReply, ReplicaReport, ReportedProof,
+};
+pub(crate) use sessions::{
+    OpenedSession, SessionFailure, SessionMessage, SessionReply, SessionRequest, SessionTasks,
 };
 pub(crate) use units::{
     ObjectDemand, ObjectReport, ObjectRequest, QueryHeader, TaskFailure, TaskLimits, TaskMessage,

@@ -17,6 +17,7 @@
 //! A worker's tasks count as another tenant than their namespace's own requests. So a namespace gets
 //! read replicas for the load of its coordination alone, and those load only its small segments.
 
+mod accounting;
 mod assignment;
 mod descriptions;
 mod drain;
@@ -25,6 +26,7 @@ mod hedging;
 mod placement;
 mod query;
 mod scan;
+mod unit_group;
 mod worker;
 
 use std::sync::atomic::AtomicU64;
@@ -38,12 +40,14 @@ use coldtier_engine::{
 use coldtier_index::query::{BoundRequest, QueryResponse};
 use coldtier_runtime::{Admission, Instant, Runtime};
 
+pub(crate) use self::accounting::{ChainPosition, OutputMemory, TaskReads, get_unreserved_bytes};
 use self::descriptions::Descriptions;
 use self::health::WorkerHealth;
 use self::hedging::HedgeBudget;
-use self::placement::Placements;
+use self::placement::{Placements, UnitRoute};
 use self::query::ScatteredQuery;
-pub(crate) use self::worker::Worker;
+pub(crate) use self::unit_group::UnitGroup;
+pub(crate) use self::worker::{Worker, decode_session_request, measure_output};
 use crate::rpc::PeerClient;
 
 /// The counters of scattered queries.
@@ -98,6 +102,11 @@ impl Scatter {
             metrics: metrics.clone(),
         })
     }
+
+    async fn route_units(&self, head: &ScatteredHead, mode: ReadMode) -> Vec<UnitRoute> {
+        let routes = self.placements.route_units(head, mode).await;
+        scan::divide_routes(routes, head, &self.peers.cluster.get_map())
+    }
 }
 
 #[async_trait]
@@ -110,8 +119,7 @@ impl UnitClient for Scatter {
         deadline: Instant,
         statistics: &mut ReadStatistics,
     ) -> Result<QueryResponse> {
-        let routes = self.placements.route_units(&head, mode).await;
-        let routes = scan::divide_routes(routes, &head, &self.peers.cluster.get_map());
+        let routes = self.route_units(&head, mode).await;
         let query = ScatteredQuery::new(self, request, mode, deadline);
         let result = query.execute_query(&routes).await;
         statistics.add_statistics(query.get_statistics());

@@ -41,6 +41,7 @@ const STAGED_LIFETIME: Duration = Duration::from_secs(10);
 const STAGING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A unit, and the nodes that may search it in the order of attempts. This node is one of them.
+#[derive(Clone)]
 pub(super) struct UnitRoute {
     pub(super) unit: Arc<Unit>,
     pub(super) part: Option<ScanPart>,

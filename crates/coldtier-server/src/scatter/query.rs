@@ -7,7 +7,6 @@
 //! | is overloaded | another warm one, or else a 429: a cold node would add to the load |
 //! | refuses the request, or lacks an object | nothing, since every node would |
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
@@ -15,7 +14,6 @@ use bytes::Bytes;
 use coldtier_cluster::{Member, encode_message};
 use coldtier_engine::{EngineError, ReadMode, ReadStatistics, Result, UnitTask, WorkerRole};
 use coldtier_index::model::IndexError;
-use coldtier_index::model::limits::{RESULT_BYTES_MAX, RESULT_OVERHEAD_BYTES_MAX};
 use coldtier_index::query::{
     BoundRequest, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
 };
@@ -27,11 +25,12 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::Scatter;
+use super::accounting::{OutputMemory, TaskReads, get_unreserved_bytes};
 use super::assignment::Candidate;
 use super::health::AssignedUnit;
 use super::hedging::{HEDGE_DELAY_MIN, Phase, PhaseTimes};
 use super::placement::UnitRoute;
-use super::worker::{create_reply, estimate_request_bytes};
+use super::worker::{create_reply, estimate_request_bytes, get_worker_tenant};
 use crate::rpc::{
     PeerMessage, QueryHeader, STALL_CHECK_INTERVAL, TaskFailure, TaskLimits, TaskMessage, TaskReply,
 };
@@ -43,12 +42,6 @@ const MESSAGE_BYTES_MAX: usize = 48 << 20;
 /// The copies of a request in the messages of one phase need a reservation beyond this size.
 const UNRESERVED_MESSAGE_BYTES_MAX: usize = 1 << 20;
 
-/// A worker discards a larger output, and computes it again once this node has reserved its memory.
-/// The ranking and the ids of the longest page fit, and the API has reserved that page's rows.
-const UNRESERVED_OUTPUT_BYTES_MAX: u64 = 1 << 20;
-const UNRESERVED_FETCH_BYTES_MAX: u64 = 256 << 10;
-const FETCHED_ROW_BYTES: u64 = 12 << 10;
-
 /// A worker that keeps evicting a unit has failed.
 const DESCRIPTION_COUNT_MAX: usize = 3;
 
@@ -59,8 +52,9 @@ pub(super) struct ScatteredQuery<'a> {
     encoded_request: Bytes,
     deadline: Instant,
     state: Mutex<QueryState>,
-    /// The outputs that have needed a reservation. The lock orders the calls of the ticket.
-    reserved_output_bytes: tokio::sync::Mutex<u64>,
+    output_memory: OutputMemory,
+    /// The tenant of the tasks that run on this node, unless that is their namespace's.
+    local_tenant: Option<u64>,
 }
 
 #[derive(Default)]
@@ -68,13 +62,10 @@ struct QueryState {
     /// The first error of a unit. The coordinator passes on only those of the index.
     error: Option<EngineError>,
     phase_times: PhaseTimes,
-    /// Its round trips are those of the longest chain of tasks.
-    statistics: ReadStatistics,
-    /// The round trips that precede the next task of each subquery.
-    round_counts: BTreeMap<usize, u64>,
+    reads: TaskReads,
 }
 
-struct RoutedUnit<'a> {
+pub(super) struct RoutedUnit<'a> {
     query: &'a ScatteredQuery<'a>,
     route: &'a UnitRoute,
     /// Other nodes may run the unit's tasks.
@@ -106,11 +97,50 @@ impl<'a> ScatteredQuery<'a> {
         let api_key = Ticket::get_current().map_or(0, |ticket| ticket.get_holder().api_key);
         let header = QueryHeader { query_id: scatter.runtime.generate_u128(), api_key, mode };
         let encoded_request = encode_message(&request);
-        let (state, reserved_output_bytes) = Default::default();
-        Self { scatter, header, request, encoded_request, deadline, state, reserved_output_bytes }
+        Self::resume(scatter, header, (request, encoded_request), deadline, None)
+    }
+
+    /// Continues the query with `header`, of which earlier tasks may have run.
+    pub(super) fn resume(
+        scatter: &'a Scatter,
+        header: QueryHeader,
+        (request, encoded_request): (Arc<BoundRequest>, Bytes),
+        deadline: Instant,
+        local_tenant: Option<u64>,
+    ) -> Self {
+        let (state, output_memory) = Default::default();
+        Self {
+            scatter,
+            header,
+            request,
+            encoded_request,
+            deadline,
+            state,
+            output_memory,
+            local_tenant,
+        }
     }
 
     pub(super) async fn execute_query(&self, routes: &[UnitRoute]) -> Result<QueryResponse> {
+        let units = self.create_units(routes).await?;
+        let units = Vec::from_iter(units.iter().map(|unit| unit as &dyn QueryUnit));
+        self.run_coordinator(coordinate_query(&self.request, &units)).await
+    }
+
+    /// Runs `coordinator` until the deadline. If it fails, that is with the first error of a unit.
+    pub(super) async fn run_coordinator<T>(
+        &self,
+        coordinator: impl Future<Output = Result<T, IndexError>>,
+    ) -> Result<T> {
+        let result = self.scatter.runtime.run_until(self.deadline, coordinator).await;
+        let result = result.map_err(|_| EngineError::QueryTimedOut)?;
+        result.map_err(|error| self.state.lock().error.take().unwrap_or(error.into()))
+    }
+
+    pub(super) async fn create_units<'b>(
+        &'b self,
+        routes: &'b [UnitRoute],
+    ) -> Result<Vec<RoutedUnit<'b>>> {
         let Scatter { runtime, health, .. } = self.scatter;
         let subquery_count = self.request.get_request().queries.len();
         let message_bytes = self.encoded_request.len() * routes.len() * subquery_count;
@@ -122,7 +152,7 @@ impl<'a> ScatteredQuery<'a> {
             ticket.reserve_miss_memory(ticket.get_held_bytes() + message_bytes as u64).await?;
         }
         let now = runtime.now();
-        let units = Vec::from_iter(routes.iter().map(|route| {
+        Ok(Vec::from_iter(routes.iter().map(|route| {
             let workers = route.candidates.iter().map(|c| (c.member.incarnation, c.is_serving));
             let assignment = health.assign_unit(workers, now);
             RoutedUnit {
@@ -134,40 +164,11 @@ impl<'a> ScatteredQuery<'a> {
                 has_answered: false.into(),
                 has_missed_cache: false.into(),
             }
-        }));
-        let units = Vec::from_iter(units.iter().map(|unit| unit as &dyn QueryUnit));
-        let result =
-            runtime.run_until(self.deadline, coordinate_query(&self.request, &units)).await;
-        let result = result.map_err(|_| EngineError::QueryTimedOut)?;
-        result.map_err(|error| self.state.lock().error.take().unwrap_or(error.into()))
+        })))
     }
 
     pub(super) fn get_statistics(&self) -> ReadStatistics {
-        self.state.lock().statistics
-    }
-
-    /// Reserves the memory of an output that is `size` bytes long when it is encoded.
-    async fn reserve_output(&self, size: u64) -> Result<()> {
-        let mut reserved_bytes = self.reserved_output_bytes.lock().await;
-        *reserved_bytes = reserved_bytes.saturating_add(size);
-        if *reserved_bytes > (RESULT_BYTES_MAX + RESULT_OVERHEAD_BYTES_MAX) as u64 {
-            return Err(EngineError::InvalidRequest(format!(
-                "the returned attributes exceed {RESULT_BYTES_MAX} bytes; lower top_k or limit, or \
-                 return fewer attributes"
-            )));
-        }
-        match Ticket::get_current() {
-            // The reply and its decoded form exist together.
-            Some(ticket) => Ok(ticket.reserve_result_memory(2 * *reserved_bytes).await?),
-            None => Ok(()),
-        }
-    }
-
-    fn record_reads(&self, statistics: ReadStatistics) {
-        // The rounds and times of the workers overlap.
-        let times = Default::default();
-        let statistics = ReadStatistics { storage_round_trips: 0, times, ..statistics };
-        self.state.lock().statistics.add_statistics(statistics);
+        self.state.lock().reads.statistics
     }
 }
 
@@ -176,21 +177,12 @@ impl QueryUnit for RoutedUnit<'_> {
         let Self { query, route, .. } = self;
         let (phase, started_at) = (Phase::new(&task), query.scatter.runtime.now());
         let is_compared = route.unit.get_object().is_some();
-        let subquery_index = match task {
-            Task::ReadIds { query_index, .. } | Task::Aggregate { query_index } => {
-                Some(query_index)
-            }
-            _ => task.get_session_index(),
-        };
-        let earlier_round_count = {
+        let position = {
             let mut state = query.state.lock();
             if is_compared {
                 state.phase_times.record_start(phase);
             }
-            match subquery_index {
-                Some(index) => *state.round_counts.entry(index).or_default(),
-                None => state.statistics.storage_round_trips,
-            }
+            state.reads.start_task(&task)
         };
         async move {
             let result = self.run_attempts(&task, phase, started_at).await;
@@ -203,11 +195,7 @@ impl QueryUnit for RoutedUnit<'_> {
                 state.phase_times.record_end(phase, query.scatter.runtime.now() - started_at);
             }
             self.has_missed_cache.fetch_or(round_count > 0, Ordering::Relaxed);
-            let QueryState { round_counts, statistics, .. } = &mut *state;
-            let subquery_count = subquery_index.and_then(|index| round_counts.get_mut(&index));
-            for count in subquery_count.into_iter().chain([&mut statistics.storage_round_trips]) {
-                *count = (earlier_round_count + round_count).max(*count);
-            }
+            state.reads.finish_task(position, round_count);
             Ok(output)
         }
         .boxed()
@@ -219,6 +207,17 @@ impl QueryUnit for RoutedUnit<'_> {
 }
 
 impl RoutedUnit<'_> {
+    /// Returns the index of the candidate that has answered last, if one has.
+    pub(super) fn get_worker_index(&self) -> Option<usize> {
+        self.has_answered.load(Ordering::Relaxed).then(|| self.worker_index.load(Ordering::Relaxed))
+    }
+
+    /// Records that the candidate at `index` has answered a task.
+    pub(super) fn set_worker_index(&self, index: usize) {
+        self.worker_index.store(index, Ordering::Relaxed);
+        self.has_answered.store(true, Ordering::Relaxed);
+    }
+
     /// Returns the first output of a worker, and its storage rounds.
     async fn run_attempts(
         &self,
@@ -275,8 +274,7 @@ impl RoutedUnit<'_> {
                         let late_worker = candidates[tried_indexes[0]].member.incarnation;
                         health.record_lateness(late_worker, runtime.now());
                     }
-                    self.worker_index.store(index, Ordering::Relaxed);
-                    self.has_answered.store(true, Ordering::Relaxed);
+                    self.set_worker_index(index);
                     return Ok((result?, round_count));
                 }
                 Attempt::Declined => next_index = find_untried(&Candidate::is_warm),
@@ -330,12 +328,7 @@ impl RoutedUnit<'_> {
         let stands_in = !self.is_sent && self.route.unit.get_object().is_some();
         let role = if stands_in { WorkerRole::Helper } else { candidate.role };
         let Scatter { runtime, health, .. } = query.scatter;
-        let mut output_bytes_max = match task {
-            Task::Fetch { rows, .. } => {
-                UNRESERVED_FETCH_BYTES_MAX.max(rows.len() as u64 * FETCHED_ROW_BYTES)
-            }
-            _ => UNRESERVED_OUTPUT_BYTES_MAX,
-        };
+        let mut output_bytes_max = get_unreserved_bytes(task);
         let (mut description_count, mut round_count) = (0, 0);
         loop {
             let is_continued = self.has_answered.load(Ordering::Relaxed);
@@ -350,7 +343,7 @@ impl RoutedUnit<'_> {
                 health.record_failure(worker.incarnation, runtime.now());
                 return Attempt::Failed(None);
             };
-            query.record_reads(statistics);
+            query.state.lock().reads.add_reads(statistics);
             round_count += statistics.storage_round_trips;
             let error = match result {
                 Ok(output) => return Attempt::Finished(Ok(output), round_count),
@@ -368,6 +361,7 @@ impl RoutedUnit<'_> {
                 }
                 Err(TaskFailure::LargeOutput(size)) => {
                     match query
+                        .output_memory
                         .reserve_output(
                             size.saturating_sub(reserved_bytes.fetch_max(size, Ordering::Relaxed)),
                         )
@@ -433,8 +427,8 @@ impl RoutedUnit<'_> {
             mode: header.mode,
             role,
         };
-        let holder =
-            Holder { tenant: task.unit.get_name().compute_tenant(), api_key: header.api_key };
+        let tenant = self.query.local_tenant.unwrap_or_else(|| get_worker_tenant(&task.unit));
+        let holder = Holder { tenant, api_key: header.api_key };
         let worker = scatter.worker.clone();
         let run = async move {
             let (result, statistics) = worker.run_task(holder, limits, 0, || Ok(task)).await;

@@ -5,15 +5,17 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_engine::{
-    EngineError, ReadStatistics, Result, UnitObject, UnitReference, UnitTask, UnitWorker,
+    EngineError, ReadStatistics, Result, Unit, UnitObject, UnitReference, UnitTask, UnitWorker,
     WorkerRole,
 };
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{Task, TaskOutput};
 use coldtier_runtime::{
-    Admission, BlockingClass, ExpiringMap, Holder, MovingRate, Runtime, UnitPhase, catch_panic,
+    Admission, BlockingClass, ExpiringMap, Holder, MovingRate, Runtime, Ticket, UnitPhase,
+    catch_panic,
 };
 use coldtier_storage::{LoadPolicy, StorageError};
+use serde::de::DeserializeOwned;
 
 use super::assignment::is_warm;
 use super::{EngineWorker, ScatterMetrics};
@@ -27,6 +29,7 @@ const WORKER_TENANT_MASK: u64 = 0x5555_5555_5555_5555;
 /// A list element of 2 bytes takes 32 when it is decoded.
 const REQUEST_BYTES_PER_ENCODED_BYTE: u64 = 16;
 const UNRESERVED_REQUEST_BYTES_MAX: u64 = 1 << 20;
+const UNRESERVED_SESSION_REQUEST_BYTES_MAX: u64 = 256 << 10;
 
 const USAGE_LIFETIME: Duration = Duration::from_secs(300);
 const USAGE_COUNT_MAX: u64 = 4096;
@@ -44,6 +47,28 @@ pub(crate) struct Worker {
     /// By the key of an object.
     usages: ExpiringMap<String, ObjectUsage>,
     metrics: Arc<ScatterMetrics>,
+}
+
+pub(super) fn get_worker_tenant(unit: &Unit) -> u64 {
+    unit.get_name().compute_tenant() ^ WORKER_TENANT_MASK
+}
+
+/// Decodes the request of a session. A node may do that for each namespace of a query at the same
+/// time, so a large one first reserves its memory.
+pub(crate) async fn decode_session_request<T: DeserializeOwned>(request: &[u8]) -> Result<T> {
+    let byte_count = estimate_request_bytes(request.len());
+    if byte_count > UNRESERVED_SESSION_REQUEST_BYTES_MAX
+        && let Some(ticket) = Ticket::get_current()
+    {
+        ticket.reserve_miss_memory(byte_count).await?;
+    }
+    Ok(decode_request(request)?)
+}
+
+pub(super) fn decode_request<T: DeserializeOwned>(request: &[u8]) -> Result<T, IndexError> {
+    postcard::from_bytes(request).map_err(|error| {
+        IndexError::Corrupt(format!("cannot decode the request of a task: {error}"))
+    })
 }
 
 /// Returns the memory of a request that has `encoded_length` bytes in a message.
@@ -95,12 +120,10 @@ impl Worker {
             Ok(unit) => unit,
             Err(unknown) => return Ok(create_failure(TaskFailure::UnknownUnit(unknown))),
         };
-        let holder = Holder { tenant: unit.get_name().compute_tenant(), api_key: header.api_key };
+        let holder = Holder { tenant: get_worker_tenant(&unit), api_key: header.api_key };
         let request_bytes = estimate_request_bytes(request.len());
         let create_task = || {
-            let request = postcard::from_bytes(&request).map_err(|error| {
-                IndexError::Corrupt(format!("cannot decode the request of a task: {error}"))
-            })?;
+            let request = decode_request(&request)?;
             let (query_id, mode) = (header.query_id, header.mode);
             Ok(UnitTask { unit, part, query_id, request, request_bytes, task, mode, role })
         };
@@ -143,7 +166,6 @@ impl Worker {
         create_task: impl FnOnce() -> Result<UnitTask>,
     ) -> (Result<TaskOutput>, ReadStatistics) {
         self.metrics.task_count.fetch_add(1, Ordering::Relaxed);
-        let holder = Holder { tenant: holder.tenant ^ WORKER_TENANT_MASK, ..holder };
         let phase = if is_continued { UnitPhase::Continued } else { UnitPhase::First };
         let ticket = self.admission.issue_unit_ticket(holder, phase, timeout);
         let (mut statistics, mut usage) = (ReadStatistics::default(), None);
@@ -223,19 +245,23 @@ fn create_failure(failure: TaskFailure) -> TaskReply {
     TaskReply { result: Err(failure), statistics: ReadStatistics::default() }
 }
 
+/// Returns the length of `output` in a message.
+pub(crate) fn measure_output(output: &impl serde::Serialize) -> u64 {
+    let size = postcard::serialize_with_flavor(output, postcard::ser_flavors::Size::default());
+    size.map_or(u64::MAX, |size: usize| size as u64)
+}
+
 /// Discards an output that exceeds `limits`.
 pub(super) fn create_reply(
     result: Result<TaskOutput>,
     statistics: ReadStatistics,
     limits: TaskLimits,
 ) -> TaskReply {
-    let result = result.map_err(describe_failure).and_then(|output| {
-        let size = postcard::serialize_with_flavor(&output, postcard::ser_flavors::Size::default());
-        match size.map_or(u64::MAX, |size: usize| size as u64) {
+    let result =
+        result.map_err(describe_failure).and_then(|output| match measure_output(&output) {
             size if size > limits.output_bytes_max => Err(TaskFailure::LargeOutput(size)),
             _ => Ok(output),
-        }
-    });
+        });
     TaskReply { result, statistics }
 }
 

@@ -30,7 +30,7 @@ use std::fmt::Display;
 pub use expression::ExpressionSize;
 pub(crate) use expression::bind_comparison;
 pub use number::find_inexact_integer;
-pub use query::bind_query;
+pub use query::{bind_filter, bind_query};
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::{bind_write, bind_write_and_free_upserts, check_patched_document};
 

@@ -12,9 +12,9 @@ use crate::model::limits::{
     RESULT_ROW_COUNT_MAX, SCORE_PARAMETER_MAX, SUBQUERY_COUNT_MAX,
 };
 use crate::model::{
-    Aggregate, AggregateQuery, ComputedAttribute, GroupKey, Highlight, ID_ATTRIBUTE, LimitPerKey,
-    Projection, Query, QueryRequest, RankFusion, Ranking, Result, RowQuery, ScalarType, Schema,
-    Score, SortKey, ValueType, VectorQuery,
+    Aggregate, AggregateQuery, ComputedAttribute, Filter, GroupKey, Highlight, ID_ATTRIBUTE,
+    LimitPerKey, Projection, Query, QueryRequest, RankFusion, Ranking, Result, RowQuery,
+    ScalarType, Schema, Score, SortKey, ValueType, VectorQuery,
 };
 
 /// Checks `request` and coerces the operands of its filters and scores. A bound projection lists
@@ -48,6 +48,11 @@ pub fn bind_query(
         check_fused_labels(schema, &queries).map_err(|error| add_context(error, "rerank_by"))?;
     }
     Ok(QueryRequest { queries, fusion: request.fusion.clone() })
+}
+
+/// Checks a query's `filter` and coerces its operands.
+pub fn bind_filter(schema: &Schema, filter: &Filter) -> Result<Filter> {
+    ExpressionBinder::new(schema).bind_filter(filter)
 }
 
 fn check_count(quantity: &str, count: usize, maximum: usize) -> Result<()> {

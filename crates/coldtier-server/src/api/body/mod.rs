@@ -60,5 +60,5 @@ pub(crate) fn is_clone_request(body: &[u8]) -> bool {
     const BYTES_MAX: usize = 4096;
     let decompressed = decompress_gzip(body, get_declared_size(body).min(BYTES_MAX));
     let json = decompressed.as_deref().unwrap_or(body);
-    json.len() <= BYTES_MAX && matches!(parse_write(json), Ok(ParsedWrite::CloneFrom(..)))
+    json.len() <= BYTES_MAX && matches!(parse_write(json), Ok(ParsedWrite::CloneFrom { .. }))
 }

@@ -6,6 +6,7 @@ mod node;
 mod query;
 mod recovery;
 mod slow_query;
+mod union;
 mod write;
 
 use std::sync::{Arc, OnceLock};
@@ -106,6 +107,9 @@ async fn execute_request(
         Route::RequestBackup => recovery::request_backup(api).boxed().await,
         Route::ListStoredNamespaces => recovery::list_stored_namespaces(&scope).boxed().await,
         Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,
+        Route::QueryNamespaces => {
+            ticket.run_handler(query::execute_query(&scope, None, None).boxed()).await?
+        }
         Route::Namespace(name, operation) => dispatch_operation(&scope, name, *operation).await,
     };
     let mut response = scope.build_response(json?).await?;
@@ -124,7 +128,8 @@ fn dispatch_operation<'a>(
 ) -> BoxFuture<'a, Result<Vec<u8>>> {
     use NamespaceOperation::*;
     match operation {
-        Query => query::execute_query(scope, name, None).boxed(),
+        Query => query::execute_query(scope, Some(name), None).boxed(),
+        OpenSession => union::open_session(scope, name).boxed(),
         PinSnapshot => namespace::pin_snapshot(scope.api, name).boxed(),
         QuerySnapshot => query::query_snapshot(scope, name).boxed(),
         ExplainQuery => query::explain_query(scope, name).boxed(),

@@ -1,5 +1,7 @@
 //! The routes that run queries.
 
+use std::collections::BTreeMap;
+
 use coldtier_engine::{Consistency, NamespaceName, RecallSample};
 use coldtier_index::model::limits::{RESULT_BYTES_MAX, RESULT_ROW_COUNT_MAX};
 use coldtier_index::model::{DistanceMetric, Id, Projection, Query, QueryRequest, Schema};
@@ -9,12 +11,13 @@ use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;
 
 use super::slow_query::QueryShape;
+use super::union::{execute_union, select_targets};
 use super::{RequestScope, encode_json, report_internal_error};
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
 use crate::api::wire::{
-    AsOf, ParsedQuery, VectorEncoding, WireRow, encode_query_response, estimate_json_length,
-    get_result_size, parse_query, parse_recall,
+    AsOf, ParsedQuery, SnapshotVersions, VectorEncoding, WireRow, encode_query_response,
+    estimate_json_length, get_result_size, parse_query, parse_recall,
 };
 
 /// The assumed memory of a row with attributes: 768 dimensions, decoded and as JSON.
@@ -45,12 +48,13 @@ pub(super) async fn query_snapshot(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let SnapshotParameters { snapshot_version } = scope.parse_parameters()?;
-    execute_query(scope, name, Some(snapshot_version)).await
+    execute_query(scope, Some(name), Some(snapshot_version)).await
 }
 
+/// `name` is the namespace in the path, which `POST /v2/query` lacks.
 pub(super) async fn execute_query(
     scope: &RequestScope<'_>,
-    name: &NamespaceName,
+    name: Option<&NamespaceName>,
     pinned_version: Option<u64>,
 ) -> Result<Vec<u8>> {
     if pinned_version.is_none()
@@ -69,33 +73,63 @@ pub(super) async fn execute_query(
         _ => None,
     };
     let api = scope.api;
-    let ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics } =
-        parse_reserved_body(scope, parse_query).await?;
+    let ParsedQuery {
+        request,
+        consistency,
+        vector_encoding,
+        is_multi_query,
+        expected_metrics,
+        targets,
+        overlay,
+    } = parse_reserved_body(scope, parse_query).await?;
+    let targets = select_targets(name, targets, overlay)?;
     let confirmed_sequence = scope.confirmed_sequence;
     let consistency = Consistency { confirmed_sequence, pinned_version, ..consistency };
     if let Some(byte_count) = estimate_large_result(&request) {
         scope.ticket.reserve_result_memory(byte_count).await?;
     }
     let (shape, parsed_at) = (QueryShape::new(&request), api.runtime.now());
-    let outcome = match selector {
-        Some(AsOf(selector)) => {
+    let mut snapshot_versions = BTreeMap::new();
+    let outcome = match (targets, name, selector) {
+        (None, Some(name), None) => api.engine.execute_query(name, request, consistency).await?,
+        (None, Some(name), Some(AsOf(selector))) => {
             Box::pin(api.engine.query_restore_point(name, request, selector)).await?
         }
-        None => api.engine.execute_query(name, request, consistency).await?,
+        (Some(targets), _, None) if pinned_version.is_none() => {
+            let union = Box::pin(execute_union(scope, targets, request, consistency)).await?;
+            snapshot_versions = union.snapshot_versions;
+            union.outcome
+        }
+        _ => {
+            return Err(ApiError::reject_unsupported(
+                "an earlier snapshot with namespaces or overlay",
+            ));
+        }
     };
+    let snapshot_version = name.map(|_| outcome.snapshot_version);
+    let versions = SnapshotVersions { snapshot_version, snapshot_versions };
     check_distance_metrics(&outcome.schema, &expected_metrics)?;
 
     let finished_at = api.runtime.now();
     let (execution_time, total_time) = (finished_at - parsed_at, finished_at - scope.started_at);
     api.metrics.record_query(&outcome.statistics, total_time);
-    api.slow_query_log.record_query(scope, name, shape, &outcome.statistics, finished_at);
+    if let Some(name) = name.or_else(|| versions.snapshot_versions.keys().next()) {
+        api.slow_query_log.record_query(scope, name, shape, &outcome.statistics, finished_at);
+    }
     let result_size = get_result_size(&outcome);
     let byte_count = result_size + estimate_json_length(&outcome, result_size, vector_encoding);
     if byte_count > UNRESERVED_RESPONSE_BYTES_MAX {
         scope.ticket.reserve_result_memory(byte_count as u64).await?;
     }
     let encode = move || {
-        encode_query_response(&outcome, is_multi_query, vector_encoding, execution_time, total_time)
+        encode_query_response(
+            &outcome,
+            &versions,
+            is_multi_query,
+            vector_encoding,
+            execution_time,
+            total_time,
+        )
     };
     run_sized_work(&api.runtime, result_size, encode).await.map_err(report_internal_error)
 }
@@ -142,7 +176,11 @@ pub(super) async fn explain_query(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let request = parse_reserved_body(scope, parse_query).await?.request;
+    let ParsedQuery { request, targets, overlay, .. } =
+        parse_reserved_body(scope, parse_query).await?;
+    if targets.is_some() || overlay.is_some() {
+        return Err(ApiError::reject_unsupported("explain_query with namespaces or overlay"));
+    }
     let (plan_text, snapshot_version) = scope.api.engine.explain_query(name, request).await?;
     encode_json(&json!({"plan_text": plan_text, "snapshot_version": snapshot_version}))
 }

@@ -64,10 +64,18 @@ async fn commit_body(
                     None => preparation = Preparation::Serial,
                 }
             }
-            ParsedWrite::CloneFrom(source, mode) => {
+            ParsedWrite::CloneFrom { source, mode, replaces_rows } => {
                 drop(reservation);
                 scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
-                let outcome = engine.clone_namespace(&source, name, mode, options).await?;
+                let outcome = if replaces_rows {
+                    let audit_entry = AuditEntry::new(scope.parts);
+                    let result = engine.replace_namespace(&source, name, mode, options).await;
+                    let result = result.map_err(ApiError::from);
+                    audit_entry.log_write(result.as_ref().map(Some));
+                    result?
+                } else {
+                    engine.clone_namespace(&source, name, mode, options).await?
+                };
                 break (outcome, WriteSummary::default());
             }
         }

@@ -134,7 +134,11 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             "StoredNamespaces",
         ),
         Route::ListNamespaces => ("List namespaces", None, "NamespacePage"),
+        Route::QueryNamespaces => {
+            ("Query several namespaces as one", Some("QueryRequest"), "UnionQueryResponse")
+        }
         Route::Namespace(_, operation) => match operation {
+            OpenSession => unreachable!("only peers have this route"),
             Write => ("Write, copy or branch", Some("WriteRequest"), "WriteResponse"),
             Delete => ("Delete the namespace", None, "Status"),
             Query => ("Run one or several queries", Some("QueryRequest"), "QueryResponse"),

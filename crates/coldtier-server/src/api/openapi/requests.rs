@@ -77,8 +77,10 @@ fn describe_write() -> Value {
         ["array", "boolean", "object", "string"].map(describe_type);
     let (filter, rows) = (refer_to("Filter"), describe_array(refer_to("Row")));
     let columns = describe_map(describe_union(&[&array, &string]));
-    let source =
-        describe_options(json!({"source_namespace": string}), json!({"as_of": refer_to("AsOf")}));
+    let source = describe_options(
+        json!({"source_namespace": string}),
+        json!({"as_of": refer_to("AsOf"), "replace": boolean}),
+    );
     let source = describe_union(&[&string, &source]);
     let fields = json!({
         "upsert_rows": rows,
@@ -107,6 +109,12 @@ fn describe_write() -> Value {
 
 fn describe_query() -> Value {
     let [array, boolean, string] = ["array", "boolean", "string"].map(describe_type);
+    let overlay = describe_options(
+        json!({"namespace": string, "shadow_by": string}),
+        json!({"tombstone_attribute": string}),
+    );
+    let target = describe_options(json!({"namespace": string}), json!({"overlay": overlay}));
+    let target = describe_union(&[&string, &target]);
     let (integer, names) = (describe_integer(), describe_array(string));
     let per_key = describe_options(json!({"attributes": names, "limit": integer}), json!({}));
     let limit = describe_options(json!({"total": integer}), json!({"per": per_key}));
@@ -133,6 +141,8 @@ fn describe_query() -> Value {
         "rerank_by": array,
         "consistency": describe_options(json!({}), consistency),
         "vector_encoding": {"enum": ["float", "base64"]},
+        "namespaces": describe_array(target),
+        "overlay": overlay,
     });
     describe_options(json!({}), fields)
 }

@@ -2,7 +2,9 @@
 
 use serde_json::{Value, json};
 
-use super::schema::{describe_array, describe_integer, describe_object, describe_type, refer_to};
+use super::schema::{
+    describe_array, describe_integer, describe_map, describe_object, describe_type, refer_to,
+};
 
 pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     let string = describe_type("string");
@@ -27,7 +29,8 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         ("Metadata", describe_metadata()),
         ("WriteResponse", describe_write()),
         ("PurgeResponse", describe_object(purge, json!({}))),
-        ("QueryResponse", describe_query()),
+        ("QueryResponse", describe_query("snapshot_version")),
+        ("UnionQueryResponse", describe_query("snapshot_versions")),
         ("RecallResponse", describe_recall()),
     ]
 }
@@ -82,7 +85,7 @@ fn describe_write() -> Value {
     describe_object(required, optional)
 }
 
-fn describe_query() -> Value {
+fn describe_query(required_version_field: &str) -> Value {
     let integer = describe_integer();
     let billing = json!({
         "billable_logical_bytes_queried": integer,
@@ -109,8 +112,10 @@ fn describe_query() -> Value {
     });
     let details =
         json!({"scanned_code_count": integer, "times": describe_object(times, json!({}))});
+    let versions =
+        json!({"snapshot_version": integer, "snapshot_versions": describe_map(integer.clone())});
     let required = json!({
-        "snapshot_version": integer,
+        required_version_field: versions[required_version_field],
         "billing": describe_object(billing, json!({})),
         "performance": describe_object(performance, details),
     });
@@ -120,6 +125,7 @@ fn describe_query() -> Value {
         "aggregation_groups": describe_array(describe_type("object")),
     });
     result["results"] = describe_array(describe_object(json!({}), result.clone()));
+    result["snapshot_versions"] = versions["snapshot_versions"].clone();
     describe_object(required, result)
 }
 

@@ -14,6 +14,7 @@ mod response;
 mod rows;
 mod schema;
 mod surrogates;
+mod union;
 mod vector;
 mod write;
 
@@ -21,9 +22,10 @@ pub(super) use as_of::AsOf;
 pub(super) use json::parse_json;
 pub(super) use query::{ParsedQuery, parse_query, parse_recall};
 pub(super) use response::{
-    VectorEncoding, WireRow, encode_query_response, encode_write_response, estimate_json_length,
-    get_cache_temperature, get_result_size,
+    SnapshotVersions, VectorEncoding, WireRow, encode_query_response, encode_write_response,
+    estimate_json_length, get_cache_temperature, get_result_size,
 };
 pub(super) use schema::{describe_metadata, describe_restore_schema, describe_schema};
 pub use surrogates::replace_lone_surrogates;
+pub(super) use union::check_targets;
 pub(super) use write::{ParsedWrite, WriteSummary, parse_schema_update, parse_write};

@@ -14,8 +14,10 @@ use super::filter::parse_filter_field;
 use super::json::{Json, List, Members, Shorthand, parse_json};
 use super::ranking::{Expression, parse_computed_attribute, parse_ranking};
 use super::response::VectorEncoding;
+use super::union::{OverlayBody, TargetList, parse_overlay, parse_targets};
 use super::vector::rewrite_query_vectors;
 use crate::api::error::{ApiError, Result};
+use crate::api::union::{Overlay, UnionTarget};
 
 const DEFAULT_STALENESS_SECONDS: u64 = 60;
 const STALENESS_SECONDS_MAX: u64 = 3600;
@@ -33,6 +35,8 @@ pub(in crate::api) struct ParsedQuery {
     pub(in crate::api) is_multi_query: bool,
     /// The vector columns whose metric the client stated.
     pub(in crate::api) expected_metrics: Vec<(String, DistanceMetric)>,
+    pub(in crate::api) targets: Option<Vec<UnionTarget>>,
+    pub(in crate::api) overlay: Option<Overlay>,
 }
 
 /// The root of a request, or a subquery.
@@ -56,6 +60,8 @@ struct QueryBody {
     rerank_by: Option<Json>,
     consistency: Option<Consistency>,
     vector_encoding: Option<VectorEncoding>,
+    namespaces: Option<TargetList>,
+    overlay: Option<OverlayBody>,
 }
 
 #[derive(Deserialize)]
@@ -109,6 +115,8 @@ fn parse_query_body(body: &[u8]) -> Result<ParsedQuery> {
     let mut root: QueryBody = parse_json(body)?;
     let consistency = parse_consistency(root.consistency.take().unwrap_or_default())?;
     let vector_encoding = root.vector_encoding.take().unwrap_or_default();
+    let targets = root.namespaces.take().map(parse_targets).transpose()?;
+    let overlay = root.overlay.take().map(parse_overlay).transpose()?;
     let is_multi_query = root.queries.is_some();
     let mut expected_metrics = Vec::new();
     let request = match root.queries.take() {
@@ -124,7 +132,15 @@ fn parse_query_body(body: &[u8]) -> Result<ParsedQuery> {
             QueryRequest { fusion: root.into_fusion(queries.len())?, queries }
         }
     };
-    Ok(ParsedQuery { request, consistency, vector_encoding, is_multi_query, expected_metrics })
+    Ok(ParsedQuery {
+        request,
+        consistency,
+        vector_encoding,
+        is_multi_query,
+        expected_metrics,
+        targets,
+        overlay,
+    })
 }
 
 fn parse_consistency(consistency: Consistency) -> Result<coldtier_engine::Consistency> {
@@ -292,6 +308,8 @@ impl QueryBody {
             ("rerank_by", self.rerank_by.is_some()),
             ("consistency", self.consistency.is_some()),
             ("vector_encoding", self.vector_encoding.is_some()),
+            ("namespaces", self.namespaces.is_some()),
+            ("overlay", self.overlay.is_some()),
         ];
         match fields.iter().find(|(_, is_present)| *is_present) {
             Some((field, _)) => {

@@ -1,12 +1,13 @@
 //! The responses to queries and writes, serialized straight from the model's types.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
-use coldtier_engine::{QueryOutcome, QueryTimes, ReadStatistics, WriteOutcome};
+use coldtier_engine::{NamespaceName, QueryOutcome, QueryTimes, ReadStatistics, WriteOutcome};
 use coldtier_index::model::{
     Fragment, Id, NamedValues, Value, Vector, format_datetime, format_uuid, measure_named_values,
 };
@@ -161,9 +162,21 @@ impl<'a> WireResult<'a> {
 struct QueryBody<'a> {
     #[serde(flatten)]
     result: WireResult<'a>,
-    snapshot_version: u64,
+    #[serde(flatten)]
+    versions: &'a SnapshotVersions,
     billing: QueryBilling,
     performance: QueryPerformance,
+}
+
+/// The snapshots that a query has read.
+#[derive(Serialize)]
+pub(in crate::api) struct SnapshotVersions {
+    /// That of the namespace in the path.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(in crate::api) snapshot_version: Option<u64>,
+    /// Empty in a query of one namespace.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(in crate::api) snapshot_versions: BTreeMap<NamespaceName, u64>,
 }
 
 #[derive(Serialize)]
@@ -237,6 +250,7 @@ pub(in crate::api) fn estimate_json_length(
 
 pub(in crate::api) fn encode_query_response(
     outcome: &QueryOutcome,
+    versions: &SnapshotVersions,
     is_multi_query: bool,
     encoding: VectorEncoding,
     execution_time: Duration,
@@ -255,7 +269,7 @@ pub(in crate::api) fn encode_query_response(
     let miss_ratio = storage_bytes as f64 / (storage_bytes + disk_bytes).max(1) as f64;
     let body = QueryBody {
         result,
-        snapshot_version: outcome.snapshot_version,
+        versions,
         billing: QueryBilling {
             billable_logical_bytes_queried: 0,
             billable_logical_bytes_returned: result_size,

@@ -16,7 +16,7 @@ use crate::api::error::{ApiError, Result};
 /// The operation of a write body.
 pub(in crate::api) enum ParsedWrite {
     Rows(Box<WriteRequest>, WriteSummary),
-    CloneFrom(NamespaceName, CloneMode),
+    CloneFrom { source: NamespaceName, mode: CloneMode, replaces_rows: bool },
 }
 
 /// What the response to a write needs from its request.
@@ -66,6 +66,7 @@ struct PatchByFilter {
 struct CopySource {
     source_namespace: String,
     as_of: Option<AsOf>,
+    replace: Option<bool>,
 }
 
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
@@ -77,22 +78,26 @@ pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     let Some((source, mode)) = copy.or(branch) else {
         return Ok(ParsedWrite::Rows(Box::new(request), summary));
     };
-    let (source, mode) = match source {
-        Shorthand::Scalar(name) => (name, mode),
-        Shorthand::Full(CopySource { source_namespace, as_of: None }) => (source_namespace, mode),
-        Shorthand::Full(_) if mode == CloneMode::Copy => {
+    let CopySource { source_namespace, as_of, replace } = match source {
+        Shorthand::Scalar(name) => {
+            CopySource { source_namespace: name, as_of: None, replace: None }
+        }
+        Shorthand::Full(source) => source,
+    };
+    let mode = match as_of {
+        None => mode,
+        Some(_) if mode == CloneMode::Copy => {
             return Err(ApiError::reject_value("as_of requires branch_from_namespace"));
         }
-        Shorthand::Full(CopySource { source_namespace, as_of: Some(AsOf(selector)) }) => {
-            (source_namespace, CloneMode::BranchAsOf(selector))
-        }
+        Some(AsOf(selector)) => CloneMode::BranchAsOf(selector),
     };
     if has_both || request != WriteRequest::default() {
         return Err(ApiError::reject_value(
             "copy_from_namespace and branch_from_namespace cannot be combined with other fields",
         ));
     }
-    Ok(ParsedWrite::CloneFrom(NamespaceName::parse(&source)?, mode))
+    let source = NamespaceName::parse(&source_namespace)?;
+    Ok(ParsedWrite::CloneFrom { source, mode, replaces_rows: replace == Some(true) })
 }
 
 pub(in crate::api) fn parse_schema_update(body: &[u8]) -> Result<WriteRequest> {

@@ -21,5 +21,6 @@ mod stalled_uploads;
 mod stored_format;
 mod text_normalization;
 mod transport;
+mod unions;
 mod write_filters;
 mod writes;

@@ -89,6 +89,9 @@ async fn every_documented_route_succeeds() {
                 "query" | "explain_query" | "query_snapshot" => {
                     json!({"rank_by": ["id", "asc"], "top_k": 1})
                 }
+                "query_namespaces" => {
+                    json!({"namespaces": ["documents"], "rank_by": ["id", "asc"], "top_k": 1})
+                }
                 "write" => json!({"deletes": [1]}),
                 "restore_namespace" => json!({"as_of": 1}),
                 "update_schema" => json!({"new": "int"}),

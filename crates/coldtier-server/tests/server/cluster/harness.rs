@@ -335,6 +335,10 @@ impl Client {
         self.send_json(Request::post(format!("{}/query", self.path)), body).await
     }
 
+    pub(crate) async fn send_union_query(&self, body: Value) -> Result<Value, String> {
+        self.send_json(Request::post("/v2/query"), body).await
+    }
+
     pub(crate) async fn delete_namespace(&self) -> Result<Value, String> {
         self.send_json(Request::delete(&self.path), json!({})).await
     }

@@ -25,7 +25,7 @@ const SEGMENT_COUNT: u64 = 6;
 const SEGMENT_ROW_COUNT: u64 = 200;
 const ROW_COUNT: u64 = SEGMENT_COUNT * SEGMENT_ROW_COUNT;
 
-fn configure_units(config: &mut NodeConfig) {
+pub(super) fn configure_units(config: &mut NodeConfig) {
     config.engine.scan_part_bytes = 512;
     config.engine.tail_bytes = 8 << 10;
     config.engine.segment_row_count_max = SEGMENT_ROW_COUNT * 3 / 2;
@@ -42,7 +42,7 @@ struct Fixture {
 }
 
 /// The first segment has most rows with the word `skew`, and the long texts. Many rows tie.
-fn create_row(id: u64, version: u64) -> Value {
+pub(super) fn create_row(id: u64, version: u64) -> Value {
     let mut random = StdRng::seed_from_u64(id << 20 | version);
     let is_skewed = id.is_multiple_of(SEGMENT_COUNT);
     let word_count = random.random_range(1..if is_skewed { 40 } else { 5 });
@@ -106,7 +106,7 @@ fn generate_filter(random: &mut StdRng) -> Value {
     }
 }
 
-fn generate_query(random: &mut StdRng) -> Value {
+pub(super) fn generate_query(random: &mut StdRng) -> Value {
     let aggregates = json!({"count": ["Count"], "total": ["Sum", "size"]});
     let filter = generate_filter(random);
     match random.random_range(0..8) {
@@ -125,7 +125,7 @@ fn generate_query(random: &mut StdRng) -> Value {
     }
 }
 
-fn create_hybrid_query() -> Value {
+pub(super) fn create_hybrid_query() -> Value {
     let create_query =
         |rank_by| json!({"rank_by": rank_by, "top_k": 10, "include_attributes": ["text"]});
     let rankings = [json!(["vector", "ANN", [1, 2, 3, 4]]), json!(["text", "BM25", "skew w7"])];
@@ -133,7 +133,7 @@ fn create_hybrid_query() -> Value {
 }
 
 /// Removes the fields that describe the execution.
-fn extract_answer(mut response: Value) -> Value {
+pub(super) fn extract_answer(mut response: Value) -> Value {
     let fields = response.as_object_mut().unwrap();
     fields.retain(|name, _| !["performance", "billing", "snapshot_version"].contains(&&**name));
     response

@@ -1,0 +1,93 @@
+//! Routes the reads that open the sessions of a query of several namespaces.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::body::to_bytes;
+use bytes::Bytes;
+use coldtier_cluster::{Incarnation, encode_message};
+use coldtier_engine::{Consistency, NamespaceName};
+use coldtier_index::format::FormatVersion;
+use coldtier_runtime::Ticket;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use http::{HeaderMap, Request, header};
+use serde::de::DeserializeOwned;
+
+use super::read::FailedNodes;
+use super::{NamespaceRequest, Routing};
+use crate::api::{
+    ApiError, ErrorKind, NamespaceOperation, REQUEST_ID_HEADER, Route, SESSION_PATH_SEGMENT,
+    UnionOutcome, UnionQuery, UnionService,
+};
+use crate::rpc::OpenedSession;
+use crate::union::{Coordinator, SessionRouter};
+
+#[async_trait]
+impl UnionService for Routing {
+    async fn execute_union(
+        self: Arc<Self>,
+        query: &UnionQuery<'_>,
+    ) -> Result<UnionOutcome, ApiError> {
+        let (version, required) = (self.cluster.get_map().get_format_version(), FormatVersion::V4);
+        if version < required.get_number() {
+            let message = format!(
+                "namespaces and overlay require format version {required}, and the cluster writes \
+                 version {version}; finish its upgrade"
+            );
+            return Err(ApiError::new(ErrorKind::InvalidRequest, message));
+        }
+        Coordinator { sessions: &self.sessions, router: &self, query }.execute_query().await
+    }
+
+    async fn open_session(
+        &self,
+        name: &NamespaceName,
+        body: &[u8],
+        consistency: Consistency,
+        ticket: &Ticket,
+    ) -> Result<Bytes, ApiError> {
+        let open = self.sessions.open_session(name, decode_body(body)?, consistency, ticket);
+        Ok(encode_message(&open.await?))
+    }
+}
+
+impl SessionRouter for Arc<Routing> {
+    fn route_session(
+        &self,
+        name: &NamespaceName,
+        body: Bytes,
+        headers: &HeaderMap,
+        ticket: Arc<Ticket>,
+        failed_servers: &[Incarnation],
+    ) -> BoxFuture<'static, Result<OpenedSession, ApiError>> {
+        let request = Request::post(format!("/v2/namespaces/{name}/{SESSION_PATH_SEGMENT}"));
+        let (mut parts, ()) = request.body(()).expect("a name is valid in a path").into_parts();
+        for name in [header::AUTHORIZATION, REQUEST_ID_HEADER] {
+            parts.headers.extend(headers.get(&name).map(|value| (name, value.clone())));
+        }
+        parts.extensions.insert(ticket);
+        if !failed_servers.is_empty() {
+            parts.extensions.insert(FailedNodes(failed_servers.to_vec()));
+        }
+        parts.extensions.insert(Route::Namespace(name.clone(), NamespaceOperation::OpenSession));
+        let request =
+            NamespaceRequest { parts, body, name: name.clone(), key_slot: name.compute_slot() };
+        let routing = self.clone();
+        async move {
+            let (parts, body) = routing.route_read(request, None).await.into_parts();
+            let body = to_bytes(body, usize::MAX).await.expect("a response is in memory");
+            match parts.status.is_success() {
+                true => decode_body(&body),
+                false => Err(ApiError::from_response(parts.status, &body)),
+            }
+        }
+        .boxed()
+    }
+}
+
+fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    postcard::from_bytes(body).map_err(|error| {
+        ApiError::new(ErrorKind::Internal, format!("cannot decode the body of a session: {error}"))
+    })
+}

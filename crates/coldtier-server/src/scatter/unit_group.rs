@@ -1,0 +1,108 @@
+//! Runs the tasks of one namespace for a coordinator that also reads other namespaces.
+//!
+//! The tasks of a phase arrive together, and take the same way as those of the namespace's own
+//! queries. Between phases a group keeps only its routes and the encoded request.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coldtier_cluster::encode_message;
+use coldtier_engine::{ReadMode, ReadStatistics, Result, ScatteredHead, WorkerRole};
+use coldtier_index::model::IndexError;
+use coldtier_index::query::{BoundRequest, HiddenRows, QueryUnit, Task, TaskOutput};
+use coldtier_runtime::{Holder, Instant};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use super::Scatter;
+use super::assignment::Candidate;
+use super::placement::UnitRoute;
+use super::query::ScatteredQuery;
+use super::worker::{decode_request, decode_session_request};
+use crate::rpc::{ObjectReport, QueryHeader};
+
+/// The units of one snapshot, with the request that they answer.
+pub(crate) struct UnitGroup {
+    header: QueryHeader,
+    request: Bytes,
+    routes: Vec<UnitRoute>,
+    /// The tenant of the whole query, if the snapshot is one unit.
+    local_tenant: Option<u64>,
+    /// For each route, the candidate that has answered last.
+    worker_indexes: Mutex<Vec<Option<usize>>>,
+}
+
+impl UnitGroup {
+    pub(crate) async fn new(
+        scatter: &Scatter,
+        head: &ScatteredHead,
+        request: &BoundRequest,
+        Holder { tenant, api_key }: Holder,
+    ) -> Self {
+        let mode = ReadMode::Foreground;
+        let routes = if head.is_single_unit() {
+            // The engine has told the cache's loader about this use.
+            let local =
+                Candidate::new(&scatter.peers.cluster.get_identity(), ObjectReport::default());
+            let local = Candidate { is_serving: true, role: WorkerRole::Helper, ..local };
+            let unit = Arc::new(head.create_single_unit());
+            vec![UnitRoute { unit, part: None, candidates: [local].into() }]
+        } else {
+            scatter.route_units(head, mode).await
+        };
+        Self {
+            header: QueryHeader { query_id: scatter.runtime.generate_u128(), api_key, mode },
+            request: encode_message(request),
+            local_tenant: head.is_single_unit().then_some(tenant),
+            worker_indexes: vec![None; routes.len()].into(),
+            routes,
+        }
+    }
+
+    /// Returns the same units without the `hidden` rows. Workers take them for another query.
+    pub(crate) fn hide_rows(&self, scatter: &Scatter, hidden: HiddenRows) -> Result<Self> {
+        let mut request: BoundRequest = decode_request(&self.request)?;
+        request.hidden_rows = Some(hidden);
+        Ok(Self {
+            header: QueryHeader { query_id: scatter.runtime.generate_u128(), ..self.header },
+            request: encode_message(&request),
+            routes: self.routes.clone(),
+            local_tenant: self.local_tenant,
+            worker_indexes: self.worker_indexes.lock().clone().into(),
+        })
+    }
+
+    pub(crate) fn count_units(&self) -> usize {
+        self.routes.len()
+    }
+
+    pub(crate) fn count_request_bytes(&self) -> u64 {
+        self.request.len() as u64
+    }
+
+    /// Runs each of `tasks` in the unit with its index, and returns what they have read together.
+    pub(crate) async fn run_tasks(
+        &self,
+        scatter: &Scatter,
+        tasks: Vec<(usize, Task)>,
+        deadline: Instant,
+    ) -> Result<(Vec<TaskOutput>, ReadStatistics)> {
+        let request = (decode_session_request(&self.request).await?, self.request.clone());
+        let query =
+            ScatteredQuery::resume(scatter, self.header, request, deadline, self.local_tenant);
+        let units = query.create_units(&self.routes).await?;
+        for (unit, index) in units.iter().zip(&*self.worker_indexes.lock()) {
+            index.iter().for_each(|&index| unit.set_worker_index(index));
+        }
+        let start_task = |(index, task): (usize, Task)| {
+            let message = || format!("a task names unit {index} of {}", units.len());
+            Ok(units.get(index).ok_or_else(|| IndexError::Corrupt(message()))?.run_task(task))
+        };
+        let tasks: Vec<_> = tasks.into_iter().map(start_task).collect::<Result<_>>()?;
+        let outputs = query.run_coordinator(try_join_all(tasks)).await?;
+        for (unit, index) in units.iter().zip(&mut *self.worker_indexes.lock()) {
+            *index = unit.get_worker_index().or(*index);
+        }
+        Ok((outputs, query.get_statistics()))
+    }
+}

@@ -1,0 +1,109 @@
+//! Opens a base and its overlay. See `journal/overlays.md`.
+//!
+//! The base's rows with one of the overlay's values count as deleted, and so do the overlay's
+//! tombstones. A cold query needs a round for those values and one for the base's rows that have
+//! them. The base's own query runs during those rounds, and reads most of what the phases then need.
+
+use std::pin::pin;
+use std::slice;
+use std::time::Duration;
+
+use coldtier_engine::{NamespaceName, ReadStatistics};
+use coldtier_index::model::{Comparison, Filter, Predicate, Value};
+use coldtier_index::query::{LongKeyForm, QueryUnit, Task};
+use futures::FutureExt;
+use futures::future::{join, join_all, maybe_done};
+
+use super::coordinator::Attempt;
+use super::dispatch::{Failure, Participant};
+use crate::api::Overlay;
+use crate::rpc::{OpenedSession, PeerMessage, SessionMessage, SessionRequest};
+
+/// An overlay that takes longer to open probably waits for storage.
+const WARM_OPEN_TIMEOUT: Duration = Duration::from_millis(20);
+
+impl Attempt<'_> {
+    /// Returns what it has read, and the participants of `base_name` and of `overlay`.
+    pub(super) async fn open_overlay(
+        &self,
+        index: usize,
+        base_name: &NamespaceName,
+        overlay: &Overlay,
+    ) -> Result<(ReadStatistics, Vec<Participant>), Failure> {
+        let is_true = || Predicate::Compare(Comparison::Eq, Value::Bool(true));
+        let request = SessionRequest {
+            shadow_attribute: Some(overlay.shadow_by.clone()),
+            hidden_rows: (overlay.tombstone_attribute.clone())
+                .map(|attribute| Filter::Attribute(attribute, is_true())),
+            ..self.request.clone()
+        };
+        let runtime = &self.coordinator.sessions.peers.runtime;
+        let warm_deadline = runtime.now() + WARM_OPEN_TIMEOUT;
+        let mut opened = pin!(maybe_done(self.open_session(index, &overlay.name, Some(request))));
+        let _ = futures::poll!(&mut opened);
+        let base = self.open_session(index, base_name, None).await?;
+        let is_warm = base.session.statistics.storage_round_trips == 0
+            && runtime.run_until(warm_deadline, &mut opened).await.is_ok();
+
+        let open_shadowed = async {
+            opened.as_mut().await;
+            let top = opened.take_output().expect("the future is complete")?;
+            let visible = self.hide_rows(&base, &top, &overlay.shadow_by).await?;
+            let mut statistics = top.session.statistics;
+            let participants = vec![visible, top];
+            if !is_warm {
+                statistics.add_statistics(self.find_hidden_rows(&participants[..1]).await);
+            }
+            Ok::<_, Failure>((statistics, participants))
+        };
+        let mut base_statistics = base.session.statistics;
+        let (mut statistics, participants) = if is_warm {
+            open_shadowed.await?
+        } else {
+            let base = slice::from_ref(&base);
+            let (request, _) = self.bind_request(base).await?;
+            // The phases meet any error of this pass again.
+            let prefetch = self.run_phases(&request, base).boxed();
+            let (shadowed, (_, statistics)) = join(open_shadowed, prefetch).await;
+            base_statistics.add_statistics(statistics);
+            shadowed?
+        };
+        statistics.add_concurrent_statistics(base_statistics);
+        Ok((statistics, participants))
+    }
+
+    /// Returns `base` without the rows that `overlay` shadows by `attribute`.
+    async fn hide_rows(
+        &self,
+        base: &Participant,
+        overlay: &Participant,
+        attribute: &str,
+    ) -> Result<Participant, Failure> {
+        let (sessions, OpenedSession { server, id, .. }) =
+            (self.coordinator.sessions, &base.session);
+        let values = overlay.session.shadow_values.to_vec();
+        let filter = Filter::Attribute(attribute.into(), Predicate::In(values));
+        let result = if server.incarnation == sessions.peers.cluster.get_incarnation() {
+            sessions.hide_rows(*id, &filter).await
+        } else {
+            let message = PeerMessage::Session(SessionMessage::HideRows { id: *id, filter });
+            let deadline = self.coordinator.query.ticket.get_deadline();
+            let reply = sessions.peers.send_message(server, &message, deadline).boxed().await;
+            reply.ok_or_else(|| base.describe_missing_reply())?
+        };
+        let id = result.map_err(|failure| base.describe_failure(failure))?;
+        let session = OpenedSession { id, ..base.session.clone() };
+        self.open_sessions.add_session(&session);
+        Ok(Participant { name: base.name.clone(), session, ..*base })
+    }
+
+    /// Runs an empty task in each unit, before which that finds its hidden rows.
+    async fn find_hidden_rows(&self, participants: &[Participant]) -> ReadStatistics {
+        let dispatcher = self.create_dispatcher(participants);
+        let task =
+            Task::ReadKeys { attributes: Vec::new(), form: LongKeyForm::Digest, rows: Vec::new() };
+        let units = dispatcher.list_units();
+        join_all(Vec::from_iter(units.iter().map(|unit| unit.run_task(task.clone())))).await;
+        dispatcher.get_statistics()
+    }
+}

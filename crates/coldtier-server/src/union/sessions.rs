@@ -1,0 +1,190 @@
+//! Holds snapshots for the coordinators of other nodes and of this one, and runs their tasks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_cluster::encode_message;
+use coldtier_engine::{Consistency, Engine, EngineError, HeldSnapshot, NamespaceName, Result};
+use coldtier_index::model::Filter;
+use coldtier_runtime::{
+    Admission, ExpiringMap, FairQueue, Holder, Instant, Permit, RequestKind, Ticket, catch_panic,
+};
+use futures::future::join_all;
+
+use crate::api::ApiError;
+use crate::rpc::{
+    OpenedSession, PeerClient, SessionFailure, SessionMessage, SessionReply, SessionRequest,
+    SessionTasks,
+};
+use crate::scatter::{Scatter, UnitGroup, decode_session_request, measure_output};
+
+/// Exceeds the time of a query. Only the sessions of a lost coordinator expire.
+const SESSION_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The copies of the request in the sessions of one query have at most this many bytes.
+pub(super) const REQUEST_COPY_BYTES_MAX: u64 = 16 << 20;
+
+/// The memory of all sessions, and of those of one tenant. Their heads count in the head cache.
+const CAPACITY_BYTES: u64 = 48 << 20;
+const TENANT_SHARE_BYTES: u64 = 32 << 20;
+const SESSION_OVERHEAD_BYTES: u64 = 8 << 10;
+
+struct Session {
+    snapshot: Arc<HeldSnapshot>,
+    units: UnitGroup,
+    holder: Holder,
+    deadline: Instant,
+    _memory: Permit,
+}
+
+/// The open sessions of this node.
+pub(crate) struct Sessions {
+    pub(super) peers: PeerClient,
+    pub(super) admission: Arc<Admission>,
+    engine: Arc<Engine>,
+    scatter: Arc<Scatter>,
+    memory: Arc<FairQueue>,
+    sessions: ExpiringMap<u128, Arc<Session>>,
+}
+
+impl Sessions {
+    pub(crate) fn new(
+        peers: &PeerClient,
+        admission: &Arc<Admission>,
+        engine: &Arc<Engine>,
+        scatter: &Arc<Scatter>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            peers: peers.clone(),
+            admission: admission.clone(),
+            engine: engine.clone(),
+            scatter: scatter.clone(),
+            memory: FairQueue::new("sessions", TENANT_SHARE_BYTES, CAPACITY_BYTES),
+            sessions: ExpiringMap::new(&peers.runtime, SESSION_LIFETIME, u64::MAX),
+        })
+    }
+
+    /// Opens a session of namespace `name` until the deadline of `ticket`.
+    pub(crate) async fn open_session(
+        &self,
+        name: &NamespaceName,
+        request: SessionRequest,
+        consistency: Consistency,
+        ticket: &Ticket,
+    ) -> Result<OpenedSession> {
+        let consistency = Consistency { max_staleness: request.max_staleness, ..consistency };
+        let (snapshot, statistics, shadow_values) = loop {
+            let (snapshot, mut statistics) =
+                self.engine.hold_snapshot(name, consistency, request.expects_reuse).await?;
+            let Some(attribute) = &request.shadow_attribute else {
+                break (snapshot, statistics, Arc::default());
+            };
+            match self.engine.read_shadow_values(&snapshot, attribute, &mut statistics).await {
+                Ok(values) => break (snapshot, statistics, values),
+                Err(error) if self.engine.recover_held_query(&snapshot, &error).await? => {}
+                Err(error) => return Err(error),
+            }
+        };
+        let query = decode_session_request(&request.request).await?;
+        let (head, mut bound) = self.engine.bind_held_query(&snapshot, query).await?;
+        bound.hidden_rows =
+            request.hidden_rows.map(|filter| snapshot.bind_hidden_rows(&filter)).transpose()?;
+        let holder = Holder { tenant: request.tenant, ..ticket.get_holder() };
+        let units = UnitGroup::new(&self.scatter, &head, &bound, holder).await;
+        let (unit_count, summary) = (units.count_units(), snapshot.create_summary());
+        let id = self.insert_session(snapshot.into(), units, holder, ticket.get_deadline()).await?;
+        let server = self.peers.cluster.get_identity();
+        Ok(OpenedSession { server, id, unit_count, summary, shadow_values, statistics })
+    }
+
+    /// A wait for memory is bounded, so queries that each hold some cannot deadlock.
+    async fn insert_session(
+        &self,
+        snapshot: Arc<HeldSnapshot>,
+        units: UnitGroup,
+        holder: Holder,
+        deadline: Instant,
+    ) -> Result<u128> {
+        let size = SESSION_OVERHEAD_BYTES + units.count_request_bytes();
+        let ticket = self.issue_ticket(holder, deadline);
+        let _memory = ticket.acquire_permit(&self.memory, size).await?;
+        let id = self.peers.runtime.generate_u128();
+        let session = Session { snapshot, units, holder, deadline, _memory };
+        self.sessions.insert_value(id, Arc::new(session), 0);
+        Ok(id)
+    }
+
+    pub(super) fn issue_ticket(&self, holder: Holder, deadline: Instant) -> Arc<Ticket> {
+        self.admission.issue_ticket(holder, RequestKind::Read, deadline - self.peers.runtime.now())
+    }
+
+    /// Returns the encoded reply to `message`.
+    pub(crate) async fn answer_message(&self, message: SessionMessage) -> Bytes {
+        match message {
+            SessionMessage::HideRows { id, filter } => {
+                encode_message(&self.hide_rows(id, &filter).await)
+            }
+            SessionMessage::RunTasks(tasks) => encode_message(&self.run_tasks(tasks).await),
+            SessionMessage::Close(ids) => encode_message(&self.close_sessions(&ids)),
+        }
+    }
+
+    /// Implements [`SessionMessage::HideRows`].
+    pub(super) async fn hide_rows(
+        &self,
+        id: u128,
+        filter: &Filter,
+    ) -> Result<u128, SessionFailure> {
+        let Session { snapshot, units, holder, deadline, .. } = &*self.find_session(id)?;
+        let units = units.hide_rows(&self.scatter, snapshot.bind_hidden_rows(filter)?)?;
+        Ok(self.insert_session(snapshot.clone(), units, *holder, *deadline).await?)
+    }
+
+    /// Implements [`SessionMessage::RunTasks`].
+    pub(super) async fn run_tasks(&self, tasks: Vec<SessionTasks>) -> Vec<SessionReply> {
+        let run = async |tasks| {
+            let reply = catch_panic(self.run_session_tasks(tasks)).await;
+            reply.map_err(EngineError::from)?
+        };
+        join_all(tasks.into_iter().map(run)).await
+    }
+
+    async fn run_session_tasks(&self, tasks: SessionTasks) -> SessionReply {
+        let SessionTasks { id, tasks, output_bytes_max } = tasks;
+        let Session { snapshot, units, holder, deadline, .. } = &*self.find_session(id)?;
+        let ticket = self.issue_ticket(*holder, *deadline);
+        let run = units.run_tasks(&self.scatter, tasks, *deadline);
+        match ticket.run_delegated_work(Box::pin(run)).await {
+            Ok((outputs, statistics)) => match measure_output(&outputs) {
+                size if size > output_bytes_max => Err(SessionFailure::LargeOutput(size)),
+                _ => Ok((outputs, statistics)),
+            },
+            Err(error) => match Box::pin(self.engine.recover_held_query(snapshot, &error)).await? {
+                true => Err(SessionFailure::Lost),
+                false => Err(error.into()),
+            },
+        }
+    }
+
+    /// Implements [`SessionMessage::Close`].
+    pub(super) fn close_sessions(&self, ids: &[u128]) {
+        ids.iter().for_each(|id| drop(self.sessions.remove_value(id)));
+    }
+
+    /// Returns the number of open sessions.
+    pub(crate) fn count_sessions(&self) -> usize {
+        self.sessions.collect_values(|_| Some(())).len()
+    }
+
+    fn find_session(&self, id: u128) -> Result<Arc<Session>, SessionFailure> {
+        self.sessions.visit_value(&id, |session| session.clone()).ok_or(SessionFailure::Lost)
+    }
+}
+
+impl From<EngineError> for SessionFailure {
+    fn from(error: EngineError) -> Self {
+        let error = ApiError::from(error);
+        Self::Failed { status: error.get_status().as_u16(), message: error.to_string() }
+    }
+}
