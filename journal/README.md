@@ -7,6 +7,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Randomized trials of abandoned writes, and the cost of a confirmation](abandoned-write-trials.md)
 - [One admission point](admission.md)
 - [NEON kernels](arm.md)
+- [When a head may replace its copy in the backup](backup-ancestry.md)
 - [Backup, promotion and verification](backup.md)
 - [The baseline](baseline.md)
 - [Bounded segments](bounded-segments.md)

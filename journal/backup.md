@@ -22,7 +22,8 @@ the data elsewhere. A backup on demand is the same mechanism with a long interva
 | **A queue in memory, and a listing of each received slot** | One LIST per 1,000 keys of the moved slots; no request for an unchanged namespace |
 
 Listings and watermarks use the primary store's clock, which a node reads by a PUT and a LIST. The nodes' clocks would need a margin of minutes.
-With one bucket, a page of a listing continues into the next slots, so a first pass over a small store takes 256 requests instead of 16,384.
+A page of a listing continues into the next slots of its bucket, so a first pass over a small store takes 256 requests for each bucket instead of 16,384.
+At first only a store of one bucket did that, and `verify` took 45 s with two: 16,384 listings of 80 ms, 32 at a time.
 
 ## Branches
 
@@ -43,10 +44,10 @@ A new name starts at the store's version floor. The former cluster holds a lease
 
 ## A damaged primary
 
-The backup never accepts a head with a lower sequence, nor writes for a primary store whose id has changed. A restore over a damaged head copies the objects
+The backup accepts only a [descendant](backup-ancestry.md) of its copy, and never writes for a primary store whose id has changed. A restore over a damaged head copies the objects
 first and swaps once. Deleting and then restoring would send a tombstone to the backup.
 
-`verify` first compared only sequences. The test of a rolled-back bucket showed that maintenance soon reaches the same sequence, so it compares swap ids too.
+`verify` first compared only sequences. The test of a rolled-back bucket showed that maintenance soon reaches the same sequence, so it compares ancestries.
 
 ## Found by the simulation
 
@@ -78,5 +79,15 @@ load of 60 to 280 from other work.
 | All 16,384 slots at once, every second | 20.9, 11.5, 11.5 ms | 25.4, 15.0, 13.6 ms |
 | Yields after each 64 slots | 10.3, 9.2, 9.5 ms | 9.9, 17.6, 8.0 ms |
 
-The target is a rise below 20%, and these runs do not show it. They vary more than that, so the gain of the yield is not established either. The backup's store
-and its requests compete for the same cores here. A quiet machine, with the stores on cores of their own, would decide it.
+Those runs vary more than the target, a rise below 20%, so they establish neither that nor the gain of the yield.
+
+A quiet machine of 32 cores decides it (`run --threads 4 --seconds 40 --query-rate 300 --write-rate 200`, release build without LTO, 100,000 namespaces, no faults,
+alternating, 11,996 queries and about 10,800 writes a run, no failed query):
+
+| | Without a backup | With one |
+|---|---|---|
+| Warm p99 | 3.7, 3.8, 4.4 ms | 3.7, 3.7, 4.6 ms |
+| Warm p99.9 | 5.0, 5.0, 5.6 ms | 4.9, 5.1, 5.9 ms |
+| Greatest lag | | 16.3, 16.1, 16.1 s |
+
+The largest rise within a pair is 5%. The cores were mostly idle, and the written namespaces have 4 rows, so this does not show the cost of large copies on a busy node.

@@ -58,7 +58,11 @@ from before the loss until after the scan.
 
 Both still restart the grace period of their objects. A checkpoint at the start of a copy would add a round trip and two swaps of the source to each of the 16,000 copies
 that load the fleet, and would make a copy wait for its source's owner. A checkpoint after 30 s would be free, but version 3 needs the present renewal, so it would be a second implementation
-with the same behaviour. Neither was built. A holder with an expiry, such as a restore point, needs a variant of `Holder`, a rule in `delete_unused_segments`,
+with the same behaviour. Neither was built.
+
+They also differ in kind. A checkpoint protects an acknowledged branch, so it must survive every failure. The loss of a pin or of a copy's renewal only restarts a read.
+A pin needs just the read permission and no PUT, also in a `read_only` namespace. As a checkpoint, it would let a reader commit, and its timeout of 10 minutes would need a swap to renew it.
+A purge would have to remove both kinds of holder, while it must keep those of branches. A client that needs a durable snapshot can branch.
 and its shared segments in `list_used_objects`.
 
 ## Seed 97562

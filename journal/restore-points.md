@@ -68,6 +68,10 @@ A restore of a deleted namespace, with empty caches on the `brief` profile, thre
 |---|---|---|
 | 1,000 | 0.294, 0.308, 0.308 s | 0.271, 0.263, 0.273 s |
 | 200,000 | 0.397, 0.441, 0.341 s | 0.270, 0.290, 0.354 s |
+| 1,200,000 | 0.304, 0.295, 0.290 s | 0.280, 0.281, 0.280 s |
+| 1,200,000, live, after a deletion of 200,000 | 0.406, 0.407, 0.420 s | 0.391, 0.392, 0.393 s |
+
+The last two rows are of a release build, with 2.8 GB of segments and a head of 1.1 MB.
 
 It takes three round trips at any size: the head, the record with the marker, and the swap. Over a live namespace, the record of that adds one.
 

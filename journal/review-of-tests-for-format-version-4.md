@@ -61,3 +61,11 @@ Both were reviewed from their diffs, by someone other than their author.
 |---|---|
 | The simulation permits a polled write's repeat if its own group may have displaced its receipt | Acceptable. The repeat must still change no row, and a log of two receipts makes that case reachable |
 | The history check treats a confirmed call of 10 s or more like an SDK's retry | Weaker than before, but equal to the documented rule: such a repeat changes no row, and may report its own version and counts |
+
+## Checks that were made strict
+
+| Check | Before | Now |
+|---|---|---|
+| A restore, branch or query of a restore point gets `snapshot_expired` or `not_found` | Always accepted, except `not_found` for a write | The stored head must lack the point, or its record or its snapshot's acknowledgement must be later than the request |
+| The record of a restore point | Never required | Stored before its head, unless the point is periodic |
+| A pending marker replaces another | Accepted for any marker that is not live | Only in the head's bucket, and below the head's incarnation |

@@ -2,12 +2,13 @@
 """Measures the cost of restore points, and times restores through the CLI and the Python SDK.
 
 `cost` sends 24 rounds of saves, one round for each restore point, to a cluster with
---restore-point-interval=3s, and prints the PUTs and the stored bytes. `time` deletes and restores
-an existing namespace, with empty caches.
+--restore-point-interval=3s, and prints the PUTs and the stored bytes. `time` deletes an existing
+namespace, or 200,000 of its rows, and restores it with empty caches.
 """
 
 import argparse
 import base64
+import itertools
 import re
 import subprocess
 import time
@@ -68,8 +69,14 @@ def measure_cost(args: argparse.Namespace, client: Turbopuffer) -> None:
 
 def time_restores(args: argparse.Namespace, client: Turbopuffer) -> None:
     path = f"/v2/namespaces/{args.namespace}"
-    for method in ["CLI", "Python"] * 3:
-        version = cast(Any, client.delete(path, cast_to=object))["snapshot_version"] - 1
+    for is_deleted, method in itertools.product([True, False], ["CLI", "Python"] * 3):
+        if is_deleted:
+            response = client.delete(path, cast_to=object)
+        else:
+            response = client.post(
+                path, body={"delete_by_filter": ["id", "Lt", 200_000]}, cast_to=object
+            )
+        version = cast(Any, response)["snapshot_version"] - 1
         client.post("/admin/drop-caches", cast_to=object)
         started_at = time.monotonic()
         if method == "CLI":
@@ -77,7 +84,8 @@ def time_restores(args: argparse.Namespace, client: Turbopuffer) -> None:
             subprocess.run([args.binary, "restore", args.namespace, *options], check=True)
         else:
             client.post(f"{path}/restore", body={"as_of": version}, cast_to=object)
-        print(f"{method}: {time.monotonic() - started_at:.3f} s")
+        state = "deleted" if is_deleted else "live"
+        print(f"{method}, {state}: {time.monotonic() - started_at:.3f} s")
 
 
 def main() -> None:

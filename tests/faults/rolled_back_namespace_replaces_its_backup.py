@@ -1,7 +1,7 @@
 """Promise: the backup keeps the commits that the primary store has lost.
 
 Trigger: a head is replaced by an earlier version of itself, as in a rollback of the bucket, and upserts continue.
-Cause: the head has the lineage of its copy, so the backup accepts it once its sequence is higher.
+Its sequence soon passes that of the copied head.
 Control: the head is not replaced.
 """
 

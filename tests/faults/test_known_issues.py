@@ -22,7 +22,6 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
-    "rolled_back_namespace_replaces_its_backup.py",
     "slow_queries_refuse_other_namespaces.py",
     "recall_is_low_for_mixtures_of_few_features.py --noise --delete-neighbors",
     "copy_on_slow_link_fails_queries.py",
@@ -93,6 +92,7 @@ FIXED_SCRIPTS = [
     "recall_is_low_through_ordered_copy.py",
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",
+    "rolled_back_namespace_replaces_its_backup.py",
     "recall_route_exceeds_memory_bound.py",
     "recall_route_exceeds_memory_bound.py --long-list",
     "recall_route_exceeds_memory_bound.py --large-row",

@@ -47,6 +47,8 @@ pub(crate) struct Task {
     pub(crate) extra_keys: Vec<String>,
     /// Keys to delete, each with the sequence from which no head references it.
     pub(crate) deletions: Vec<(u64, String)>,
+    /// The branches that no longer use those keys, according to the primary store.
+    pub(crate) branches: BTreeSet<NamespaceName>,
     /// Each is dropped once the task has succeeded.
     pub(crate) tokens: Vec<Arc<()>>,
 }
@@ -63,6 +65,7 @@ impl Task {
             self.extra_keys = other.extra_keys;
         }
         self.deletions.extend(other.deletions);
+        self.branches.extend(other.branches);
         self.tokens.extend(other.tokens);
         self.tokens.retain(|token| Arc::strong_count(token) > 1);
     }
@@ -77,6 +80,8 @@ pub(crate) enum Release {
 struct DeferredRelease {
     name: NamespaceName,
     release: Release,
+    /// The branches whose heads have shown that.
+    branches: BTreeSet<NamespaceName>,
     added_at: Instant,
     /// The watermark that it awaits, from the next round on.
     after_ms: Option<i64>,
@@ -163,20 +168,30 @@ impl BackupQueue {
         Some(SwapGuard { queue: self, name, task })
     }
 
+    /// Reports whether the backup, if there is one, has every commit of namespace `name`, whose slot
+    /// was activated at `activated_at`.
+    pub(crate) fn is_copied(&self, name: &NamespaceName, activated_at: Option<Instant>) -> bool {
+        let state = self.state.lock();
+        let slot_state = state.slots.get(&name.compute_slot()).copied();
+        let is_tracked = activated_at.is_some_and(|at| slot_state == Some(SlotState::Tracked(at)));
+        !self.is_enabled() || (is_tracked && !state.entries.contains_key(name))
+    }
+
     /// Records that no head of namespace `name` from `sequence` on references `keys`, and no branch.
-    /// If `were_shared`, the deletion waits until the backup has that state of every branch.
+    /// If the namespace has `branches`, the deletion waits until the backup has that state of every
+    /// branch. They need to name only those that have used `keys`.
     pub(crate) fn release_keys(
         &self,
         name: &NamespaceName,
         sequence: u64,
         keys: &[String],
-        were_shared: bool,
+        branches: Option<&BTreeSet<NamespaceName>>,
     ) {
         let Some(delay) = self.delay.filter(|_| !keys.is_empty()) else { return };
         let deletions = keys.iter().map(|key| (sequence, key.clone())).collect();
         let mut state = self.state.lock();
-        if were_shared {
-            self.defer_release(&mut state, name, Release::Deletions(deletions));
+        if let Some(branches) = branches {
+            self.defer_release(&mut state, name, Release::Deletions(deletions), branches);
         } else if state.deletion_count >= DELETION_COUNT_MAX {
             state.overflow_count += 1;
         } else {
@@ -184,21 +199,38 @@ impl BackupQueue {
         }
     }
 
-    /// Removes the `unused` checkpoints of namespace `name` once the backup has their branches' state.
-    pub(crate) fn release_checkpoints(&self, name: &NamespaceName, unused: BTreeSet<Checkpoint>) {
+    /// Removes the `unused` checkpoints of namespace `name` once the backup has the state of `branches`.
+    pub(crate) fn release_checkpoints(
+        &self,
+        name: &NamespaceName,
+        unused: BTreeSet<Checkpoint>,
+        branches: &BTreeSet<NamespaceName>,
+    ) {
         let mut state = self.state.lock();
         if !unused.is_empty() {
-            self.defer_release(&mut state, name, Release::Checkpoints(unused));
+            self.defer_release(&mut state, name, Release::Checkpoints(unused), branches);
         }
     }
 
-    fn defer_release(&self, state: &mut State, name: &NamespaceName, release: Release) {
+    fn defer_release(
+        &self,
+        state: &mut State,
+        name: &NamespaceName,
+        release: Release,
+        branches: &BTreeSet<NamespaceName>,
+    ) {
         if state.deferred.len() >= DEFERRED_COUNT_MAX {
             state.overflow_count += 1;
             return;
         }
-        let (name, added_at) = (name.clone(), self.runtime.now());
-        state.deferred.push_back(DeferredRelease { name, release, added_at, after_ms: None });
+        let (name, branches, added_at) = (name.clone(), branches.clone(), self.runtime.now());
+        state.deferred.push_back(DeferredRelease {
+            name,
+            release,
+            branches,
+            added_at,
+            after_ms: None,
+        });
     }
 
     /// Makes the backup compare all keys of `slot`.
@@ -299,21 +331,23 @@ impl BackupQueue {
         }
     }
 
-    /// Schedules the deferred deletions that `watermark_ms` has passed, and returns such checkpoints.
+    /// Schedules the deferred deletions that `watermark_ms` has passed, and returns such checkpoints
+    /// with their branches.
     pub(crate) fn take_releases(
         &self,
         watermark_ms: i64,
-    ) -> Vec<(NamespaceName, BTreeSet<Checkpoint>)> {
+    ) -> Vec<(NamespaceName, BTreeSet<Checkpoint>, BTreeSet<NamespaceName>)> {
         let (mut state, mut checkpoints) = (self.state.lock(), Vec::new());
         let is_due = |d: &mut DeferredRelease| d.after_ms.is_some_and(|ms| ms <= watermark_ms);
-        while let Some(DeferredRelease { name, release, .. }) = state.deferred.pop_front_if(is_due)
+        while let Some(DeferredRelease { name, release, branches, .. }) =
+            state.deferred.pop_front_if(is_due)
         {
             match release {
                 Release::Deletions(deletions) => {
-                    let task = Task { deletions, ..Task::default() };
+                    let task = Task { deletions, branches, ..Task::default() };
                     self.insert_task(&mut state, &name, task, Duration::ZERO)
                 }
-                Release::Checkpoints(unused) => checkpoints.push((name, unused)),
+                Release::Checkpoints(unused) => checkpoints.push((name, unused, branches)),
             }
         }
         checkpoints

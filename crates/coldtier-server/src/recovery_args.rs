@@ -55,7 +55,8 @@ impl RecoveryArgs {
                 spare_connections: 0,
                 ..store.clone()
             };
-            let buckets = args.open_backup_buckets();
+            let buckets =
+                args.check_separate_backup(store).and_then(|()| args.open_backup_buckets());
             let buckets =
                 buckets.map_err(|error| RecoveryError(format!("--backup-store: {error}")))?;
             config.backup_store = Some(BackupStore(buckets));

@@ -126,12 +126,20 @@ async fn query_restore_point(world: Arc<World>, namespace_index: usize, version:
     let mut request = Read::new(Query::Scan).encode(&world.scenario.namespaces[namespace_index]);
     let uri = format!("{}?as_of={version}", request.uri());
     *request.uri_mut() = uri.parse().expect("a version is a valid parameter");
+    let sent_at = world.executor.get_time();
     let Ok(response) = send_request(&world, None, world.sample_node_index(), request).await else {
         return;
     };
     let checker = world.checker.lock();
     world.enforce_check(Reply::decode(&response).and_then(|reply| match reply {
-        Reply::Error(error) if matches!(&*error.code, "snapshot_expired" | "not_found") => Ok(()),
+        Reply::Error(error) if matches!(&*error.code, "snapshot_expired" | "not_found") => {
+            if checker.may_miss_restore_point(namespace_index, version, sent_at)
+                && (error.code != "not_found" || checker.was_absent_since(namespace_index, sent_at))
+            {
+                return Ok(());
+            }
+            ViolationKind::StaleRead.fail(format!("restore point {version} got {error:?}"))
+        }
         Reply::Error(error) => checker.check_transient_error(&error),
         Reply::Success(body) => {
             world.count_event("reads of restore points");

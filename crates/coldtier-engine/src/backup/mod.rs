@@ -1,7 +1,7 @@
 //! Keeps a copy of every namespace in a second store. See `journal/backup.md`.
 //!
 //! The backup has the key layout of the primary store, so a promotion copies nothing. Each owner
-//! copies its changed namespaces: first the objects, then the head, by a swap that raises its sequence.
+//! copies its changed namespaces: first the objects, then the head, by a swap to a descendant.
 //! So every head in the backup is a committed snapshot, and has all its objects.
 //!
 //! Commits queue their namespace in memory. A node that receives a slot lists it instead, for the heads
@@ -18,10 +18,12 @@
 //! | `store` | Reads of heads and listings, in either store |
 //! | `rounds` | The clock, the lease and the watermarks |
 //! | `transfer` | The task of one namespace |
+//! | `divergence` | Copies whose commits the primary store has lost |
 //! | `reconcile` | The listing of received and swept slots |
 //! | `purge` | Purges |
 //! | `promotion`, `verification` | Work on stores, without a node |
 
+pub(crate) mod divergence;
 pub(crate) mod promotion;
 mod purge;
 mod reconcile;
@@ -43,11 +45,12 @@ pub(crate) use self::purge::check_absent_backup;
 use self::records::BackupState;
 use crate::backup_queue::BackupQueue;
 use crate::catalog::Catalog;
+use crate::commit::Committer;
 use crate::environment::Environment;
 use crate::gc::Collector;
 use crate::namespace::registry::Registry;
 use crate::retention::Retention;
-use crate::{ClusterFormat, EngineConfig, Ownership};
+use crate::{ClusterFormat, EngineConfig, EngineError, Ownership};
 
 /// What the latest rounds have found.
 #[derive(Default)]
@@ -63,7 +66,7 @@ struct View {
     /// The primary store's time of this node's first round with `state`.
     attached_at_ms: i64,
     /// Why the latest round has failed.
-    error: Option<String>,
+    error: Option<EngineError>,
 }
 
 /// Copies the namespaces of this node to the backup.
@@ -76,6 +79,7 @@ pub(crate) struct Backup {
     queue: Arc<BackupQueue>,
     primary: Storage,
     catalog: Arc<Catalog>,
+    committer: Arc<Committer>,
     retention: Arc<Retention>,
     collector: Arc<Collector>,
     buckets: Vec<Arc<dyn Backend>>,
@@ -98,6 +102,7 @@ impl Backup {
         environment: &Environment,
         buckets: Vec<Arc<dyn Backend>>,
         catalog: &Arc<Catalog>,
+        committer: &Arc<Committer>,
         retention: &Arc<Retention>,
         collector: &Arc<Collector>,
     ) -> (Arc<Self>, Vec<RemoteHandle<()>>) {
@@ -112,6 +117,7 @@ impl Backup {
             queue: environment.backup_queue.clone(),
             primary: environment.storage.clone(),
             catalog: catalog.clone(),
+            committer: committer.clone(),
             retention: retention.clone(),
             collector: collector.clone(),
             buckets,

@@ -11,7 +11,6 @@ use coldtier_storage::Storage;
 use super::Backup;
 use super::records::CLOCK_KEY;
 use super::rounds::create_error;
-use super::store::{create_store_context, read_head};
 use crate::backup_queue::Task;
 use crate::context::{compute_remaining_time, create_sweep_context};
 use crate::error::CommitError;
@@ -57,13 +56,20 @@ impl Backup {
         let stored =
             self.catalog.read_uncached_head(name, &create_sweep_context(&self.runtime)).await?;
         let mut names = BTreeSet::from_iter(list_origins(&stored.head).chain([name.clone()]));
-        let outcome = self.collector.purge_namespace(name).await?;
+        let mut outcome = self.collector.purge_namespace(name).await?;
         // A cluster that writes version 3 has copied nothing.
         if self.is_foreign() || self.format.get_write_version() < FormatVersion::V4 {
             return Ok(outcome);
         }
         let deadline = self.runtime.now() + PURGE_TIMEOUT + stored.head.compute_rewrite_timeout();
-        let purge = self.runtime.run_until(deadline, self.purge_copy(name, &mut names)).await;
+        let purge = async {
+            self.create_write_context()?;
+            if self.supersede_deleted_copy(name).await? {
+                outcome = self.collector.purge_namespace(name).await?;
+            }
+            self.purge_copy(name, &mut names).await
+        };
+        let purge = self.runtime.run_until(deadline, Box::pin(purge)).await;
         let cause = match purge {
             Ok(Ok(())) if self.queue.count_overflows() == overflow_count => return Ok(outcome),
             Ok(Err(error)) => error.to_string(),
@@ -81,9 +87,7 @@ impl Backup {
         name: &NamespaceName,
         names: &mut BTreeSet<NamespaceName>,
     ) -> Result<()> {
-        self.create_write_context()?;
-        let context = create_store_context(&self.runtime);
-        names.extend(list_origins(&read_head(&self.storage, name, &[], &context).await?.head));
+        names.extend(list_origins(&self.read_copy(name).await?.head));
         // A running task may still copy objects of an earlier head.
         self.wait_for_task(name).await;
         let keys = self.backup_catalog.list_stored_keys(name).await?;

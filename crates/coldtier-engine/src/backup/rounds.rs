@@ -38,11 +38,11 @@ pub(super) fn create_error(message: impl Into<String>) -> EngineError {
 impl BackupState {
     fn check_active(&self, source_id: u128) -> Result<()> {
         match self.phase {
-            _ if self.source_id != source_id => Err(create_error(
-                "the backup belongs to another primary store, so this cluster only reads it",
+            _ if self.source_id != source_id => Err(EngineError::InvalidRequest(
+                "the backup belongs to another primary store, so this cluster only reads it".into(),
             )),
             Phase::Active => Ok(()),
-            _ => Err(create_error("the backup has been promoted")),
+            _ => Err(EngineError::InvalidRequest("the backup has been promoted".into())),
         }
     }
 }
@@ -55,8 +55,9 @@ impl Backup {
     pub(super) async fn run_rounds(self: Arc<Self>) {
         loop {
             let started_at = self.runtime.now();
-            let error = self.run_round(started_at).await.err().map(|error| error.to_string());
+            let error = self.run_round(started_at).await.err();
             let previous = std::mem::replace(&mut self.view.lock().error, error.clone());
+            let [error, previous] = [error, previous].map(|error| error.map(|e| e.to_string()));
             let is_member = self.format.get_write_version() >= FormatVersion::V4;
             if let Some(error) = error.filter(|error| is_member && previous.as_ref() != Some(error))
             {
@@ -89,10 +90,15 @@ impl Backup {
         self.queue.record_clock(clock_ms, started_at);
         self.queue.flush_tasks(state.flush_ms);
         let watermark_ms = state.progress.watermarks.get_complete_time();
-        for (name, unused) in self.queue.take_releases(watermark_ms.unwrap_or(NO_WATERMARK_MS)) {
-            let retention = self.retention.clone();
+        let releases = self.queue.take_releases(watermark_ms.unwrap_or(NO_WATERMARK_MS));
+        for (name, unused, branches) in releases {
+            let backup = self.clone();
             self.runtime.spawn(async move {
-                if let Err(error) = retention.remove_unused_checkpoints(&name, unused).await {
+                let remove_checkpoints = async {
+                    backup.check_copies(&branches).await?;
+                    backup.retention.remove_unused_checkpoints(&name, unused).await
+                };
+                if let Err(error) = remove_checkpoints.await {
                     tracing::debug!(namespace = %name, %error, "cannot remove unused checkpoints");
                 }
             });
@@ -143,7 +149,8 @@ impl Backup {
         loop {
             let state = read_record(&self.storage, STATE_KEY, context).await?;
             if state.is_none() && self.storage.contains_object(keys::MAP_KEY, context).await? {
-                return Err(create_error("--backup-store names the store of a cluster"));
+                let message = "--backup-store names the store of a cluster, expected an empty store or a backup";
+                return Err(EngineError::InvalidRequest(message.into()));
             }
             if state.is_none() || !self.view.lock().is_store_verified {
                 let result = verify_store(&self.buckets, &self.runtime).await;
@@ -229,8 +236,10 @@ impl Backup {
     pub(super) fn create_write_context(&self) -> Result<RequestContext> {
         let view = self.view.lock();
         if self.runtime.now() >= view.lease_end {
-            let cause = view.error.as_deref().unwrap_or("the backup has not answered");
-            return Err(create_error(cause));
+            let cause = view.error.as_ref().map(EngineError::to_string);
+            return Err(create_error(
+                cause.unwrap_or_else(|| "the backup has not answered".into()),
+            ));
         }
         Ok(RequestContext::new(RequestClass::Foreground, 0, view.lease_end))
     }
@@ -238,6 +247,10 @@ impl Backup {
     /// Makes every node copy its changes now. Returns the watermark that will include all writes that
     /// were acknowledged before this call.
     pub(crate) async fn request_flush(&self) -> Result<i64> {
+        // No retry helps with a wrong `--backup-store`.
+        if let Some(error @ EngineError::InvalidRequest(_)) = self.view.lock().error.clone() {
+            return Err(error);
+        }
         let context = &self.create_write_context()?;
         let flush_ms = self.read_clock(context).await? + CLOCK_MARGIN_MS;
         let source_id = self.view.lock().source_id.unwrap_or_default();
@@ -269,7 +282,7 @@ impl Backup {
             }
             None => now - self.started_at,
         };
-        status.error = view.error.clone();
+        status.error = view.error.as_ref().map(EngineError::to_string);
         status.node_copied_bytes = self.copied_bytes.load(Ordering::Relaxed);
         status
     }

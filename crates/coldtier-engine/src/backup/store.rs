@@ -11,7 +11,7 @@ use coldtier_storage::{
 };
 
 use crate::catalog::objects::{LIST_PAGE_SIZE, parse_namespace_name};
-use crate::head::{Head, HeadSegment, LOST_DELETIONS_REASON, Log, ObjectName, StoredHead};
+use crate::head::{Head, HeadSegment, LOST_DELETIONS_REASON, ObjectName, StoredHead};
 use crate::{EngineError, NamespaceName, Result};
 
 /// The slots whose keys start with the same two digits form a group.
@@ -55,16 +55,6 @@ pub(crate) async fn read_head(
     Err(EngineError::CorruptHead { key, reason })
 }
 
-impl Log {
-    /// Reports whether this log is neither `other` nor later.
-    pub(super) fn lacks_commits_of(&self, other: &Self) -> bool {
-        let lineage = self.extension.lineage;
-        self.sequence < other.sequence
-            || (other.sequence > 0 && lineage != 0 && lineage != other.extension.lineage)
-            || (self.sequence == other.sequence && self.list_swap_ids().ne(other.list_swap_ids()))
-    }
-}
-
 impl Head {
     /// Returns every object that this head needs, except its marker. Those in the page format have
     /// their length, and the others end with their checksum.
@@ -82,10 +72,15 @@ pub(crate) fn list_group_slots(group: u16) -> impl Iterator<Item = u16> {
     (group..keys::SLOT_COUNT as u16).step_by(SLOT_GROUP_COUNT.into())
 }
 
-/// Lists slots of one group, in the order of their keys. In a store of one bucket, a page continues
-/// into the following slots, so a group with few keys takes one request.
+/// Lists slots of one group, in the order of their keys. A page continues into the following slots of
+/// its bucket, so a group with few keys takes one request for each bucket.
 pub(crate) struct SlotLister<'a> {
     storage: &'a Storage,
+    buckets: BTreeMap<usize, BucketListing>,
+}
+
+#[derive(Default)]
+struct BucketListing {
     /// The listed entries after the previous slot.
     entries: VecDeque<ObjectEntry>,
     /// Whether `entries` reaches the end of the group.
@@ -110,7 +105,7 @@ pub(crate) struct NamespaceListing {
 
 impl<'a> SlotLister<'a> {
     pub(crate) fn new(storage: &'a Storage) -> Self {
-        Self { storage, entries: VecDeque::new(), is_exhausted: false }
+        Self { storage, buckets: BTreeMap::new() }
     }
 
     /// Lists `slot`, without striped objects.
@@ -120,22 +115,21 @@ impl<'a> SlotLister<'a> {
         create_context: impl Fn() -> RequestContext,
     ) -> Result<SlotListing> {
         let prefix = keys::get_slot_prefix(slot);
-        let is_one_bucket = self.storage.count_buckets() == 1;
-        let listed_prefix = if is_one_bucket { &prefix[..2] } else { &prefix };
-        while self.entries.pop_front_if(|entry| entry.key < prefix).is_some() {}
-        self.is_exhausted &= is_one_bucket;
-        while !self.is_exhausted && self.entries.back().is_none_or(|e| e.key.starts_with(&prefix)) {
-            let start_after = self.entries.back().map_or(&prefix, |entry| &entry.key);
+        let BucketListing { entries, is_exhausted } =
+            self.buckets.entry(self.storage.select_bucket(&prefix)).or_default();
+        while entries.pop_front_if(|entry| entry.key < prefix).is_some() {}
+        while !*is_exhausted && entries.back().is_none_or(|entry| entry.key.starts_with(&prefix)) {
+            let start_after = entries.back().map_or(&prefix, |entry| &entry.key);
             let context = create_context();
             let page = self
                 .storage
-                .list_objects(listed_prefix, Some(start_after), LIST_PAGE_SIZE, &context)
+                .list_objects(&prefix[..2], Some(start_after), LIST_PAGE_SIZE, &context)
                 .await?;
-            self.is_exhausted = page.len() < LIST_PAGE_SIZE;
-            self.entries.extend(page);
+            *is_exhausted = page.len() < LIST_PAGE_SIZE;
+            entries.extend(page);
         }
         let mut listing = SlotListing::default();
-        while let Some(entry) = self.entries.pop_front_if(|entry| entry.key.starts_with(&prefix)) {
+        while let Some(entry) = entries.pop_front_if(|entry| entry.key.starts_with(&prefix)) {
             let Some(name) = parse_namespace_name(&entry.key) else {
                 listing.other_keys.push(entry.key);
                 continue;

@@ -84,21 +84,30 @@ impl Backup {
             result = wait_for_interruption => result,
             result = Box::pin(self.copy_namespace(name, task)) => result.map(Some),
         };
-        let sequence = match copy? {
+        let stored = match copy? {
             Some(stored) => {
                 self.release_extra_keys(name, &stored.head, &task.extra_keys).await?;
-                stored.head.log.sequence
+                stored
             }
             None => {
                 self.queue.invalidate_slots(Some(name.compute_slot()));
                 if task.deletions.is_empty() {
                     return Ok(());
                 }
-                let context = create_store_context(&self.runtime);
-                read_head(&self.storage, name, &[], &context).await?.head.log.sequence
+                self.check_copies(&BTreeSet::from([name.clone()])).await?;
+                read_head(&self.storage, name, &[], &create_store_context(&self.runtime)).await?
             }
         };
-        let due = task.deletions.iter().filter(|&&(released_from, _)| released_from <= sequence);
+        if task.deletions.is_empty() {
+            return Ok(());
+        }
+        self.check_copies(&task.branches).await?;
+        // The sequence of a copy that has been superseded, but not yet replaced, proves nothing.
+        let required = stored.head.list_required_objects().into_keys();
+        let required = BTreeSet::from_iter(required.map(|object| object.get_key(name)));
+        let due = task.deletions.iter().filter(|(released_from, key)| {
+            *released_from <= stored.head.log.sequence && !required.contains(key)
+        });
         let context = &self.create_write_context()?;
         try_join_all(due.map(|(_, key)| self.storage.delete_object(key, context))).await?;
         Ok(())
@@ -150,18 +159,10 @@ impl Backup {
             if copied_log.sequence > 0 && !copied_log.extension.is_backup_copy {
                 return Err(create_error("a cluster has written to the backup").into());
             }
-            let is_current = log.sequence == copied_log.sequence;
-            if log.lacks_commits_of(copied_log) {
-                if is_cached {
-                    continue;
-                }
-                return Err(create_error(format!(
-                    "the primary store has lost commits: its head with sequence {} does not follow \
-                     that of the backup with {}; restore the namespace from the backup",
-                    log.sequence, copied_log.sequence
-                ))
-                .into());
+            if is_cached && log.find_divergence(copied_log).is_some() {
+                continue;
             }
+            log.check_descent(name, copied_log)?;
             // The backup has no records of format version 3.
             if !log.extension.checkpoints.has_imported_references
                 && (task.references.is_some() || log.index_record != IndexRecord::default())
@@ -170,7 +171,7 @@ impl Backup {
                 self.retention.import_references(name, log, listed).await?;
                 continue;
             }
-            if stored.etag.is_none() || (is_current && !task.needs_check) {
+            if stored.etag.is_none() || !(log.is_newer_than(copied_log) || task.needs_check) {
                 return Ok(stored);
             }
             let transfer = tokio::select! {
@@ -219,7 +220,6 @@ impl Backup {
             let mut tombstone = Head::default();
             tombstone.log.incarnation = head.log.incarnation;
             tombstone.log.record_swap(self.runtime.generate_u64(), 1);
-            tombstone.log.extension.lineage = head.log.extension.lineage;
             self.swap_copy(name, &tombstone, None).await?;
             return Err(CommitError::Stale);
         }
@@ -231,7 +231,17 @@ impl Backup {
         };
         let origins = objects.keys().filter_map(get_origin).collect();
         objects.retain(|object, _| needs_check || !copied.contains_key(object));
-        let copy_object = |(object, length)| self.copy_object(name, head, object, length);
+        let copy_object = |(object, length): (ObjectName, _)| async move {
+            match self.copy_object(name, head, object.clone(), length).await {
+                Err(EngineError::Storage(StorageError::NotFound { key }))
+                    if self.is_lost_restore_point_object(name, head, &object).await? =>
+                {
+                    tracing::warn!(key, "a restore point is backed up without a lost object");
+                    Ok(())
+                }
+                result => result,
+            }
+        };
         let copies =
             stream::iter(objects).map(Ok).try_for_each_concurrent(OBJECT_CONCURRENCY, copy_object);
         copies.await?;
@@ -246,7 +256,7 @@ impl Backup {
             self.store_link(name, origins),
         )
         .await?;
-        if head.log.sequence > copy.head.log.sequence {
+        if head.log.is_newer_than(&copy.head.log) {
             self.swap_copy(name, head, copy.etag.as_ref()).await?;
         }
         let context = &self.create_write_context()?;
@@ -260,6 +270,22 @@ impl Backup {
         let old = Vec::from_iter(old);
         try_join(confirm, self.backup_catalog.delete_markers(name, &old, context)).await?;
         Ok(())
+    }
+
+    /// Reports whether the absent `object` is lost, and `head` needs it only for restore points. A restore
+    /// of a damaged snapshot leaves such a point, which must not stop the backup until it expires.
+    async fn is_lost_restore_point_object(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        object: &ObjectName,
+    ) -> Result<bool> {
+        if head.list_live_objects().any(|live| live == *object) {
+            return Ok(false);
+        }
+        let context = create_sweep_context(&self.runtime);
+        let current = self.catalog.read_uncached_head(name, &context).await?;
+        Ok(current.head.log.get_restore_points().list_objects().any(|retained| retained == *object))
     }
 
     /// Returns the ETag of the marker, if there is an `incarnation`.

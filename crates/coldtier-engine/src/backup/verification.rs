@@ -21,7 +21,7 @@ use super::store::{
 };
 use crate::catalog::markers::MarkerState;
 use crate::catalog::objects::LIST_PAGE_SIZE;
-use crate::head::{Head, ObjectName, has_valid_checksum};
+use crate::head::{Divergence, Head, ObjectName, has_valid_checksum};
 use crate::{Damage, DamageKind, EngineError, NamespaceName, Result, VerifiedNamespace};
 
 const GROUP_CONCURRENCY: usize = 32;
@@ -201,9 +201,10 @@ impl Verifier {
                 result => result?,
             };
             let is_absent = stored.etag.is_none();
-            // The copy of a head that a promoted store has not rewritten has advanced counters.
+            // A head that a promoted store has not rewritten may be older than that of its former primary.
             let log = &stored.head.log;
-            let is_outdated = log.lacks_commits_of(&copy.head.log) && !log.extension.is_backup_copy;
+            let is_outdated = log.find_divergence(&copy.head.log) == Some(Divergence::Proven)
+                && !log.extension.is_backup_copy;
             match is_absent {
                 true if has_marker || is_outdated => return Ok(Err(DamageKind::Missing)),
                 true if self.has_confirmed_marker(name, context).await? => has_marker = true,

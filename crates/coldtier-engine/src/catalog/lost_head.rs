@@ -155,7 +155,6 @@ impl Catalog {
         context: &RequestContext,
     ) -> Result<()> {
         let mut head = self.create_replacement_head(name, 0, context).await?;
-        head.log.extension.lineage = self.runtime.generate_u64().max(1);
         head.log.record_swap(self.runtime.generate_u64(), self.config.swap_id_count_max);
         let (key, body) =
             (keys::get_head_key(name.as_str()), head.encode(name, self.format.get_write_version()));

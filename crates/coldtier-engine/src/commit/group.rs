@@ -321,8 +321,8 @@ async fn apply_pending(
             })?;
             let find_destruction = || prior?.find_destruction(head, outcome.row_counts);
             outcome.destruction = outcome.destruction.or_else(find_destruction);
-            outcome.snapshot_version =
-                base.head.log.get_next_version(scope.committer.config.version_floor);
+            let version = base.head.log.get_next_version(scope.committer.config.version_floor);
+            outcome.snapshot_version = version.max(head.log.snapshot_version);
             head.log.snapshot_version = outcome.snapshot_version;
             if let Some(position) = &options.position {
                 scope

@@ -8,7 +8,7 @@ use futures::future::{OptionFuture, join};
 
 use super::{Committer, HeadRewrite};
 use crate::error::{CommitError, is_damaged_head};
-use crate::head::{Head, StoredHead};
+use crate::head::{Head, RUN_COUNT_MIN, StoredHead};
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::swap::SwapResult;
 use crate::{EngineError, OwnershipError, Result};
@@ -32,7 +32,14 @@ impl Committer {
             OptionFuture::from((is_creation && base.etag.is_some()).then(store_marker));
         // The pages of a vector query fit together only on one index.
         if head.has_new_vector_index(&base.head) {
-            head.log.snapshot_version = base.head.log.get_next_version(self.config.version_floor);
+            let version = base.head.log.get_next_version(self.config.version_floor);
+            head.log.snapshot_version = version.max(head.log.snapshot_version);
+        }
+        if base.head.log.extension.ancestry.count_runs() > RUN_COUNT_MIN {
+            let activated_at = self.ownership.get_activation_time(namespace.slot);
+            if self.backup_queue.is_copied(&namespace.name, activated_at) {
+                head.log.extension.ancestry.drop_runs(RUN_COUNT_MIN);
+            }
         }
         let backup_guard = self.backup_queue.register_swap(&namespace.name);
         *namespace.swap_state.lock() = SwapState::Sent(self.runtime.now());

@@ -152,7 +152,7 @@ impl Engine {
         environment.maintenance.set_observer(Arc::downgrade(&scheduler));
         start_sweep(&collector);
         let start_backup = |store: BackupStore| {
-            Backup::start(&environment, store.0, &catalog, &retention, &collector)
+            Backup::start(&environment, store.0, &catalog, &committer, &retention, &collector)
         };
         let (backup, backup_tasks) =
             environment.config.backup_store.clone().map(start_backup).unzip();

@@ -69,6 +69,15 @@ impl Engine {
             .await
     }
 
+    /// Lets the backup replace its copy of namespace `name`, although the store has lost commits of it.
+    pub async fn overwrite_backup(
+        &self,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.lifecycle.overwrite_backup(self.get_backup()?, name, options).await
+    }
+
     /// Returns the names with `prefix` that have a head, including a tombstone, in the store or in the
     /// backup. `group` is below [`crate::SLOT_GROUP_COUNT`]. It lists all keys of that group.
     pub async fn list_stored_namespaces(

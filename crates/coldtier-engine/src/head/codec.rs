@@ -15,7 +15,8 @@ use twox_hash::XxHash3_64;
 
 use super::descriptor::{DecodeResult, SegmentRecord, decode_segment, encode_segment};
 use super::{
-    BranchPath, Contents, Head, HeadSegment, IndexRecord, Log, LogExtension, RequestHistory,
+    Ancestry, BranchPath, Contents, Head, HeadSegment, IndexRecord, Log, LogExtension,
+    RequestHistory,
 };
 use crate::NamespaceName;
 
@@ -78,7 +79,7 @@ impl Head {
         let version = write_version.max(self.log.format_version).max(self.get_required_version());
         self.log.format_version = version;
         if version < FormatVersion::V4 {
-            self.log.extension.lineage = 0;
+            self.log.extension.ancestry = Ancestry::create_unrecorded(self.log.sequence);
         }
         let contents = self.contents.as_ref().map(|contents| ContentsRecord {
             schema: contents.schema.clone(),
@@ -200,6 +201,9 @@ impl Head {
             contents.has_only_inherited_rows = has_only_inherited_rows;
             contents.branch_paths = branch_paths;
             contents.search_depth_level = search_depth_level;
+        }
+        if version < FormatVersion::V4 {
+            latest_extension.ancestry = Ancestry::create_unrecorded(record.log.sequence);
         }
         let log = Log {
             request_history,

@@ -1,5 +1,6 @@
 //! The head: the only mutable object of a namespace, and its whole commit log.
 
+mod ancestry;
 mod checkpoints;
 mod codec;
 mod contents;
@@ -23,6 +24,7 @@ use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
 use crate::{EngineError, NamespaceName, Result, RowCounts};
+pub(crate) use ancestry::{Ancestry, Divergence, RUN_COUNT_MIN};
 pub(crate) use checkpoints::{
     BranchAttempt, Checkpoint, CheckpointPage, CheckpointTable, Holder, Recovery, ScanPosition,
 };
@@ -88,9 +90,7 @@ pub(crate) struct LogExtension {
     deletions: Option<DeletionObject>,
     /// Marks a head that was written to a backup. See [`Log::adopt_backup_copy`].
     pub(crate) is_backup_copy: bool,
-    /// Identifies a log that was started without a predecessor, which may have been lost. It is 0 in
-    /// an older log, and once a client has deleted or restored the namespace.
-    pub(crate) lineage: u64,
+    pub(crate) ancestry: Ancestry,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.
@@ -240,9 +240,6 @@ impl Head {
 impl Log {
     /// Makes this the log that the swap `swap_id` produces.
     pub(crate) fn record_swap(&mut self, swap_id: u64, swap_id_count_max: usize) {
-        if self.sequence == 0 {
-            self.extension.lineage = swap_id.max(1);
-        }
         self.sequence += 1;
         if self.swap_ids.len() >= swap_id_count_max {
             self.swap_ids.pop_front();

@@ -15,6 +15,8 @@ pub struct HeadSummary {
     pub snapshot_version: u64,
     /// The lowest generation of a segment object that a commit may add.
     pub upload_generation: u64,
+    /// Names the listing marker.
+    pub incarnation: u64,
     /// The stored keys of the segments, the listing marker and the deletion object.
     pub live_keys: Vec<String>,
     /// Whether a branch operation added one of the segment objects.
@@ -30,6 +32,8 @@ pub struct HeadSummary {
     pub restore_point_keys: Vec<String>,
     /// The version and the record's key of each restore point.
     pub restore_points: Vec<(u64, String)>,
+    /// The keys of the records that their swaps have not waited for.
+    pub optional_record_keys: Vec<String>,
     /// The keys of the objects that await deletion.
     pub garbage_keys: Vec<String>,
     /// The writes that produced `snapshot_version`, while their receipts last. Each has the XXH3
@@ -86,6 +90,7 @@ impl HeadSummary {
             sequence: log.sequence,
             snapshot_version: log.snapshot_version,
             upload_generation: log.upload_generation,
+            incarnation: log.incarnation,
             live_keys: (head.list_live_objects().chain(log.get_deletion_object()))
                 .flat_map(list_stored_keys)
                 .collect(),
@@ -98,6 +103,10 @@ impl HeadSummary {
                 .collect(),
             restore_points: (table.restore_points.get_points().iter())
                 .map(|point| (point.snapshot_version, point.get_record().get_key(name)))
+                .collect(),
+            optional_record_keys: (table.restore_points.list_objects())
+                .filter(|object| table.restore_points.may_lack_record(object))
+                .map(|object| object.get_key(name))
                 .collect(),
             garbage_keys: log.garbage.iter().map(|garbage| garbage.object.get_key(name)).collect(),
             latest_writes: receipts.map(|receipt| (receipt.key, receipt.row_counts)).collect(),

@@ -17,6 +17,7 @@ use super::clone::replace_segments;
 use super::copy::rename_segment;
 use super::restore::replace_contents;
 use crate::backup::Backup;
+use crate::backup::divergence::CopyOverwrite;
 use crate::backup::store::{create_store_context, read_head};
 use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
@@ -35,6 +36,8 @@ struct BackupSnapshot<'a> {
     storage: &'a Storage,
     name: &'a NamespaceName,
     contents: &'a Contents,
+    /// The backup's head of the destination, if that is the source. The restore supersedes it.
+    own_copy: Option<Arc<StoredHead>>,
 }
 
 impl Lifecycle {
@@ -60,15 +63,14 @@ impl Lifecycle {
                 None => copy.clone(),
             };
             let contents = stored.head.get_contents(source)?;
-            let snapshot = &BackupSnapshot { storage, name: source, contents };
+            let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
+            let snapshot = &BackupSnapshot { storage, name: source, contents, own_copy };
             options.deadline =
                 options.deadline.max(deadline + stored.head.compute_rewrite_timeout());
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
 
-            let is_own_copy = source == name && !backup.is_foreign();
-            let sequence_min = if is_own_copy { copy.head.log.sequence } else { 0 };
             let is_intact = match self.head_cache.read_head(namespace, context).await {
-                Ok(current) => current.head.log.sequence >= sequence_min,
+                Ok(_) => true,
                 Err(error) if is_damaged_head(&error) => false,
                 Err(error) => return Err(error),
             };
@@ -77,11 +79,16 @@ impl Lifecycle {
                 let prepare = |current: Arc<StoredHead>| async move {
                     let copy = self.copy_from_backup(snapshot, namespace, &current.head, context);
                     let contents = self.committer.run_until_moved(name, options, copy).await??;
-                    Ok(BackupRestore { contents, incarnation: current.head.log.incarnation })
+                    Ok(BackupRestore {
+                        contents,
+                        incarnation: current.head.log.incarnation,
+                        own_copy: snapshot.own_copy.clone(),
+                        recovery_id: self.runtime.generate_u128(),
+                    })
                 };
                 self.committer.attempt_mutation(namespace, options, context, prepare).await
             } else {
-                self.restore_damaged_head(snapshot, namespace, sequence_min, options, context).await
+                self.restore_damaged_head(snapshot, namespace, options, context).await
             };
             match result {
                 Ok(Some(outcome)) => return Ok(outcome),
@@ -94,18 +101,43 @@ impl Lifecycle {
         }
     }
 
+    /// Implements [`crate::Engine::overwrite_backup`].
+    pub(crate) async fn overwrite_backup(
+        &self,
+        backup: &Backup,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        if backup.is_foreign() {
+            return Err(EngineError::InvalidRequest("this cluster only reads the backup".into()));
+        }
+        let namespace = self.registry.open_namespace(name);
+        let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        let prepare = |current: Arc<StoredHead>| async move {
+            let (copy, recovery_id) = (backup.read_copy(name).await?, self.runtime.generate_u128());
+            if copy.etag.is_none() {
+                current.head.get_contents(name)?;
+            }
+            Ok(CopyOverwrite { copy, recovery_id, requires_tombstone: false })
+        };
+        self.committer.commit_write(&namespace, &options, context, prepare).await
+    }
+
     /// Returns `None` if the head is not damaged, or another swap has replaced it.
     async fn restore_damaged_head(
         &self,
         snapshot: &BackupSnapshot<'_>,
         namespace: &Arc<Namespace>,
-        sequence_min: u64,
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<Option<WriteOutcome>> {
         let name = &namespace.name;
+        let sequence_min = snapshot.own_copy.as_ref().map_or(0, |copy| copy.head.log.sequence);
         let sequence = sequence_min.max(namespace.get_cached_head().stored.head.log.sequence);
         let mut head = self.catalog.create_replacement_head(name, sequence, context).await?;
+        if let Some(copy) = &snapshot.own_copy {
+            head.supersede_copy(&copy.head.log, self.runtime.generate_u128());
+        }
         let copy = self.copy_from_backup(snapshot, namespace, &head, context);
         head.contents = Some(self.committer.run_until_moved(name, options, copy).await??);
         let replacement = Some((sequence, head));
@@ -166,6 +198,8 @@ struct BackupRestore {
     contents: Contents,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
+    own_copy: Option<Arc<StoredHead>>,
+    recovery_id: u128,
 }
 
 impl PreparedMutation for BackupRestore {
@@ -183,7 +217,9 @@ impl Mutation for BackupRestore {
         if head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
-        head.log.extension.lineage = 0;
+        if let Some(copy) = &self.own_copy {
+            head.supersede_copy(&copy.head.log, self.recovery_id);
+        }
         Ok(replace_contents(head, self.contents.clone(), scope.now_ms))
     }
 }

@@ -162,7 +162,6 @@ impl Mutation for Deletion {
         head.contents = None;
         head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.now_ms);
         head.log.incarnation += 1;
-        head.log.extension.lineage = 0;
         Ok(WriteOutcome::default())
     }
 }

@@ -67,7 +67,7 @@ impl Retention {
             && let Some(set) =
                 self.read_checkpoints(origin, &stored.head.log, limits.checkpoint_count_max).await?
         {
-            let (_, unused) = self
+            let (_, unused, _) = self
                 .delete_unused_segments(origin, &stored.head.log, &set, segments, limits)
                 .await?;
             // Only the owner removes checkpoints from a head.
@@ -100,14 +100,14 @@ impl Retention {
             self.start_recovery(name, log);
             return Ok(segments.into_iter().map(|segment| (segment, Vec::new())).collect());
         }
-        let (retained, unused) =
+        let (retained, unused, branches) =
             self.delete_unused_segments(name, log, &set, segments, limits).await?;
-        self.remove_checkpoints(name, log, unused).await?;
+        self.remove_checkpoints(name, log, unused, &branches).await?;
         Ok(retained)
     }
 
     /// Deletes those `segments` of namespace `name` that the holders in `set` do not need. Returns the
-    /// others, and the checkpoints that it has found unused.
+    /// others, the checkpoints that it has found unused, and the branches that it has read.
     async fn delete_unused_segments(
         &self,
         name: &NamespaceName,
@@ -115,7 +115,7 @@ impl Retention {
         set: &CheckpointSet,
         segments: Vec<SegmentName>,
         limits: CollectionLimits,
-    ) -> Result<(RetainedSegments, BTreeSet<Checkpoint>)> {
+    ) -> Result<(RetainedSegments, BTreeSet<Checkpoint>, BTreeSet<NamespaceName>)> {
         if set.is_incomplete {
             return Ok(Default::default());
         }
@@ -127,6 +127,7 @@ impl Retention {
         };
         let followed = set.checkpoints.iter().filter(is_followed).cloned().collect();
         let (mut retained, mut unused_checkpoints) = (RetainedSegments::new(), BTreeSet::new());
+        let mut branches = BTreeSet::new();
         if let Some(graph) = self.read_branch_graph(&followed, limits).await? {
             if !limits.is_unbounded() {
                 graph.check_heads()?;
@@ -138,12 +139,14 @@ impl Retention {
                 retained.extract_if(.., |_, users| users.is_empty()).map(|(segment, _)| segment),
             );
             unused_checkpoints = graph.select_unused_checkpoints(&followed);
+            branches.extend(graph.states.into_keys());
         }
         let keys = unused.into_iter().map(|segment| ObjectName::Segment(segment).get_key(name));
         let keys = Vec::from_iter(keys);
-        self.backup_queue.release_keys(name, log.sequence, &keys, !set.checkpoints.is_empty());
+        let users = (!set.checkpoints.is_empty()).then_some(&branches);
+        self.backup_queue.release_keys(name, log.sequence, &keys, users);
         self.catalog.delete_objects(keys, || create_sweep_context(&self.runtime)).await?;
-        Ok((retained, unused_checkpoints))
+        Ok((retained, unused_checkpoints, branches))
     }
 
     pub(crate) fn is_expired(&self, garbage: &Garbage, grace_period: Duration) -> bool {

@@ -124,17 +124,19 @@ impl Retention {
         self.commit_table_change(name, import).await.map(Some)
     }
 
-    /// Removes the `unused` checkpoints of the owned namespace `name`, whose head had `log`.
+    /// Removes the `unused` checkpoints of the owned namespace `name`, whose head had `log`. The heads
+    /// of `branches` have shown that.
     pub(super) async fn remove_checkpoints(
         self: &Arc<Self>,
         name: &NamespaceName,
         log: &Log,
         mut unused: BTreeSet<Checkpoint>,
+        branches: &BTreeSet<NamespaceName>,
     ) -> CommitResult<()> {
         let table = &log.extension.checkpoints;
         self.delete_references(name, log, &unused).await?;
         if table.has_imported_references && self.backup_queue.is_enabled() {
-            self.backup_queue.release_checkpoints(name, std::mem::take(&mut unused));
+            self.backup_queue.release_checkpoints(name, std::mem::take(&mut unused), branches);
         }
         if !table.has_imported_references || (unused.is_empty() && !self.needs_spill(log)) {
             return Ok(());

@@ -34,7 +34,9 @@ impl HeadCache {
         head: &mut Head,
         context: &RequestContext,
     ) -> Result<SwapResult> {
-        head.log.record_swap(self.generate_swap_id(namespace), self.config.swap_id_count_max);
+        let swap_id = self.generate_swap_id(namespace);
+        head.log.record_swap(swap_id, self.config.swap_id_count_max);
+        head.log.extension.ancestry.record_commit(head.log.sequence, swap_id);
         let key = namespace.get_head_key();
         let body = head.encode(&namespace.name, self.format.get_write_version());
         let mut is_first_attempt = true;

@@ -92,6 +92,23 @@ impl Fixture {
         self.node.engine.restore_from_backup(&source.name, None, &destination.name, options).await
     }
 
+    /// Checks the rows that the backup has for the node's namespace.
+    async fn assert_copy_ids(&self, expected: std::ops::Range<u64>) {
+        let restored = self.node.select_namespace("restored");
+        self.restore_from_backup(&self.node, &restored).await.unwrap();
+        restored.assert_ids(expected).await;
+    }
+
+    /// Runs `lost_writes`, waits for their copy, and then stores the earlier head of `node` again.
+    async fn roll_back_head(&mut self, node: &TestNode, lost_writes: impl Future) {
+        let key = keys::get_head_key(node.name.as_str());
+        let earlier_head = node.store.objects.get_object(&key);
+        lost_writes.await;
+        self.wait_for_backup().await;
+        replace_object(&node.store, &key, earlier_head);
+        self.fail_over().await;
+    }
+
     /// Returns the namespace, kind and repair of each damage in the primary store or in the backup.
     async fn verify_store(
         &self,
@@ -384,10 +401,176 @@ async fn backup_follows_a_restored_primary_or_reports_its_rollback() {
         for id in 5000..5010 {
             fixture.node.write_rows(create_upsert(id..id + 1)).await.unwrap();
         }
+        if is_rolled_back {
+            sleep_seconds(100).await;
+            assert!(fixture.get_status().failures[0].1.contains("has lost commits"));
+            fixture.assert_copy_ids(0..2000).await;
+            let (node, options) = (&fixture.node, fixture.node.create_options());
+            node.engine.overwrite_backup(&node.name, options).await.unwrap();
+        }
         fixture.wait_for_backup().await;
         assert_eq!(fixture.get_status().failures, []);
         fixture.promote_backup().await.assert_ids((0..1000).chain(5000..5010)).await;
     }
+}
+
+/// Returns a fixture whose backup has the rows 0 to 2,999, and whose store only the first.
+async fn start_after_rollback() -> Fixture {
+    let mut fixture = Fixture::start().await;
+    let node = fixture.node.select_namespace("repository");
+    // No earlier deletion may exempt the namespace.
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    node.delete_namespace().await.unwrap();
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    let lost_writes = async {
+        for _ in 0..5 {
+            node.write_rows(create_upsert(0..1)).await.unwrap();
+        }
+        node.write_rows(create_upsert(1..3000)).await.unwrap();
+    };
+    fixture.roll_back_head(&node, lost_writes).await;
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_deletion_sweep_or_purge_drops_the_commits_that_a_rollback_has_lost() {
+    for (write_count, is_reloaded) in [(1, false), (300, false), (1100, true)] {
+        let mut fixture = start_after_rollback().await;
+        for _ in 0..write_count {
+            fixture.node.write_rows(create_upsert(0..1)).await.unwrap();
+            if is_reloaded {
+                fixture.node.engine.drop_caches().await;
+            }
+        }
+        sweep_and_collect(&[&fixture.node]).await;
+        assert!(fixture.get_status().failures[0].1.contains("lost commits of repository"));
+        let error = fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap_err();
+        assert!(error.to_string().contains("--overwrite"), "{error}");
+        fixture.node.delete_namespace().await.unwrap();
+        // The former owner still has the deletions of the sweep.
+        let _former_owner = fixture.node.select_namespace("repository");
+        fixture.fail_over().await;
+        sweep_and_collect(&[&fixture.node]).await;
+        fixture.assert_copy_ids(0..3000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_after_a_rollback_repeats_no_version_and_resumes_the_backup() {
+    let fixture = start_after_rollback().await;
+    let node = &fixture.node;
+    let version = node.write_rows(create_upsert(7000..7001)).await.unwrap().snapshot_version;
+    let outcome = fixture.restore_from_backup(node, node).await.unwrap();
+    assert!(outcome.snapshot_version > version + 5, "{outcome:?}");
+    node.assert_ids(0..3000).await;
+    let points = node.engine.list_restore_points(&node.name).await.unwrap().restore_points;
+    assert!(points.iter().all(|point| point.snapshot_version <= version));
+    node.write_rows(create_delete(0..1)).await.unwrap();
+    fixture.wait_for_backup().await;
+    assert_eq!(fixture.verify_store(false, false).await, []);
+    fixture.promote_backup().await.assert_ids(1..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_of_a_deleted_namespace_erases_its_lost_commits() {
+    let fixture = start_after_rollback().await;
+    fixture.node.delete_namespace().await.unwrap();
+    sleep_seconds(30).await;
+    fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap();
+    for store in [&fixture.backup, &fixture.node.store] {
+        assert_eq!(list_objects(store), Vec::<String>::new());
+    }
+    fixture.wait_for_backup().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_rolled_back_branch_keeps_the_objects_of_its_source() {
+    let mut fixture = Fixture::start().await;
+    let [source, branch] = ["source", "repository"].map(|n| fixture.node.select_namespace(n));
+    source.write_rows(create_upsert(0..3000)).await.unwrap();
+    branch.write_rows(create_upsert(0..1)).await.unwrap();
+    branch.delete_namespace().await.unwrap();
+    let lost_writes = async {
+        branch.clone_namespace(&source, CloneMode::Branch).await.unwrap();
+        source.delete_namespace().await.unwrap();
+    };
+    fixture.roll_back_head(&branch, lost_writes).await;
+    // The rollback has changed no time of modification, so only collection reads the branch.
+    let source = fixture.node.select_namespace("source");
+    sweep_and_collect(&[&source]).await;
+    sweep_and_collect(&[&source]).await;
+    assert_eq!(list_objects(&source.store), Vec::<String>::new());
+    assert!(fixture.get_status().failures[0].1.contains("lost commits of repository"));
+    let promoted = fixture.promote_backup().await;
+    sweep_and_collect(&[&promoted.select_namespace("source")]).await;
+    promoted.assert_ids(0..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_resumes_after_an_outage_with_many_commits_on_reloaded_heads() {
+    let fixture = Fixture::start().await;
+    let node = &fixture.node;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    fixture.wait_for_backup().await;
+    *fixture.backup.is_unreachable.lock() = true;
+    for id in 1..500 {
+        node.write_rows(create_upsert(id..id + 1)).await.unwrap();
+        node.engine.drop_caches().await;
+    }
+    *fixture.backup.is_unreachable.lock() = false;
+    fixture.wait_for_backup().await;
+    fixture.assert_copy_ids(0..500).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_point_with_a_lost_object_does_not_stop_the_backup() {
+    let mut fixture = Fixture::start().await;
+    fixture.config.restore_point_retention = Duration::from_hours(24);
+    fixture.fail_over().await;
+    let node = &fixture.node;
+    node.write_rows(create_upsert(0..10)).await.unwrap();
+    fixture.wait_for_backup().await;
+    node.write_rows(create_upsert(10..3000)).await.unwrap();
+    for key in list_objects(&node.store) {
+        replace_object(&node.store, &key, None);
+    }
+    fixture.restore_from_backup(node, node).await.unwrap();
+    fixture.wait_for_backup().await;
+    fixture.promote_backup().await.assert_ids(0..10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn verification_lists_each_group_once_in_each_bucket() {
+    let stores = [(); 2].map(|()| Arc::<TestStore>::default());
+    let buckets = Vec::from_iter(stores.iter().map(|store| store.clone() as Arc<dyn Backend>));
+    let router = coldtier_storage::BucketRouter::new(buckets.clone());
+    for index in 0..500 {
+        let key = keys::get_head_key(&format!("damaged-{index}"));
+        replace_object(&stores[router.select_bucket(&key)], &key, Some("x".into()));
+    }
+    let runtime = Runtime::new(VirtualPlatform::new(0));
+    let names = Mutex::new(Vec::new());
+    let verifier = Verifier::new(buckets, None, Default::default(), runtime);
+    verifier.verify_namespaces(&|namespace| names.lock().push(namespace.name)).await.unwrap();
+    assert_eq!(names.into_inner().len(), 500);
+    for store in stores {
+        let listing_count = store.take_requests().iter().filter(|r| r.key.len() == 2).count();
+        assert_eq!(listing_count, usize::from(SLOT_GROUP_COUNT));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_of_another_cluster_is_refused_as_a_backup_without_a_retry() {
+    let backup = Arc::<TestStore>::default();
+    replace_object(&backup, keys::MAP_KEY, Some("map".into()));
+    let backup_store = Some(BackupStore(vec![backup.clone()]));
+    let (config, runtime) =
+        (EngineConfig { backup_store, ..create_config() }, Runtime::new(VirtualPlatform::new(0)));
+    let node = TestNode::start(Arc::default(), runtime, config, None).activate().await;
+    sleep_seconds(10).await;
+    let error = node.engine.request_backup().await.unwrap_err();
+    assert!(matches!(&error, EngineError::InvalidRequest(text) if text.contains("of a cluster")));
+    assert_eq!(backup.objects.list_keys(), [keys::MAP_KEY]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -437,6 +620,8 @@ async fn emptied_primary_store_does_not_overwrite_the_backup() {
         sleep_seconds(5).await;
     }
     assert!(fixture.get_status().error.unwrap().contains("another primary store"));
+    let result = fixture.node.engine.request_backup().await;
+    assert!(matches!(result, Err(EngineError::InvalidRequest(_))), "{result:?}");
     fixture.restore_from_backup(&fixture.node, &fixture.node).await.unwrap();
     fixture.node.assert_ids(0..3000).await;
 }

@@ -46,6 +46,7 @@ pub(crate) enum NamespaceOperation {
     Purge,
     Restore,
     RestoreFromBackup,
+    OverwriteBackup,
     PollWrite,
     ListRestorePoints,
     Query,
@@ -83,13 +84,14 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 12] = [
 ];
 
 /// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
-pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 18] = [
+pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 19] = [
     ("POST", "v2", &["query"], NamespaceOperation::Query),
     ("POST", "v2", &[], NamespaceOperation::Write),
     ("DELETE", "v2", &[], NamespaceOperation::Delete),
     ("POST", "v2", &["purge"], NamespaceOperation::Purge),
     ("POST", "v2", &["restore"], NamespaceOperation::Restore),
     ("POST", "v2", &["restore_from_backup"], NamespaceOperation::RestoreFromBackup),
+    ("POST", "v2", &["overwrite_backup"], NamespaceOperation::OverwriteBackup),
     ("GET", "v2", &["restore_points"], NamespaceOperation::ListRestorePoints),
     ("POST", "v2", &["explain_query"], NamespaceOperation::ExplainQuery),
     ("POST", "v2", &["pin_snapshot"], NamespaceOperation::PinSnapshot),
@@ -168,8 +170,8 @@ impl Route {
             | Self::Namespace(_, Inspect) => Some(Permission::Admin),
             Self::Namespace(
                 _,
-                Write | Delete | Purge | Restore | RestoreFromBackup | PollWrite | UpdateMetadata
-                | UpdateSchema,
+                Write | Delete | Purge | Restore | RestoreFromBackup | OverwriteBackup | PollWrite
+                | UpdateMetadata | UpdateSchema,
             ) => Some(Permission::Write),
             Self::ListNamespaces
             | Self::QueryNamespaces
@@ -203,6 +205,7 @@ impl Route {
             Self::Namespace(_, Purge) => "purge_namespace",
             Self::Namespace(_, Restore) => "restore_namespace",
             Self::Namespace(_, RestoreFromBackup) => "restore_from_backup",
+            Self::Namespace(_, OverwriteBackup) => "overwrite_backup",
             Self::Namespace(_, ListRestorePoints) => "list_restore_points",
             Self::Namespace(_, PollWrite) => "poll_write",
             Self::Namespace(_, Query) => "query",

@@ -29,6 +29,8 @@ pub(crate) struct Checker {
     /// The members of the stored map.
     members: Vec<Incarnation>,
     eviction_times: BTreeMap<Incarnation, Time>,
+    /// When each object was first stored.
+    creation_times: BTreeMap<String, Time>,
     /// Since when no request has reached the store.
     outage_start: Option<Time>,
     has_corrupt_reads: bool,
@@ -81,6 +83,30 @@ impl Checker {
     /// Returns the highest `snapshot_version` that was acknowledged before `time`.
     pub(crate) fn get_acknowledged_version(&self, namespace_index: usize, time: Time) -> u64 {
         self.namespaces[namespace_index].get_acknowledged_version(time)
+    }
+
+    pub(crate) fn record_object(&mut self, key: &str, now: Time) {
+        self.creation_times.entry(key.into()).or_insert(now);
+    }
+
+    /// Reports whether a request that was sent at `sent_at` may find the namespace absent.
+    pub(crate) fn was_absent_since(&self, namespace_index: usize, sent_at: Time) -> bool {
+        self.namespaces[namespace_index].get_snapshots_since(sent_at).iter().any(|s| s.was_absent)
+    }
+
+    /// Reports whether a request that was sent at `sent_at` may miss the restore point with `version`:
+    /// a head has removed it, its record was not yet stored, or its snapshot was not yet acknowledged.
+    pub(crate) fn may_miss_restore_point(
+        &self,
+        namespace_index: usize,
+        version: u64,
+        sent_at: Time,
+    ) -> bool {
+        let history = &self.namespaces[namespace_index];
+        let point = history.head.restore_points.iter().find(|(other, _)| *other == version);
+        let stored_at = point.and_then(|(_, key)| self.creation_times.get(key));
+        stored_at.is_none_or(|&time| time >= sent_at)
+            || history.get_acknowledged_version(sent_at) < version
     }
 
     pub(crate) fn set_outage_start(&mut self, start: Option<Time>) {

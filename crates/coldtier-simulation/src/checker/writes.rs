@@ -232,18 +232,17 @@ impl Checker {
     fn check_write_error(&self, id: AttemptId, error: &ErrorBody) -> Check {
         let record = &self.writes[id.write_index];
         let sent_at = record.attempts[id.attempt_index].sent_at;
-        let was_absent = |index: usize| {
-            self.namespaces[index].get_snapshots_since(sent_at).iter().any(|s| s.was_absent)
-        };
+        let was_absent = |index: usize| self.was_absent_since(index, sent_at);
         let is_justified = match (error.code.as_str(), &record.write) {
             ("invalid_request", Write::Invalid(_) | Write::CopyNamespace { .. }) => true,
             ("not_found", Write::CopyNamespace { source_index, .. }) => was_absent(*source_index),
             ("invalid_request", Write::Restore { source_index, .. }) => {
                 *source_index != record.namespace_index
             }
-            ("not_found", Write::Restore { source_index, .. }) => was_absent(*source_index),
-            // The record of a periodic restore point may be unstored.
-            ("snapshot_expired", Write::Restore { .. }) => true,
+            ("not_found" | "snapshot_expired", &Write::Restore { source_index, version }) => {
+                self.may_miss_restore_point(source_index, version, sent_at)
+                    && (error.code == "snapshot_expired" || was_absent(source_index))
+            }
             ("not_found", Write::Rows(write)) if write.creates_namespace() => false,
             ("not_found", _) => was_absent(record.namespace_index),
             _ => return self.check_transient_error(error),

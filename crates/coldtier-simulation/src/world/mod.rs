@@ -17,8 +17,8 @@ use coldtier_engine::{HeadSummary, NamespaceName};
 use coldtier_runtime::TaskClass;
 use coldtier_storage::backend::{Operation, Request, Response};
 use coldtier_storage::keys::{
-    MAP_KEY, get_head_key, get_head_record_key, is_permanent_key, parse_marker_key,
-    parse_member_key,
+    MAP_KEY, get_head_key, get_head_record_key, is_permanent_key, parse_marker_bucket,
+    parse_marker_key, parse_member_key,
 };
 use coldtier_storage::{BackendError, MemoryBackend};
 use futures::FutureExt;
@@ -229,7 +229,10 @@ impl World {
             (None, Some(object)) if old_object.is_some_and(|old_object| old_object != object) => {
                 ViolationKind::InvalidHead.fail(format!("immutable object {key} was overwritten"))
             }
-            (None, Some(_)) => Ok(()),
+            (None, Some(_)) => {
+                self.checker.lock().record_object(key, now);
+                Ok(())
+            }
             (None, None) => {
                 self.count_event("object deletions");
                 self.checker.lock().check_deletion(key)
@@ -238,12 +241,13 @@ impl World {
     }
 
     fn is_past_marker(&self, key: &str) -> bool {
-        let name =
-            parse_marker_key(key).filter(|_| self.scenario.bucket_count > 1).map(|key| key.0);
-        let index = self.scenario.namespaces.iter().position(|other| Some(other.as_str()) == name);
-        index.is_some_and(|index| {
-            !self.checker.lock().get_head(index).live_keys.iter().any(|live_key| live_key == key)
-        })
+        let Some((name, suffix)) = parse_marker_key(key) else { return false };
+        let index = self.scenario.namespaces.iter().position(|other| other.as_str() == name);
+        let is_past = |(index, incarnation): (usize, u64)| {
+            incarnation < self.checker.lock().get_head(index).incarnation
+        };
+        // Only a marker in the bucket of its head hides a foreign one.
+        parse_marker_bucket(key).is_some() && index.zip(suffix.parse().ok()).is_some_and(is_past)
     }
 
     fn check_format_version(&self, map: &RoutingMap, old_map: Option<RoutingMap>) -> Check {
@@ -283,11 +287,13 @@ impl World {
         if !head.checkpoint_page_keys.is_empty() {
             self.count_event("head swaps with checkpoint pages");
         }
+        let records = head.restore_points.iter().map(|(_, key)| key);
         if let Some(key) = head
             .live_keys
             .iter()
             .chain(&head.checkpoint_page_keys)
             .chain(&head.restore_point_keys)
+            .chain(records.filter(|key| !head.optional_record_keys.contains(key)))
             .find(|key| self.store.get_object(key).is_none())
         {
             return ViolationKind::MissingObject.fail(format!("a new head references {key}"));

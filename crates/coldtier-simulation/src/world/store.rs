@@ -80,7 +80,9 @@ impl FaultRule {
                 RequestScope::Map => !is_data,
                 RequestScope::Data => is_data,
                 RequestScope::DataWrites => is_data && is_write(request),
-                RequestScope::Bucket(index) => world.select_bucket(&request.key) == index,
+                RequestScope::Bucket(index) => {
+                    world.select_bucket(request.operation.get_routing_key(&request.key)) == index
+                }
                 RequestScope::MirrorWrites(index) => is_mirror(index) && is_write(request),
                 RequestScope::MirrorReads(index) => is_mirror(index) && !is_write(request),
             }

@@ -26,10 +26,21 @@ impl BucketRouter {
     }
 }
 
+impl Operation {
+    /// Returns the key that selects the bucket of this operation on `key`. The prefix of a listing
+    /// selects none if it lacks a whole first component, so that goes to the bucket of its start.
+    pub fn get_routing_key<'a>(&'a self, key: &'a str) -> &'a str {
+        match self {
+            Self::List { start_after: Some(start_key), .. } if !key.contains('/') => start_key,
+            _ => key,
+        }
+    }
+}
+
 #[async_trait]
 impl Backend for BucketRouter {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
-        let bucket_index = self.select_bucket(&request.key);
+        let bucket_index = self.select_bucket(request.operation.get_routing_key(&request.key));
         if let Operation::Copy { source_key } = &request.operation
             && self.select_bucket(source_key) != bucket_index
         {

@@ -57,7 +57,8 @@ impl<'a> Call<'a> {
         context: &'a RequestContext,
         sink: Option<Arc<dyn BodySink>>,
     ) -> Self {
-        let (runtime, bucket_index) = (&scheduler.runtime, scheduler.backend.select_bucket(key));
+        let runtime = &scheduler.runtime;
+        let bucket_index = scheduler.backend.select_bucket(operation.get_routing_key(key));
         let bucket = &scheduler.buckets[bucket_index];
         let limiter = if policy::is_read(&operation) { &bucket.reads } else { &bucket.writes };
         let progress = Progress::new(runtime, bucket, &operation, sink);

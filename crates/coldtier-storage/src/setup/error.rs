@@ -13,6 +13,12 @@ pub enum SetupError {
         /// The defect.
         reason: String,
     },
+    /// A backup would be lost together with its primary store.
+    #[error("{store} is also a --store, expected another store for the backup")]
+    BackupInPrimaryStore {
+        /// The value of `--backup-store`.
+        store: String,
+    },
     /// Static keys are absent.
     #[error("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --instance-credentials")]
     MissingCredentials,

@@ -44,12 +44,27 @@ impl StoreArgs {
 
     /// Builds the client of each bucket, without a request.
     pub fn open_buckets(&self) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
-        self.build_buckets(|name| std::env::var(name).ok())
+        build_buckets(self.parse_configs(|name| std::env::var(name).ok())?)
     }
 
     /// Like [`Self::open_buckets`], but a variable with the prefix `BACKUP_` takes precedence. With
     /// `BACKUP_AWS_ACCESS_KEY_ID`, no part of the other credentials is used.
     pub fn open_backup_buckets(&self) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
+        build_buckets(self.parse_backup_configs()?)
+    }
+
+    /// Fails if one of these buckets of a backup is one of `primary`.
+    pub fn check_separate_backup(&self, primary: &Self) -> Result<(), SetupError> {
+        let primary_configs = primary.parse_configs(|name| std::env::var(name).ok())?;
+        let locations = HashSet::<_>::from_iter(primary_configs.iter().map(get_location));
+        let mut configs = self.parse_backup_configs()?.into_iter().zip(&self.stores);
+        match configs.find(|(config, _)| locations.contains(&get_location(config))) {
+            Some((_, store)) => Err(SetupError::BackupInPrimaryStore { store: store.clone() }),
+            None => Ok(()),
+        }
+    }
+
+    fn parse_backup_configs(&self) -> Result<Vec<S3Config>, SetupError> {
         let get_own = |name: &str| std::env::var(format!("BACKUP_{name}")).ok();
         let has_key = get_own("AWS_ACCESS_KEY_ID").is_some();
         let get_variable = |name: &str| match name {
@@ -57,22 +72,7 @@ impl StoreArgs {
             _ => get_own(name).or_else(|| std::env::var(name).ok()),
         };
         let instance_credentials = self.instance_credentials && !has_key;
-        Self { instance_credentials, ..self.clone() }.build_buckets(get_variable)
-    }
-
-    fn build_buckets(
-        &self,
-        get_variable: impl Fn(&str) -> Option<String>,
-    ) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
-        let mut buckets: Vec<Arc<dyn Backend>> = Vec::new();
-        for config in self.parse_configs(get_variable)? {
-            let backend = S3Backend::new(&config).map_err(|error| SetupError::InvalidStore {
-                store: format!("s3://{}/{}", config.bucket, config.prefix),
-                reason: error.to_string(),
-            })?;
-            buckets.push(Arc::new(backend));
-        }
-        Ok(buckets)
+        Self { instance_credentials, ..self.clone() }.parse_configs(get_variable)
     }
 
     fn parse_configs(
@@ -106,15 +106,32 @@ impl StoreArgs {
         let parse = |store: &String| {
             let reject = |reason| SetupError::InvalidStore { store: store.clone(), reason };
             let config = parse_store(store, defaults.clone()).map_err(reject)?;
-            let S3Config { endpoint, bucket, prefix, .. } = config.clone();
             // Its first occurrence would record a bucket count that no valid list has.
-            match locations.insert((endpoint, bucket, prefix)) {
+            match locations.insert(get_location(&config)) {
                 true => Ok(config),
                 false => Err(reject("it occurs twice".to_owned())),
             }
         };
         self.stores.iter().map(parse).collect()
     }
+}
+
+fn build_buckets(configs: Vec<S3Config>) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
+    let mut buckets: Vec<Arc<dyn Backend>> = Vec::new();
+    for config in configs {
+        let backend = S3Backend::new(&config).map_err(|error| SetupError::InvalidStore {
+            store: format!("s3://{}/{}", config.bucket, config.prefix),
+            reason: error.to_string(),
+        })?;
+        buckets.push(Arc::new(backend));
+    }
+    Ok(buckets)
+}
+
+/// Returns the normalized endpoint, the bucket and the prefix.
+fn get_location(config: &S3Config) -> (Option<Url>, String, String) {
+    let endpoint = config.endpoint.as_deref().and_then(|endpoint| Url::parse(endpoint).ok());
+    (endpoint, config.bucket.clone(), config.prefix.clone())
 }
 
 /// Overrides the location in `config` with the parts of the URL `store`.

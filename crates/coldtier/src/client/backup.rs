@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::api::{ApiClient, ConnectionArgs};
 use super::{create_progress_bar, print_notice, table};
@@ -14,7 +14,7 @@ const BACKUP_PATH: [&str; 2] = ["admin", "backup"];
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval of progress lines, where no progress bar is shown.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
-/// The command fails if the backup has had an error, and no progress, for this long.
+/// The command fails if one namespace has failed for this long, or the backup has without any progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -22,6 +22,9 @@ pub(crate) struct BackupArgs {
     /// Show the backup's state, instead of waiting until it has every acknowledged write.
     #[arg(long)]
     status: bool,
+    /// First let this namespace replace its copy, which has commits that the store has lost. Repeatable.
+    #[arg(long, value_name = "NAMESPACE", conflicts_with = "status")]
+    overwrite: Vec<String>,
     /// Print the state as JSON instead of text.
     #[arg(long)]
     json: bool,
@@ -31,6 +34,9 @@ pub(crate) struct BackupArgs {
 
 pub(super) async fn run_backup(args: BackupArgs) -> Result<()> {
     let client = ApiClient::new(args.connection)?;
+    for name in &args.overwrite {
+        client.post_write(name, &["overwrite_backup"], &json!({})).await?;
+    }
     let status = match args.status {
         true => client.get_document(&BACKUP_PATH).await?,
         false => wait_for_backup(&client).await?,
@@ -73,13 +79,14 @@ async fn wait_for_backup(client: &ApiClient) -> Result<Value> {
             Some(error) => Some(format!("namespace {}: {error}", failure["namespace"])),
             None => status["error"].as_str().map(str::to_owned),
         };
-        let is_copying = status["pending_namespace_count"] != status["failing_namespace_count"];
+        // Other namespaces make progress beside one that fails.
+        let state = failure.get("namespace").unwrap_or(&status["copied_bytes"]);
         match error {
-            Some(error) if progress.0.elapsed() >= STALL_TIMEOUT => {
+            Some(error) if progress.1 == *state && progress.0.elapsed() >= STALL_TIMEOUT => {
                 bail!("the backup is stalled: {error}")
             }
-            Some(_) if !is_copying || progress.1 == status["copied_bytes"] => {}
-            _ => progress = (Instant::now(), status["copied_bytes"].clone()),
+            Some(_) if progress.1 == *state => {}
+            _ => progress = (Instant::now(), state.clone()),
         }
         if !io::stderr().is_terminal() && reported_at.elapsed() >= REPORT_INTERVAL {
             print_notice(format_args!("{message}"));

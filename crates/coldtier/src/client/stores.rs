@@ -37,7 +37,16 @@ impl BackupStoreArgs {
         stores: &[String],
         runtime: &Runtime,
     ) -> Result<Option<Buckets>> {
+        if !stores.is_empty() && !self.backup_stores.is_empty() {
+            let backup = self.create_args(&self.backup_stores);
+            backup.check_separate_backup(&self.create_args(stores))?;
+        }
         self.open_buckets(stores, false, runtime).await.context("cannot open --store")
+    }
+
+    fn create_args(&self, stores: &[String]) -> StoreArgs {
+        let (stores, instance_credentials) = (stores.to_vec(), self.instance_credentials);
+        StoreArgs { stores, instance_credentials, spare_connections: 0 }
     }
 
     async fn open_buckets(
@@ -49,8 +58,7 @@ impl BackupStoreArgs {
         if stores.is_empty() {
             return Ok(None);
         }
-        let (stores, instance_credentials) = (stores.to_vec(), self.instance_credentials);
-        let args = StoreArgs { stores, instance_credentials, spare_connections: 0 };
+        let args = self.create_args(stores);
         let buckets = if is_backup { args.open_backup_buckets()? } else { args.open_buckets()? };
         coldtier_storage::check_existing_store(&buckets, runtime).await?;
         Ok(Some(buckets))

@@ -76,6 +76,15 @@ async fn commands_undo_deletions_repair_a_namespace_and_promote_the_backup() {
     assert_output(&cluster, &["backup"], "has every write");
     assert!(read_metric(&cluster, "backup_lag_seconds").await < 60);
     assert_output(&cluster, &["verify", BACKUP_OPTION], "Checked 4 namespaces");
+    assert_output(&cluster, &["backup", "--overwrite=team-a"], "has every write");
+    let cache_option =
+        format!("--cache-dir={}", cluster.get_data_directory().join("unused").display());
+    for command in [&["verify"][..], &["serve", "--listen=127.0.0.1:0", &cache_option]] {
+        let options = [STORE_OPTION, "--backup-store=s3://coldtier/"];
+        let output = run_command(&cluster, &[command, &options].concat());
+        let has_cause = String::from_utf8_lossy(&output.stderr).contains("is also a --store");
+        assert!(!output.status.success() && has_cause, "{output:?}");
+    }
     let head_url = format_object_url(&cluster, &get_head_key("other"));
     create_http_client().delete(head_url).send().await.unwrap().error_for_status().unwrap();
     let output = run_command(&cluster, &["verify", STORE_OPTION]);

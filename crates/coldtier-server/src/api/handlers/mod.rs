@@ -139,6 +139,7 @@ fn dispatch_operation<'a>(
         Purge => write::purge_namespace(scope, name).boxed(),
         Restore => recovery::restore_namespace(scope, name).boxed(),
         RestoreFromBackup => recovery::restore_from_backup(scope, name).boxed(),
+        OverwriteBackup => recovery::overwrite_backup(scope, name).boxed(),
         ListRestorePoints => recovery::list_restore_points(scope.api, name).boxed(),
         PollWrite => unreachable!("the routing layer answers polls"),
         UpdateSchema => write::update_schema(scope, name).boxed(),

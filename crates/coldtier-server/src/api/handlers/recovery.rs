@@ -67,6 +67,15 @@ pub(super) async fn restore_from_backup(
     run_restore(scope, scope.api.engine.restore_from_backup(&source, selector, name, options)).await
 }
 
+pub(super) async fn overwrite_backup(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Vec<u8>> {
+    scope.get_grant()?.check_permission(Permission::Admin, Some(name))?;
+    let options = build_write_options(scope).await?;
+    run_restore(scope, scope.api.engine.overwrite_backup(name, options)).await
+}
+
 async fn run_restore(
     scope: &RequestScope<'_>,
     restore: impl Future<Output = coldtier_engine::Result<WriteOutcome>>,

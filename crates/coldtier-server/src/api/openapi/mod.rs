@@ -150,6 +150,11 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
                 Some("BackupRestoreRequest"),
                 "RestoreResponse",
             ),
+            OverwriteBackup => (
+                "Discard the lost commits that the backup keeps; also needs the admin permission",
+                None,
+                "RestoreResponse",
+            ),
             ListRestorePoints => ("List the restore points", None, "RestorePoints"),
             PollWrite => ("Confirm a write and wait for its result", None, "Report"),
             PinSnapshot => ("Keep the current snapshot readable", None, "Metadata"),

@@ -101,6 +101,7 @@ async fn backup_routes_need_the_admin_permission_and_a_backup() {
         "GET /admin/backup",
         "POST /admin/backup",
         "POST /v2/namespaces/acme-1/restore_from_backup",
+        "POST /v2/namespaces/acme-1/overwrite_backup",
     ] {
         send_with_key(&node, "acme", route, json!({})).await.assert_error(403, "admin");
         send_with_key(&node, "root", route, json!({})).await.assert_error(400, "--backup-store");

@@ -1,0 +1,178 @@
+//! Proves that one head descends from another. See `journal/backup-ancestry.md`.
+//!
+//! A sequence does not: after a rollback of the store, other commits get the same numbers. A *run* is
+//! a series of commits, each on the head that the previous one left in one process's memory. So a run
+//! never forks, and a head that was read from the store starts a new one.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Head, Log};
+
+/// The runs that a head keeps while the backup has all its earlier commits, or there is no backup.
+pub(crate) const RUN_COUNT_MIN: usize = 16;
+/// The runs that it keeps while the backup is behind. Each takes about 12 bytes.
+const RUN_COUNT_MAX: usize = 1024;
+
+/// Stands for all swaps before format version 4, which ended before any backup.
+const UNRECORDED_RUN_ID: u64 = 0;
+
+/// Names a commit.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CommitId {
+    run_id: u64,
+    sequence: u64,
+}
+
+/// The commits that have led to a head.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ancestry {
+    /// The last commit of each run, the oldest first.
+    runs: Vec<CommitId>,
+    /// The highest sequence in a run that was dropped.
+    dropped_sequence: u64,
+    /// The sequence of the last commit that was attempted in the last run. All clones share it.
+    #[serde(skip)]
+    attempted_sequence: Option<Arc<AtomicU64>>,
+}
+
+/// Why a head is not known to descend from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Divergence {
+    /// It lacks the other's last commit.
+    Proven,
+    /// It has dropped the runs that would tell.
+    Possible,
+}
+
+impl Ancestry {
+    /// Returns the ancestry of a head with `sequence` in a format version before 4.
+    pub(super) fn create_unrecorded(sequence: u64) -> Self {
+        Self { runs: vec![CommitId { run_id: UNRECORDED_RUN_ID, sequence }], ..Self::default() }
+    }
+
+    pub(crate) fn get_last_commit(&self) -> Option<CommitId> {
+        self.runs.last().copied()
+    }
+
+    /// Adds the commit with `sequence` and the unique `swap_id`.
+    pub(crate) fn record_commit(&mut self, sequence: u64, swap_id: u64) {
+        if let Some((last, attempted)) = self.runs.last_mut().zip(self.attempted_sequence.as_ref())
+            && (attempted)
+                .compare_exchange(last.sequence, sequence, Ordering::Relaxed, Ordering::Relaxed)
+                .is_ok()
+        {
+            last.sequence = sequence;
+            return;
+        }
+        self.drop_runs(RUN_COUNT_MAX - 1);
+        self.runs.push(CommitId { run_id: swap_id.max(UNRECORDED_RUN_ID + 1), sequence });
+        self.attempted_sequence = Some(Arc::new(AtomicU64::new(sequence)));
+    }
+
+    /// Makes `other` an ancestor, although its commits are lost. The next commit starts a run.
+    pub(crate) fn merge_ancestry(&mut self, other: &Self) {
+        self.runs.extend(other.get_last_commit());
+        self.attempted_sequence = None;
+    }
+
+    pub(crate) fn count_runs(&self) -> usize {
+        self.runs.len()
+    }
+
+    /// Keeps the newest `run_count_max` runs.
+    pub(crate) fn drop_runs(&mut self, run_count_max: usize) {
+        let dropped = self.runs.drain(..self.runs.len().saturating_sub(run_count_max));
+        self.dropped_sequence =
+            dropped.map(|run| run.sequence).fold(self.dropped_sequence, u64::max);
+    }
+
+    /// Returns `None` if every commit of `other` is one of these.
+    pub(crate) fn find_divergence(&self, other: &Self) -> Option<Divergence> {
+        let commit = other.get_last_commit()?;
+        let runs = self.runs.iter().filter(|run| run.run_id == commit.run_id);
+        match runs.map(|run| run.sequence).max() {
+            Some(sequence) if sequence >= commit.sequence => None,
+            None if commit.sequence <= self.dropped_sequence => Some(Divergence::Possible),
+            _ => Some(Divergence::Proven),
+        }
+    }
+}
+
+impl Log {
+    /// Returns `None` if this log has every commit of `other`.
+    pub(crate) fn find_divergence(&self, other: &Self) -> Option<Divergence> {
+        self.extension.ancestry.find_divergence(&other.extension.ancestry)
+    }
+}
+
+impl Head {
+    /// Makes this head a descendant of `copy`, unless it is one.
+    pub(crate) fn supersede_copy(&mut self, copy: &Log, recovery_id: u128) {
+        let log = &mut self.log;
+        if log.find_divergence(copy).is_none() {
+            return;
+        }
+        log.extension.ancestry.merge_ancestry(&copy.extension.ancestry);
+        // No version repeats, and collection finds the objects and the branches of the lost commits.
+        log.snapshot_version = log.snapshot_version.max(copy.snapshot_version + 1);
+        log.upload_generation = log.upload_generation.max(copy.upload_generation);
+        if copy.may_have_branches() {
+            log.extension.checkpoints.record_loss(recovery_id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn reload_ancestry(ancestry: &Ancestry) -> Ancestry {
+        postcard::from_bytes(&postcard::to_stdvec(ancestry).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn divergence_equals_that_of_the_tree_of_commits() {
+        let mut random = StdRng::seed_from_u64(0);
+        // Each head has its ancestry, and the indexes of its ancestors.
+        let mut heads = vec![(Ancestry::default(), vec![0])];
+        for index in 1..300 {
+            let base_index =
+                if random.random_bool(0.8) { index - 1 } else { random.random_range(0..index) };
+            let (mut ancestry, mut ancestors) = heads[base_index].clone();
+            if random.random_bool(0.2) {
+                ancestry = reload_ancestry(&ancestry);
+            }
+            ancestry.record_commit(ancestors.len() as u64, random.random());
+            ancestors.push(index);
+            heads.push((ancestry, ancestors));
+        }
+        for (ancestry, ancestors) in &heads {
+            let mut shortened = ancestry.clone();
+            shortened.drop_runs(2);
+            for (index, (other, _)) in heads.iter().enumerate() {
+                let expected = (!ancestors.contains(&index)).then_some(Divergence::Proven);
+                assert_eq!(ancestry.find_divergence(other), expected);
+                let actual = shortened.find_divergence(other);
+                assert!(actual == expected || actual == Some(Divergence::Possible));
+            }
+        }
+    }
+
+    #[test]
+    fn commits_on_a_cached_head_add_no_run_and_others_are_bounded() {
+        let (mut cached, mut reloaded) = (Ancestry::default(), Ancestry::default());
+        for sequence in 1..2000 {
+            cached = cached.clone();
+            cached.record_commit(sequence, sequence);
+            reloaded = reload_ancestry(&reloaded);
+            reloaded.record_commit(sequence, sequence);
+        }
+        assert_eq!((cached.count_runs(), reloaded.count_runs()), (1, RUN_COUNT_MAX));
+    }
+}
