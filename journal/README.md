@@ -30,6 +30,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The commit log is one swapped object](commit-log.md)
 - [Congestion control](congestion-control.md)
 - [Verifying copies without reading each one back](copy-verification.md)
+- [Aggregates, asynchronous copies and pinning](current-sdk.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
 - [Components of the engine](engine-components.md)
 - [Erasure](erasure.md)

@@ -166,3 +166,16 @@ test("errors have the SDK's classes", async () => {
   await namespace.updateMetadata({ read_only: true });
   await assert.rejects(namespace.write({ deletes: [1] }), Turbopuffer.PermissionDeniedError);
 });
+
+test("aggregates expressions, and copies asynchronously", async () => {
+  const source = randomUUID();
+  await writeChunks(source);
+  const copy = createClient().namespace(randomUUID());
+  const { token } = await copy.startCopyFrom({ source_namespace: source });
+  while ((await copy.pollCopyFrom(token)).status === "running");
+  const { aggregations } = await copy.query({
+    aggregate_by: { mean: ["Avg", ["Div", "line", 10]], last: ["Max", "path"] },
+  });
+  assert.deepEqual(aggregations, { mean: 2, last: "src/users.ts" });
+  assert.equal((await copy.updateMetadata({ pinning: true })).pinning?.replicas, 1);
+});

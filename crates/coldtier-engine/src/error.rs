@@ -42,6 +42,9 @@ pub enum EngineError {
     /// The write waited too long behind other writes to its namespace.
     #[error("namespace '{0}' receives writes faster than it commits them; send larger batches")]
     CommitQueueFull(NamespaceName),
+    /// The node runs its greatest number of asynchronous copies.
+    #[error("the node already runs {0} asynchronous copies")]
+    TooManyCopies(usize),
     /// A write that arrived later was committed first, and this one could undo it.
     #[error("the write was delayed behind a newer one to namespace '{0}' that it could overwrite")]
     WriteSuperseded(NamespaceName),

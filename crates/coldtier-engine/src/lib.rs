@@ -71,6 +71,7 @@ pub use config::{BackupStore, EngineConfig};
 pub use engine::Engine;
 pub use error::{EngineError, OwnershipError, Result};
 pub use head::{CheckpointSummary, HeadSummary, SegmentObject};
+pub use lifecycle::{CopyOperation, CopyState};
 pub use name::{InvalidNamespaceName, NamespaceName};
 pub use ordering::{
     ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,

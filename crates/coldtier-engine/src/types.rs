@@ -48,6 +48,15 @@ pub enum CloneMode {
     BranchAsOf(SnapshotSelector),
 }
 
+/// A change of a namespace's settings. `None` keeps one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MetadataChange {
+    /// Whether writes are refused.
+    pub read_only: Option<bool>,
+    /// The replicas that the namespace has without any load.
+    pub pinned_replica_count: Option<u8>,
+}
+
 /// Identifies a write across a client's retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Idempotency {
@@ -243,6 +252,8 @@ pub struct QueryOutcome {
     pub row_count: u64,
     /// The time of the snapshot's last write, in milliseconds since the Unix epoch.
     pub updated_at_ms: i64,
+    /// The replicas that the namespace has without any load.
+    pub pinned_replica_count: u8,
     /// The cost.
     pub statistics: ReadStatistics,
 }
@@ -265,8 +276,12 @@ pub struct NamespaceMetadata {
     pub live_bytes: u64,
     /// The time of creation.
     pub created_at_ms: i64,
-    /// The time of the last write.
+    /// The time of the last change of the rows, the schema or the metadata.
     pub updated_at_ms: i64,
+    /// The time of the last write that changed rows.
+    pub last_write_at_ms: i64,
+    /// The replicas that the namespace has without any load.
+    pub pinned_replica_count: u8,
     /// Whether writes are refused.
     pub read_only: bool,
     /// The live rows that compaction has yet to rewrite; 0 after idle compaction.

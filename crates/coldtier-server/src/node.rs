@@ -8,7 +8,7 @@ use std::time::Duration;
 use coldtier_cluster::{
     Cluster, ClusterConfig, MemberProfile, PROTOCOL_VERSION, PeerTransport, ReadinessError,
 };
-use coldtier_engine::{Engine, EngineConfig};
+use coldtier_engine::{Engine, EngineConfig, NamespaceName};
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Admission, LoadConfig, MemoryBudgets, Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
@@ -21,7 +21,7 @@ use crate::builders::Builders;
 use crate::handover::Handover;
 use crate::health_checks::HealthChecks;
 use crate::memory_governor::read_resident_bytes;
-use crate::replication::{Replicas, Replicator};
+use crate::replication::{PinningStatus, Replicas, Replicator};
 use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
 use crate::rpc::PeerClient;
 use crate::scatter::{Scatter, ScatterMetrics};
@@ -127,6 +127,15 @@ impl Node {
         scatter.worker.connect_engine(engine.get_unit_worker());
         let metrics = Arc::<RoutingMetrics>::default();
         let health_checks = Arc::new(HealthChecks::new(runtime.clone()));
+        let replicator = Arc::new(Replicator {
+            runtime: runtime.clone(),
+            cluster: cluster.clone(),
+            engine: engine.clone(),
+            admission: admission.clone(),
+            peers: peers.clone(),
+            replicas,
+            read_count: metrics.replica_read_count.clone(),
+        });
         let api_state = ApiState::new(ApiConfig {
             runtime: runtime.clone(),
             engine: engine.clone(),
@@ -141,19 +150,11 @@ impl Node {
                 cluster: cluster.clone(),
                 metrics: metrics.clone(),
                 scatter_metrics,
+                replicator: replicator.clone(),
                 builders: builders.clone(),
             }),
         });
         let resumed_reads = routing::create_resumed_read_queue();
-        let replicator = Arc::new(Replicator {
-            runtime: runtime.clone(),
-            cluster: cluster.clone(),
-            engine: engine.clone(),
-            admission: admission.clone(),
-            peers: peers.clone(),
-            replicas,
-            read_count: metrics.replica_read_count.clone(),
-        });
         let handover = Arc::new(Handover {
             runtime: runtime.clone(),
             cluster: cluster.clone(),
@@ -267,9 +268,14 @@ struct Monitor {
     metrics: Arc<RoutingMetrics>,
     scatter_metrics: Arc<ScatterMetrics>,
     builders: Arc<Builders>,
+    replicator: Arc<Replicator>,
 }
 
 impl NodeMonitor for Monitor {
+    fn maintain_pinning(&self, name: &NamespaceName) -> Option<PinningStatus> {
+        self.replicator.maintain_pinning(name)
+    }
+
     fn check_readiness(&self) -> Result<(), ReadinessError> {
         self.health_checks.record_check();
         self.cluster.check_readiness()

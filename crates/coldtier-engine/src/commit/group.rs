@@ -332,7 +332,7 @@ async fn apply_pending(
             }
             scope.committer.record_write(&mut head.log, options, &outcome, receipt_time);
             if let Some(contents) = &mut head.contents {
-                contents.updated_at_ms = scope.now_ms;
+                contents.record_update(scope.now_ms, outcome.row_counts != RowCounts::default());
                 contents.has_only_inherited_rows =
                     was_unchanged && outcome.row_counts == RowCounts::default();
             }

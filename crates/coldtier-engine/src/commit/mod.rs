@@ -20,6 +20,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Runtime, Ticket};
 use coldtier_storage::Storage;
 use tokio::sync::oneshot;
@@ -123,6 +124,16 @@ impl Committer {
                 Err(CommitError::Blocked) if may_wait => {}
                 result => return result,
             }
+        }
+    }
+
+    /// Refuses `feature` while a member of the cluster cannot read `version`.
+    pub(crate) fn require_version(&self, version: FormatVersion, feature: &str) -> Result<()> {
+        match self.format.get_write_version() {
+            current if current < version => Err(EngineError::InvalidRequest(format!(
+                "{feature} requires format version {version}, but the cluster writes version {current}"
+            ))),
+            _ => Ok(()),
         }
     }
 

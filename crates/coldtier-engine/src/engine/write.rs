@@ -4,7 +4,8 @@ use coldtier_index::model::WriteRequest;
 
 use crate::lifecycle::clone::DestinationRule;
 use crate::{
-    CloneMode, Engine, EngineError, NamespaceName, Preparation, Result, WriteOptions, WriteOutcome,
+    CloneMode, CopyOperation, CopyState, Engine, EngineError, MetadataChange, NamespaceName,
+    Preparation, Result, WriteOptions, WriteOutcome,
 };
 
 impl Engine {
@@ -66,7 +67,7 @@ impl Engine {
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let operation = (mode, DestinationRule::RequireEmpty);
-        self.lifecycle.clone_namespace(source, destination, operation, options).await
+        self.lifecycle.clone_namespace(source, destination, operation, options, None).await
     }
 
     /// Like [`Self::clone_namespace`], in one commit that also removes the rows and the schema of
@@ -84,7 +85,25 @@ impl Engine {
             )));
         }
         let operation = (mode, DestinationRule::Replace);
-        self.lifecycle.clone_namespace(source, destination, operation, options).await
+        self.lifecycle.clone_namespace(source, destination, operation, options, None).await
+    }
+
+    /// Starts a copy of `source` into the empty `destination`, which this node owns.
+    pub async fn start_copy(
+        &self,
+        source: NamespaceName,
+        destination: &NamespaceName,
+    ) -> Result<CopyOperation> {
+        self.lifecycle.start_copy(source, destination).await
+    }
+
+    /// Returns the state of `operation`. It resumes a copy that an earlier owner did not finish.
+    pub async fn poll_copy(
+        &self,
+        destination: &NamespaceName,
+        operation: &CopyOperation,
+    ) -> Result<CopyState> {
+        self.lifecycle.poll_copy(destination, operation).await
     }
 
     /// Replaces the namespace by a tombstone. Its objects are deleted after the grace period.
@@ -103,6 +122,17 @@ impl Engine {
         read_only: bool,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
-        self.lifecycle.set_read_only(name, read_only, options).await
+        let change = MetadataChange { read_only: Some(read_only), ..MetadataChange::default() };
+        self.update_metadata(name, change, options).await
+    }
+
+    /// Changes the settings of an existing namespace.
+    pub async fn update_metadata(
+        &self,
+        name: &NamespaceName,
+        change: MetadataChange,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.lifecycle.update_metadata(name, change, options).await
     }
 }

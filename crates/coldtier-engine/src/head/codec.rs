@@ -15,8 +15,8 @@ use twox_hash::XxHash3_64;
 
 use super::descriptor::{DecodeResult, SegmentRecord, decode_segment, encode_segment};
 use super::{
-    Ancestry, BranchPath, Contents, Head, HeadSegment, IndexRecord, Log, LogExtension,
-    RequestHistory,
+    Ancestry, BranchPath, Contents, ContentsExtension, Head, HeadSegment, IndexRecord, Log,
+    LogExtension, RequestHistory,
 };
 use crate::NamespaceName;
 
@@ -46,7 +46,8 @@ struct ExtensionRecord {
 }
 
 /// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, which
-/// version 3 omits if it is empty. Version 4 then has the [`LogExtension`] and the search depth level.
+/// version 3 omits if it is empty. Version 4 then has the [`LogExtension`] and the search depth level,
+/// and the [`ContentsExtension`] unless that has its defaults.
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
@@ -131,7 +132,12 @@ impl Head {
         let bytes = match &self.log.index_record {
             index_record if version >= FormatVersion::V4 => {
                 let depth_level = contents.map_or(0, |contents| contents.search_depth_level);
-                postcard::to_stdvec(&(record, index_record, &self.log.extension, depth_level))
+                let records = (record, index_record, &self.log.extension, depth_level);
+                match contents.map(|c| &c.extension).filter(|e| **e != ContentsExtension::default())
+                {
+                    Some(extension) => postcard::to_stdvec(&(records, extension)),
+                    None => postcard::to_stdvec(&records),
+                }
             }
             index_record if *index_record == IndexRecord::default() => postcard::to_stdvec(&record),
             index_record => postcard::to_stdvec(&(record, index_record)),
@@ -159,7 +165,7 @@ impl Head {
             let latest = FormatVersion::LATEST;
             return Err(format!("format version is {number}, expected 1 to {latest}").into());
         };
-        let mut index_record = IndexRecord::default();
+        let (mut index_record, mut contents_extension) = Default::default();
         let (mut latest_extension, mut search_depth_level) = (LogExtension::default(), 0);
         let ((record, extension), log_extension): ((HeadRecord, _), LogExtensionRecord) =
             match version {
@@ -175,9 +181,12 @@ impl Head {
                     records
                 }
                 FormatVersion::V4 => {
-                    let records;
-                    (records, index_record, latest_extension, search_depth_level) =
-                        postcard::from_bytes(body)?;
+                    let (records, remainder);
+                    ((records, index_record, latest_extension, search_depth_level), remainder) =
+                        postcard::take_from_bytes(body)?;
+                    if !remainder.is_empty() {
+                        contents_extension = postcard::from_bytes(remainder)?;
+                    }
                     records
                 }
             };
@@ -201,6 +210,7 @@ impl Head {
             contents.has_only_inherited_rows = has_only_inherited_rows;
             contents.branch_paths = branch_paths;
             contents.search_depth_level = search_depth_level;
+            contents.extension = contents_extension;
         }
         if version < FormatVersion::V4 {
             latest_extension.ancestry = Ancestry::create_unrecorded(record.log.sequence);
@@ -237,6 +247,7 @@ fn decode_contents(
         branch_paths: BTreeMap::new(),
         has_only_inherited_rows: false,
         search_depth_level: 0,
+        extension: ContentsExtension::default(),
     })
 }
 

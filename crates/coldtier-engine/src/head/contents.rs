@@ -5,6 +5,7 @@ use coldtier_index::model::Schema;
 use coldtier_index::plan::{DataLocation, SegmentName};
 use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 
 use super::ObjectName;
 use crate::NamespaceName;
@@ -30,6 +31,25 @@ pub(crate) struct Contents {
     pub(crate) has_only_inherited_rows: bool,
     /// How far the recall audit has deepened vector search. Stored since version 4.
     pub(crate) search_depth_level: u8,
+    pub(crate) extension: ContentsExtension,
+}
+
+/// Stored since version 4. A copy or a branch starts with the defaults.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ContentsExtension {
+    /// The last write of rows, if a change of the schema or the metadata has followed it.
+    pub(crate) last_write_at_ms: Option<i64>,
+    /// The replicas that the namespace has without any load.
+    pub(crate) pinned_replica_count: u8,
+    pub(crate) copy: Option<CopyRecord>,
+}
+
+/// The result of the asynchronous copy that has created a namespace.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CopyRecord {
+    pub(crate) operation_id: u128,
+    pub(crate) snapshot_version: u64,
+    pub(crate) row_count: u64,
 }
 
 impl Contents {
@@ -44,7 +64,18 @@ impl Contents {
             branch_paths: BTreeMap::new(),
             has_only_inherited_rows: false,
             search_depth_level: 0,
+            extension: ContentsExtension::default(),
         }
+    }
+
+    pub(crate) fn get_last_write_time(&self) -> i64 {
+        self.extension.last_write_at_ms.unwrap_or(self.updated_at_ms)
+    }
+
+    /// Records a client's change at `now_ms`.
+    pub(crate) fn record_update(&mut self, now_ms: i64, has_changed_rows: bool) {
+        self.extension.last_write_at_ms = (!has_changed_rows).then(|| self.get_last_write_time());
+        self.updated_at_ms = now_ms;
     }
 
     /// Updates `deletion_times_ms` after a change of the segments at `now_ms`.

@@ -29,7 +29,7 @@ pub(crate) use checkpoints::{
     BranchAttempt, Checkpoint, CheckpointPage, CheckpointTable, Holder, Recovery, ScanPosition,
 };
 pub(crate) use codec::{MisplacedHead, has_valid_checksum};
-pub(crate) use contents::{BranchPath, Contents, HeadSegment};
+pub(crate) use contents::{BranchPath, Contents, ContentsExtension, CopyRecord, HeadSegment};
 pub(crate) use deletions::{DeletionObject, LOST_DELETIONS_REASON};
 pub(crate) use descriptor::SegmentDescriptor;
 pub(crate) use index_record::IndexRecord;

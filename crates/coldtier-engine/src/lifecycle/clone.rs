@@ -10,6 +10,7 @@ use coldtier_storage::{RequestClass, RequestContext};
 use tokio::sync::oneshot;
 
 use super::Lifecycle;
+use super::async_copy::CopyTask;
 use super::restore::replace_contents;
 use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
@@ -32,6 +33,7 @@ impl Lifecycle {
         destination: &NamespaceName,
         (mode, rule): (CloneMode, DestinationRule),
         mut options: WriteOptions,
+        task: Option<Arc<CopyTask>>,
     ) -> Result<WriteOutcome> {
         let head_memory =
             self.committer.reserve_head_memory(&self.registry.open_namespace(source), None).await?;
@@ -41,8 +43,14 @@ impl Lifecycle {
         let (lifecycle, source, destination) = (self.clone(), source.clone(), destination.clone());
         // A task of its own, so that it also cleans up after a cancelled caller.
         self.runtime.spawn(async move {
-            let clone =
-                lifecycle.run_clone(&source, &destination, (mode, rule), options, head_memory);
+            let clone = lifecycle.run_clone(
+                &source,
+                &destination,
+                (mode, rule),
+                options,
+                head_memory,
+                task,
+            );
             let _ = reply.send(clone.await);
         });
         receiver.await.map_err(|_| EngineError::UnknownOutcome("its task stopped".into()))?
@@ -55,6 +63,7 @@ impl Lifecycle {
         (mode, rule): (CloneMode, DestinationRule),
         options: WriteOptions,
         head_memory: Option<Permit>,
+        task: Option<Arc<CopyTask>>,
     ) -> Result<WriteOutcome> {
         let destination = self.registry.open_namespace(destination);
         self.ownership.acquire_commit_permit(destination.slot, options.deadline).await?;
@@ -67,7 +76,8 @@ impl Lifecycle {
             let source = self.registry.open_namespace(source);
             self.branch_namespace(&source, selector, &destination, rule, options).await
         } else {
-            self.copy_namespace(source, &destination, rule, options, head_memory).await
+            self.copy_namespace(source, &destination, rule, options, head_memory, task.as_ref())
+                .await
         };
         let Err(error) = result else { return result };
         // In these cases the write may still apply, here or on the next owner.
@@ -146,6 +156,8 @@ pub(super) struct PreparedClone {
     /// `None` for a copy.
     attempt: Option<BranchAttempt>,
     rule: DestinationRule,
+    /// The asynchronous copy, if this is one.
+    pub(super) task: Option<Arc<CopyTask>>,
 }
 
 impl PreparedClone {
@@ -158,9 +170,13 @@ impl PreparedClone {
     ) -> Result<Self> {
         match contents {
             Err(CommitError::Failed(error)) if !error.is_refusal() => Err(error),
-            _ => {
-                Ok(Self { contents, incarnation: destination_head.log.incarnation, attempt, rule })
-            }
+            _ => Ok(Self {
+                contents,
+                incarnation: destination_head.log.incarnation,
+                attempt,
+                rule,
+                task: None,
+            }),
         }
     }
 }
@@ -181,7 +197,10 @@ impl Mutation for PreparedClone {
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         self.rule.check_head(&scope.namespace.name, head)?;
-        let (contents, now_ms) = (self.contents.clone()?, scope.now_ms);
+        let (mut contents, now_ms) = (self.contents.clone()?, scope.now_ms);
+        if let Some(task) = &self.task {
+            contents.extension.copy = Some(task.create_record(head, contents.count_rows())?);
+        }
         scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
         let is_fenced = self.attempt.as_ref().is_some_and(|attempt| attempt.is_fenced(head));

@@ -11,6 +11,7 @@ use futures::future::{FutureExt, join, join_all, try_join};
 use parking_lot::Mutex;
 
 use super::Lifecycle;
+use super::async_copy::CopyTask;
 use super::clone::{DestinationRule, PreparedClone, replace_segments};
 use super::copy_queue::QueuedCopy;
 use crate::context::create_context;
@@ -34,6 +35,7 @@ impl Lifecycle {
         rule: DestinationRule,
         mut options: WriteOptions,
         head_memory: Option<Permit>,
+        task: Option<&Arc<CopyTask>>,
     ) -> Result<WriteOutcome> {
         let name = &destination.name;
         let destinations = &self.collector.copy_destinations;
@@ -72,14 +74,17 @@ impl Lifecycle {
                 let head = &stored.head;
                 let copy = |visible| async move {
                     rule.check_head(name, head).map_err(|_| CommitError::Stale)?;
-                    self.copy_contents(source, visible, destination, head, guard, context).await
+                    self.copy_contents(source, visible, destination, head, (guard, task), context)
+                        .await
                 };
                 let contents = self.head_cache.get_newest_head(source).read_rows(copy).await;
                 // The commit waits for earlier writes, which may be copies that wait for this permit.
                 if position.is_some_and(WritePosition::has_earlier_write) {
                     *permit.lock() = None;
                 }
-                PreparedClone::new(contents, &stored.head, None, rule)
+                let mut prepared = PreparedClone::new(contents, &stored.head, None, rule)?;
+                prepared.task = task.cloned();
+                Ok(prepared)
             };
             let attempt = self.committer.attempt_mutation(destination, &options, context, prepare);
             if let Some(outcome) = attempt.await? {
@@ -99,7 +104,7 @@ impl Lifecycle {
         source_head: VisibleHead,
         destination: &Arc<Namespace>,
         destination_head: &Head,
-        guard: &dyn WriteGuard,
+        (guard, task): (&dyn WriteGuard, Option<&Arc<CopyTask>>),
         context: &RequestContext,
     ) -> CommitResult<Contents> {
         let contents = source_head.head.get_contents(&source.name)?;
@@ -107,13 +112,17 @@ impl Lifecycle {
             |segment| rename_segment(segment, self.segment_writer.create_segment_name(destination));
         let segments = contents.segments.iter().map(rename).collect::<Result<Vec<_>>>()?;
         let bulk_context = &create_context(&destination.name, RequestClass::Bulk, context.deadline);
+        let total_bytes = contents.list_objects().iter().map(|&(_, length)| length).sum();
+        task.iter().for_each(|task| task.start_attempt(total_bytes));
         let (mut copies, mut striped_copies) = (Vec::new(), Vec::new());
         for (original, copy) in contents.segments.iter().zip(&segments) {
             let Some((from, to)) = original.get_object().zip(copy.get_object()) else { continue };
             let (from, to) = (from.get_key(&source.name), to.get_key(&destination.name));
             let length = original.live.segment.get_data_length();
-            let copy =
-                async move { self.copier.copy_object(&from, &to, length, bulk_context).await };
+            let copy = async move {
+                let result = self.copier.copy_object(&from, &to, length, bulk_context).await;
+                result.inspect(|_| task.iter().for_each(|task| task.record_copied_bytes(length)))
+            };
             match is_striped(original) {
                 true => striped_copies.push((length, copy)),
                 false => copies.push(copy),

@@ -1,5 +1,6 @@
-//! Mutations of a whole namespace: deletion, copy, branch, restore and the read-only flag.
+//! Mutations of a whole namespace: deletion, copy, branch, restore and settings.
 
+mod async_copy;
 mod backup_restore;
 mod branch;
 pub(crate) mod clone;
@@ -12,10 +13,13 @@ mod restore;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Runtime;
 use coldtier_storage::{ObjectCopier, RequestClass, RequestContext, Storage};
 use futures::future::ready;
 
+use self::async_copy::CopyTable;
+pub use self::async_copy::{CopyOperation, CopyState};
 use self::copy_queue::CopyQueue;
 use crate::build::SegmentWriter;
 use crate::catalog::Catalog;
@@ -24,12 +28,14 @@ use crate::context::create_context;
 use crate::environment::Environment;
 use crate::error::CommitResult;
 use crate::gc::Collector;
-use crate::head::{Contents, Head};
+use crate::head::Head;
 use crate::namespace::Namespace;
 use crate::namespace::registry::Registry;
 use crate::retention::Retention;
 use crate::snapshot::HeadCache;
-use crate::{EngineConfig, NamespaceName, Ownership, Result, WriteOptions, WriteOutcome};
+use crate::{
+    EngineConfig, MetadataChange, NamespaceName, Ownership, Result, WriteOptions, WriteOutcome,
+};
 
 /// Deletes, copies and branches namespaces.
 pub(crate) struct Lifecycle {
@@ -46,6 +52,7 @@ pub(crate) struct Lifecycle {
     retention: Arc<Retention>,
     collector: Arc<Collector>,
     copy_queue: CopyQueue,
+    copy_tasks: CopyTable,
 }
 
 impl Lifecycle {
@@ -72,19 +79,23 @@ impl Lifecycle {
             retention: retention.clone(),
             collector: collector.clone(),
             copy_queue: CopyQueue::new(&environment.memory),
+            copy_tasks: CopyTable::default(),
         })
     }
 
-    /// Implements [`crate::Engine::set_read_only`].
-    pub(crate) async fn set_read_only(
+    /// Implements [`crate::Engine::update_metadata`].
+    pub(crate) async fn update_metadata(
         &self,
         name: &NamespaceName,
-        read_only: bool,
+        change: MetadataChange,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
+        if change.pinned_replica_count.is_some_and(|count| count > 0) {
+            self.committer.require_version(FormatVersion::V4, "pinning")?;
+        }
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
-        let prepare = |_| ready(Ok(ReadOnlyChange { read_only }));
+        let prepare = |_| ready(Ok(change));
         self.committer.commit_write(&namespace, &options, &context, prepare).await
     }
 
@@ -102,20 +113,20 @@ impl Lifecycle {
     }
 }
 
-struct ReadOnlyChange {
-    read_only: bool,
-}
-
-impl PreparedMutation for ReadOnlyChange {}
+impl PreparedMutation for MetadataChange {}
 
 #[async_trait]
-impl Mutation for ReadOnlyChange {
+impl Mutation for MetadataChange {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        let contents = head.get_contents(&scope.namespace.name)?.clone();
-        if contents.read_only != self.read_only {
+        let mut contents = head.get_contents(&scope.namespace.name)?.clone();
+        let current = (contents.read_only, contents.extension.pinned_replica_count);
+        let new =
+            (self.read_only.unwrap_or(current.0), self.pinned_replica_count.unwrap_or(current.1));
+        if new != current {
             scope.check_change()?;
         }
-        head.contents = Some(Contents { read_only: self.read_only, ..contents });
+        (contents.read_only, contents.extension.pinned_replica_count) = new;
+        head.contents = Some(contents);
         Ok(WriteOutcome::default())
     }
 }

@@ -61,11 +61,18 @@ impl Estimate {
             }
             Query::Aggregate(query) => {
                 for (_, aggregate) in &query.aggregates {
-                    self.add_operator(if *aggregate == Aggregate::Count { 0.1 } else { 15.0 });
+                    let operator_count =
+                        aggregate.get_expression().map(|e| e.count_operators() as f64);
+                    self.add_operator(match (aggregate, operator_count) {
+                        (_, None) => 0.1,
+                        (Aggregate::Sum(_) | Aggregate::Average(_), Some(count)) => 15.0 * count,
+                        (_, Some(count)) => 60.0 * count,
+                    });
                 }
                 for key in &query.group_by {
                     self.fixed += RESULT_ROW_COST * query.limit as f64;
-                    self.add_operator(if key.for_each_unique { 100.0 } else { 15.0 });
+                    let cost = if key.for_each_unique { 100.0 } else { 15.0 };
+                    self.add_operator(cost * key.expression.count_operators() as f64);
                 }
                 &query.filter
             }

@@ -208,7 +208,7 @@ fn create_value_filter(attribute: &str, last: Option<&Value>) -> Filter {
 /// Lists the distinct values of `attribute` above `last`.
 fn create_value_query(attribute: &str, last: Option<&Value>) -> QueryRequest {
     let key =
-        GroupKey { label: "value".into(), attribute: attribute.into(), for_each_unique: false };
+        GroupKey { label: "value".into(), expression: attribute.into(), for_each_unique: false };
     let query = AggregateQuery {
         aggregates: vec![("count".into(), Aggregate::Count)],
         filter: Some(create_value_filter(attribute, last)),

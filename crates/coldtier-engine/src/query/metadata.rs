@@ -44,6 +44,8 @@ impl QueryService {
             live_bytes: contents.segments.iter().map(HeadSegment::estimate_live_bytes).sum(),
             created_at_ms: contents.created_at_ms,
             updated_at_ms: contents.updated_at_ms,
+            last_write_at_ms: contents.get_last_write_time(),
+            pinned_replica_count: contents.extension.pinned_replica_count,
             read_only: contents.read_only,
             unsettled_row_count: idle_inputs.iter().map(|s| s.count_live_rows()).sum(),
             unsettled_bytes: idle_inputs.iter().map(|s| s.estimate_live_bytes()).sum(),

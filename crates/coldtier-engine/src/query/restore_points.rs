@@ -36,6 +36,7 @@ impl QueryService {
                         schema: contents.schema.clone(),
                         row_count: contents.count_rows(),
                         updated_at_ms: contents.updated_at_ms,
+                        pinned_replica_count: contents.extension.pinned_replica_count,
                         statistics,
                     });
                 }

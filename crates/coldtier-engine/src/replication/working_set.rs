@@ -131,6 +131,12 @@ impl WorkingSet<'_> {
         missing_bytes
     }
 
+    /// Returns the replicas that the cached head requires without any load.
+    pub fn get_pinned_replica_count(&self) -> u8 {
+        let stored = self.namespace.get_cached_head().stored;
+        stored.head.contents.as_ref().map_or(0, |contents| contents.extension.pinned_replica_count)
+    }
+
     /// Returns whether each object of the first head is loaded or was replaced.
     pub fn has_loaded_first_head(&self) -> bool {
         self.first_missing_names.as_ref().is_some_and(Vec::is_empty)

@@ -126,8 +126,11 @@ fn create_count(filter: Filter) -> QueryRequest {
 }
 
 fn create_aggregate(filter: Filter, keys: &[&str]) -> QueryRequest {
-    let create_key =
-        |&key: &&str| GroupKey { label: key.into(), attribute: key.into(), for_each_unique: false };
+    let create_key = |&key: &&str| GroupKey {
+        label: key.into(),
+        expression: key.into(),
+        for_each_unique: false,
+    };
     let query = AggregateQuery {
         aggregates: vec![("count".into(), Aggregate::Count)],
         filter: Some(filter),

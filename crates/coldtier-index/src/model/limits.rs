@@ -31,6 +31,12 @@ pub const RESULT_OVERHEAD_BYTES_MAX: usize = 260 << 20;
 pub const WORKING_BYTES_MAX: usize = 128 << 20;
 /// Aggregates in a subquery.
 pub const AGGREGATE_COUNT_MAX: usize = 8;
+/// Operators and operands in the expression of an aggregate or a group key.
+pub const ROW_EXPRESSION_OPERATOR_COUNT_MAX: usize = 32;
+/// Distinct attributes in the aggregates and the group key of a subquery.
+pub const AGGREGATED_ATTRIBUTE_COUNT_MAX: usize = 16;
+/// Values of `Distinct` and `CountDistinct` in all groups of a subquery.
+pub const DISTINCT_VALUE_COUNT_MAX: usize = 2_000_000;
 /// Attributes in a sort key, a group key or the key of `limit.per`.
 pub const KEY_ATTRIBUTE_COUNT_MAX: usize = 8;
 /// Computed attributes in a subquery.

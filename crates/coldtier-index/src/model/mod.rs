@@ -2,6 +2,7 @@
 //!
 //! Requests arrive with untyped values; [`bind`] checks and coerces them against a [`Schema`].
 
+mod aggregate;
 pub mod bind;
 mod error;
 mod filter;
@@ -14,6 +15,7 @@ mod text_form;
 mod value;
 mod write;
 
+pub use aggregate::*;
 pub use error::*;
 pub use filter::*;
 pub use highlight::*;

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use super::{Filter, TextQuery, Value};
+use super::{AggregateQuery, Filter, TextQuery, Value};
 
 /// One or more queries on one snapshot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -217,39 +217,6 @@ pub struct Curve {
     pub midpoint: f64,
     /// `e`.
     pub exponent: f64,
-}
-
-/// A query that aggregates rows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AggregateQuery {
-    /// The aggregates, with their labels.
-    pub aggregates: Vec<(String, Aggregate)>,
-    /// Restricts the rows.
-    pub filter: Option<Filter>,
-    /// The group key; empty for one aggregate over all rows.
-    pub group_by: Vec<GroupKey>,
-    /// The most groups to return, in key order.
-    pub limit: usize,
-}
-
-/// An aggregate function.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Aggregate {
-    /// The number of rows.
-    Count,
-    /// The sum of a numeric attribute.
-    Sum(String),
-}
-
-/// One part of a group key.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct GroupKey {
-    /// The name in the response.
-    pub label: String,
-    /// The attribute's name.
-    pub attribute: String,
-    /// Puts a row in one group for each distinct element of an array.
-    pub for_each_unique: bool,
 }
 
 /// Values with their names or labels.

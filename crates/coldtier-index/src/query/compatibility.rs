@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use crate::model::{
-    Aggregate, ComputedAttribute, Filter, ID_ATTRIBUTE, IndexError, Query, QueryRequest, Ranking,
-    Result, Schema, Score, ValueType,
+    ComputedAttribute, Filter, ID_ATTRIBUTE, IndexError, Query, QueryRequest, Ranking, Result,
+    Schema, Score, ValueType,
 };
 
 /// The attributes that rank, group or score the rows of a request.
@@ -41,13 +41,10 @@ impl<'a> MergedAttributes<'a> {
                     }
                 }
                 Query::Aggregate(query) => {
-                    self.add_names(query.group_by.iter().map(|key| &key.attribute));
-                    for (_, aggregate) in &query.aggregates {
-                        match aggregate {
-                            Aggregate::Count => {}
-                            Aggregate::Sum(name) => self.add_names([name]),
-                        }
-                    }
+                    let inputs = query.aggregates.iter().filter_map(|(_, a)| a.get_expression());
+                    let expressions =
+                        query.group_by.iter().map(|key| &key.expression).chain(inputs);
+                    self.0.extend(expressions.flat_map(|expression| expression.list_attributes()));
                 }
             }
         }

@@ -38,6 +38,25 @@ impl Dictionary {
         }
     }
 
+    /// Calls `visit` with the keys of those of the ascending `ranks` that share a block with the first.
+    pub(crate) fn visit_leading_keys(
+        &self,
+        ranks: &[u32],
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        let Some(block) = self.find_block(ranks[0]) else {
+            return self.get_key(ranks[0]).map(drop);
+        };
+        let mut cursor = block.open_cursor(0)?;
+        for &rank in ranks.iter().take_while(|rank| block.ranks.contains(rank)) {
+            while cursor.rank < rank {
+                cursor.advance_to_next_term()?;
+            }
+            cursor.get_key().into_iter().for_each(&mut visit);
+        }
+        Ok(())
+    }
+
     /// Calls `visit` with each key, in ascending order. All keys must have 8 bytes.
     #[inline]
     pub(crate) fn for_each_word_key(

@@ -9,17 +9,24 @@ const SIGN_BIT: u64 = 1 << 63;
 /// Returns the dictionary key of a scalar, or `None` for any other value. The key of a string or
 /// a token is its bytes. Negative zero has the key of zero.
 pub(crate) fn encode_key(value: &Value) -> Option<Vec<u8>> {
-    let word = match value {
-        Value::Bool(value) => return Some(vec![u8::from(*value)]),
-        Value::String(value) => return Some(value.as_bytes().to_vec()),
-        Value::Uuid(value) => return Some(value.to_be_bytes().to_vec()),
-        Value::Uint(value) => *value,
-        Value::Int(value) | Value::Datetime(value) => value.cast_unsigned() ^ SIGN_BIT,
-        Value::Float(value) if *value < 0.0 => !value.to_bits(),
-        Value::Float(value) => value.to_bits() | SIGN_BIT,
-        Value::Null | Value::Bytes(_) | Value::Array(_) | Value::Vector(_) => return None,
-    };
-    Some(word.to_be_bytes().to_vec())
+    match value {
+        Value::Bool(value) => Some(vec![u8::from(*value)]),
+        Value::String(value) => Some(value.as_bytes().to_vec()),
+        Value::Uuid(value) => Some(value.to_be_bytes().to_vec()),
+        _ => encode_word_key(value).map(|word| word.to_be_bytes().to_vec()),
+    }
+}
+
+/// Returns the key of a number or a datetime as a big-endian word, or `None` for any other value.
+#[inline]
+pub(crate) fn encode_word_key(value: &Value) -> Option<u64> {
+    match value {
+        Value::Uint(value) => Some(*value),
+        Value::Int(value) | Value::Datetime(value) => Some(value.cast_unsigned() ^ SIGN_BIT),
+        Value::Float(value) if *value < 0.0 => Some(!value.to_bits()),
+        Value::Float(value) => Some(value.to_bits() | SIGN_BIT),
+        _ => None,
+    }
 }
 
 /// Returns the dictionary key of `id`, which is that of the equal [`Value`].

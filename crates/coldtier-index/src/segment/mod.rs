@@ -64,7 +64,9 @@ pub(crate) use dictionary::{Dictionary, PostingLists};
 pub use field::Field;
 pub(crate) use field::FieldTotals;
 pub(crate) use field::TERM_BATCH_SIZE;
-pub(crate) use key::{KeyConversion, decode_key, encode_key, get_lossless_key_type};
+pub(crate) use key::{
+    KeyConversion, decode_key, encode_key, encode_word_key, get_lossless_key_type,
+};
 pub(crate) use patterns::{encode_trigram, normalize_character};
 pub use postings::Postings;
 pub(crate) use postings::{BLOCK_LENGTH, BlockValues, SuspendedCursor};

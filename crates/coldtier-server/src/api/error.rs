@@ -155,6 +155,13 @@ impl ApiError {
         Self::reject_value(format_args!("{feature} is not supported"))
     }
 
+    /// Returns the `error` in the result of an asynchronous operation.
+    pub(super) fn describe_operation_error(&self) -> serde_json::Value {
+        let (status, code) = self.kind.get_status_and_code();
+        let detail = ErrorBody { code, error: &self.message, status: "error" };
+        serde_json::json!({"status_code": status.as_u16(), "detail": detail})
+    }
+
     /// Prefixes the message with the field that caused the error.
     pub(super) fn add_context(self, field: impl Display) -> Self {
         Self::new(self.kind, format!("{field}: {}", self.message))
@@ -187,6 +194,7 @@ impl From<EngineError> for ApiError {
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,
             EngineError::CompactionBehind(_)
             | EngineError::CommitQueueFull(_)
+            | EngineError::TooManyCopies(_)
             | EngineError::WriteSuperseded(_)
             | EngineError::Overloaded(_)
             | EngineError::Storage(StorageError::Overloaded { .. }) => ErrorKind::Overloaded,

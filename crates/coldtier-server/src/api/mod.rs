@@ -21,11 +21,12 @@ mod wire;
 use std::sync::{Arc, OnceLock, Weak};
 
 use coldtier_cluster::ReadinessError;
-use coldtier_engine::Engine;
+use coldtier_engine::{Engine, NamespaceName};
 use coldtier_runtime::{Admission, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 use http::{HeaderMap, HeaderName, header};
 
+use crate::replication::PinningStatus;
 pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
@@ -68,6 +69,8 @@ pub(crate) trait NodeMonitor: Send + Sync {
     fn check_readiness(&self) -> Result<(), ReadinessError>;
     /// Also succeeds in a storage outage of the whole cluster.
     fn check_read_readiness(&self) -> Result<(), ReadinessError>;
+    /// Starts the replicas of the pinned namespace `name`. Returns `None` unless this node owns it.
+    fn maintain_pinning(&self, name: &NamespaceName) -> Option<PinningStatus>;
     /// Returns the `node` field of `GET /admin/status`.
     fn get_status(&self) -> serde_json::Value;
     /// Returns further samples for `GET /metrics`.

@@ -7,6 +7,9 @@ use super::auth::Permission;
 use super::body::{BODY_BYTES_MAX, QUERY_BODY_BYTES_MAX};
 use super::error::{ApiError, ErrorKind, Result};
 
+/// Distinguishes the token of a copy from that of a write, which has no full stop.
+pub(super) const COPY_TOKEN_PREFIX: &str = "copy.";
+
 /// The operation that a request's method and path name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -48,6 +51,8 @@ pub(crate) enum NamespaceOperation {
     RestoreFromBackup,
     OverwriteBackup,
     PollWrite,
+    StartCopy,
+    PollCopy,
     ListRestorePoints,
     Query,
     ExplainQuery,
@@ -84,9 +89,10 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 12] = [
 ];
 
 /// The method, and the path segments before and after `namespaces/{namespace}`, of each operation.
-pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 19] = [
+pub(super) const NAMESPACE_ENDPOINTS: [(&str, &str, &[&str], NamespaceOperation); 20] = [
     ("POST", "v2", &["query"], NamespaceOperation::Query),
     ("POST", "v2", &[], NamespaceOperation::Write),
+    ("POST", "v2", &["async"], NamespaceOperation::StartCopy),
     ("DELETE", "v2", &[], NamespaceOperation::Delete),
     ("POST", "v2", &["purge"], NamespaceOperation::Purge),
     ("POST", "v2", &["restore"], NamespaceOperation::Restore),
@@ -116,8 +122,10 @@ impl Route {
         };
         let not_found = || ApiError::new(ErrorKind::NotFound, format!("no route {method} {path}"));
         match (if method == Method::HEAD { "GET" } else { method.as_str() }, segments) {
-            (_, ["v1" | "v2", "namespaces", _, "async", ..]) => {
-                Err(ApiError::reject_unsupported("the async route"))
+            ("GET", ["v1" | "v2", "namespaces", name, "operations", token])
+                if token.starts_with(COPY_TOKEN_PREFIX) =>
+            {
+                Ok(Self::Namespace(NamespaceName::parse(name)?, NamespaceOperation::PollCopy))
             }
             ("GET", ["v1" | "v2", "namespaces", name, "operations", _]) => {
                 Ok(Self::Namespace(NamespaceName::parse(name)?, NamespaceOperation::PollWrite))
@@ -146,6 +154,12 @@ impl Route {
         self.get_required_permission() == Some(Permission::Write)
     }
 
+    /// Reports whether the request commits only after its client has confirmed that it still waits.
+    pub(crate) fn is_confirmed_write(&self) -> bool {
+        use NamespaceOperation::{PollCopy, Purge, StartCopy};
+        self.is_write() && !matches!(self, Self::Namespace(_, Purge | StartCopy | PollCopy))
+    }
+
     /// Returns the size of the largest body, before and after decompression.
     pub(super) fn get_body_limit(&self) -> usize {
         match self {
@@ -171,7 +185,7 @@ impl Route {
             Self::Namespace(
                 _,
                 Write | Delete | Purge | Restore | RestoreFromBackup | OverwriteBackup | PollWrite
-                | UpdateMetadata | UpdateSchema,
+                | UpdateMetadata | UpdateSchema | StartCopy | PollCopy,
             ) => Some(Permission::Write),
             Self::ListNamespaces
             | Self::QueryNamespaces
@@ -208,6 +222,8 @@ impl Route {
             Self::Namespace(_, OverwriteBackup) => "overwrite_backup",
             Self::Namespace(_, ListRestorePoints) => "list_restore_points",
             Self::Namespace(_, PollWrite) => "poll_write",
+            Self::Namespace(_, StartCopy) => "start_copy",
+            Self::Namespace(_, PollCopy) => "poll_copy",
             Self::Namespace(_, Query) => "query",
             Self::Namespace(_, ExplainQuery) => "explain_query",
             Self::Namespace(_, PinSnapshot) => "pin_snapshot",

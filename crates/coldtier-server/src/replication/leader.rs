@@ -9,7 +9,7 @@ use coldtier_runtime::{Runtime, catch_panic};
 use futures::future::join_all;
 
 use super::follower::{HeadCheckReply, MISSING_BYTES_MAX};
-use super::set::{REPLICA_COUNT_MAX, ReplicaSet};
+use super::set::{PinningStatus, REPLICA_COUNT_MAX, ReplicaSet};
 use super::{Replicas, Replicator};
 use crate::rpc::{HeadCheck, PeerMessage};
 
@@ -112,6 +112,15 @@ impl Replicator {
         });
     }
 
+    /// Starts the replicas of the pinned namespace `name`. Returns `None` unless this node owns it.
+    pub(crate) fn maintain_pinning(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+    ) -> Option<PinningStatus> {
+        self.start_leader(name);
+        self.replicas.update_set(name, |set| set.get_pinning_status())
+    }
+
     /// Returns the busy cores, plus a reserve for each hot namespace of this node.
     pub(crate) fn estimate_node_load(&self) -> f64 {
         let owned_count = self.replicas.sets.lock().len();
@@ -140,10 +149,12 @@ impl Replicator {
             let is_loaded = working_set.load_head_objects(&[]) == 0;
             let (load, now) = (self.get_read_load(name), self.runtime.now());
             let process_load = self.get_process_load();
+            let pinned_count = working_set.get_pinned_replica_count().into();
             let has_backlog = self.has_read_backlog(name);
             let decision = self.replicas.update_set(name, |set| {
                 set.is_owner_loaded |= is_loaded;
                 set.has_owner_backlog = has_backlog;
+                set.pinned_count = pinned_count;
                 let is_needed = set.update_load(load, process_load, now);
                 let list = set.list_servers(self.cluster.get_incarnation(), now);
                 if set.count_loading() > 0 {

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | Has a load above a sixth of `--threads` | Its turn after the other requests. Its slow queries run at a low operating-system priority, on at most `--threads` threads. |
 //! | Has a load above a fifteenth of `--threads` | Read replicas: one for each third, a spare above a sixth, and at most 32. They answer strong queries exactly, and go away 30 s after the load. |
+//! | Is pinned | At least its pinned number of replicas, from its first request on. |
 //! | Sends more than its nodes can answer | A 429 for the excess. A forwarding node first tries another replica and the owner. |
 //!
 //! - A replica takes queries once it has loaded the namespace, and keeps them while it lacks at
@@ -55,6 +56,7 @@ pub(crate) use follower::CheckOutcome;
 use follower::Follower;
 pub(crate) use pending_reads::PendingReads;
 use set::ReplicaSet;
+pub(crate) use set::{PinningStatus, REPLICA_COUNT_MAX};
 
 /// Runs the leader and follower tasks of this node.
 pub(crate) struct Replicator {

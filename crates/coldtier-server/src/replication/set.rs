@@ -14,7 +14,7 @@ use super::load::get_hot_load;
 use crate::rpc::ReplicaReport;
 
 /// Bounds the copies of a namespace, and the updates that its owner sends for each commit.
-pub(super) const REPLICA_COUNT_MAX: usize = 32;
+pub(crate) const REPLICA_COUNT_MAX: usize = 32;
 
 /// The nodes that may load a namespace at once, the owner included. They all read one bucket.
 const LOADING_COUNT_MAX: usize = 2;
@@ -42,6 +42,14 @@ const BUSY_LIFETIME: Duration = Duration::from_secs(5);
 /// A replica that has not reported for this long is removed.
 const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
+/// The nodes that serve a pinned namespace, its owner included.
+pub(crate) struct PinningStatus {
+    pub(crate) server_count: usize,
+    pub(crate) loaded_count: usize,
+    /// The share of their cores that its reads keep busy.
+    pub(crate) utilization: f64,
+}
+
 pub(super) struct ReplicaSet {
     config: LoadConfig,
     /// The cores that the namespace's reads keep busy on the owner.
@@ -52,6 +60,8 @@ pub(super) struct ReplicaSet {
     pub(super) is_owner_loaded: bool,
     /// The namespace's reads wait long for a core on the owner.
     pub(super) has_owner_backlog: bool,
+    /// The replicas that the namespace has without any load.
+    pub(super) pinned_count: usize,
     /// The latest report of each replica, and when it expires.
     reports: BTreeMap<Incarnation, (ReplicaReport, Instant)>,
     backlog_expires_at: Instant,
@@ -72,6 +82,7 @@ impl ReplicaSet {
             owner_load: 0.0,
             is_owner_loaded: false,
             has_owner_backlog: false,
+            pinned_count: 0,
             reports: BTreeMap::new(),
             spare_capacity_at: now,
             owner_busy_until: now,
@@ -109,6 +120,7 @@ impl ReplicaSet {
             self.may_shrink_at = now + SHRINK_DELAY;
         }
         !self.reports.is_empty()
+            || self.pinned_count > 0
             || self.has_owner_backlog
             || owner_load > SHRINK_RATIO * get_hot_load(self.config)
     }
@@ -182,6 +194,17 @@ impl ReplicaSet {
         (!self.reports.is_empty()).then_some(ServerList { servers, load_max })
     }
 
+    /// Counts the owner as a server, since it takes the queries that the replicas cannot.
+    pub(super) fn get_pinning_status(&self) -> PinningStatus {
+        let server_count = self.reports.len() + 1;
+        let core_count = server_count * self.config.core_count;
+        PinningStatus {
+            server_count,
+            loaded_count: server_count - self.count_loading(),
+            utilization: (self.sum_loads() / core_count as f64).min(1.0),
+        }
+    }
+
     fn iter_loaded(&self) -> impl Iterator<Item = (Incarnation, &ReplicaReport)> {
         let reports = self.reports.iter().map(|(&replica, (report, _))| (replica, report));
         reports.filter(|(_, report)| report.is_loaded)
@@ -201,7 +224,10 @@ impl ReplicaSet {
         let count_for_load = self.count_for_load(ratio);
         let is_heavy = self.sum_loads() / ratio > self.config.get_heavy_load();
         let spare_count = usize::from(count_for_load > 0 && is_heavy);
-        (count_for_load + spare_count).max(count_for_backlog).min(REPLICA_COUNT_MAX)
+        (count_for_load + spare_count)
+            .max(count_for_backlog)
+            .max(self.pinned_count)
+            .min(REPLICA_COUNT_MAX)
     }
 
     /// Returns the number of replicas at which none exceeds `ratio` times the target load. A hot

@@ -151,7 +151,7 @@ impl Routing {
         let Some(owner) = owner.filter(|_| map.has_member(incarnation)) else { return Ok(None) };
         *write.remote_owner.lock() = Some(owner.incarnation).filter(|&owner| owner != incarnation);
         if owner.incarnation == incarnation {
-            let registration = (!request.is_operation(NamespaceOperation::Purge)).then(|| {
+            let registration = request.is_confirmed_write().then(|| {
                 self.register_write(&request.name, incarnation, write.pipeline, write.get_arrival())
             });
             let order = registration.as_ref().map(|registration| &registration.order);
@@ -386,6 +386,10 @@ impl NamespaceRequest {
     /// Reports whether the client confirms this write by a poll, and not by a TCP probe.
     fn is_polled(&self) -> bool {
         self.parts.extensions.get::<ChallengeSender>().is_some()
+    }
+
+    fn is_confirmed_write(&self) -> bool {
+        self.parts.extensions.get().is_some_and(Route::is_confirmed_write)
     }
 
     fn is_operation(&self, expected: NamespaceOperation) -> bool {

@@ -144,6 +144,7 @@ impl Attempt<'_> {
             schema,
             row_count: summaries().map(|summary| summary.row_count).sum(),
             updated_at_ms: summaries().map(|summary| summary.updated_at_ms).max().unwrap_or(0),
+            pinned_replica_count: 0,
             statistics,
         };
         let versions =

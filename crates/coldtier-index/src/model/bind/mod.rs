@@ -9,6 +9,7 @@ macro_rules! reject {
     };
 }
 
+mod aggregate;
 mod expression;
 mod full_text;
 mod inference;
@@ -27,6 +28,7 @@ mod write;
 
 use std::fmt::Display;
 
+pub(crate) use aggregate::find_expression_type;
 pub use expression::ExpressionSize;
 pub(crate) use expression::bind_comparison;
 pub use number::find_inexact_integer;

@@ -2,19 +2,18 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::expression::{
-    ExpressionBinder, ExpressionSize, find_attribute, find_column_type, find_scalar_type,
-};
+use super::aggregate::{bind_aggregate, bind_group_key};
+use super::expression::{ExpressionBinder, ExpressionSize, find_attribute, find_scalar_type};
 use super::vector::check_elements;
 use super::{add_context, check_limit, check_name, check_positive, check_range};
 use crate::model::limits::{
-    AGGREGATE_COUNT_MAX, COMPUTED_ATTRIBUTE_COUNT_MAX, KEY_ATTRIBUTE_COUNT_MAX,
-    RESULT_ROW_COUNT_MAX, SCORE_PARAMETER_MAX, SUBQUERY_COUNT_MAX,
+    AGGREGATE_COUNT_MAX, AGGREGATED_ATTRIBUTE_COUNT_MAX, COMPUTED_ATTRIBUTE_COUNT_MAX,
+    KEY_ATTRIBUTE_COUNT_MAX, RESULT_ROW_COUNT_MAX, SCORE_PARAMETER_MAX, SUBQUERY_COUNT_MAX,
 };
 use crate::model::{
-    Aggregate, AggregateQuery, ComputedAttribute, Filter, GroupKey, Highlight, ID_ATTRIBUTE,
-    LimitPerKey, Projection, Query, QueryRequest, RankFusion, Ranking, Result, RowQuery,
-    ScalarType, Schema, Score, SortKey, ValueType, VectorQuery,
+    AggregateQuery, ComputedAttribute, Filter, Highlight, ID_ATTRIBUTE, LimitPerKey, Projection,
+    Query, QueryRequest, RankFusion, Ranking, Result, RowExpression, RowQuery, Schema, Score,
+    SortKey, ValueType, VectorQuery,
 };
 
 /// Checks `request` and coerces the operands of its filters and scores. A bound projection lists
@@ -266,34 +265,18 @@ fn bind_aggregate_query(
     }
     let aggregate_labels = query.aggregates.iter().map(|(label, _)| label);
     check_labels(aggregate_labels.chain(query.group_by.iter().map(|key| &key.label)))?;
-    for (_, aggregate) in &query.aggregates {
-        check_aggregate(schema, aggregate).map_err(|error| add_context(error, "aggregate_by"))?;
-    }
-    for key in &query.group_by {
-        check_group_key(schema, key).map_err(|error| add_context(error, "group_by"))?;
-    }
-    let filter = query.filter.as_ref().map(|filter| binder.bind_filter(filter));
-    Ok(AggregateQuery {
-        aggregates: query.aggregates.clone(),
-        filter: filter.transpose()?,
-        group_by: query.group_by.clone(),
-        limit: query.limit,
-    })
-}
-
-fn check_aggregate(schema: &Schema, aggregate: &Aggregate) -> Result<()> {
-    let Aggregate::Sum(name) = aggregate else { return Ok(()) };
-    match find_scalar_type(schema, name)? {
-        ScalarType::Int | ScalarType::Uint | ScalarType::Float => Ok(()),
-        other => reject!("attribute {name:?} has type {other}, expected a number for Sum"),
-    }
-}
-
-fn check_group_key(schema: &Schema, key: &GroupKey) -> Result<()> {
-    let name = &key.attribute;
-    match (find_column_type(schema, name)?.is_array, key.for_each_unique) {
-        (true, false) => reject!("attribute {name:?} is an array, which requires ForEachUnique"),
-        (false, true) => reject!("ForEachUnique requires an array, but {name:?} is a scalar"),
-        _ => Ok(()),
-    }
+    let aggregates = query.aggregates.iter().map(|(label, aggregate)| {
+        let bound = bind_aggregate(schema, aggregate);
+        Ok((label.clone(), bound.map_err(|error| add_context(error, "aggregate_by"))?))
+    });
+    let aggregates: Vec<_> = aggregates.collect::<Result<_>>()?;
+    let group_by = query.group_by.iter().map(|key| bind_group_key(schema, key));
+    let group_by: Vec<_> =
+        group_by.collect::<Result<_>>().map_err(|error| add_context(error, "group_by"))?;
+    let expressions = (aggregates.iter().filter_map(|(_, aggregate)| aggregate.get_expression()))
+        .chain(group_by.iter().map(|key| &key.expression));
+    let names = FxHashSet::from_iter(expressions.flat_map(RowExpression::list_attributes));
+    check_limit("the aggregated attribute count", names.len(), AGGREGATED_ATTRIBUTE_COUNT_MAX)?;
+    let filter = query.filter.as_ref().map(|filter| binder.bind_filter(filter)).transpose()?;
+    Ok(AggregateQuery { aggregates, filter, group_by, limit: query.limit })
 }

@@ -1,9 +1,9 @@
 //! Merges the groups of all units. A group of the result is among the first `limit` of each unit that
-//! has rows of it, so its totals are complete.
+//! has rows of it, so its accumulators are complete.
 
 use super::{Coordinator, reject_output};
 use crate::model::{AggregateQuery, NamedValues, Result};
-use crate::query::rank::Total;
+use crate::query::rank::AccumulatorMerger;
 use crate::query::response::QueryResult;
 use crate::query::task::{Task, TaskOutput, create_mismatch_error};
 use crate::segment::encode_key;
@@ -28,19 +28,20 @@ impl Coordinator<'_> {
         if self.units.len() > 1 {
             parts.sort_by_cached_key(|group| Vec::from_iter(group.keys.iter().map(encode_key)));
         }
-        let (mut groups, mut summands) = (Vec::new(), Vec::new());
+        let (mut groups, mut merger) = (Vec::new(), AccumulatorMerger::default());
         for parts in parts.chunk_by_mut(|a, b| a.keys == b.keys).take(query.limit.max(1)) {
-            let keys = std::mem::take(&mut parts[0].keys);
-            let sums = types.iter().flatten().enumerate().map(|(index, &scalar_type)| {
-                summands.clear();
-                for part in &*parts {
-                    summands.extend(part.totals.iter().skip(index).step_by(query.aggregates.len()));
-                }
-                Total::sum_totals(&mut summands).to_value(scalar_type)
-            });
-            let key_labels = query.group_by.iter().map(|key| &key.label);
-            let labels = key_labels.chain(query.aggregates.iter().map(|(label, _)| label));
-            let group: NamedValues = labels.cloned().zip(keys.into_iter().chain(sums)).collect();
+            let labels = query.group_by.iter().map(|key| key.label.clone());
+            let mut group: NamedValues = labels.zip(std::mem::take(&mut parts[0].keys)).collect();
+            let mut inputs = vec![Vec::new(); query.aggregates.len()];
+            let accumulators = parts.iter_mut().flat_map(|p| std::mem::take(&mut p.accumulators));
+            for (accumulator, index) in accumulators.zip((0..inputs.len()).cycle()) {
+                inputs[index].push(accumulator);
+            }
+            let aggregates = query.aggregates.iter().zip(types.iter().flatten()).zip(inputs);
+            for (((label, aggregate), &scalar_type), input) in aggregates {
+                let value = merger.compute_value(aggregate, scalar_type, input.into_iter())?;
+                group.extend(value.map(|value| (label.clone(), value)));
+            }
             self.count_result_bytes(group.iter().map(|(_, value)| value.get_logical_size()).sum())?;
             groups.push(group);
         }

@@ -6,21 +6,20 @@ use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
 
+use super::accumulator::{Accumulator, check_distinct_count};
+use super::aggregate_input::AggregateInput;
 use super::grouping::{KeyColumn, for_each_group};
+use super::row_expression::NumberColumns;
+use super::total::Total;
+use crate::model::bind::find_expression_type;
 use crate::model::limits::WORKING_BYTES_MAX;
-use crate::model::{Aggregate, AggregateQuery, Result, ScalarType, Value};
-use crate::plan::{Reader, try_join_all};
+use crate::model::{Aggregate, AggregateQuery, Result, RowExpression, ScalarType, Value};
+use crate::plan::try_join_all;
 use crate::query::context::Context;
 use crate::query::filter::read_matches;
+use crate::query::memory::check_working_size;
 use crate::query::row_set::RowSet;
-use crate::query::value_column::ValueColumn;
-use crate::segment::{LiveSegment, decode_key};
-
-/// The number of rows whose values are added at once.
-const BATCH_ROW_COUNT: usize = 4096;
-
-/// Floats above `f64::MAX` divided by this are summed in this unit, so no partial sum overflows.
-const LARGE_FLOAT_UNIT: f64 = (1_u128 << 64) as f64;
+use crate::segment::{Segment, decode_key};
 
 /// The most bytes of term blocks that the group keys of all segments hold.
 const DICTIONARIES_SIZE_MAX: u64 = 64 << 20;
@@ -28,8 +27,8 @@ const DICTIONARIES_SIZE_MAX: u64 = 64 << 20;
 /// The order-preserving keys of a group. `None` is null.
 type GroupKeys = Vec<Option<Vec<u8>>>;
 
-/// The key's elements and the totals of a group in one segment.
-type SegmentGroup = (Vec<u32>, Vec<Total>);
+/// The key's elements and the accumulators of a group in one segment.
+type SegmentGroup = (Vec<u32>, Vec<Accumulator>);
 
 /// The first groups of one unit, in the order of their keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,17 +41,18 @@ pub struct PartialGroups {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::query) struct PartialGroup {
     pub(in crate::query) keys: Vec<Value>,
-    /// For each segment that has rows of the group, the total of each aggregate.
-    pub(in crate::query) totals: Vec<Total>,
+    /// For each segment that has rows of the group, the accumulator of each aggregate.
+    pub(in crate::query) accumulators: Vec<Accumulator>,
 }
 
-pub(in crate::query) async fn find_groups(
-    context: Context<'_>,
-    query: &AggregateQuery,
+pub(in crate::query) async fn find_groups<'a>(
+    context: Context<'a>,
+    query: &'a AggregateQuery,
 ) -> Result<PartialGroups> {
     let mut fields_size = 0;
-    for key in &query.group_by {
-        let attribute = context.find_attribute(&key.attribute)?;
+    for expression in iter_ranked_expressions(query) {
+        let RowExpression::Attribute(name) = expression else { continue };
+        let attribute = context.find_attribute(name)?;
         for segment in context.iter_segments() {
             fields_size += attribute.open_value_field(segment, context.reader)?.get_size();
         }
@@ -61,17 +61,26 @@ pub(in crate::query) async fn find_groups(
     let held_share = size_max as f64 / fields_size.max(size_max) as f64;
     let (matches, mut segments) = futures::try_join!(
         read_matches(context, query.filter.as_ref()),
-        context.join_segments(|live| SegmentColumns::read(context, query, live, held_share)),
+        context.join_segments(|live| SegmentColumns::read(
+            context,
+            query,
+            &live.segment,
+            held_share
+        )),
     )?;
-    let mut cursors = Vec::new();
+    let mut all_groups = Vec::new();
     for (segment, matches) in segments.iter_mut().zip(&matches) {
-        segment.transpose_arrays(context).await?;
-        let groups = segment.aggregate_rows(context.reader, matches, query.limit.max(1))?;
-        segment.keys.iter_mut().for_each(KeyColumn::drop_transposed_array);
-        cursors.push(groups.into_iter());
+        all_groups.push(segment.aggregate_rows(context, query, matches).await?);
     }
+    let reads = (segments.iter_mut().zip(&mut all_groups))
+        .map(|(segment, groups)| segment.read_selected_keys(context, query, groups));
+    try_join_all(Vec::from_iter(reads)).await?;
+    let mut cursors = Vec::from_iter(all_groups.into_iter().map(Vec::into_iter));
+    let find_type = |expression| find_expression_type(&context.snapshot.schema, expression);
+    let key_types: Vec<_> =
+        query.group_by.iter().map(|key| find_type(&key.expression)).collect::<Result<_>>()?;
     // Many groups may share a large key, so the merge holds only the next key of each segment.
-    let mut heads: BTreeMap<GroupKeys, (Vec<Total>, Vec<usize>)> = BTreeMap::new();
+    let mut heads: BTreeMap<GroupKeys, (Vec<Accumulator>, Vec<usize>)> = BTreeMap::new();
     if query.group_by.is_empty() {
         heads.insert(GroupKeys::new(), Default::default());
     }
@@ -90,26 +99,27 @@ pub(in crate::query) async fn find_groups(
         }
         try_join_all(reads).await?;
         for index in segment_indexes {
-            let Some((elements, totals)) = cursors[index].next() else { continue };
+            let Some((elements, accumulators)) = cursors[index].next() else { continue };
             match heads.entry(segments[index].get_keys(&elements)?) {
-                Entry::Vacant(entry) => _ = entry.insert((totals, vec![index])),
+                Entry::Vacant(entry) => _ = entry.insert((accumulators, vec![index])),
                 Entry::Occupied(entry) => {
-                    let (all_totals, sources) = entry.into_mut();
-                    all_totals.extend(totals);
+                    let (all_accumulators, sources) = entry.into_mut();
+                    all_accumulators.extend(accumulators);
                     sources.push(index);
                 }
             }
         }
-        let Some((keys, (totals, sources))) = heads.pop_first() else { break };
+        let Some((keys, (accumulators, sources))) = heads.pop_first() else { break };
         segment_indexes = sources;
-        groups.push(PartialGroup { keys: decode_group_keys(context, query, keys)?, totals });
+        let keys = decode_group_keys(context, query, &key_types, keys)?;
+        groups.push(PartialGroup { keys, accumulators });
         context.reserve_memory(0).await?;
     }
-    let find_type = |(_, aggregate): &(String, Aggregate)| match aggregate {
-        Aggregate::Count => Ok(ScalarType::Uint),
-        Aggregate::Sum(name) => context.find_attribute(name)?.get_scalar_type(),
+    let find_aggregate_type = |(_, aggregate): &'a (String, Aggregate)| {
+        aggregate.get_expression().map_or(Ok(ScalarType::Uint), find_type)
     };
-    let aggregate_types = query.aggregates.iter().map(find_type).collect::<Result<_>>()?;
+    let aggregate_types =
+        query.aggregates.iter().map(find_aggregate_type).collect::<Result<_>>()?;
     Ok(PartialGroups { aggregate_types, groups })
 }
 
@@ -117,11 +127,11 @@ pub(in crate::query) async fn find_groups(
 fn decode_group_keys(
     context: Context<'_>,
     query: &AggregateQuery,
+    key_types: &[ScalarType],
     keys: GroupKeys,
 ) -> Result<Vec<Value>> {
     let mut values = Vec::with_capacity(keys.len());
-    for (group_key, key) in query.group_by.iter().zip(keys) {
-        let scalar_type = context.find_attribute(&group_key.attribute)?.get_scalar_type()?;
+    for ((group_key, &scalar_type), key) in query.group_by.iter().zip(key_types).zip(keys) {
         let value = key.map_or(Ok(Value::Null), |key| decode_key(scalar_type, &key))?;
         context.count_result_value(&group_key.label, &value)?;
         values.push(value);
@@ -132,140 +142,59 @@ fn decode_group_keys(
     Ok(values)
 }
 
-/// A sum of floats, by Neumaier's compensated summation.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct FloatSum {
-    sum: f64,
-    compensation: f64,
-}
-
-impl FloatSum {
-    fn add_float(&mut self, value: f64) {
-        let sum = self.sum + value;
-        let (larger, smaller) =
-            if self.sum.abs() >= value.abs() { (self.sum, value) } else { (value, self.sum) };
-        self.compensation += (larger - sum) + smaller;
-        self.sum = sum;
-    }
-
-    fn merge_sum(&mut self, other: Self) {
-        self.compensation += other.compensation;
-        self.add_float(other.sum);
-    }
-
-    fn get_value(self) -> f64 {
-        self.sum + self.compensation
-    }
-}
-
-/// A count or a sum. Integers are exact.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(in crate::query) struct Total {
-    integer: i128,
-    float: FloatSum,
-    /// In units of [`LARGE_FLOAT_UNIT`].
-    large_float: FloatSum,
-}
-
-impl Total {
-    fn add_float(&mut self, value: f64) {
-        if value.abs() > f64::MAX / LARGE_FLOAT_UNIT {
-            self.large_float.add_float(value / LARGE_FLOAT_UNIT);
-        } else {
-            self.float.add_float(value);
-        }
-    }
-
-    /// The rounding of a float sum depends on its order, which therefore depends only on the summands.
-    pub(in crate::query) fn sum_totals(summands: &mut [Self]) -> Self {
-        summands.sort_unstable_by_key(|total| {
-            [total.float, total.large_float].map(|s| [s.sum.to_bits(), s.compensation.to_bits()])
-        });
-        let mut sum = Self::default();
-        summands.iter().for_each(|&total| sum.merge_total(total));
-        sum
-    }
-
-    fn merge_total(&mut self, other: Self) {
-        self.integer += other.integer;
-        self.float.merge_sum(other.float);
-        self.large_float.merge_sum(other.large_float);
-    }
-
-    /// An integer sum that overflows its type becomes a float, and a float sum becomes null.
-    pub(in crate::query) fn to_value(self, scalar_type: ScalarType) -> Value {
-        let integer = match scalar_type {
-            ScalarType::Int => self.integer.try_into().map(Value::Int),
-            ScalarType::Uint => self.integer.try_into().map(Value::Uint),
-            _ => {
-                let sum = self.large_float.get_value() * LARGE_FLOAT_UNIT + self.float.get_value();
-                return if sum.is_finite() { Value::Float(sum) } else { Value::Null };
-            }
-        };
-        integer.unwrap_or(Value::Float(self.integer as f64))
-    }
-}
-
-/// What an aggregate adds for each row of a segment. A missing value adds 0.
-enum Summand {
-    One,
-    Integer(ValueColumn<i128>),
-    Float(ValueColumn<f64>),
-}
-
-impl Summand {
-    async fn read(context: Context<'_>, aggregate: &Aggregate, live: &LiveSegment) -> Result<Self> {
-        let Aggregate::Sum(name) = aggregate else { return Ok(Self::One) };
-        let attribute = context.find_attribute(name)?;
-        let field = attribute.open_value_field(&live.segment, context.reader)?;
-        let key_type = attribute.get_key_type(&live.segment)?;
-        if attribute.get_scalar_type()? == ScalarType::Float {
-            return ValueColumn::read(field, key_type).await.map(Self::Float);
-        }
-        ValueColumn::read(field, key_type).await.map(Self::Integer)
-    }
-
-    fn compute_total(&self, rows: &[u32]) -> Result<Total> {
-        let mut total = Total::default();
-        for batch in rows.chunks(BATCH_ROW_COUNT) {
-            match self {
-                Self::One => total.integer += batch.len() as i128,
-                Self::Integer(column) => {
-                    total.integer += column.get_values(batch)?.into_iter().sum::<i128>();
-                }
-                Self::Float(column) => {
-                    let values = column.get_values(batch)?.into_iter().filter(|x| !x.is_nan());
-                    values.for_each(|value| total.add_float(value));
-                }
-            }
-        }
-        Ok(total)
-    }
+/// Yields the expressions whose values are compared: those of the group key, then of the aggregates.
+fn iter_ranked_expressions(query: &AggregateQuery) -> impl Iterator<Item = &RowExpression> {
+    let aggregates = query.aggregates.iter().filter(|(_, aggregate)| !aggregate.is_numeric());
+    (query.group_by.iter().map(|key| &key.expression))
+        .chain(aggregates.filter_map(|(_, aggregate)| aggregate.get_expression()))
 }
 
 /// The inputs of an aggregate query in one segment.
 struct SegmentColumns<'a> {
     keys: Vec<KeyColumn<'a>>,
-    summands: Vec<Summand>,
+    inputs: Vec<AggregateInput<'a>>,
 }
 
 impl<'a> SegmentColumns<'a> {
     async fn read(
         context: Context<'a>,
         query: &'a AggregateQuery,
-        live: &'a LiveSegment,
+        segment: &'a Segment,
         held_share: f64,
     ) -> Result<Self> {
-        let keys = query.group_by.iter().map(|key| async move {
-            let attribute = context.find_attribute(&key.attribute)?;
-            let field = attribute.open_value_field(&live.segment, context.reader)?;
+        let stored_keys = iter_ranked_expressions(query).map(|expression| async move {
+            let RowExpression::Attribute(name) = expression else { return Ok(None) };
+            let attribute = context.find_attribute(name)?;
+            let field = attribute.open_value_field(segment, context.reader)?;
             let batch_size = (held_share * field.get_size() as f64) as u64;
-            KeyColumn::read(attribute, field, &live.segment, batch_size).await
+            KeyColumn::read(attribute, field, segment, batch_size).await.map(Some)
         });
-        let aggregates = query.aggregates.iter();
-        let summands = aggregates.map(|(_, aggregate)| Summand::read(context, aggregate, live));
-        let (keys, summands) = futures::try_join!(try_join_all(keys), try_join_all(summands))?;
-        Ok(Self { keys, summands })
+        let numeric = query.aggregates.iter().filter(|(_, aggregate)| aggregate.is_numeric());
+        let evaluated = iter_ranked_expressions(query)
+            .filter(|expression| !matches!(expression, RowExpression::Attribute(_)))
+            .chain(numeric.filter_map(|(_, aggregate)| aggregate.get_expression()));
+        let names = evaluated.flat_map(RowExpression::list_attributes).collect();
+        let (stored_keys, numbers) = futures::try_join!(
+            try_join_all(Vec::from_iter(stored_keys)),
+            NumberColumns::read(context, segment, names)
+        )?;
+        let create_evaluator = |e| numbers.create_evaluator(&context.snapshot.schema, e);
+        let mut ranked = iter_ranked_expressions(query).zip(stored_keys).map(|(e, stored)| {
+            stored.map_or_else(|| create_evaluator(e).map(KeyColumn::from_evaluator), Ok)
+        });
+        let keys = ranked.by_ref().take(query.group_by.len()).collect::<Result<_>>()?;
+        let inputs =
+            query.aggregates.iter().map(|(_, aggregate)| match aggregate.get_expression() {
+                None => Ok(AggregateInput::RowCount),
+                Some(e) if aggregate.is_numeric() => {
+                    create_evaluator(e).map(AggregateInput::Numbers)
+                }
+                Some(_) => {
+                    let column = ranked.next().expect("each ranked expression has a column")?;
+                    Ok(AggregateInput::Ranks(column, Vec::new()))
+                }
+            });
+        Ok(Self { keys, inputs: inputs.collect::<Result<_>>()? })
     }
 
     /// Transposes the arrays that fit the working memory. The first part of the key has only one pass.
@@ -287,26 +216,73 @@ impl<'a> SegmentColumns<'a> {
         ranks.map(|(column, rank)| rank.map(|rank| column.get_key(rank)).transpose()).collect()
     }
 
-    /// Returns the first `limit` groups. No other group of this segment can be in the result.
-    fn aggregate_rows(
-        &self,
-        reader: &Reader,
+    /// Returns the first groups, up to the query's limit. No other group of this segment can be in the
+    /// result. The accumulators of [`AggregateInput::Ranks`] are still empty.
+    async fn aggregate_rows(
+        &mut self,
+        context: Context<'_>,
+        query: &AggregateQuery,
         matches: &RowSet,
-        limit: usize,
     ) -> Result<Vec<SegmentGroup>> {
-        if self.keys.is_empty() && self.summands.iter().all(|s| matches!(s, Summand::One)) {
-            let count = Total { integer: matches.count_rows() as i128, ..Total::default() };
-            return Ok(vec![(Vec::new(), vec![count; self.summands.len()])]);
+        let reader = context.reader;
+        if self.keys.is_empty() && self.inputs.iter().all(|i| matches!(i, AggregateInput::RowCount))
+        {
+            let count = Accumulator::Total(Total::from_count(matches.count_rows()));
+            return Ok(vec![(Vec::new(), vec![count; self.inputs.len()])]);
         }
-        let mut groups = Vec::new();
+        let rows = matches.list_rows();
+        for key in &mut self.keys {
+            key.compute_keys(context, &rows).await?;
+        }
+        for input in &mut self.inputs {
+            match input {
+                AggregateInput::Ranks(column, _) => column.compute_keys(context, &rows).await?,
+                // An error must not depend on the groups that this segment omits.
+                AggregateInput::Numbers(e) if e.is_fallible() && !self.keys.is_empty() => {
+                    e.for_each_batch(reader, &rows, drop)?;
+                }
+                _ => {}
+            }
+        }
+        self.transpose_arrays(context).await?;
+        let (mut groups, mut histogram_bytes, mut distinct_count) = (Vec::new(), 0, 0);
         let mut add_group = |elements: &[u32], rows: &[u32]| {
             reader.check_cancellation()?;
-            let totals = self.summands.iter().map(|summand| summand.compute_total(rows));
-            groups.push((elements.to_vec(), totals.collect::<Result<_>>()?));
-            Ok(())
+            let mut accumulators = Vec::with_capacity(self.inputs.len());
+            for (input, (_, aggregate)) in self.inputs.iter_mut().zip(&query.aggregates) {
+                let accumulator = input.add_group(reader, aggregate, rows)?;
+                if let Accumulator::Histogram(histogram) = &accumulator {
+                    histogram_bytes += histogram.get_size();
+                }
+                distinct_count += input.count_last_distinct_values(aggregate);
+                accumulators.push(accumulator);
+            }
+            groups.push((elements.to_vec(), accumulators));
+            check_distinct_count(distinct_count)?;
+            check_working_size(histogram_bytes, WORKING_BYTES_MAX)
         };
-        let rows = matches.list_rows();
-        for_each_group(&self.keys, &mut Vec::new(), &rows, limit, &mut add_group)?;
+        for_each_group(&self.keys, &mut Vec::new(), &rows, query.limit.max(1), &mut add_group)?;
+        self.keys.iter_mut().for_each(KeyColumn::drop_transposed_array);
+        context.reserve_memory(histogram_bytes).await?;
         Ok(groups)
+    }
+
+    /// Completes the accumulators of `groups`.
+    async fn read_selected_keys(
+        &mut self,
+        context: Context<'_>,
+        query: &AggregateQuery,
+        groups: &mut [SegmentGroup],
+    ) -> Result<()> {
+        let inputs = self.inputs.iter_mut().zip(&query.aggregates);
+        let reads =
+            inputs.map(|(input, (_, aggregate))| input.read_selected_keys(context, aggregate));
+        for (index, accumulators) in
+            try_join_all(Vec::from_iter(reads)).await?.into_iter().enumerate()
+        {
+            groups.iter_mut().zip(accumulators).for_each(|(group, new)| group.1[index] = new);
+        }
+        self.inputs.clear();
+        Ok(())
     }
 }

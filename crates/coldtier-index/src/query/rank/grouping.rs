@@ -2,8 +2,11 @@
 
 use std::sync::OnceLock;
 
+use rustc_hash::FxHashMap;
+
+use super::row_expression::Evaluator;
 use crate::model::{Result, ValueType};
-use crate::query::context::AttributeRef;
+use crate::query::context::{AttributeRef, Context};
 use crate::query::row_set::RowSet;
 use crate::segment::{ColumnValues, Dictionary, Field, KeyConversion, PostingLists, Segment};
 
@@ -17,18 +20,28 @@ const BATCH_PAIR_COUNT_MAX: usize = 1 << 20;
 /// One part of the group key, for every row of a segment. An *element* is the rank of a value plus
 /// 1, or 0 for the null group, which has the missing values and the empty arrays.
 pub(super) struct KeyColumn<'a> {
-    field: Field<'a>,
-    /// The most bytes of `dictionary`, which has only the next keys of a larger field.
-    batch_size: u64,
+    keys: Keys<'a>,
     /// Empty for a scalar.
     postings: PostingLists,
-    dictionary: Dictionary,
     elements: KeyElements,
-    conversion: Option<KeyConversion>,
+}
+
+/// The key of each rank.
+enum Keys<'a> {
+    Stored {
+        field: Field<'a>,
+        /// The most bytes of `dictionary`, which has only the next keys of a larger field.
+        batch_size: u64,
+        dictionary: Dictionary,
+        conversion: Option<KeyConversion>,
+    },
+    /// The keys of an expression, after [`KeyColumn::compute_keys`].
+    Computed(Evaluator<'a>, Vec<u64>),
 }
 
 enum KeyElements {
     Scalar(ColumnValues),
+    Computed(Vec<u32>),
     /// Without `transposed`, each group of the earlier parts takes a pass over the postings.
     Array {
         row_count: u32,
@@ -98,24 +111,113 @@ impl<'a> KeyColumn<'a> {
         };
         let (dictionary, (elements, postings)) =
             futures::try_join!(read_dictionary, read_elements)?;
-        Ok(Self { field, batch_size, postings, dictionary, elements, conversion })
+        let keys = Keys::Stored { field, batch_size, dictionary, conversion };
+        Ok(Self { keys, postings, elements })
+    }
+
+    /// Creates a column that has no rows until [`Self::compute_keys`].
+    pub(super) fn from_evaluator(evaluator: Evaluator<'a>) -> Self {
+        let (keys, postings) = (Keys::Computed(evaluator, Vec::new()), PostingLists::default());
+        Self { keys, postings, elements: KeyElements::Computed(Vec::new()) }
+    }
+
+    /// Ranks the values of an expression in the ascending `rows`. Other rows may not be valid for it.
+    pub(super) async fn compute_keys(&mut self, context: Context<'_>, rows: &[u32]) -> Result<()> {
+        let Keys::Computed(evaluator, keys) = &mut self.keys else { return Ok(()) };
+        let row_count = rows.last().map_or(0, |&row| row as usize + 1);
+        context.reserve_memory(row_count * size_of::<u32>()).await?;
+        // A row's element first numbers its value in the order of appearance.
+        let (mut elements, mut numbers) = (vec![0; row_count], FxHashMap::default());
+        let mut rows_left = rows.iter();
+        evaluator.for_each_batch(context.reader, rows, |batch| {
+            for (key, &row) in
+                batch.encode_keys(evaluator.scalar_type).into_iter().zip(&mut rows_left)
+            {
+                let next_number = numbers.len() as u32 + 1;
+                elements[row as usize] =
+                    key.map_or(0, |k| *numbers.entry(k).or_insert(next_number));
+            }
+        })?;
+        let mut entries = Vec::from_iter(numbers);
+        entries.sort_unstable();
+        let mut elements_by_number = vec![0; entries.len() + 1];
+        (1..)
+            .zip(&entries)
+            .for_each(|(element, entry)| elements_by_number[entry.1 as usize] = element);
+        elements.iter_mut().for_each(|element| *element = elements_by_number[*element as usize]);
+        *keys = entries.iter().map(|entry| entry.0).collect();
+        self.elements = KeyElements::Computed(elements);
+        context.reserve_memory(size_of_val(keys.as_slice())).await
     }
 
     pub(super) fn has_key(&self, rank: u32) -> bool {
-        self.dictionary.has_rank(rank)
+        match &self.keys {
+            Keys::Stored { dictionary, .. } => dictionary.has_rank(rank),
+            Keys::Computed(..) => true,
+        }
     }
 
     /// Replaces the available keys by those of the leading `ranks`.
     pub(super) async fn read_keys(&mut self, ranks: Vec<u32>) -> Result<()> {
-        self.dictionary = Dictionary::default();
-        self.dictionary = self.field.read_leading_keys(&ranks, self.batch_size).await?;
+        if let Keys::Stored { field, batch_size, dictionary, .. } = &mut self.keys {
+            *dictionary = Dictionary::default();
+            *dictionary = field.read_leading_keys(&ranks, *batch_size).await?;
+        }
         Ok(())
     }
 
     /// Requires [`Self::has_key`].
     pub(super) fn get_key(&self, rank: u32) -> Result<Vec<u8>> {
-        let key = self.dictionary.get_key(rank)?;
-        self.conversion.map(|conversion| conversion.widen_key(&key)).unwrap_or(Ok(key))
+        match &self.keys {
+            Keys::Stored { dictionary, conversion, .. } => {
+                let key = dictionary.get_key(rank)?;
+                conversion.map(|conversion| conversion.widen_key(&key)).unwrap_or(Ok(key))
+            }
+            Keys::Computed(_, keys) => Ok(keys[rank as usize].to_be_bytes().to_vec()),
+        }
+    }
+
+    /// Applies `convert` to the key of each of the ascending `ranks`. It also returns the bytes that
+    /// it has allocated, which are reserved.
+    pub(super) async fn map_keys<T>(
+        &mut self,
+        context: Context<'_>,
+        ranks: &[u32],
+        convert: impl Fn(&[u8]) -> (T, usize),
+    ) -> Result<Vec<T>> {
+        let mut results = Vec::with_capacity(ranks.len());
+        while let remaining @ [first, ..] = &ranks[results.len()..] {
+            if !self.has_key(*first) {
+                self.read_keys(remaining.to_vec()).await?;
+            }
+            let mut size = 0;
+            let mut add_key = |key: &[u8]| {
+                let (result, result_size) = convert(key);
+                results.push(result);
+                size += result_size;
+            };
+            match &self.keys {
+                Keys::Stored { dictionary, conversion: None, .. } => {
+                    dictionary.visit_leading_keys(remaining, add_key)?;
+                }
+                _ => add_key(&self.get_key(*first)?),
+            }
+            context.reserve_memory(size).await?;
+        }
+        Ok(results)
+    }
+
+    /// Returns the element of each of `rows`, or none for an array.
+    pub(super) fn gather_elements(&self, rows: &[u32]) -> Vec<u32> {
+        match &self.elements {
+            KeyElements::Scalar(column) => {
+                let mut elements = vec![0; rows.len()];
+                column.gather_elements(rows, &mut elements);
+                elements
+            }
+            KeyElements::Computed(elements) => rows.iter().map(|&r| elements[r as usize]).collect(),
+            KeyElements::Array { .. } => Vec::new(),
+        }
     }
 
     /// Returns the bytes that [`Self::transpose_array`] allocates.
@@ -151,9 +253,8 @@ impl<'a> KeyColumn<'a> {
         visit: &mut PartitionVisitor<'_>,
     ) -> Result<()> {
         match &self.elements {
-            KeyElements::Scalar(column) => {
-                let mut elements = vec![0; rows.len()];
-                column.gather_elements(rows, &mut elements);
+            KeyElements::Scalar(_) | KeyElements::Computed(_) => {
+                let elements = self.gather_elements(rows);
                 visit_partitions(&partition_pairs(&elements, rows, limit), visit).map(drop)
             }
             KeyElements::Array { transposed: Some(transposed), .. } => {

@@ -1,11 +1,15 @@
 //! The second phase: the first rows or groups of a subquery in one unit, in their final order.
 
+mod accumulator;
 mod aggregate;
+mod aggregate_input;
 mod fusion_prefetch;
 mod grouping;
 mod limit_per_key;
 mod neighbors;
+mod row_expression;
 mod sort;
+mod total;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -14,8 +18,9 @@ use std::task::Poll;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::accumulator::AccumulatorMerger;
 pub use self::aggregate::PartialGroups;
-pub(super) use self::aggregate::{Total, find_groups};
+pub(super) use self::aggregate::find_groups;
 pub(super) use self::fusion_prefetch::RowPrefetch;
 use self::limit_per_key::{CANDIDATE_GROWTH_FACTOR, find_capped_hits};
 use self::neighbors::{find_neighbors, find_staged_neighbors};

@@ -237,7 +237,7 @@ impl Generator {
         let mut group_by = self.generate_list(0..=2, |generator| {
             let attribute = generator.choose_item(&["id", "path", "size", "public", "tags"]);
             let for_each_unique = attribute == "tags";
-            GroupKey { label: attribute.into(), attribute: attribute.into(), for_each_unique }
+            GroupKey { label: attribute.into(), expression: attribute.into(), for_each_unique }
         });
         group_by.dedup();
         let mut aggregates = vec![

@@ -96,7 +96,7 @@ fn long_keys_are_read_in_batches() {
 
         let create_group_key = |name: &str| GroupKey {
             label: name.into(),
-            attribute: name.into(),
+            expression: name.into(),
             for_each_unique: name == "tags",
         };
         let query = AggregateQuery {

@@ -1,5 +1,6 @@
 //! Query evaluation, compared with a linear scan and checked for its storage rounds.
 
+mod aggregates;
 mod cancellation;
 mod earlier_indexes;
 mod earlier_versions;

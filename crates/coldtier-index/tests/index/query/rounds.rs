@@ -218,7 +218,7 @@ fn aggregates_take_one_round() {
         filter: list_filters().pop().flatten(),
         group_by: vec![GroupKey {
             label: "tag".into(),
-            attribute: "tags".into(),
+            expression: "tags".into(),
             for_each_unique: true,
         }],
         limit: 10,

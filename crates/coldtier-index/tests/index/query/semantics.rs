@@ -152,7 +152,7 @@ fn grouping_does_not_enumerate_the_product_of_long_arrays() {
     let namespace = create_namespace(&create_documents("tags", [tags]), &[]);
     let create_key = |index| GroupKey {
         label: format!("key{index}"),
-        attribute: "tags".into(),
+        expression: "tags".into(),
         for_each_unique: true,
     };
     let query = AggregateQuery {

@@ -94,7 +94,7 @@ pub(super) fn run_partitioned(
 }
 
 /// Some units may be empty.
-fn generate_partition(random: &mut impl Rng, namespace: &Namespace) -> Partition {
+pub(super) fn generate_partition(random: &mut impl Rng, namespace: &Namespace) -> Partition {
     let mut indexes = Vec::from_iter(0..namespace.snapshot.segments.len());
     indexes.shuffle(random);
     let mut partition = vec![Vec::new(); random.random_range(1..=indexes.len() + 2)];

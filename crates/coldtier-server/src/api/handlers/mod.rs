@@ -1,5 +1,6 @@
 //! The handlers of the public routes.
 
+mod async_copy;
 mod early_parse;
 mod namespace;
 mod node;
@@ -18,7 +19,7 @@ use coldtier_index::model::Schema;
 use coldtier_runtime::{Instant, Ticket};
 use futures::future::{BoxFuture, FutureExt};
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, header};
+use http::{HeaderName, HeaderValue, StatusCode, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -48,6 +49,8 @@ struct RequestScope<'a> {
     confirmed_sequence: Option<u64>,
     /// The snapshot version of a response whose body has no field for it.
     header_version: OnceLock<u64>,
+    /// The URL of the operation that the request has started, which makes the response a 202.
+    operation_location: OnceLock<String>,
 }
 
 /// Answers a request on this node. It needs the extensions of [`super::process_request`] and, for a
@@ -94,6 +97,7 @@ async fn execute_request(
         started_at,
         confirmed_sequence,
         header_version: OnceLock::new(),
+        operation_location: OnceLock::new(),
     };
     let json = match route {
         Route::GetMetrics => return node::get_metrics(api),
@@ -115,6 +119,11 @@ async fn execute_request(
     let mut response = scope.build_response(json?).await?;
     if let Some(&version) = scope.header_version.get() {
         response.headers_mut().insert(SNAPSHOT_VERSION_HEADER, version.into());
+    }
+    if let Some(location) = scope.operation_location.get() {
+        *response.status_mut() = StatusCode::ACCEPTED;
+        let location = location.try_into().map_err(report_internal_error)?;
+        response.headers_mut().insert(header::LOCATION, location);
     }
     Ok(response)
 }
@@ -142,6 +151,8 @@ fn dispatch_operation<'a>(
         OverwriteBackup => recovery::overwrite_backup(scope, name).boxed(),
         ListRestorePoints => recovery::list_restore_points(scope.api, name).boxed(),
         PollWrite => unreachable!("the routing layer answers polls"),
+        StartCopy => async_copy::start_copy(scope, name).boxed(),
+        PollCopy => async_copy::poll_copy(scope, name).boxed(),
         UpdateSchema => write::update_schema(scope, name).boxed(),
         UpdateMetadata => write::update_metadata(scope, name).boxed(),
         GetSchema => namespace::get_schema(scope, name).boxed(),

@@ -1,6 +1,7 @@
 //! The routes that list and describe namespaces.
 
 use coldtier_engine::{NamespaceMetadata, NamespaceName};
+use coldtier_index::model::format_datetime;
 use serde::Deserialize;
 use serde_json::json;
 
@@ -59,7 +60,25 @@ pub(super) async fn get_schema(scope: &RequestScope<'_>, name: &NamespaceName) -
 }
 
 pub(super) async fn get_metadata(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {
-    encode_json(&describe_metadata(&api.engine.get_verified_metadata(name).await?))
+    encode_metadata(api, name, &api.engine.get_verified_metadata(name).await?)
+}
+
+pub(super) fn encode_metadata(
+    api: &Api,
+    name: &NamespaceName,
+    metadata: &NamespaceMetadata,
+) -> Result<Vec<u8>> {
+    let (mut body, pinned_count) =
+        (describe_metadata(metadata), metadata.pinned_replica_count.into());
+    if let Some(status) = (pinned_count > 0).then(|| api.node.maintain_pinning(name)).flatten() {
+        body["pinning"]["status"] = json!({
+            "replicas": status.server_count.min(pinned_count),
+            "ready_replicas": status.loaded_count.min(pinned_count),
+            "utilization": status.utilization,
+            "updated_at": format_datetime(api.runtime.get_unix_time_ms()),
+        });
+    }
+    encode_json(&body)
 }
 
 pub(super) async fn pin_snapshot(api: &Api, name: &NamespaceName) -> Result<Vec<u8>> {

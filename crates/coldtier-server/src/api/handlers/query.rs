@@ -109,6 +109,9 @@ pub(super) async fn execute_query(
     let snapshot_version = name.map(|_| outcome.snapshot_version);
     let versions = SnapshotVersions { snapshot_version, snapshot_versions };
     check_distance_metrics(&outcome.schema, &expected_metrics)?;
+    if let Some(name) = name.filter(|_| outcome.pinned_replica_count > 0) {
+        api.node.maintain_pinning(name);
+    }
 
     let finished_at = api.runtime.now();
     let (execution_time, total_time) = (finished_at - parsed_at, finished_at - scope.started_at);

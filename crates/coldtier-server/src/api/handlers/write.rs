@@ -1,12 +1,11 @@
 //! The routes that commit.
 
 use coldtier_engine::{
-    EngineError, Idempotency, NamespaceMetadata, NamespaceName, Preparation, RequestAttempt,
-    WriteOptions, WriteOutcome,
+    EngineError, Idempotency, MetadataChange, NamespaceMetadata, NamespaceName, Preparation,
+    RequestAttempt, WriteOptions, WriteOutcome,
 };
 use coldtier_index::model::WriteRequest;
 use coldtier_runtime::BodyStage;
-use serde::Deserialize;
 use serde_json::json;
 
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
@@ -15,8 +14,8 @@ use crate::api::body::run_body_work;
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::{estimate_operation_start, parse_retry_count};
 use crate::api::wire::{
-    ParsedWrite, WriteSummary, describe_metadata, encode_write_response, parse_json,
-    parse_schema_update, parse_write,
+    ParsedWrite, WriteSummary, encode_write_response, parse_metadata_update, parse_schema_update,
+    parse_write,
 };
 use crate::api::{AuditEntry, IDEMPOTENCY_KEY_HEADER};
 
@@ -142,22 +141,20 @@ pub(super) async fn update_schema(
     scope.encode_schema(&outcome.schema, outcome.snapshot_version)
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct MetadataUpdate {
-    read_only: Option<bool>,
-}
-
 pub(super) async fn update_metadata(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let update: MetadataUpdate = scope.parse_body(|body| parse_json(body)).await?;
-    let Some(read_only) = update.read_only else {
+    let change = scope.parse_body(parse_metadata_update).await?;
+    if change == MetadataChange::default() {
         return namespace::get_metadata(scope.api, name).await;
-    };
+    }
+    if change.pinned_replica_count.is_some() {
+        let check = scope.get_grant()?.check_permission(Permission::Admin, Some(name));
+        check.map_err(|error| error.add_context("pinning reserves the caches of several nodes"))?;
+    }
     let (engine, options) = (&scope.api.engine, build_write_options(scope).await?);
-    let snapshot_version = engine.set_read_only(name, read_only, options).await?.snapshot_version;
+    let snapshot_version = engine.update_metadata(name, change, options).await?.snapshot_version;
     let metadata = match engine.get_verified_metadata(name).await {
         // A repeat is acknowledged even if a deletion has followed the update.
         Err(EngineError::NamespaceNotFound(_)) => NamespaceMetadata::default(),
@@ -168,7 +165,13 @@ pub(super) async fn update_metadata(
             ApiError::new(ErrorKind::UnknownOutcome, message)
         })?,
     };
-    encode_json(&describe_metadata(&NamespaceMetadata { snapshot_version, read_only, ..metadata }))
+    let metadata = NamespaceMetadata {
+        snapshot_version,
+        read_only: change.read_only.unwrap_or(metadata.read_only),
+        pinned_replica_count: change.pinned_replica_count.unwrap_or(metadata.pinned_replica_count),
+        ..metadata
+    };
+    namespace::encode_metadata(scope.api, name, &metadata)
 }
 
 /// Adds the client's `Idempotency-Key` and retry count to the options from the routing layer.

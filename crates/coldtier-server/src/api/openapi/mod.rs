@@ -28,7 +28,9 @@ pub fn build_openapi_document() -> Value {
         paths[path][method.to_lowercase()] = description;
     }
     paths["/v2/namespaces/{namespace}/operations/{token}"]["get"] =
-        describe_route(&Route::Namespace(name, NamespaceOperation::PollWrite));
+        describe_route(&Route::Namespace(name.clone(), NamespaceOperation::PollWrite));
+    paths["/v1/namespaces/{namespace}/operations/{token}"]["get"] =
+        describe_route(&Route::Namespace(name, NamespaceOperation::PollCopy));
     let schemas: Map<_, _> = (requests::list_schemas().into_iter())
         .chain(responses::list_schemas())
         .chain(recovery::list_schemas())
@@ -63,7 +65,11 @@ fn describe_route(route: &Route) -> Value {
         let header = json!({"schema": {"type": "integer"}});
         operation["responses"]["200"]["headers"] = json!({"X-Snapshot-Version": header});
     }
-    if route.is_write() && !matches!(route, Route::Namespace(_, NamespaceOperation::Purge)) {
+    if let Route::Namespace(_, NamespaceOperation::StartCopy) = route {
+        let [success, failure] = ["200", "default"].map(|key| operation["responses"][key].take());
+        operation["responses"] = json!({"202": success, "default": failure});
+    }
+    if route.is_confirmed_write() {
         operation["responses"]["202"] = json!({
             "description": "After `Prefer: respond-async`: the write applies only if `Location` is fetched",
             "headers": {"Location": {"schema": describe_type("string")}},
@@ -88,7 +94,8 @@ fn list_parameters(route: &Route) -> Vec<Value> {
     if route.get_namespace().is_some() {
         parameters.push(describe("path", "namespace", describe_type("string")));
     }
-    if let Route::Namespace(_, NamespaceOperation::PollWrite) = route {
+    if let Route::Namespace(_, NamespaceOperation::PollWrite | NamespaceOperation::PollCopy) = route
+    {
         parameters.push(describe("path", "token", describe_type("string")));
     } else if route.is_write() {
         let headers = ["Idempotency-Key", "Prefer"];
@@ -157,6 +164,8 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             ),
             ListRestorePoints => ("List the restore points", None, "RestorePoints"),
             PollWrite => ("Confirm a write and wait for its result", None, "Report"),
+            StartCopy => ("Start a copy", Some("WriteRequest"), "CopyToken"),
+            PollCopy => ("Read the state of a copy, and resume it", None, "CopyOperation"),
             PinSnapshot => ("Keep the current snapshot readable", None, "Metadata"),
             QuerySnapshot => ("Query a pinned snapshot", Some("QueryRequest"), "QueryResponse"),
             MeasureRecall => ("Measure ANN recall", Some("RecallRequest"), "RecallResponse"),

@@ -17,6 +17,8 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         "rank_by": refer_to("Ranking"),
         "include_ground_truth": boolean,
     });
+    let pinning = describe_options(json!({}), json!({"replicas": describe_integer()}));
+    let metadata = json!({"read_only": boolean, "pinning": describe_union(&[&boolean, &pinning])});
     let row = json!({"type": "object", "properties": {"id": refer_to("Id")}, "required": ["id"]});
     vec![
         ("Id", describe_union(&[&describe_integer(), &string])),
@@ -30,7 +32,8 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         ("WriteRequest", describe_write()),
         ("QueryRequest", describe_query()),
         ("RecallRequest", describe_options(json!({}), recall_fields)),
-        ("MetadataUpdate", describe_options(json!({}), json!({"read_only": boolean}))),
+        ("MetadataUpdate", describe_options(json!({}), metadata)),
+        ("Encryption", describe_options(json!({"mode": {"enum": ["default"]}}), json!({}))),
     ]
 }
 
@@ -79,7 +82,7 @@ fn describe_write() -> Value {
     let columns = describe_map(describe_union(&[&array, &string]));
     let source = describe_options(
         json!({"source_namespace": string}),
-        json!({"as_of": refer_to("AsOf"), "replace": boolean}),
+        json!({"as_of": refer_to("AsOf"), "replace": boolean, "dest_encryption": refer_to("Encryption")}),
     );
     let source = describe_union(&[&string, &source]);
     let fields = json!({
@@ -103,6 +106,7 @@ fn describe_write() -> Value {
         "disable_backpressure": boolean,
         "copy_from_namespace": source,
         "branch_from_namespace": source,
+        "encryption": refer_to("Encryption"),
     });
     describe_options(json!({}), fields)
 }

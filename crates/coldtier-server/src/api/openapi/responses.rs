@@ -26,6 +26,8 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
             describe_object(json!({"namespaces": names}), json!({"next_cursor": string})),
         ),
         ("QueryPlan", describe_object(plan, json!({}))),
+        ("CopyToken", describe_object(json!({"token": string}), json!({}))),
+        ("CopyOperation", describe_copy_operation()),
         ("Metadata", describe_metadata()),
         ("WriteResponse", describe_write()),
         ("PurgeResponse", describe_object(purge, json!({}))),
@@ -57,9 +59,35 @@ fn describe_metadata() -> Value {
         "index": index,
         "snapshot_version": integer,
     });
+    let status = json!({
+        "replicas": integer,
+        "ready_replicas": integer,
+        "utilization": describe_type("number"),
+        "updated_at": time,
+    });
+    let status = json!({"status": describe_object(status, json!({}))});
+    let optional = json!({
+        "read_only": describe_type("boolean"),
+        "restore_schema": describe_type("object"),
+        "pinning": describe_object(json!({"replicas": integer}), status),
+    });
+    describe_object(required, optional)
+}
+
+fn describe_copy_operation() -> Value {
+    let time = json!({"type": "string", "format": "date-time"});
+    let error = json!({"status_code": describe_integer(), "detail": refer_to("Error")});
+    let result =
+        json!({"success": refer_to("WriteResponse"), "error": describe_object(error, json!({}))});
+    let optional = json!({
+        "progress": describe_type("string"),
+        "progress_percent": describe_type("number"),
+        "finish_time": time,
+        "result": describe_object(json!({}), result),
+    });
     describe_object(
-        required,
-        json!({"read_only": describe_type("boolean"), "restore_schema": describe_type("object")}),
+        json!({"status": {"enum": ["running", "finished"]}, "start_time": time}),
+        optional,
     )
 }
 

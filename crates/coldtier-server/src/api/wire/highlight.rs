@@ -1,7 +1,6 @@
 //! `["Highlight", attribute, options?]`.
 
 use coldtier_index::model::{FragmentBoundary, Highlight, Value, list_text_queries};
-use serde::de::{DeserializeOwned, IntoDeserializer};
 
 use super::json::Json;
 use super::ranking::parse_score;
@@ -27,15 +26,10 @@ pub(super) fn parse_highlight(attribute: &str, options: Option<&Json>) -> Result
     Ok(Highlight {
         attribute: attribute.to_owned(),
         queries,
-        boundary: boundary.map_or(Ok(FragmentBoundary::Sentence), parse_variant)?,
+        boundary: boundary.map_or(Ok(FragmentBoundary::Sentence), Json::read_variant)?,
         fragment_limit: limit.map_or(Ok(DEFAULT_FRAGMENT_LIMIT), parse_count)?,
-        offset_unit: unit.map(parse_variant).transpose()?,
+        offset_unit: unit.map(Json::read_variant).transpose()?,
     })
-}
-
-fn parse_variant<T: DeserializeOwned>(name: &Json) -> Result<T> {
-    T::deserialize(name.read_string()?.into_deserializer())
-        .map_err(|error: serde_json::Error| ApiError::reject_shape(error))
 }
 
 fn parse_count(count: &Json) -> Result<usize> {

@@ -245,6 +245,12 @@ impl Json {
         self.as_str().map(str::to_owned).ok_or_else(|| self.reject_type("a string"))
     }
 
+    /// Returns the unit variant that the string names.
+    pub(super) fn read_variant<T: de::DeserializeOwned>(&self) -> Result<T> {
+        T::deserialize(self.read_string()?.into_deserializer())
+            .map_err(|error: serde_json::Error| ApiError::reject_shape(error))
+    }
+
     pub(super) fn read_number(&self) -> Result<f64> {
         match *self {
             Self::Scalar(Value::Int(number)) => Ok(number as f64),

@@ -3,6 +3,7 @@
 //! Parsing checks what needs no schema. Malformed JSON, an invalid value and an unsupported field
 //! are a 400; JSON of the wrong shape is a 422.
 
+mod aggregate;
 mod as_of;
 mod filter;
 mod highlight;
@@ -28,4 +29,6 @@ pub(super) use response::{
 pub(super) use schema::{describe_metadata, describe_restore_schema, describe_schema};
 pub use surrogates::replace_lone_surrogates;
 pub(super) use union::check_targets;
-pub(super) use write::{ParsedWrite, WriteSummary, parse_schema_update, parse_write};
+pub(super) use write::{
+    ParsedWrite, WriteSummary, parse_metadata_update, parse_schema_update, parse_write,
+};

@@ -5,11 +5,12 @@ use std::time::Duration;
 use coldtier_engine::RecallRequest;
 use coldtier_index::model::limits::RESULT_ROW_COUNT_MAX;
 use coldtier_index::model::{
-    Aggregate, AggregateQuery, DistanceMetric, GroupKey, ID_ATTRIBUTE, LimitPerKey, Projection,
-    Query, QueryRequest, RankFusion, Ranking, RowQuery, SearchDepth, SortKey, quote_text,
+    AggregateQuery, DistanceMetric, ID_ATTRIBUTE, LimitPerKey, Projection, Query, QueryRequest,
+    RankFusion, Ranking, RowQuery, SearchDepth, SortKey,
 };
 use serde::Deserialize;
 
+use super::aggregate::{parse_aggregate, parse_group_key};
 use super::filter::parse_filter_field;
 use super::json::{Json, List, Members, Shorthand, parse_json};
 use super::ranking::{Expression, parse_computed_attribute, parse_ranking};
@@ -338,39 +339,6 @@ fn parse_fusion_options(rerank_by: &Json, query_count: usize) -> Result<(f64, Ve
         None => vec![1.0; query_count],
     };
     Ok((rank_constant.map_or(Ok(DEFAULT_RANK_CONSTANT), Json::read_number)?, weights))
-}
-
-fn parse_aggregate(items: &[Json]) -> Result<Aggregate> {
-    let Some((function, operands)) = items.split_first() else {
-        return Err(ApiError::reject_shape("expected [\"Count\"] or [\"Sum\", attribute]"));
-    };
-    match (function.read_string()?.as_str(), operands) {
-        ("Count", []) => Ok(Aggregate::Count),
-        ("Count", [name]) if name.as_str() == Some(ID_ATTRIBUTE) => Ok(Aggregate::Count),
-        ("Sum", [name @ Json::Scalar(_)]) => name.read_string().map(Aggregate::Sum),
-        (function, _) => Err(ApiError::reject_value(format_args!(
-            "{} with these operands is not supported, expected [\"Count\"] or [\"Sum\", attribute]",
-            quote_text(function)
-        ))),
-    }
-}
-
-fn parse_group_key(key: &Json) -> Result<GroupKey> {
-    let Json::Object(members) = key else {
-        let attribute = key.read_string()?;
-        return Ok(GroupKey { label: attribute.clone(), attribute, for_each_unique: false });
-    };
-    let [(label, Json::Array(items))] = members.as_slice() else {
-        return Err(key.reject_type("{label: [\"ForEachUnique\", attribute]}"));
-    };
-    match (items.first().and_then(Json::as_str).unwrap_or_default(), items.as_slice()) {
-        ("ForEachUnique", [_, attribute]) => Ok(GroupKey {
-            label: label.clone(),
-            attribute: attribute.read_string()?,
-            for_each_unique: true,
-        }),
-        (function, _) => Err(ApiError::reject_unsupported(quote_text(function))),
-    }
 }
 
 #[derive(Deserialize)]

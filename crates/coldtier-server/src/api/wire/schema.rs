@@ -189,11 +189,14 @@ pub(in crate::api) fn describe_metadata(metadata: &NamespaceMetadata) -> serde_j
         "approx_logical_bytes": metadata.live_bytes,
         "created_at": format_datetime(metadata.created_at_ms),
         "updated_at": format_datetime(metadata.updated_at_ms),
-        "last_write_at": format_datetime(metadata.updated_at_ms),
+        "last_write_at": format_datetime(metadata.last_write_at_ms),
         "encryption": {"mode": "default"},
         "index": index,
         "snapshot_version": metadata.snapshot_version,
     });
+    if metadata.pinned_replica_count > 0 {
+        description["pinning"] = json!({"replicas": metadata.pinned_replica_count});
+    }
     if metadata.read_only {
         description["read_only"] = true.into();
     }

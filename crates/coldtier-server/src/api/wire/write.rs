@@ -1,10 +1,11 @@
-//! The bodies of the write and schema update routes.
+//! The bodies of the routes that write rows, the schema or the metadata.
 
-use coldtier_engine::{CloneMode, NamespaceName};
+use coldtier_engine::{CloneMode, MetadataChange, NamespaceName};
 use coldtier_index::model::{
     DistanceMetric, Filter, NamedValues, UntypedRow, WriteConditions, WriteRequest,
 };
-use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer};
 
 use super::as_of::AsOf;
 use super::filter::{parse_filter, parse_filter_field};
@@ -12,6 +13,7 @@ use super::json::{Json, List, Members, Shorthand, parse_json};
 use super::rows::{Columns, Row, parse_rows, parse_values};
 use super::schema::{SchemaBody, parse_schema};
 use crate::api::error::{ApiError, Result};
+use crate::replication::REPLICA_COUNT_MAX;
 
 /// The operation of a write body.
 pub(in crate::api) enum ParsedWrite {
@@ -52,6 +54,40 @@ struct WriteBody {
     disable_backpressure: Option<bool>,
     branch_from_namespace: Option<Shorthand<String, CopySource>>,
     copy_from_namespace: Option<Shorthand<String, CopySource>>,
+    encryption: Option<Encryption>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "mode", rename_all = "kebab-case", deny_unknown_fields)]
+enum Encryption {
+    /// The object store's own encryption.
+    Default {},
+    CustomerManaged {
+        key_name: String,
+        #[serde(rename = "encryption_context")]
+        _context: Option<IgnoredAny>,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MetadataUpdate {
+    read_only: Option<bool>,
+    /// Null removes the pinning.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    pinning: Option<Option<Shorthand<bool, Pinning>>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Pinning {
+    replicas: Option<usize>,
+}
+
+fn deserialize_present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 #[derive(Deserialize)]
@@ -67,20 +103,25 @@ struct CopySource {
     source_namespace: String,
     as_of: Option<AsOf>,
     replace: Option<bool>,
+    dest_encryption: Option<Encryption>,
 }
 
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     let mut body: WriteBody = parse_json(body)?;
     let copy = body.copy_from_namespace.take().map(|source| (source, CloneMode::Copy));
     let branch = body.branch_from_namespace.take().map(|source| (source, CloneMode::Branch));
+    check_encryption("encryption", body.encryption.as_ref())?;
+    if let Some((Shorthand::Full(source), _)) = copy.as_ref().or(branch.as_ref()) {
+        check_encryption("dest_encryption", source.dest_encryption.as_ref())?;
+    }
     let has_both = copy.is_some() && branch.is_some();
     let (request, summary) = build_request(body)?;
     let Some((source, mode)) = copy.or(branch) else {
         return Ok(ParsedWrite::Rows(Box::new(request), summary));
     };
-    let CopySource { source_namespace, as_of, replace } = match source {
+    let CopySource { source_namespace, as_of, replace, .. } = match source {
         Shorthand::Scalar(name) => {
-            CopySource { source_namespace: name, as_of: None, replace: None }
+            CopySource { source_namespace: name, as_of: None, replace: None, dest_encryption: None }
         }
         Shorthand::Full(source) => source,
     };
@@ -98,6 +139,33 @@ pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     }
     let source = NamespaceName::parse(&source_namespace)?;
     Ok(ParsedWrite::CloneFrom { source, mode, replaces_rows: replace == Some(true) })
+}
+
+fn check_encryption(field: &str, encryption: Option<&Encryption>) -> Result<()> {
+    let Some(Encryption::CustomerManaged { key_name, .. }) = encryption else { return Ok(()) };
+    let error = match ["arn:", "projects/"].iter().any(|prefix| key_name.starts_with(prefix)) {
+        true => ApiError::reject_unsupported("the mode \"customer-managed\""),
+        false => ApiError::reject_value(format_args!(
+            "Malformed Cloud KMS crypto key: {key_name:.256}; the mode \"customer-managed\" is not \
+             supported either"
+        )),
+    };
+    Err(error.add_context(field))
+}
+
+pub(in crate::api) fn parse_metadata_update(body: &[u8]) -> Result<MetadataChange> {
+    let MetadataUpdate { read_only, pinning } = parse_json(body)?;
+    let pinned_replica_count = pinning.map(|pinning| match pinning {
+        None => Ok(0),
+        Some(Shorthand::Scalar(is_pinned)) => Ok(u8::from(is_pinned)),
+        Some(Shorthand::Full(Pinning { replicas })) => match replicas.unwrap_or(1) {
+            count @ 1..=REPLICA_COUNT_MAX => Ok(count as u8),
+            count => Err(ApiError::reject_value(format_args!(
+                "pinning.replicas is {count}, expected 1 to {REPLICA_COUNT_MAX}"
+            ))),
+        },
+    });
+    Ok(MetadataChange { read_only, pinned_replica_count: pinned_replica_count.transpose()? })
 }
 
 pub(in crate::api) fn parse_schema_update(body: &[u8]) -> Result<WriteRequest> {

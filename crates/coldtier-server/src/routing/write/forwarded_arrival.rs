@@ -9,7 +9,7 @@ use coldtier_engine::{NamespaceName, WriteArrival};
 use parking_lot::Mutex;
 
 use super::pipeline::WriteRegistration;
-use crate::api::{NamespaceOperation, Route, SMALL_BODY_BYTES};
+use crate::api::{Route, SMALL_BODY_BYTES};
 use crate::routing::Routing;
 use crate::routing::forward::{ForwardHeader, ForwardedWrite};
 
@@ -39,9 +39,9 @@ impl Routing {
         header: ForwardHeader,
     ) {
         let Some(write) = header.write else { return };
-        let name = match Route::parse(request.method(), request.uri().path()) {
-            Ok(Route::Namespace(name, operation)) if operation != NamespaceOperation::Purge => name,
-            _ => return,
+        let route = Route::parse(request.method(), request.uri().path()).ok();
+        let Some(Route::Namespace(name, _)) = route.filter(Route::is_confirmed_write) else {
+            return;
         };
         // The confirmation adds the time in transit.
         let arrived_at = self.runtime.now() - write.age.since_arrival;

@@ -149,7 +149,8 @@ async fn names_unsupported_features() {
     let node = TestNode::start_with_documents().await;
     let cases = json!([
         [{"sharding": {"num_shards": 2}}, 400, "sharding"],
-        [{"encryption": {}}, 400, "encryption"],
+        [{"encryption": {}}, 422, "mode"],
+        [{"encryption": {"mode": "customer-managed", "key_name": "arn:a"}}, 400, "encryption"],
         [{"copy_from_namespace": {"source_namespace": "a", "source_region": "b"}}, 400, "source_region"],
         [{"schema": {"a": "{}f16"}}, 400, "{}f16"],
         [{"schema": {"a": {"type": "string", "embed": "model"}}}, 400, "embed"],
@@ -166,7 +167,7 @@ async fn names_unsupported_features() {
         [{"filters": ["path", "Fuzzy", "a", {}]}, 400, "Fuzzy"],
         [{"rank_by": ["Highlight", "text"]}, 400, "Highlight"],
         [{"rerank_by": {"model": "m"}}, 400, "rerank_by"],
-        [{"rank_by": null, "aggregate_by": {"a": ["Avg", "size"]}}, 400, "Avg"],
+        [{"rank_by": null, "aggregate_by": {"a": ["Median", "size"]}}, 400, "Median"],
         [{"topk": 1}, 400, "topk"],
     ]);
     assert_rejections(&node, QUERY_PATH, json!({"rank_by": ["id", "asc"], "top_k": 1}), cases)

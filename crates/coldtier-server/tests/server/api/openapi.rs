@@ -20,7 +20,9 @@ pub(super) fn assert_exchange_fits(method: &str, path: &str, request: &[u8], rep
         }
     };
     if reply.status == 202 {
-        return assert!(find_operation(method, path).unwrap()["responses"]["202"].is_object());
+        let response = &find_operation(method, path).unwrap()["responses"]["202"];
+        assert!(response.is_object());
+        return assert_body_fits(response.pointer(SCHEMA_POINTER), &reply.body);
     }
     if reply.status != 200 {
         return assert_body_fits(Some(&DOCUMENT["components"]["schemas"]["Error"]), &reply.body);
@@ -112,6 +114,14 @@ async fn every_documented_route_succeeds() {
                     node.send_request("POST", "/v2/namespaces/documents", &headers, body).await;
                 let location = reply.headers["location"].to_str().unwrap();
                 path = path.replace("{token}", location.rsplit('/').next().unwrap());
+            }
+            if operation_id.ends_with("_copy") {
+                let body = json!({"copy_from_namespace": "documents"});
+                let reply = node.post("/v2/namespaces/copy/async", body).await;
+                assert_eq!(reply.status, 202, "{reply:?}");
+                let location = reply.headers["location"].to_str().unwrap();
+                node.get(&format!("/v1/namespaces/copy/{}", &location[2..])).await.expect_json();
+                continue;
             }
             let reply = node.send_request(&method, &path, &[], body.to_string()).await;
             assert_eq!(reply.status, 200, "{method} {path}: {reply:?}");

@@ -1,6 +1,7 @@
 //! Clusters of real nodes in one thread and in virtual time, under injected faults.
 
 mod arrival_errors;
+mod async_copies;
 mod backup;
 mod buckets;
 mod environment;

@@ -402,3 +402,29 @@ async fn node_pins_only_its_busiest_slot_and_only_while_it_is_busy() {
     sleep(Duration::from_secs(2)).await;
     assert_eq!(node.get_pinned_slot_index(), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn pinned_replicas_need_no_load_and_outlast_their_owner() {
+    let (mut cluster, clients) = start_cluster().await;
+    let path = format!("/v1/namespaces/{}/metadata", cluster.find_namespace(0));
+    let update_metadata = async |body: serde_json::Value| {
+        let request = http::Request::patch(&path).body(body.to_string().into()).unwrap();
+        clients[1].send_request(request).await.1["pinning"].take()
+    };
+    assert_eq!(update_metadata(json!({"pinning": {"replicas": 2}})).await["replicas"], 2);
+    for _ in 0..3 {
+        cluster.run_for(Duration::from_secs(20)).await;
+    }
+    assert_eq!(count_replicas(&cluster, &clients).await, 2);
+    cluster.kill_node(0);
+    for _ in 0..3 {
+        cluster.run_for(Duration::from_secs(20)).await;
+    }
+    assert_eq!(update_metadata(json!({})).await["status"]["ready_replicas"], 2);
+    assert_eq!(count_replicas(&cluster, &clients).await, 3, "two replicas and the new owner");
+    assert!(update_metadata(json!({"pinning": null})).await.is_null());
+    for _ in 0..2 {
+        cluster.run_for(Duration::from_secs(20)).await;
+    }
+    assert_eq!(count_replicas(&cluster, &clients).await, 1, "only the owner");
+}

@@ -16,7 +16,7 @@ pub(super) struct Reference<'a> {
     pub(super) documents: &'a [Document],
 }
 
-fn compare_values(left: &Value, right: &Value) -> Ordering {
+pub(super) fn compare_values(left: &Value, right: &Value) -> Ordering {
     match (left, right) {
         (Value::Null, Value::Null) => Ordering::Equal,
         (Value::Null, _) => Ordering::Less,
@@ -28,7 +28,7 @@ fn compare_values(left: &Value, right: &Value) -> Ordering {
     }
 }
 
-fn compare_lists(left: &[Value], right: &[Value]) -> Ordering {
+pub(super) fn compare_lists(left: &[Value], right: &[Value]) -> Ordering {
     left.iter().zip(right).fold(Ordering::Equal, |order, (a, b)| order.then(compare_values(a, b)))
 }
 
@@ -55,7 +55,7 @@ fn round_score(score: f64) -> f64 {
 }
 
 impl Reference<'_> {
-    fn get_value(&self, document: &Document, name: &str) -> Value {
+    pub(super) fn get_value(&self, document: &Document, name: &str) -> Value {
         match self.schema.attributes.get(name) {
             Some(attribute) => document.get_value(attribute.id).cloned().unwrap_or(Value::Null),
             None => document.id.clone().into(),
@@ -90,7 +90,7 @@ impl Reference<'_> {
         exact.map(|token| (token, false)).chain(prefix).collect()
     }
 
-    fn list_matches(&self, filter: &Option<Filter>) -> Vec<usize> {
+    pub(super) fn list_matches(&self, filter: &Option<Filter>) -> Vec<usize> {
         let matches = self.evaluate_filter(filter.as_ref().unwrap_or(&Filter::And(Vec::new())));
         (0..matches.len()).filter(|&row| matches[row]).collect()
     }
@@ -169,7 +169,9 @@ impl Reference<'_> {
 
     fn aggregate_rows(&self, query: &AggregateQuery, rows: &[usize]) -> NamedValues {
         let compute_value = |aggregate: &Aggregate| {
-            let Aggregate::Sum(name) = aggregate else { return Value::Uint(rows.len() as u64) };
+            let Aggregate::Sum(RowExpression::Attribute(name)) = aggregate else {
+                return Value::Uint(rows.len() as u64);
+            };
             let values = rows.iter().map(|&row| self.get_value(&self.documents[row], name));
             let sum = values.filter_map(|value| convert_to_number(&value)).sum();
             match self.schema.attributes[name].value_type {
@@ -188,7 +190,8 @@ impl Reference<'_> {
         let mut entries: Vec<_> = rows.into_iter().map(|row| (Vec::new(), row)).collect();
         for group_key in &query.group_by {
             let extend_key = |(key, row): (Vec<Value>, usize)| {
-                let value = self.get_value(&self.documents[row], &group_key.attribute);
+                let value =
+                    self.get_value(&self.documents[row], group_key.expression.list_attributes()[0]);
                 let mut elements = list_elements(&value).to_vec();
                 elements.resize(elements.len().max(1), Value::Null);
                 elements.into_iter().map(move |element| ([&key[..], &[element]].concat(), row))

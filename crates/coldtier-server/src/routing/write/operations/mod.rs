@@ -67,8 +67,8 @@ impl Routing {
     }
 
     async fn serve_client_write(self: &Arc<Self>, request: NamespaceRequest) -> Response {
-        let mut format = parse_preferences(&request.parts.headers)
-            .filter(|_| !request.is_operation(NamespaceOperation::Purge));
+        let mut format =
+            parse_preferences(&request.parts.headers).filter(|_| request.is_confirmed_write());
         if format.is_some() {
             if !self.cluster.refresh_map(1, self.runtime.now() + FIRST_MAP_TIMEOUT).boxed().await {
                 return create_refusal_error("this node has not read the routing map yet");
