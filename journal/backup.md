@@ -54,6 +54,8 @@ first and swaps once. Deleting and then restoring would send a tombstone to the 
 The first copy of a recreated namespace stored its pending marker before any head. After a promotion in between, a marker of a later incarnation meant a lost
 head, and queries got a 500. A tombstone now precedes such a marker.
 
+A client also restores from the backup, in place and under other names, during merges, collection, branches and purges. Rollbacks of the store are not simulated; the engine's tests cover them.
+
 ## Measurements
 
 `scripts/measure_recovery.py`: 100,000 namespaces of 4 rows and 6 of 10,000, three nodes, two simulated stores, development build, on a machine with a
@@ -81,7 +83,7 @@ load of 60 to 280 from other work.
 
 Those runs vary more than the target, a rise below 20%, so they establish neither that nor the gain of the yield.
 
-A quiet machine of 32 cores decides it (`run --threads 4 --seconds 40 --query-rate 300 --write-rate 200`, release build without LTO, 100,000 namespaces, no faults,
+A quiet machine of 32 cores decides it (`run --threads 4 --seconds 40 --query-rate 300 --write-rate 200`, release build with `lto = "off"`, which slows both sides, 100,000 namespaces, no faults,
 alternating, 11,996 queries and about 10,800 writes a run, no failed query):
 
 | | Without a backup | With one |

@@ -49,6 +49,9 @@ pub(crate) fn start_clients(world: &Arc<World>) {
     if !world.scenario.engine.restore_point_retention.is_zero() {
         world.spawn_task(run_restore_client(world.clone()));
     }
+    if world.backup.is_some() {
+        world.spawn_task(run_backup_restore_client(world.clone()));
+    }
     if world.scenario.has_branch_client {
         world.spawn_task(run_branch_client(world.clone()));
     }
@@ -118,6 +121,28 @@ async fn run_restore_client(world: Arc<World>) {
         let write = Write::Restore { source_index, version };
         if let Some(Reply::Success(_)) = send_write(&world, target, &write, None).await {
             world.count_event(if index == source_index { "restores" } else { "restored branches" });
+        }
+    }
+}
+
+/// Restores the snapshots of the backup, in place or under another name.
+async fn run_backup_restore_client(world: Arc<World>) {
+    while wait_think_time(&world).await {
+        let source_index = world.sample_namespace_index();
+        let versions = world.checker.lock().get_copied_versions(source_index).to_vec();
+        if versions.is_empty() {
+            continue;
+        }
+        let version = world.random.choose_item(&versions);
+        let index = world.random.choose_item(&[source_index, world.sample_namespace_index()]);
+        let target = Target {
+            timeout: world.random.sample_duration(200.0..=8000.0),
+            is_polling: world.random.sample_bool(0.5),
+            ..Target::new(index, world.sample_node_index())
+        };
+        let write = Write::RestoreFromBackup { source_index, version };
+        if let Some(Reply::Success(_)) = send_write(&world, target, &write, None).await {
+            world.count_event("restores from the backup");
         }
     }
 }

@@ -42,7 +42,7 @@
 //! | | If it is strong, its version is at least that of every strong query that was answered before it began | `NonMonotonicRead` |
 //! | | Its rows and scores are exact for that version | `WrongResult` |
 //! | | The store has not been down for longer than a lease plus the requested staleness | `AnswerDuringOutage` |
-//! | A restore point is queried, branched or restored | It has the rows of its version | `WrongResult`, `InvalidHead` |
+//! | A restore point is queried, branched or restored, also from the backup | It has the rows of its version, and is refused only if the store lacks it | `WrongResult`, `InvalidHead`, `StaleRead` |
 //! | The backup stores a head or deletes an object | Each of its heads is a committed snapshot with all its objects | `InvalidHead`, `MissingObject` |
 //! | A node reports the backup's watermark | The backup has every write that was acknowledged before it | `LostWrite` |
 //! | A duplicate of the backup is promoted | Purges of all its namespaces change no row | `WrongResult` |

@@ -42,7 +42,8 @@ pub(crate) async fn send_polled_write(
     request.headers_mut().insert("prefer", preferences);
     let attempt_name = request.headers()[ATTEMPT_HEADER].clone();
     // `Location` is relative, and only its last segment changes.
-    let path = format!("{}/operations", request.uri().path().trim_end_matches("/restore"));
+    let path = request.uri().path().trim_end_matches("/restore_from_backup");
+    let path = format!("{}/operations", path.trim_end_matches("/restore"));
     let mut response = send_through_proxy(world, None, node_index, request).await?;
     let mut challenge_count = 0;
     while response.status() == StatusCode::ACCEPTED {

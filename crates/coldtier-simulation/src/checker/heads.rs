@@ -147,6 +147,12 @@ impl Checker {
     /// Returns the contents that the write of a receipt can produce from `contents`.
     fn list_results(&self, (index, counts): Receipt, contents: &Contents) -> Vec<Contents> {
         let record = &self.writes[index];
+        let list_restored_rows = |source_index, version| {
+            let rows = self.get_rows(source_index, version);
+            Vec::from_iter(
+                rows.filter(|rows| rows.len() as u64 == counts.upserted).cloned().map(Some),
+            )
+        };
         match &record.write {
             Write::Rows(write) => (write.apply_to(contents).into_iter())
                 .filter(|(_, expected_counts)| *expected_counts == counts)
@@ -167,10 +173,10 @@ impl Checker {
                 if *source_index == record.namespace_index
                     || contents.as_ref().is_none_or(|rows| rows.is_empty()) =>
             {
-                let rows = self.get_rows(*source_index, *version);
-                Vec::from_iter(
-                    rows.filter(|rows| rows.len() as u64 == counts.upserted).cloned().map(Some),
-                )
+                list_restored_rows(*source_index, *version)
+            }
+            Write::RestoreFromBackup { source_index, version } => {
+                list_restored_rows(*source_index, *version)
             }
             _ => Vec::new(),
         }

@@ -45,6 +45,8 @@ struct NamespaceHistory {
     acknowledgements: Vec<(Time, u64)>,
     /// The time of each answer that raised the highest version shown by a strong query.
     shown_versions: Vec<(Time, u64)>,
+    /// The versions that the backup can restore.
+    copied_versions: Vec<u64>,
     /// The latest time at which a committed write was first sent.
     newest_write_sent_at: Time,
 }
@@ -62,6 +64,7 @@ impl Checker {
             snapshots: vec![Snapshot { contents: None, was_absent: true }],
             acknowledgements: Vec::new(),
             shown_versions: Vec::new(),
+            copied_versions: Vec::new(),
             newest_write_sent_at: Time::ZERO,
         };
         Self {
@@ -83,6 +86,14 @@ impl Checker {
     /// Returns the highest `snapshot_version` that was acknowledged before `time`.
     pub(crate) fn get_acknowledged_version(&self, namespace_index: usize, time: Time) -> u64 {
         self.namespaces[namespace_index].get_acknowledged_version(time)
+    }
+
+    pub(crate) fn get_copied_versions(&self, namespace_index: usize) -> &[u64] {
+        &self.namespaces[namespace_index].copied_versions
+    }
+
+    pub(crate) fn set_copied_versions(&mut self, namespace_index: usize, versions: Vec<u64>) {
+        self.namespaces[namespace_index].copied_versions = versions;
     }
 
     pub(crate) fn record_object(&mut self, key: &str, now: Time) {

@@ -243,6 +243,10 @@ impl Checker {
                 self.may_miss_restore_point(source_index, version, sent_at)
                     && (error.code == "snapshot_expired" || was_absent(source_index))
             }
+            (
+                "not_found" | "snapshot_expired",
+                &Write::RestoreFromBackup { source_index, version },
+            ) => !self.namespaces[source_index].copied_versions.contains(&version),
             ("not_found", Write::Rows(write)) if write.creates_namespace() => false,
             ("not_found", _) => was_absent(record.namespace_index),
             _ => return self.check_transient_error(error),

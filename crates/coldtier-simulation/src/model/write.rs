@@ -25,6 +25,11 @@ pub(crate) enum Write {
         source_index: usize,
         version: u64,
     },
+    /// Replaces the namespace by a snapshot of the source in the backup.
+    RestoreFromBackup {
+        source_index: usize,
+        version: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -89,6 +94,11 @@ impl Write {
             Self::Restore { source_index, version } if *source_index == index => {
                 let body = json!({"as_of": version}).to_string();
                 Request::post(format!("{path}/restore")).body(body.into())
+            }
+            Self::RestoreFromBackup { source_index, version } => {
+                let name = namespaces[*source_index].as_str();
+                let body = json!({"source_namespace": name, "as_of": version}).to_string();
+                Request::post(format!("{path}/restore_from_backup")).body(body.into())
             }
             Self::Restore { source_index, version } => {
                 let name = namespaces[*source_index].as_str();

@@ -98,6 +98,11 @@ impl World {
             return ViolationKind::MissingObject.fail(format!("a copied head references {key}"));
         }
         let contents = backup.reader.read_contents(name)?;
+        let points = head.restore_points.iter();
+        let points = points.filter(|(_, key)| backup.store.get_object(key).is_some());
+        let current_version = contents.as_ref().map(|_| head.snapshot_version);
+        let versions = points.map(|&(version, _)| version).chain(current_version).collect();
+        self.checker.lock().set_copied_versions(namespace_index, versions);
         if head.sequence <= old_head.sequence
             || contents.as_ref()
                 != self.checker.lock().get_rows(namespace_index, head.snapshot_version)

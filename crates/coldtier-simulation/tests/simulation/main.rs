@@ -55,6 +55,7 @@ fn quick_seeds_keep_every_guarantee() {
     }
     for name in [
         "restored branches",
+        "restores from the backup",
         "copied heads of branches",
         "stability checks",
         "format upgrades",
