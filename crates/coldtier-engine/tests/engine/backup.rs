@@ -457,14 +457,16 @@ async fn no_write_deletion_sweep_or_purge_drops_the_commits_that_a_rollback_has_
 
 #[tokio::test(start_paused = true)]
 async fn restore_after_a_rollback_repeats_no_version_and_resumes_the_backup() {
-    let fixture = start_after_rollback().await;
+    let mut fixture = start_after_rollback().await;
+    fixture.config.restore_point_retention = Duration::from_hours(24);
+    fixture.fail_over().await;
     let node = &fixture.node;
     let version = node.write_rows(create_upsert(7000..7001)).await.unwrap().snapshot_version;
     let outcome = fixture.restore_from_backup(node, node).await.unwrap();
     assert!(outcome.snapshot_version > version + 5, "{outcome:?}");
     node.assert_ids(0..3000).await;
     let points = node.engine.list_restore_points(&node.name).await.unwrap().restore_points;
-    assert!(points.iter().all(|point| point.snapshot_version <= version));
+    assert_eq!((points[0].snapshot_version, points[0].row_count), (version, 2));
     node.write_rows(create_delete(0..1)).await.unwrap();
     fixture.wait_for_backup().await;
     assert_eq!(fixture.verify_store(false, false).await, []);
