@@ -17,6 +17,10 @@ use crate::runtime::{BoxedFunction, BoxedOutput, FunctionScheduler};
 /// The interval at which the CPU time of a read's function is measured.
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Any number of tenants without a recent answer may turn out to be slow. So they count as a separate
+/// API key, which the key's other tenants pass.
+const UNMEASURED_TENANT_KEY_MASK: u64 = 1 << 62;
+
 /// What a function holds until it returns, even if its request ends meanwhile.
 struct RunningFunction {
     permit: Permit,
@@ -150,7 +154,13 @@ impl Ticket {
                 let api_key = holder.api_key | SLOW_TENANT_KEY_MASK;
                 (&admission.slow_read_functions, Holder { api_key, ..holder })
             }
-            RequestKind::Read => (&admission.read_functions, holder),
+            RequestKind::Read if admission.has_recent_answer(holder.tenant) => {
+                (&admission.read_functions, holder)
+            }
+            RequestKind::Read => {
+                let api_key = holder.api_key ^ UNMEASURED_TENANT_KEY_MASK;
+                (&admission.read_functions, Holder { api_key, ..holder })
+            }
         }
     }
 

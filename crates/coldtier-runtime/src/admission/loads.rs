@@ -71,6 +71,8 @@ pub(super) struct LoadTable {
     next_ranking_at: Instant,
     /// The time until which each slow tenant stays so.
     slow_tenants: BTreeMap<(RequestKind, u64), Instant>,
+    /// The time until which each group of tenants counts as answered. Empty before the first answer.
+    answered_groups: Vec<Instant>,
     /// The reads of all tenants that are not heavy, and all forwarding.
     pub(super) light_read_load: MovingRate<1>,
     pub(super) heavy_read_load: MovingRate<1>,
@@ -89,6 +91,7 @@ impl LoadTable {
             light_key_load_max: 0.0,
             next_ranking_at: Instant::default(),
             slow_tenants: BTreeMap::new(),
+            answered_groups: Vec::new(),
             light_read_load: MovingRate::default(),
             heavy_read_load: MovingRate::default(),
             next_pruning_at: Instant::default(),
@@ -143,6 +146,18 @@ impl LoadTable {
 
     pub(super) fn is_slow_tenant(&self, kind: RequestKind, tenant: u64, now: Instant) -> bool {
         self.slow_tenants.get(&(kind, tenant)).is_some_and(|&expiry| now < expiry)
+    }
+
+    /// Returns whether a read of `tenant` has recently run to its end, and so would have shown it to
+    /// be slow.
+    pub(super) fn has_recent_answer(&self, tenant: u64, now: Instant) -> bool {
+        let expiry = self.answered_groups.get(tenant as usize % TENANT_GROUP_COUNT);
+        expiry.is_some_and(|&expiry| now < expiry)
+    }
+
+    pub(super) fn record_answer(&mut self, tenant: u64, now: Instant) {
+        self.answered_groups.resize(TENANT_GROUP_COUNT, Instant::default());
+        self.answered_groups[tenant as usize % TENANT_GROUP_COUNT] = now + SLOW_TENANT_PERIOD;
     }
 
     /// Records the `cpu_time` of one function on a thread pool.

@@ -17,7 +17,8 @@
 //!   together. The others yield the request threads to them, and compute at a low priority.
 //! - A namespace is *slow* for a minute once a function of it has used 100 ms of CPU time. Slow
 //!   namespaces have their own query threads. If those are taken, and another namespace waits for
-//!   the thread of a query that has just become slow, that query is refused.
+//!   the thread of a query that has just become slow, that query is refused. Namespaces with an
+//!   answer in the last minute pass those that have yet to show whether they are slow.
 //! - A query that misses the cache waits up to 3 s for memory while none has been refused, so that
 //!   a cache loss fails no query. It keeps none for what other queries have cached meanwhile.
 //! - A write waits as long for the memory of its head, and then up to 7 s for that of its rows.
@@ -194,6 +195,10 @@ impl Admission {
 
     fn is_slow_tenant(&self, kind: RequestKind, tenant: u64) -> bool {
         self.loads.lock().is_slow_tenant(kind, tenant, self.runtime.now())
+    }
+
+    fn has_recent_answer(&self, tenant: u64) -> bool {
+        self.loads.lock().has_recent_answer(tenant, self.runtime.now())
     }
 
     fn record_function(&self, kind: RequestKind, tenant: u64, cpu_time: Duration) {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::Overloaded;
 use crate::instant::Instant;
 use crate::queue::{Holder, RESERVE_DIVISOR};
 
@@ -62,8 +63,11 @@ impl ReadLimit {
         self.expires_at = now + LIMIT_DURATION;
     }
 
-    /// Counts a read of `holder`, or returns `false` if it exceeds the limit.
-    pub(super) fn add_read(&mut self, holder: Holder, now: Instant) -> bool {
+    /// Fails if a further read of `holder` would exceed the limit, which that prolongs.
+    pub(super) fn check_read(&mut self, holder: Holder, now: Instant) -> Result<(), Overloaded> {
+        if !self.is_active(now) {
+            return Ok(());
+        }
         let Holder { tenant, api_key } = holder;
         let own_count = self.read_counts_by_tenant.get(&tenant).copied().unwrap_or(0);
         let key_count = self.read_counts_by_key.get(&api_key).copied().unwrap_or(0);
@@ -72,12 +76,15 @@ impl ReadLimit {
             (self.read_count as f64).max(self.limit) + (key_count as f64) < self.limit + reserve;
         if (self.read_count + own_count) as f64 >= self.limit && !fits_reserve {
             self.activate_limit(now);
-            return false;
+            return Err(Overloaded::ROUTING);
         }
+        Ok(())
+    }
+
+    pub(super) fn add_read(&mut self, Holder { tenant, api_key }: Holder) {
         self.read_count += 1;
-        self.read_counts_by_tenant.insert(tenant, own_count + 1);
-        self.read_counts_by_key.insert(api_key, key_count + 1);
-        true
+        *self.read_counts_by_tenant.entry(tenant).or_default() += 1;
+        *self.read_counts_by_key.entry(api_key).or_default() += 1;
     }
 
     pub(super) fn remove_read(&mut self, holder: Holder, outcome: ReadOutcome) {

@@ -63,10 +63,21 @@ impl Admission {
         let holder = holder.into();
         let (mut state, now) = (self.shedding.lock(), self.runtime.now());
         let is_counted = state.read_limit.is_active(now);
-        if is_counted && !state.read_limit.add_read(holder, now) {
-            return Err(Overloaded { resource_name: "routing" });
+        state.read_limit.check_read(holder, now)?;
+        if is_counted {
+            state.read_limit.add_read(holder);
         }
         Ok(ClientRead { admission: self, holder, is_counted, is_refused: false })
+    }
+
+    /// Fails as [`Self::admit_client_read`] would, but admits nothing.
+    pub fn check_client_read(&self, holder: Holder) -> Result<(), Overloaded> {
+        self.shedding.lock().read_limit.check_read(holder, self.runtime.now())
+    }
+
+    /// Returns whether [`Self::admit_client_read`] may fail.
+    pub fn is_limiting_client_reads(&self) -> bool {
+        self.shedding.lock().read_limit.is_active(self.runtime.now())
     }
 
     /// Records that a read of `tenant` got a 429, from this node or from a peer.
@@ -91,7 +102,7 @@ impl Admission {
         self.is_executor_overloaded(now)
             || self.read_functions.is_refusing(now)
             || self.slow_read_functions.is_refusing(now)
-            || self.shedding.lock().read_limit.is_active(now)
+            || self.is_limiting_client_reads()
     }
 
     /// Returns whether the node is overloaded, and `tenant` sends more than its share of the reads.

@@ -527,6 +527,28 @@ async fn slow_tenants_leave_every_resource_to_the_others_of_their_key() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn answered_tenant_passes_any_number_of_unmeasured_ones() {
+    let admission = start_virtual_node();
+    issue_ticket(&admission, 1000).run_handler(async {}).await.unwrap();
+    let tickets = Vec::from_iter((0..1000).map(|tenant| issue_ticket(&admission, tenant)));
+    for _ in 0..2 {
+        let reserve_thread =
+            async |ticket: &Arc<Ticket>| ticket.run_handler(ticket.reserve_thread()).await;
+        let check_answered_tenant = async {
+            sleep(50 * MILLISECOND).await;
+            assert_eq!(
+                issue_ticket(&admission, 1000).reserve_thread().now_or_never(),
+                Some(Ok(()))
+            );
+        };
+        // A refusal is no answer, so the second pass is like the first.
+        let unserved = tickets.iter().filter(|ticket| ticket.state.lock().next_function.is_none());
+        tokio::join!(join_all(unserved.map(reserve_thread)), check_answered_tenant);
+    }
+    assert_eq!(admission.read_functions.get_held_amount(), 3);
+}
+
 /// Charges each of `holders` a load of `load` for 5 s, and `light_holder` a fiftieth of a core.
 async fn charge_loads(admission: &Admission, holders: &[Holder], load: f64, light_holder: Holder) {
     for _ in 0..500 {

@@ -54,6 +54,8 @@ pub struct Overloaded {
 impl Overloaded {
     /// The workers of a scattered query have refused one of its tasks.
     pub const WORKER: Self = Self { resource_name: "a worker of the namespace" };
+    /// The node has too many of its clients' reads in flight.
+    pub const ROUTING: Self = Self { resource_name: "routing" };
 }
 
 /// The position of a task in its scattered query.
@@ -82,6 +84,7 @@ pub struct Ticket {
 pub(super) struct TicketState {
     cpu_time: Duration,
     queued_time: Duration,
+    is_refused: bool,
     /// Zero unless the queues are known to drain by themselves.
     pub(super) burst_timeout: Duration,
     /// A write is not refused for lack of working memory before this time.
@@ -288,6 +291,9 @@ impl Ticket {
             }
             let poll = || handler.as_mut().poll(&mut Context::from_waker(&waker));
             if let Poll::Ready(output) = self.charge_function(poll).0 {
+                if is_read && !self.state.lock().is_refused {
+                    self.admission.loads.lock().record_answer(self.holder.tenant, runtime.now());
+                }
                 return Ok(output);
             }
             drop(permit.take());
@@ -372,6 +378,7 @@ impl Ticket {
         if get_burst_timeout().is_zero() {
             self.state.lock().queued_time += runtime.now() - queued_at;
         }
+        self.state.lock().is_refused |= !is_granted;
         is_granted.then_some(permit).ok_or(Overloaded { resource_name: queue.resource_name })
     }
 

@@ -7,6 +7,7 @@
 mod audit;
 mod auth;
 mod body;
+mod early_refusal;
 mod error;
 mod handlers;
 mod metrics;

@@ -150,14 +150,15 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
 
 fn get_holder(tenant: u64, parts: &Parts) -> Holder {
     let grant = parts.extensions.get::<Arc<Grant>>();
-    Holder {
-        tenant,
-        api_key: grant.map_or(0, |grant| XxHash3_64::oneshot(grant.key_name.as_bytes())),
-    }
+    Holder { tenant, api_key: grant.map_or(0, |grant| compute_key_id(grant)) }
+}
+
+pub(super) fn compute_key_id(grant: &Grant) -> u64 {
+    XxHash3_64::oneshot(grant.key_name.as_bytes())
 }
 
 /// Keeps the request's id if it is safe to log, and otherwise generates one.
-fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
+pub(super) fn assign_request_id(api: &Api, headers: &mut HeaderMap) -> HeaderValue {
     let is_valid = |id: &&HeaderValue| {
         (1..=REQUEST_ID_BYTES_MAX).contains(&id.len())
             && id

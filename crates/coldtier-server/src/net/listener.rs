@@ -10,6 +10,9 @@
 //! oldest unauthenticated one. The last eighth is reserved for membership messages.
 
 mod classification;
+mod early_refusal;
+#[cfg(test)]
+mod early_refusal_tests;
 #[cfg(test)]
 mod tests;
 mod unauthenticated;
@@ -31,6 +34,7 @@ use coldtier_runtime::{Runtime, TaskClass};
 use futures::future::{Either, FutureExt, RemoteHandle};
 use http::request::Parts;
 use http::{HeaderValue, Request, header};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -49,6 +53,8 @@ use crate::net::channel::{DeferredResponses, ListenerPhase, serve_channel};
 use crate::net::connector::POOL_IDLE_TIMEOUT;
 use crate::net::socket::{ClientConnection, ConnectionCounter, ProbedStream, Socket};
 use classification::{ConnectionKind, PendingHandshake, classify_plain_connection};
+pub(crate) use early_refusal::LoadShedder;
+use early_refusal::{RefusingStream, ResponseCounter};
 use unauthenticated::{Authentication, UnauthenticatedConnections};
 
 /// Closes an authenticated connection without a request. It exceeds the idle timeouts of common
@@ -81,6 +87,7 @@ pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 /// Answers the requests of clients and peers.
 pub(crate) trait RequestService:
     Service<Request<Body>, Response = Response, Error = Infallible, Future: Send>
+    + LoadShedder
     + Clone
     + Send
     + Sync
@@ -382,7 +389,8 @@ impl<S: RequestService> AcceptedConnection<S> {
     ) -> io::Result<()> {
         let Self { level, socket, observer, authentication, services, watcher, .. } = self;
         let stream = ProbedStream::new(stream, socket);
-        let probe = stream.create_probe();
+        let (probe, responses) = (stream.create_probe(), ResponseCounter::default());
+        let stream = RefusingStream::new(stream, services.clone(), responses.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             let (mut parts, body) = request.into_parts();
             parts.extensions.insert(observer.clone());
@@ -405,13 +413,20 @@ impl<S: RequestService> AcceptedConnection<S> {
                     Either::Right(services.call_router(Request::from_parts(parts, Body::new(body))))
                 }
             };
-            let services = services.clone();
+            let (services, responses) = (services.clone(), responses.clone());
             response.map(move |mut response| {
-                if is_last || *services.phase.borrow() != ListenerPhase::Open {
+                let is_last = is_last || !services.is_open();
+                if is_last {
                     let close = HeaderValue::from_static("close");
                     response.headers_mut().insert(header::CONNECTION, close);
                 }
-                Ok::<_, Infallible>(response)
+                let guard = (!is_last).then(|| responses.create_guard());
+                // This adapter keeps the size of the body, and drops the closure with it.
+                let hold_guard = move |error| {
+                    let _guard = &guard;
+                    error
+                };
+                Ok::<_, Infallible>(response.map(|body| body.map_err(hold_guard)))
             })
         });
         let connection = create_server().serve_connection(TokioIo::new(stream), service);
@@ -419,7 +434,22 @@ impl<S: RequestService> AcceptedConnection<S> {
     }
 }
 
+/// A draining node leaves each request to the router, whose response closes the connection.
+impl<S: RequestService> LoadShedder for Arc<ConnectionServices<S>> {
+    fn is_shedding(&self) -> bool {
+        self.router.is_shedding() && self.is_open()
+    }
+
+    fn refuse_request(&self, head: &httparse::Request, body_bytes: usize) -> Option<Vec<u8>> {
+        self.router.refuse_request(head, body_bytes)
+    }
+}
+
 impl<S: RequestService> ConnectionServices<S> {
+    fn is_open(&self) -> bool {
+        *self.phase.borrow() == ListenerPhase::Open
+    }
+
     fn call_router(&self, request: Request<Body>) -> impl Future<Output = Response> + use<S> {
         let registration = self.requests.subscribe();
         self.router.clone().oneshot(request).map(move |Ok(response)| {

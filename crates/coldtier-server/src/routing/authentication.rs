@@ -24,8 +24,14 @@ const MESSAGE_BYTES_MAX: usize = 64 << 20;
 #[derive(Clone)]
 struct RelayFailure;
 
+static PEER_HEADERS: [http::HeaderName; 2] = [SIGNATURE_HEADER, FORWARD_HEADER];
+
 pub(super) fn has_peer_header(headers: &HeaderMap) -> bool {
-    [SIGNATURE_HEADER, FORWARD_HEADER].iter().any(|name| headers.contains_key(name))
+    PEER_HEADERS.iter().any(|name| headers.contains_key(name))
+}
+
+pub(super) fn is_peer_header(name: &str) -> bool {
+    PEER_HEADERS.iter().any(|other| name.eq_ignore_ascii_case(other.as_str()))
 }
 
 /// Returns the response to a request that was not executed.

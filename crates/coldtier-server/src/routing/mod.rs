@@ -37,13 +37,14 @@ use tower::Service;
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route};
 use crate::builders::Builders;
 use crate::handover::Handover;
-use crate::net::listener::RequestService;
+use crate::net::listener::{LoadShedder, RequestService};
 use crate::replication::{PendingReads, Replicator};
 use crate::rpc::{PEER_PATH, PeerClient};
 use crate::scatter::Scatter;
 use crate::union::Sessions;
 use authentication::{
-    create_rejection, has_peer_header, receive_message, reject_or_relay_request, serve_peer_request,
+    create_rejection, has_peer_header, is_peer_header, receive_message, reject_or_relay_request,
+    serve_peer_request,
 };
 use forward::ForwardHeader;
 use guard::ArrivalState;
@@ -109,6 +110,19 @@ impl Service<Request> for NodeService {
                 _ => receive_request(routing, request, Some(peer)).boxed(),
             }
         }))
+    }
+}
+
+impl LoadShedder for NodeService {
+    fn is_shedding(&self) -> bool {
+        self.0.api_state.is_shedding()
+    }
+
+    fn refuse_request(&self, head: &httparse::Request, body_bytes: usize) -> Option<Vec<u8>> {
+        if head.headers.iter().any(|header| is_peer_header(header.name)) {
+            return None;
+        }
+        self.0.api_state.refuse_query(head, body_bytes)
     }
 }
 

@@ -9,6 +9,18 @@ use super::*;
 
 const CONNECTION_LIMIT: usize = 8;
 
+/// Refuses the requests to `/excess`.
+impl LoadShedder for Router {
+    fn is_shedding(&self) -> bool {
+        true
+    }
+
+    fn refuse_request(&self, head: &httparse::Request, _: usize) -> Option<Vec<u8>> {
+        let response = b"HTTP/1.1 429 Too Many Requests\r\ncontent-length: 7\r\n\r\nrefused";
+        (head.path == Some("/excess")).then(|| response.into())
+    }
+}
+
 impl RequestService for Router {
     fn is_peer_request(&self, _: &Parts) -> bool {
         true
@@ -23,7 +35,7 @@ impl RequestService for Router {
     }
 }
 
-fn start_listener(runtime: &Runtime, router: Router) -> (Listener<Router>, SocketAddr) {
+pub(super) fn start_listener(runtime: &Runtime, router: Router) -> (Listener<Router>, SocketAddr) {
     let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     socket.set_nonblocking(true).unwrap();
     let address = socket.local_addr().unwrap();
