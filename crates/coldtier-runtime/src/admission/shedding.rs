@@ -15,7 +15,7 @@
 use std::time::Duration;
 
 use super::read_limit::{ReadLimit, ReadOutcome};
-use super::{Admission, Overloaded};
+use super::{Admission, Overloaded, Ticket};
 use crate::instant::Instant;
 use crate::moving_rate::MovingRate;
 use crate::queue::Holder;
@@ -124,6 +124,11 @@ impl Admission {
 }
 
 impl ClientRead<'_> {
+    /// Tells the queues of the read's `ticket` whether the limit has admitted it.
+    pub fn attach_ticket(&self, ticket: &Ticket) {
+        ticket.state.lock().has_passed_limit = self.is_counted;
+    }
+
     /// Records that this node or a peer has refused the read.
     pub fn record_refusal(mut self) {
         let now = self.admission.runtime.now();

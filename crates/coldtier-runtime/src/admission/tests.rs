@@ -169,6 +169,28 @@ async fn client_reads_are_limited_fairly_and_only_during_an_overload() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn limit_refuses_most_of_an_overload_even_if_its_reads_are_slow() {
+    let admission = start_virtual_node();
+    // The queue serves 400 reads a second, and 4,000 arrive.
+    let send_read = async |index: u32| {
+        sleep(index / 4 * MILLISECOND).await;
+        let Ok(read) = admission.admit_client_read(0) else { return "limit" };
+        let ticket = issue_ticket(&admission, 0);
+        read.attach_ticket(&ticket);
+        let Ok(_permit) = ticket.acquire_permit(&admission.read_polls, 1).await else {
+            read.record_refusal();
+            return "queue";
+        };
+        sleep(10 * MILLISECOND).await;
+        "answer"
+    };
+    let outcomes = join_all((0..16_000).map(send_read)).await;
+    let count_outcomes = |expected| outcomes[8000..].iter().filter(|&&o| o == expected).count();
+    let [answer_count, late_count] = ["answer", "queue"].map(count_outcomes);
+    assert!(answer_count >= 760 && late_count <= 300, "{answer_count} answers, {late_count} late");
+}
+
+#[tokio::test(start_paused = true)]
 async fn backlog_of_many_light_tenants_waits_in_the_queues() {
     let admission = start_virtual_node();
     // The handlers get a tenth of the core, as when forwarding takes the rest.

@@ -85,6 +85,8 @@ pub(super) struct TicketState {
     cpu_time: Duration,
     queued_time: Duration,
     is_refused: bool,
+    /// Whether the request counts toward the limit on clients' reads.
+    pub(super) has_passed_limit: bool,
     /// Zero unless the queues are known to drain by themselves.
     pub(super) burst_timeout: Duration,
     /// A write is not refused for lack of working memory before this time.
@@ -372,9 +374,11 @@ impl Ticket {
         if permit.is_granted() {
             return Ok(permit);
         }
-        let (queued_at, queued_time) = (runtime.now(), self.state.lock().queued_time);
+        let TicketState { queued_time, has_passed_limit, .. } = *self.state.lock();
+        let queued_at = runtime.now();
         let timeout = QUEUE_TIMEOUT.saturating_sub(queued_time).max(STANDING_QUEUE_TIMEOUT);
-        let is_granted = permit.wait_with_timeout(runtime, timeout, &get_burst_timeout).await;
+        let is_granted =
+            permit.wait_with_timeout(runtime, timeout, &get_burst_timeout, has_passed_limit).await;
         if get_burst_timeout().is_zero() {
             self.state.lock().queued_time += runtime.now() - queued_at;
         }

@@ -51,17 +51,24 @@ impl Permit {
 
     /// Waits for `timeout`, and returns whether the permit was granted. The wait is renewed up to
     /// `get_burst_timeout()`, unless another request has been refused within that time.
+    ///
+    /// If the request `has_passed_limit`, it is not refused for its predicted wait. The limit bounds
+    /// the queue then, and its refusals are cheaper.
     pub(crate) async fn wait_with_timeout(
         &mut self,
         runtime: &Runtime,
         timeout: Duration,
         get_burst_timeout: impl Fn() -> Duration,
+        has_passed_limit: bool,
     ) -> bool {
         let (queued_at, allows_burst) = (runtime.now(), !get_burst_timeout().is_zero());
         let (is_standing, mut is_refused) = {
             let mut state = self.queue.state.lock();
             state.standing_since.take_if(|since| queued_at > *since + STANDING_DURATION_MAX);
-            let delay = state.predict_delay(self.holder, queued_at);
+            let delay = match has_passed_limit {
+                true => Duration::ZERO,
+                false => state.predict_delay(self.holder, queued_at),
+            };
             match state.standing_since {
                 // Most of a longer queue would time out, since the newest request goes first.
                 Some(_) => (true, delay > STANDING_QUEUE_TIMEOUT / 4),

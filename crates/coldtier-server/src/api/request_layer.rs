@@ -84,6 +84,7 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
             let _decompression_permit = (ticket.filter(|_| !is_read && !is_forwarded))
                 .and_then(|ticket| api.bodies.budgets.charge_decompressed_size(&bytes, ticket));
             let ticket = ticket.filter(|_| is_read).cloned();
+            client_read.iter().zip(&ticket).for_each(|(read, ticket)| read.attach_ticket(ticket));
             // Boxing keeps a request small while its body arrives, and if it is refused.
             let route = catch_panic(Box::pin(next(parts, bytes)));
             let result = match ticket.clone() {
