@@ -69,3 +69,42 @@ Both were reviewed from their diffs, by someone other than their author.
 | A restore, branch or query of a restore point gets `snapshot_expired` or `not_found` | Always accepted, except `not_found` for a write | The stored head must lack the point, or its record or its snapshot's acknowledgement must be later than the request |
 | The record of a restore point | Never required | Stored before its head, unless the point is periodic |
 | A pending marker replaces another | Accepted for any marker that is not live | Only in the head's bucket, and below the head's incarnation |
+
+## Verdicts by file
+
+A second reviewer, who wrote none of the changes, matched each test function of `96e640d4` with its successor by name or by common lines, and read
+every difference that removes an assertion or a number. The verdicts come from reading. Paths omit `crates/coldtier-` and the test directories.
+"Obsolete" means that the tested mechanism, or a running node of 0.1.0 or 0.2.0, no longer exists.
+
+| File | Verdict |
+|---|---|
+| engine `branches.rs` | **Weaker** in one respect, listed above: no sweep restores a lost reference at version 3. Otherwise stricter: most cases run at versions 3 and 4, and others have moved to `branch_references.rs` and `checkpoints.rs` |
+| engine `lost_branch_index.rs` | Moved to `lost_checkpoints.rs`. **Weaker**: the two rollbacks of the index have no counterpart that rolls back the source's head, which now holds the record. Only a page is rolled back. The omitted branch is listed above |
+| engine `markers.rs` | Stricter: two expected failures pass. The loss of an unconfirmed head is an error at once. Those of earlier collectors are obsolete, except the omitted branch |
+| engine `receipts.rs` | Stricter: two expected failures have passing successors. The tests of untracked writes are merged into `retry_is_ambiguous_for_ten_minutes_*`; those of listed times are obsolete |
+| engine `write_order.rs`, `replication.rs`, `head/request_history.rs` | Equally strict: renamed. Two tests of skipped probes are obsolete |
+| engine `upgrade.rs` | Equally strict, from frozen stores. The refusal at version 1 is obsolete |
+| engine `erasure.rs` | Equally strict. Restore points last a sixteenth of the deadline, which is what `serve` selects. The case at version 1 is obsolete |
+| engine `repeated_swaps.rs` | Stricter: an expected failure passes, also after a failover |
+| engine `backup.rs` | Stricter. `backup_follows_a_restored_primary_or_reports_its_rollback` required that ten writes after a rollback replace the copy, which lost rows 1,000 to 1,999. It now requires that they stay until `overwrite_backup`, and keeps its final assertions |
+| cluster `lease.rs`, `map/tests.rs`, `map_access.rs`, `tasks/membership.rs` | Moved or renamed, with the same values. `edits_keep_the_invariants` is stricter |
+| cluster `clocks.rs`, `clock_steps.rs`, `former_owners.rs`; server `socket/client_probe.rs` | Obsolete |
+| server `membership/partial_faults.rs` | Equally strict. The four slow links keep their assertions with a node that cannot be demoted, and run again with one that can. The cases with older members are obsolete |
+| server `upgrade.rs`, `lifecycle.rs`, `snapshot_pins.rs`, `routing/peer_authentication.rs` | Equally strict at versions 3 and 4. The cases with older members are obsolete |
+| server `write_order.rs`, `arrival_errors.rs`, `sdk_retries.rs`, `outage.rs`, `handover.rs` | Stricter: four expected failures pass, a slow bucket may fail no read instead of one for each node, and the join runs at ten phases. Those with a node of 0.2.0 are obsolete |
+| server `wall_clocks.rs` | **Weaker**, as listed above |
+| server `listener.rs`, `replicas.rs`, `pending_responses.rs`, `invalid_input.rs`, `openapi.rs`, `main_job_cost.rs` | Moved or equally strict. `6739dd23` raised the budget of a large namespace's save from 0.65 to 0.85 MB, and lowered three others |
+| index `vector/tests/recall.rs` | Moved, with the same thresholds and divisor. **Weaker** for projected codes, as listed above |
+| index `query/vector_recall.rs`, `query/paging.rs`, `vector/tests/scan_depth.rs` | Equally strict for new segments. **Weaker** for versions 1 and 2: besides recall, the order of equal vectors is now tested on 8,000 frozen rows instead of 27,000 generated ones |
+| index `vector/tests/reads.rs` | Stricter: the partial probe passes with the default thresholds, where it was an expected failure. Its vectors are repeated to eight times their length, so short codes are no longer covered |
+| index `vector/search/extents.rs` | **Weaker**: `dropped_weight_is_bounded` went with the bound, since a price now decides. `recall_holds_when_isolated_clusters_are_dropped` is unchanged |
+| index `query/text_matching.rs`, `query/optional_indexes.rs` | Moved: the comparison with version 2 is in `query/earlier_versions.rs`, on frozen segments. A new test no longer gets it by itself |
+| index `segment/tests/{versions,round_trip,stored_format}.rs`, `vector/tests/stored_format.rs`, `query/{patterns,cancellation}.rs` | Equally strict for new segments. Earlier versions are read from frozen fixtures instead of random ones |
+| index `plan.rs`, `query/fusion/mod.rs`, `text/tests.rs`, `model/bind/full_text.rs` | Moved or equally strict. The tests of `vector/build/{temperature,calibration}.rs` are obsolete |
+| storage `conformance.rs`, `upload.rs`, `s3_connections.rs`, `s3_faults.rs` | Equally strict: renamed. A 403 for a swap is now an unknown outcome |
+| storage `stripes.rs`, `fetch.rs`, `loader.rs`, `cache/disk/mod.rs` | Equally strict, with the exact counts of new policies. The expected failure of a purge after a power loss has a passing successor |
+| runtime `admission/tests.rs`, `panics.rs`, `connection_budget.rs`; simstore `timing.rs` | Moved, with the same values |
+| `coldtier` `processes/{backups,security}.rs`, `client/*` | Equally strict. The unit tests of `columns.rs` became tests of the commands. The schema downgrade is obsolete |
+| `tests/faults`, `tests/python/test_retries.py` | As listed above. `branch_shows_write_before_its_source.py` is unchanged without its new option. `rolled_back_namespace_replaces_its_backup.py` must now pass |
+| simulation `checker/`, `clients.rs`, `world/` | Stricter in the three checks above, and for restores from the backup. A bucket's fault now selects requests by their routing key |
+| `tests/history` | Equally strict. Only a restore with `replace` may find rows, and only an overlay's query may omit rows: exactly those that the overlay's checked rows shadow |
