@@ -105,8 +105,9 @@ impl Head {
 
     fn get_required_version(&self) -> FormatVersion {
         let attributes = self.contents.iter().flat_map(|c| c.schema.attributes.values());
+        let fuzzy_version = attributes.clone().any(|a| a.fuzzy).then_some(FormatVersion::V4);
         let text_versions = attributes.flat_map(|a| &a.full_text).map(|o| o.get_required_version());
-        text_versions.fold(FormatVersion::V3, Ord::max)
+        text_versions.chain(fuzzy_version).fold(FormatVersion::V3, Ord::max)
     }
 
     fn encode_extension(&self) -> Vec<u8> {

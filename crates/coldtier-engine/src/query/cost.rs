@@ -163,7 +163,7 @@ impl Estimate {
                 self.add_operator(5.0);
             }
             // Their time depends on the automaton and the text, whose sizes are not known yet.
-            Predicate::Glob { .. } | Predicate::Regex(_) => {
+            Predicate::Glob { .. } | Predicate::Regex(_) | Predicate::Fuzzy(_) => {
                 self.fixed += INLINE_COST_MAX;
                 self.add_operator(200.0);
             }

@@ -88,6 +88,6 @@ impl PatchStaging {
 
 fn compute_byte_cost(attribute: &Attribute) -> u64 {
     let index_count =
-        u64::from(attribute.full_text.is_some()) + u64::from(attribute.glob || attribute.regex);
+        u64::from(attribute.full_text.is_some()) + u64::from(attribute.has_pattern_setting());
     1 + u64::from(attribute.filterable) + index_count * TEXT_INDEX_COST
 }

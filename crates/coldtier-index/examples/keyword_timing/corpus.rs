@@ -52,6 +52,7 @@ pub(crate) fn create_schema(dimension_count: usize, has_regex: bool) -> Schema {
             full_text: (name == "text").then(|| FullTextOptions::new(TokenizerKind::CodeV3)),
             glob: false,
             regex: has_regex && name == "text",
+            fuzzy: false,
         };
         (name.to_owned(), attribute)
     };

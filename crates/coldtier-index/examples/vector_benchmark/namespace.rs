@@ -145,7 +145,10 @@ fn create_schema(dimension_count: u32) -> Schema {
     let create_attribute = |((name, value_type), id): ((&str, ValueType), u32)| {
         let id = AttributeId(id);
         let (filterable, glob, regex) = (id.0 >= 2, false, false);
-        (name.to_owned(), Attribute { id, value_type, filterable, full_text: None, glob, regex })
+        (
+            name.to_owned(),
+            Attribute { id, value_type, filterable, full_text: None, glob, regex, fuzzy: false },
+        )
     };
     let attributes = types.into_iter().zip(0..).map(create_attribute).collect();
     Schema { id_type: None, attributes, next_attribute_id: 2, ..Schema::default() }

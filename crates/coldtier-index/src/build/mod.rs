@@ -111,7 +111,7 @@ impl SegmentBuilder {
         vector_columns.sort_unstable_by_key(|column| column.attribute_id);
         Self {
             value_totals: schema.attributes.values().map(|a| (a.id, Default::default())).collect(),
-            distinct_values: (schema.attributes.values().filter(|a| a.glob || a.regex))
+            distinct_values: (schema.attributes.values().filter(|a| a.has_pattern_setting()))
                 .map(|a| (a.id, Default::default()))
                 .collect(),
             id_type: schema.id_type,

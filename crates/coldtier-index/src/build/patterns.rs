@@ -15,6 +15,9 @@ use crate::segment::patterns::PatternLayout;
 /// Short or repeated strings, such as paths, are matched in their dictionary, which is exact.
 const DISTINCT_BYTES_PER_ROW_MIN: u64 = 128;
 
+/// `Fuzzy` has no prefix that would restrict a dictionary scan, so distinct symbols get trigrams too.
+const FUZZY_BYTES_PER_ROW_MIN: u64 = 8;
+
 /// A dictionary of fewer bytes is cheaper to read than the trigrams of a literal.
 const TOTAL_SIZE_MIN: u64 = 256 << 10;
 
@@ -47,7 +50,9 @@ impl SegmentBuilder {
         let totals = self.value_totals[&attribute.id];
         let mean_size = totals.byte_count / totals.row_count.max(1);
         let distinct_size = mean_size * distinct.estimate_count().min(totals.row_count);
-        distinct_size >= TOTAL_SIZE_MIN.max(totals.row_count * DISTINCT_BYTES_PER_ROW_MIN)
+        let row_bytes_min =
+            if attribute.fuzzy { FUZZY_BYTES_PER_ROW_MIN } else { DISTINCT_BYTES_PER_ROW_MIN };
+        distinct_size >= TOTAL_SIZE_MIN.max(totals.row_count * row_bytes_min)
     }
 
     pub(super) fn write_pattern_index(

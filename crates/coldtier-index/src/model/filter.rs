@@ -61,6 +61,19 @@ pub enum Predicate {
     ContainsAnyToken(TextQuery),
     /// The words are adjacent and in order within one array element. The query has no prefix.
     ContainsTokenSequence(TextQuery),
+    /// The string, or some array element, has a substring that is near the query's text.
+    Fuzzy(FuzzyQuery),
+}
+
+/// The operand of [`Predicate::Fuzzy`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FuzzyQuery {
+    /// The text to find.
+    pub text: String,
+    /// The greatest Levenshtein distance, in characters. `None` matches nothing.
+    pub distance: Option<u8>,
+    /// If false, letters are compared by their simple case folding.
+    pub case_sensitive: bool,
 }
 
 impl Predicate {

@@ -45,11 +45,15 @@ pub const COMPUTED_ATTRIBUTE_COUNT_MAX: usize = 32;
 pub const TEXT_QUERY_LENGTH_MAX: usize = 8192;
 /// Bytes in a glob pattern or a regular expression.
 pub const PATTERN_BYTES_MAX: usize = 32 << 10;
+/// Characters in the operand of `Fuzzy`.
+pub const FUZZY_LENGTH_MAX: usize = 256;
+/// Edits of `Fuzzy`.
+pub const FUZZY_DISTANCE_MAX: u8 = 2;
 /// Bytes of the compiled glob patterns and regular expressions of a subquery or a write filter.
 pub const COMPILED_PATTERN_BYTES_MAX: usize = 10 << 20;
 /// Fragments of one highlight of a row.
 pub const FRAGMENT_COUNT_MAX: usize = 1024;
-/// Full-text operands of one highlight.
+/// Full-text operands or patterns of one highlight.
 pub const HIGHLIGHT_QUERY_COUNT_MAX: usize = 64;
 /// Levels of nested filters and scores.
 pub const EXPRESSION_DEPTH_MAX: usize = 32;

@@ -17,6 +17,13 @@ pub(crate) fn parse_regex(pattern: &str) -> Result<Hir> {
     Ok(extend_line_anchors(syntax.map_err(|error| create_pattern_error(pattern, error))?))
 }
 
+/// Returns the expression that matches a whole string if `glob` does.
+pub(crate) fn parse_glob(glob: &str, case_insensitive: bool) -> Result<Hir> {
+    let source = &translate_glob(glob, case_insensitive)?.0;
+    let syntax = ParserBuilder::new().utf8(false).dot_matches_new_line(true).build().parse(source);
+    syntax.map_err(|error| create_pattern_error(glob, error))
+}
+
 /// Lets the anchors of `(?m)` also match at a line end of CRLF or CR. Unlike the flag `R`, this removes
 /// no match: `.` still matches CR, and `$` still matches between CR and LF.
 fn extend_line_anchors(syntax: Hir) -> Hir {

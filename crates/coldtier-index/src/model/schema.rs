@@ -64,6 +64,7 @@ impl Schema {
 
 /// The type and index settings of an attribute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "AttributeRecord", into = "AttributeRecord")]
 pub struct Attribute {
     /// The id in stored data.
     pub id: AttributeId,
@@ -77,6 +78,43 @@ pub struct Attribute {
     pub glob: bool,
     /// Enables regex filters.
     pub regex: bool,
+    /// Enables `Fuzzy`. It requires format version 4.
+    pub fuzzy: bool,
+}
+
+impl Attribute {
+    /// Reports whether a setting requires an index of the strings for substring matching.
+    pub fn has_pattern_setting(&self) -> bool {
+        self.glob || self.regex || self.fuzzy
+    }
+}
+
+/// The stored form of an [`Attribute`]. The last byte has `regex` in bit 0, and `fuzzy` in bit 1.
+#[derive(Serialize, Deserialize)]
+struct AttributeRecord(AttributeId, ValueType, bool, Option<FullTextOptions>, bool, u8);
+
+impl From<Attribute> for AttributeRecord {
+    fn from(
+        Attribute { id, value_type, filterable, full_text, glob, regex, fuzzy }: Attribute,
+    ) -> Self {
+        Self(id, value_type, filterable, full_text, glob, u8::from(regex) | u8::from(fuzzy) << 1)
+    }
+}
+
+impl From<AttributeRecord> for Attribute {
+    fn from(
+        AttributeRecord(id, value_type, filterable, full_text, glob, flags): AttributeRecord,
+    ) -> Self {
+        Self {
+            id,
+            value_type,
+            filterable,
+            full_text,
+            glob,
+            regex: flags & 1 != 0,
+            fuzzy: flags & 2 != 0,
+        }
+    }
 }
 
 /// The type of a single value.

@@ -87,6 +87,8 @@ pub struct AttributeChange {
     pub glob: Option<bool>,
     /// Whether regex filters are enabled.
     pub regex: Option<bool>,
+    /// Enables or disables `Fuzzy`.
+    pub fuzzy: Option<bool>,
     /// Whether a vector column is indexed.
     pub ann: Option<bool>,
     /// The metric of a vector column.

@@ -56,9 +56,9 @@ mod positional_highlights {
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(highlights.iter().map(|(label, fragments)| {
-            let fields = fragments
-                .iter()
-                .map(|f| (&f.text, f.fragment_range, &f.match_ranges, f.array_index));
+            let fields = fragments.iter().map(|f| {
+                (&f.text, f.fragment_range, &f.match_ranges, f.array_index, f.line_number)
+            });
             (label, Vec::from_iter(fields))
         }))
     }
@@ -66,11 +66,8 @@ mod positional_highlights {
     pub(super) fn deserialize<'de, D: Deserializer<'de>>(
         deserializer: D,
     ) -> Result<Highlights, D::Error> {
-        let create_fragment = |(text, fragment_range, match_ranges, array_index)| Fragment {
-            text,
-            fragment_range,
-            match_ranges,
-            array_index,
+        let create_fragment = |(text, fragment_range, match_ranges, array_index, line_number)| {
+            Fragment { text, fragment_range, match_ranges, array_index, line_number }
         };
         let highlights = Vec::<(String, Vec<_>)>::deserialize(deserializer)?.into_iter();
         Ok(highlights

@@ -3,7 +3,7 @@
 //!
 //! From version 2, a `glob` or `regex` attribute has a pattern index if its distinct values in the
 //! segment have an estimated 256 KiB or more, and 128 bytes for each row. Unless it is
-//! `filterable`, it then has no value field.
+//! `filterable`, it then has no value field. A `fuzzy` attribute needs only 8 bytes for each row.
 //!
 //! | Part | Content |
 //! |---|---|

@@ -76,7 +76,7 @@ pub(crate) struct VectorSection {
 pub(crate) fn needs_value_field(attribute: &Attribute) -> bool {
     use crate::model::ValueType::{Array, Scalar};
     matches!(attribute.value_type, Scalar(_) | Array(_))
-        && (attribute.filterable || attribute.glob || attribute.regex)
+        && (attribute.filterable || attribute.has_pattern_setting())
 }
 
 impl AttributeLayout {

@@ -11,9 +11,9 @@ use crate::model::limits::{
 };
 use crate::model::schema::ANY_UNTYPED_NAME;
 use crate::model::{
-    Attribute, Comparison, Curve, Filter, FullTextOptions, Highlight, ID_ATTRIBUTE, Predicate,
-    Ranking, Result, ScalarType, Schema, Score, TextInput, TextQuery, TokenizerKind, Value,
-    ValueType, quote_text,
+    Attribute, Comparison, Curve, Filter, FragmentBoundary, FullTextOptions, Highlight,
+    ID_ATTRIBUTE, Predicate, Result, RowQuery, ScalarType, Schema, Score, TextInput, TextQuery,
+    TokenizerKind, Value, ValueType, quote_text,
 };
 use crate::text::revise_operand;
 
@@ -159,17 +159,37 @@ impl<'a> ExpressionBinder<'a> {
         })
     }
 
-    pub(super) fn check_highlight(&self, highlight: &Highlight, ranking: &Ranking) -> Result<()> {
-        let Highlight { attribute, fragment_limit, .. } = highlight;
-        let queries = highlight.list_queries(ranking);
-        if queries.is_empty() {
-            reject!("Highlight requires BM25 of its attribute in rank_by, or rank_fragments_by");
-        }
+    /// A bound highlight has the patterns that it takes from `query`.
+    pub(super) fn bind_highlight(
+        &self,
+        highlight: &Highlight,
+        query: &RowQuery,
+    ) -> Result<Highlight> {
+        let highlight = Highlight { patterns: highlight.list_patterns(query), ..highlight.clone() };
+        let Highlight { attribute, fragment_limit, patterns, .. } = &highlight;
+        let queries = highlight.list_queries(&query.ranking);
         check_limit("fragment_limit", *fragment_limit, FRAGMENT_COUNT_MAX)?;
         check_limit("the BM25 count of Highlight", queries.len(), HIGHLIGHT_QUERY_COUNT_MAX)?;
-        queries
-            .iter()
-            .try_for_each(|query| self.check_text_query("Highlight", attribute, query).map(drop))
+        check_limit("the pattern count of Highlight", patterns.len(), HIGHLIGHT_QUERY_COUNT_MAX)?;
+        if queries.is_empty()
+            && (patterns.is_empty() || highlight.boundary != FragmentBoundary::Line)
+        {
+            reject!(
+                "Highlight requires BM25 of its attribute in rank_by, or rank_fragments_by; with \
+                 fragment_by \"line\", also a Regex or Glob filter of it suffices"
+            );
+        }
+        for query in queries {
+            self.check_text_query("Highlight", attribute, query)?;
+        }
+        for pattern in patterns {
+            let value_type = find_attribute(self.schema, attribute)?.value_type;
+            if value_type.get_scalar_type() != Some(ScalarType::String) {
+                reject!("Highlight requires type string or []string, not {value_type}");
+            }
+            self.check_operand(pattern)?;
+        }
+        Ok(highlight)
     }
 
     /// Counts one operator and runs `bind_operands` one level deeper.
@@ -244,6 +264,7 @@ impl<'a> ExpressionBinder<'a> {
                 self.patterns.charge_glob(pattern, *case_insensitive)
             }
             Predicate::Regex(pattern) => self.patterns.charge_regex(pattern),
+            Predicate::Fuzzy(query) => self.patterns.charge_fuzzy(query),
             _ => Ok(()),
         }
     }
@@ -289,6 +310,11 @@ impl<'a> ExpressionBinder<'a> {
             Predicate::Regex(_) => {
                 if !find_attribute(self.schema, name)?.regex {
                     reject!("Regex requires \"regex\": true in the attribute's schema");
+                }
+            }
+            Predicate::Fuzzy(_) => {
+                if !find_attribute(self.schema, name)?.fuzzy {
+                    reject!("Fuzzy requires \"fuzzy\": true in the attribute's schema");
                 }
             }
             Predicate::ContainsAllTokens(query) => {

@@ -10,14 +10,18 @@ use regex_syntax::hir::{Hir, HirKind};
 
 use super::check_limit;
 use super::pattern_cost::estimate_parsing_cost;
-use crate::model::Result;
-use crate::model::limits::{COMPILED_PATTERN_BYTES_MAX, PATTERN_BYTES_MAX};
+use crate::model::limits::{
+    COMPILED_PATTERN_BYTES_MAX, FUZZY_DISTANCE_MAX, FUZZY_LENGTH_MAX, PATTERN_BYTES_MAX,
+};
 use crate::model::pattern::{create_pattern_error, parse_regex, translate_glob};
+use crate::model::{FuzzyQuery, Result};
 
 /// The charge for any pattern, besides its automaton.
 const BASE_BYTES: usize = 2 << 10;
 /// A glob has no counted repetition, so its automaton is proportional to its length.
 const AUTOMATON_BYTES_PER_GLOB_BYTE: usize = 64;
+/// `Fuzzy` has a state for each character and number of edits.
+const AUTOMATON_BYTES_PER_FUZZY_STATE: usize = 384;
 /// The estimated nanoseconds of parsing, during which a request cannot be cancelled.
 const PARSING_COST_MAX: usize = 1_000_000_000;
 
@@ -53,6 +57,13 @@ impl PatternBudget {
             Ok(automaton) => automaton.memory_usage().max(expanded_bytes),
             Err(error) => error.size_limit().ok_or_else(|| create_pattern_error(pattern, error))?,
         })
+    }
+
+    pub(super) fn charge_fuzzy(&self, query: &FuzzyQuery) -> Result<()> {
+        let (length, distance) = (query.text.chars().count(), query.distance.unwrap_or(0));
+        check_limit("the length of the operand of Fuzzy", length, FUZZY_LENGTH_MAX)?;
+        check_limit("distance", distance.into(), FUZZY_DISTANCE_MAX.into())?;
+        self.charge_bytes(length * usize::from(distance + 1) * AUTOMATON_BYTES_PER_FUZZY_STATE)
     }
 
     pub(super) fn get_used_bytes(&self) -> usize {

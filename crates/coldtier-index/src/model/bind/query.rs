@@ -88,10 +88,19 @@ fn check_fused_labels(schema: &Schema, queries: &[Query]) -> Result<()> {
         for (label, computed) in &query.computed_attributes {
             let definition = match computed {
                 ComputedAttribute::Highlight(highlight) => {
-                    let Highlight { attribute, queries: _, boundary, fragment_limit, offset_unit } =
-                        highlight;
+                    let Highlight {
+                        attribute,
+                        queries: _,
+                        patterns,
+                        boundary,
+                        fragment_limit,
+                        offset_unit,
+                    } = highlight;
                     let texts = highlight.list_queries(&query.ranking);
-                    (None, Some((attribute, texts, boundary, fragment_limit, offset_unit)))
+                    (
+                        None,
+                        Some((attribute, texts, patterns, boundary, fragment_limit, offset_unit)),
+                    )
                 }
                 _ => (Some(computed), None),
             };
@@ -231,8 +240,7 @@ fn bind_computed_attributes(
                 computed.clone()
             }
             ComputedAttribute::Highlight(highlight) => {
-                binder.check_highlight(highlight, &query.ranking)?;
-                computed.clone()
+                ComputedAttribute::Highlight(binder.bind_highlight(highlight, query)?)
             }
             ComputedAttribute::Score(score) => ComputedAttribute::Score(binder.bind_score(score)?),
         };

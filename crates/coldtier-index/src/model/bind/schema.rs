@@ -67,7 +67,7 @@ fn resolve_id_type(
 }
 
 fn read_id_declaration(change: &AttributeChange) -> Result<Option<ScalarType>> {
-    let enables_index = [change.glob, change.regex, change.ann].contains(&Some(true))
+    let enables_index = [change.glob, change.regex, change.fuzzy, change.ann].contains(&Some(true))
         || matches!(change.full_text, Some(Some(_)));
     if change.drop || enables_index || change.filterable == Some(false) {
         reject!("schema.id accepts only a type");
@@ -121,6 +121,10 @@ fn apply_change(
     }
     attribute.glob = change.glob.unwrap_or(attribute.glob);
     attribute.regex = change.regex.unwrap_or(attribute.regex);
+    if change.fuzzy == Some(true) && !attribute.fuzzy && version < FormatVersion::V4 {
+        reject!("fuzzy requires format version 4, but the cluster writes version {version}");
+    }
+    attribute.fuzzy = change.fuzzy.unwrap_or(attribute.fuzzy);
     check_index_settings(&attribute)?;
     check_ann_settings(attribute.value_type, change)?;
     schema.attributes.insert(name.to_owned(), attribute);
@@ -152,14 +156,22 @@ fn create_attribute(
         DeclaredType::Bytes => ValueType::Bytes,
     };
     let has_text_index = matches!(change.full_text, Some(Some(_)))
-        || [change.glob, change.regex].contains(&Some(true));
+        || [change.glob, change.regex, change.fuzzy].contains(&Some(true));
     let filterable = value_type.get_scalar_type().is_some() && !has_text_index;
     let id = AttributeId(schema.next_attribute_id);
     let Some(next_attribute_id) = id.0.checked_add(1) else {
         reject!("the namespace has used every attribute id");
     };
     schema.next_attribute_id = next_attribute_id;
-    Ok(Attribute { id, value_type, filterable, full_text: None, glob: false, regex: false })
+    Ok(Attribute {
+        id,
+        value_type,
+        filterable,
+        full_text: None,
+        glob: false,
+        regex: false,
+        fuzzy: false,
+    })
 }
 
 fn check_index_settings(attribute: &Attribute) -> Result<()> {
@@ -171,6 +183,7 @@ fn check_index_settings(attribute: &Attribute) -> Result<()> {
         ("full_text_search", attribute.full_text.is_some()),
         ("glob", attribute.glob),
         ("regex", attribute.regex),
+        ("fuzzy", attribute.fuzzy),
     ];
     for (setting, is_enabled) in text_indexes {
         if is_enabled && value_type.get_scalar_type() != Some(ScalarType::String) {

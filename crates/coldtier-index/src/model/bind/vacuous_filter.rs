@@ -51,6 +51,7 @@ fn fold_predicate(predicate: &Predicate) -> Option<bool> {
         Predicate::Compare(Comparison::Gte, Value::Null) => Some(true),
         Predicate::Compare(Comparison::Lt, Value::Null) => Some(false),
         Predicate::Regex(pattern) => is_vacuous_regex(pattern).then_some(true),
+        Predicate::Fuzzy(query) => query.distance.is_none().then_some(false),
         // An empty prefix, suffix or substring leaves only wildcards.
         Predicate::Glob { pattern, .. } => {
             (!pattern.is_empty() && pattern.bytes().all(|byte| byte == b'*')).then_some(true)

@@ -103,10 +103,10 @@ impl<'a> Highlighter<'a> {
                 best.truncate(self.highlight.fragment_limit);
             })?;
         }
-        let unit = self.highlight.offset_unit;
-        best.into_iter()
-            .map(|c| reader.check_cancellation().map(|()| c.into_fragment(unit)))
-            .collect()
+        let convert = |c: Candidate| {
+            create_fragment(self.highlight, c.text, c.array_index, c.range, &c.match_ranges)
+        };
+        best.into_iter().map(|c| reader.check_cancellation().map(|()| convert(c))).collect()
     }
 
     /// Calls `emit` with each fragment that has a match. A boundary inside a match is ignored.
@@ -185,23 +185,35 @@ impl TokenMatcher {
     }
 }
 
-impl Candidate<'_> {
-    fn into_fragment(self, unit: Option<OffsetUnit>) -> Fragment {
-        let Self { text, array_index, range, match_ranges, .. } = self;
-        let offsets = unit.map(|unit| {
-            // The offsets ascend, so each conversion continues from the previous one.
-            let (mut byte_offset, mut unit_offset) = (0, 0);
-            let mut convert = |offset: usize| {
-                unit_offset += count_units(&text[byte_offset..offset], unit);
-                byte_offset = offset;
-                unit_offset
-            };
-            let start = convert(range.start);
-            let matches = match_ranges.iter().map(|m| [convert(m.start), convert(m.end)]).collect();
-            ([start, convert(range.end)], matches)
-        });
-        let (fragment_range, match_ranges) = offsets.unzip();
-        Fragment { text: text[range].to_owned(), fragment_range, match_ranges, array_index }
+/// Returns the fragment at the bytes `range` of `text`, which contains the ascending `match_ranges`.
+pub(super) fn create_fragment(
+    highlight: &Highlight,
+    text: &str,
+    array_index: Option<usize>,
+    range: Range<usize>,
+    match_ranges: &[Range<usize>],
+) -> Fragment {
+    let offsets = highlight.offset_unit.map(|unit| {
+        // The offsets ascend, so each conversion continues from the previous one.
+        let (mut byte_offset, mut unit_offset) = (0, 0);
+        let mut convert = |offset: usize| {
+            unit_offset += count_units(&text[byte_offset..offset], unit);
+            byte_offset = offset;
+            unit_offset
+        };
+        let start = convert(range.start);
+        let matches = match_ranges.iter().map(|m| [convert(m.start), convert(m.end)]).collect();
+        ([start, convert(range.end)], matches)
+    });
+    let (fragment_range, match_ranges) = offsets.unzip();
+    let line_number = (highlight.boundary == FragmentBoundary::Line)
+        .then(|| 1 + memchr::memchr_iter(b'\n', &text.as_bytes()[..range.start]).count());
+    Fragment {
+        text: text[range].to_owned(),
+        fragment_range,
+        match_ranges,
+        array_index,
+        line_number,
     }
 }
 
@@ -216,6 +228,7 @@ fn count_units(text: &str, unit: OffsetUnit) -> usize {
 fn split_fragments(text: &str, boundary: FragmentBoundary) -> Box<dyn Iterator<Item = &str> + '_> {
     match boundary {
         FragmentBoundary::None => Box::new(std::iter::once(text)),
+        FragmentBoundary::Line => Box::new(text.lines()),
         FragmentBoundary::Word => Box::new(text.split_word_bounds()),
         FragmentBoundary::Sentence => {
             Box::new(split_at_long_gaps(text).flat_map(str::split_sentence_bounds).map(str::trim))

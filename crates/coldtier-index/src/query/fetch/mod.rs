@@ -1,6 +1,7 @@
 //! The last phase: converts the hits of a page to result rows.
 
 mod highlight;
+mod lines;
 mod stored_values;
 
 use std::sync::LazyLock;
@@ -8,6 +9,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 use self::highlight::Highlighter;
+use self::lines::LineFinder;
 use self::stored_values::{StoredValue, are_fields_cheaper, read_stored_values};
 use crate::model::{
     AttributeId, ComputedAttribute, Fragment, NamedValues, Projection, Result, RowQuery, Schema,
@@ -66,6 +68,7 @@ enum Computation<'a> {
     Distance(AttributeId, VectorType, &'a [f32]),
     Score(Scorer<'a>),
     Highlight(AttributeId, Highlighter<'a>),
+    Lines(AttributeId, Box<LineFinder<'a>>),
 }
 
 impl<'a> Projector<'a> {
@@ -80,6 +83,12 @@ impl<'a> Projector<'a> {
             let computation = match attribute {
                 ComputedAttribute::Score(_) => {
                     Computation::Score(scorers.next().expect("each score has a scorer"))
+                }
+                ComputedAttribute::Highlight(highlight) if !highlight.patterns.is_empty() => {
+                    let attribute = context.find_attribute(&highlight.attribute)?;
+                    let finder = LineFinder::new(highlight)?;
+                    context.reserve_memory(finder.estimate_memory()).await?;
+                    Computation::Lines(attribute.get_definition()?.id, Box::new(finder))
                 }
                 ComputedAttribute::Highlight(highlight) => {
                     let attribute = context.find_attribute(&highlight.attribute)?;
@@ -155,9 +164,19 @@ impl<'a> Projector<'a> {
             if !is_new(attributes, label) || highlights.iter().any(|(name, _)| name == label) {
                 continue;
             }
-            if let Computation::Highlight(attribute_id, highlighter) = computation {
-                let text = rows[index].get_value(*attribute_id)?.unwrap_or(Value::Null);
-                let fragments = highlighter.find_fragments(context.reader, &text)?;
+            let read_text = |id: &AttributeId| {
+                Result::<_>::Ok(rows[index].get_value(*id)?.unwrap_or(Value::Null))
+            };
+            let fragments = match computation {
+                Computation::Highlight(id, finder) => {
+                    Some(finder.find_fragments(context.reader, &read_text(id)?)?)
+                }
+                Computation::Lines(id, finder) => {
+                    Some(finder.find_fragments(context.reader, &read_text(id)?)?)
+                }
+                _ => None,
+            };
+            if let Some(fragments) = fragments {
                 context.count_result_overhead(label, &Value::Null)?;
                 context
                     .count_result_bytes(fragments.iter().map(Fragment::get_logical_size).sum())?;
@@ -176,7 +195,7 @@ impl Computation<'_> {
     /// Returns the number of each hit, or `None` if it lacks the vector. A highlight has none.
     fn compute_values(&self, hits: &[Hit], rows: &[Row<'_>]) -> Result<Vec<Option<f64>>> {
         match *self {
-            Self::Highlight(..) => Ok(Vec::new()),
+            Self::Highlight(..) | Self::Lines(..) => Ok(Vec::new()),
             Self::Score(ref scorer) => Ok(scorer.score_hits(hits)?.into_iter().map(Some).collect()),
             Self::Distance(attribute_id, vector_type, query) => {
                 let mut scorer = ExactScorer::new(vector_type, query);

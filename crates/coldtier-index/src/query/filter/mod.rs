@@ -163,6 +163,10 @@ impl<'a> CompiledFilter<'a> {
             Predicate::Regex(pattern) => {
                 return Ok(Self::Pattern(attribute, Pattern::from_regex(pattern)?));
             }
+            Predicate::Fuzzy(query) => {
+                let create_filter = |d| Self::Pattern(attribute, Pattern::from_fuzzy(query, d));
+                return Ok(query.distance.map_or(Self::Or(Vec::new()), create_filter));
+            }
             Predicate::ContainsAllTokens(query) => return compile_tokens(query, TokenMode::All),
             Predicate::ContainsAnyToken(query) => return compile_tokens(query, TokenMode::Any),
             Predicate::ContainsTokenSequence(query) => {

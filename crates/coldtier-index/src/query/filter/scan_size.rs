@@ -1,7 +1,7 @@
 //! How much a request may have to scan, which decides whether several units share a segment.
 
 use super::pattern::Pattern;
-use crate::model::{Filter, Predicate, Query, QueryRequest, Ranking, Schema};
+use crate::model::{Filter, FuzzyQuery, Predicate, Query, QueryRequest, Ranking, Schema};
 use crate::segment::Segment;
 
 /// The words of a phrase leave at most about one candidate in this many rows, since two common
@@ -42,6 +42,9 @@ fn estimate_filter(schema: &Schema, segment: &Segment, filter: &Filter, stops_ea
         (Predicate::Regex(pattern), Some(_)) => Pattern::from_regex(pattern),
         (Predicate::Glob { pattern, case_insensitive }, Some(_)) => {
             Pattern::from_glob(pattern, *case_insensitive)
+        }
+        (Predicate::Fuzzy(query @ FuzzyQuery { distance: Some(distance), .. }), Some(_)) => {
+            Ok(Pattern::from_fuzzy(query, *distance))
         }
         _ => return 0,
     };

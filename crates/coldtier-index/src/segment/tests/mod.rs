@@ -94,6 +94,7 @@ fn create_schema_with(attributes: &[(&str, ValueType)]) -> Schema {
             full_text: (name == "text").then(|| FullTextOptions::new(TokenizerKind::Whitespace)),
             glob: false,
             regex: false,
+            fuzzy: false,
         };
         (name.to_owned(), attribute)
     };

@@ -37,7 +37,18 @@ pub(super) fn create_schema(id_type: ScalarType) -> Schema {
         .map(|((name, value_type, full_text), id)| {
             let filterable = full_text.is_none() && name != "vector";
             let (id, regex) = (AttributeId(id), name == "path");
-            (name.into(), Attribute { id, value_type, filterable, full_text, glob: false, regex })
+            (
+                name.into(),
+                Attribute {
+                    id,
+                    value_type,
+                    filterable,
+                    full_text,
+                    glob: false,
+                    regex,
+                    fuzzy: false,
+                },
+            )
         })
         .collect();
     Schema {

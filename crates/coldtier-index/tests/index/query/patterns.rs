@@ -11,6 +11,7 @@ use rand::prelude::*;
 
 use super::fixture::*;
 use super::reference::{Reference, assert_results_match};
+use super::units::run_partitioned;
 
 /// Few pieces, so that random patterns match. `ſ` and the Kelvin sign fold to ASCII letters.
 const COMMON_PIECES: [&str; 16] = [
@@ -101,7 +102,7 @@ static NAMESPACES: LazyLock<[Namespace; 2]> = LazyLock::new(|| {
     let mut schema = create_schema(ScalarType::Uint);
     for name in ["text", "titles"] {
         let attribute = schema.attributes.get_mut(name).unwrap();
-        (attribute.glob, attribute.regex) = (true, true);
+        (attribute.glob, attribute.regex, attribute.fuzzy) = (true, true, true);
     }
     let random = &mut StdRng::seed_from_u64(0);
     let documents = Vec::from_iter((0..1500).map(|id| generate_document(random, &schema, id)));
@@ -145,6 +146,92 @@ fn random_patterns_equal_a_linear_scan_with_and_without_an_index() {
         let filter = generate_filter(&mut StdRng::seed_from_u64(seed), seed as u32 % 3);
         assert_equal_to_scan(&NAMESPACES[usize::from(seed % 8 != 0)..], filter);
     }
+}
+
+#[test]
+fn fuzzy_equals_a_linear_scan_with_and_without_an_index() {
+    let Namespace { snapshot, documents, .. } = &NAMESPACES[0];
+    let random = &mut StdRng::seed_from_u64(0);
+    let texts = documents.iter().filter_map(|d| d.get_value(snapshot.schema.attributes["text"].id));
+    let texts = Vec::from_iter(texts.flat_map(Value::iter_strings).filter(|text| text.len() > 100));
+    for case in 0..120 {
+        let distance = case % 3;
+        let characters = texts.choose(random).unwrap().chars().skip(random.random_range(0..20));
+        let mut characters = Vec::from_iter(characters.take(random.random_range(12..24)));
+        for _ in 0..random.random_range(0..=3) {
+            let index = random.random_range(0..characters.len());
+            let replacement = *['a', 'K', 'é', '漢', '😀'].choose(random).unwrap();
+            match random.random_range(0..3) {
+                0 => characters[index] = replacement,
+                1 => characters.insert(index, replacement),
+                _ => _ = characters.remove(index),
+            }
+        }
+        let (text, case_sensitive) = (characters.into_iter().collect(), random.random());
+        let query = FuzzyQuery { text, distance: Some(distance), case_sensitive };
+        let filter =
+            create_filter(["text", "titles"][usize::from(case % 5 == 0)], Predicate::Fuzzy(query));
+        assert_equal_to_scan(&NAMESPACES[..], filter.clone());
+        let request = QueryRequest { queries: vec![create_count(filter)], fusion: None };
+        let expected = NAMESPACES[1].run_request(&request).0.unwrap();
+        assert_eq!(run_partitioned(&NAMESPACES[1], &request, &vec![vec![1], vec![0]]).0, expected);
+    }
+}
+
+/// Assigns each match of the `regex` crate to the lines that it touches.
+fn find_matching_lines(text: &str, pattern: &str) -> Vec<usize> {
+    let regex = regex::bytes::RegexBuilder::new(pattern).size_limit(1 << 30).build().unwrap();
+    let find_line = |offset| 1 + text.as_bytes()[..offset].iter().filter(|&&b| b == b'\n').count();
+    let matches = regex.find_iter(text.as_bytes());
+    let mut lines =
+        Vec::from_iter(matches.flat_map(|m| {
+            find_line(m.start())..=find_line(m.start().max(m.end().saturating_sub(1)))
+        }));
+    lines.dedup();
+    lines
+}
+
+#[test]
+fn highlighted_lines_are_those_of_all_matches_in_every_unit() {
+    let mut line_count = 0;
+    for seed in 0..200 {
+        let pattern = generate_regex(&mut StdRng::seed_from_u64(seed), 2);
+        let highlight = Highlight {
+            attribute: "text".into(),
+            queries: Vec::new(),
+            patterns: Vec::new(),
+            boundary: FragmentBoundary::Line,
+            fragment_limit: 1024,
+            offset_unit: Some(OffsetUnit::Utf8),
+        };
+        let filter = create_filter("text", Predicate::Regex(pattern.clone()));
+        let request = create_request(vec![RowQuery {
+            projection: Projection::Include(vec!["text".into()]),
+            computed_attributes: vec![("lines".into(), ComputedAttribute::Highlight(highlight))],
+            ..create_query(create_ordering("size"), Some(filter))
+        }]);
+        let results = NAMESPACES[1].run_request(&request).0.unwrap();
+        assert_eq!(run_partitioned(&NAMESPACES[1], &request, &vec![vec![1], vec![0]]).0, results);
+        let QueryResult::Rows(rows) = &results[0] else { panic!("expected rows") };
+        for row in rows {
+            let text = row.attributes[0].1.iter_strings().next().unwrap();
+            let mut actual = Vec::new();
+            for fragment in &row.highlights[0].1 {
+                let (first, [start, end]) =
+                    (fragment.line_number.unwrap(), fragment.fragment_range.unwrap());
+                let count = fragment.text.split('\n').count();
+                assert_eq!(
+                    Vec::from_iter(text.split('\n').skip(first - 1).take(count)).join("\n"),
+                    fragment.text
+                );
+                assert_eq!(text[start..end], fragment.text);
+                actual.extend(first..first + count);
+            }
+            assert_eq!(actual, find_matching_lines(text, &pattern), "{pattern:?} in {text:?}");
+            line_count += actual.len();
+        }
+    }
+    assert!(line_count > 1000, "{line_count} lines");
 }
 
 #[test]

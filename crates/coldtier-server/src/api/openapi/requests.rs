@@ -50,7 +50,7 @@ fn describe_attribute_config() -> Value {
         "regex": boolean,
         "drop": boolean,
         "inferred": boolean,
-        "fuzzy": {"enum": [false]},
+        "fuzzy": boolean,
         "embed": {"enum": [null]},
         "sparse_knn": {"enum": [null]},
     });

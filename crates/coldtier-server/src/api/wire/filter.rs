@@ -2,9 +2,9 @@
 
 use std::collections::HashSet;
 
-use coldtier_index::model::limits::LIST_LENGTH_MAX;
+use coldtier_index::model::limits::{FUZZY_DISTANCE_MAX, LIST_LENGTH_MAX};
 use coldtier_index::model::{
-    Comparison, Filter, Predicate, TextInput, TextQuery, Value, quote_text,
+    Comparison, Filter, FuzzyQuery, Predicate, TextInput, TextQuery, Value, quote_text,
 };
 
 use super::json::{Json, List};
@@ -102,11 +102,50 @@ fn parse_predicate(
             case_insensitive: operator == "IGlob",
         },
         "Regex" => Predicate::Regex(operand.read_string()?),
-        "Fuzzy" => return Err(ApiError::reject_unsupported("the operator Fuzzy")),
+        "Fuzzy" => return parse_fuzzy_query(operand, options).map(Predicate::Fuzzy),
         _ => parse_comparison(operator, operand)?,
     };
     options.map(|options| options.read_options([])).transpose()?;
     Ok(predicate)
+}
+
+fn parse_fuzzy_query(operand: &Json, options: Option<&Json>) -> Result<FuzzyQuery> {
+    let text = operand.read_string()?;
+    let names = ["max_edit_distance", "case_sensitive"];
+    let [thresholds, case_sensitive] = options.map_or(Ok([None; 2]), |o| o.read_options(names))?;
+    let thresholds = thresholds.map_or(Ok(&[][..]), Json::read_array)?.iter().map(parse_threshold);
+    let mut thresholds: Vec<_> = thresholds.collect::<Result<_>>()?;
+    thresholds.sort_unstable();
+    if thresholds.is_empty() || thresholds.array_windows().any(|[a, b]| a.0 == b.0) {
+        return Err(ApiError::reject_value(
+            "Fuzzy requires max_edit_distance: a list of {min_query_chars, distance}, with distinct \
+             min_query_chars",
+        ));
+    }
+    let length = text.chars().count();
+    let threshold = thresholds.into_iter().rfind(|&(length_min, _)| length_min <= length);
+    let case_sensitive = match case_sensitive {
+        None => true,
+        Some(Json::Scalar(Value::Bool(is_enabled))) => *is_enabled,
+        Some(other) => return Err(other.reject_type("a boolean for case_sensitive")),
+    };
+    Ok(FuzzyQuery { text, distance: threshold.map(|(_, distance)| distance), case_sensitive })
+}
+
+/// Returns `min_query_chars` and `distance`. Some part of three characters then survives the edits.
+fn parse_threshold(threshold: &Json) -> Result<(usize, u8)> {
+    let [Some(length), Some(distance)] = threshold.read_options(["min_query_chars", "distance"])?
+    else {
+        return Err(threshold.reject_type("{min_query_chars, distance}"));
+    };
+    let (length, distance) = (length.read_count()?, distance.read_count()?);
+    if distance > FUZZY_DISTANCE_MAX.into() || length < 3 * (distance + 1) {
+        return Err(ApiError::reject_value(format_args!(
+            "max_edit_distance has distance {distance} from min_query_chars {length}, expected a \
+             distance up to {FUZZY_DISTANCE_MAX} and at least 3 * (distance + 1) characters"
+        )));
+    }
+    Ok((length, distance as u8))
 }
 
 /// A query holds a list as parsed, as bound and as keys. Only repeated values are short enough in

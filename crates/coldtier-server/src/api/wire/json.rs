@@ -260,6 +260,15 @@ impl Json {
         }
     }
 
+    pub(super) fn read_count(&self) -> Result<usize> {
+        let parsed = match *self {
+            Self::Scalar(Value::Int(count)) => usize::try_from(count).ok(),
+            Self::Scalar(Value::Uint(count)) => usize::try_from(count).ok(),
+            _ => None,
+        };
+        parsed.ok_or_else(|| self.reject_type("a non-negative integer"))
+    }
+
     pub(super) fn read_array(&self) -> Result<&[Json]> {
         match self {
             Self::Array(items) => Ok(items),

@@ -73,7 +73,6 @@ pub(super) fn parse_schema(body: SchemaBody) -> Result<BTreeMap<String, Attribut
 fn parse_attribute_config(config: AttributeConfig) -> Result<AttributeChange> {
     // The SDKs' schema objects have these settings, and send them as null or false.
     let unsupported_settings = [
-        ("fuzzy", config.fuzzy == Some(true)),
         ("embed", config.embed.is_some()),
         ("sparse_knn", config.sparse_knn.is_some()),
         (
@@ -103,6 +102,7 @@ fn parse_attribute_config(config: AttributeConfig) -> Result<AttributeChange> {
         full_text,
         glob: config.glob,
         regex: config.regex,
+        fuzzy: config.fuzzy,
         ann,
         distance_metric,
         drop: config.drop == Some(true),
@@ -134,9 +134,12 @@ fn describe_attribute(attribute: &Attribute) -> serde_json::Value {
         "filterable": (!is_vector).then_some(attribute.filterable),
         "full_text_search": attribute.full_text.as_ref().map(describe_full_text),
     });
-    for (setting, is_enabled) in
-        [("ann", is_vector), ("glob", attribute.glob), ("regex", attribute.regex)]
-    {
+    for (setting, is_enabled) in [
+        ("ann", is_vector),
+        ("glob", attribute.glob),
+        ("regex", attribute.regex),
+        ("fuzzy", attribute.fuzzy),
+    ] {
         if is_enabled {
             config[setting] = true.into();
         }

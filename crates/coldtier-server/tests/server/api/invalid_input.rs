@@ -154,7 +154,7 @@ async fn names_unsupported_features() {
         [{"copy_from_namespace": {"source_namespace": "a", "source_region": "b"}}, 400, "source_region"],
         [{"schema": {"a": "{}f16"}}, 400, "{}f16"],
         [{"schema": {"a": {"type": "string", "embed": "model"}}}, 400, "embed"],
-        [{"schema": {"a": {"type": "string", "fuzzy": true}}}, 400, "fuzzy"],
+        [{"schema": {"a": {"type": "int", "fuzzy": true}}}, 400, "fuzzy"],
         [{"schema": {"text": {"full_text_search": {"tokenizer": "nori"}}}}, 400, "nori"],
         [{"schema": {"vector": {"ann": {"late_interaction": true}}}}, 400, "late_interaction"],
     ]);

@@ -69,8 +69,9 @@ fn remove_settings_of_old_type(attribute: &mut Value, new_type: &str) {
     let Value::Object(settings) = attribute else { return };
     let is_vector = new_type.starts_with('[') && !new_type.starts_with("[]");
     // A text index turns `filterable` off by default.
-    let has_text_index =
-        ["full_text_search", "glob", "regex"].iter().any(|name| settings.contains_key(*name));
+    let has_text_index = ["full_text_search", "glob", "regex", "fuzzy"]
+        .iter()
+        .any(|name| settings.contains_key(*name));
     settings.retain(|name, _| match name.as_str() {
         "ann" | MISSING_VECTORS_SETTING => is_vector,
         "filterable" => !is_vector && new_type != "bytes" && !has_text_index,

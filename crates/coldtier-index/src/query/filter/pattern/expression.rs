@@ -38,6 +38,11 @@ impl Expression {
         Self { syntax, prefilter, nfa, relaxed, dfa, trigram_query }
     }
 
+    /// Matches with `nfa`. Every text that it matches must also match `superset`, which selects candidates.
+    pub(super) fn with_nfa(superset: Hir, nfa: NFA) -> Self {
+        Self { nfa: nfa.into(), ..Self::new(superset) }
+    }
+
     /// Returns false if `text` lacks the longest literal that the expression requires.
     pub(super) fn may_match(&self, text: &[u8]) -> bool {
         let prefilter = self.prefilter.get_or_init(|| {

@@ -1,13 +1,13 @@
-//! Glob patterns and regular expressions.
+//! Glob patterns, regular expressions and `Fuzzy`.
 
 mod automaton;
 mod expression;
+mod fuzzy;
 mod text_matcher;
 mod trigrams;
 
 use std::sync::Arc;
 
-use regex_syntax::ParserBuilder;
 use regex_syntax::hir::{Dot, Hir, Look, Repetition};
 
 pub(super) use self::expression::Expression;
@@ -15,8 +15,8 @@ use self::text_matcher::TextMatcher;
 use super::bounds::{Check, IndexResult};
 use super::values::ValueCondition;
 use crate::format::KeyRange;
-use crate::model::Result;
-use crate::model::pattern::{create_pattern_error, parse_regex, translate_glob};
+use crate::model::pattern::{parse_glob, parse_regex};
+use crate::model::{FuzzyQuery, Result};
 use crate::plan::Reader;
 use crate::query::context::AttributeRef;
 use crate::segment::Segment;
@@ -79,19 +79,20 @@ impl Pattern {
             let expression = Arc::new(Expression::new(build_wildcard_syntax(prefix, suffix)));
             return Ok(Self { condition, expression });
         }
-        let source = &translate_glob(glob, case_insensitive)?.0;
-        let syntax =
-            ParserBuilder::new().utf8(false).dot_matches_new_line(true).build().parse(source);
-        Ok(Self::from_syntax(range, syntax.map_err(|e| create_pattern_error(glob, e))?))
+        Ok(Self::from_expression(range, Expression::new(parse_glob(glob, case_insensitive)?)))
+    }
+
+    pub(super) fn from_fuzzy(query: &FuzzyQuery, distance: u8) -> Self {
+        Self::from_expression(KeyRange::default(), fuzzy::compile_fuzzy(query, distance))
     }
 
     pub(super) fn from_regex(pattern: &str) -> Result<Self> {
-        Ok(Self::from_syntax(KeyRange::default(), parse_regex(pattern)?))
+        Ok(Self::from_expression(KeyRange::default(), Expression::new(parse_regex(pattern)?)))
     }
 
-    /// Every match of `syntax` must be in `range`.
-    fn from_syntax(range: KeyRange, syntax: Hir) -> Self {
-        let expression = Arc::new(Expression::new(syntax));
+    /// Every match of `expression` must be in `range`.
+    fn from_expression(range: KeyRange, expression: Expression) -> Self {
+        let expression = Arc::new(expression);
         let matcher = Matcher::Regex(expression.clone());
         Self { condition: ValueCondition::from_range(range, Some(matcher)), expression }
     }

@@ -198,6 +198,7 @@ fn create_schema(vector_type: VectorType, column_count: u32) -> Schema {
             full_text: None,
             glob: false,
             regex: false,
+            fuzzy: false,
         };
         (format!("vector_{id}"), attribute)
     };

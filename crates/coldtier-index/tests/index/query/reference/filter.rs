@@ -59,6 +59,9 @@ impl Reference<'_> {
                     &|e| matches!(e, Value::String(text) if regex.is_match(text.as_bytes())),
                 )
             }
+            Predicate::Fuzzy(query) => match_elements(
+                &|e| matches!(e, Value::String(text) if has_near_substring(text, query)),
+            ),
             Predicate::ContainsAllTokens(query) | Predicate::ContainsAnyToken(query) => {
                 self.map_values(name, |value| self.match_tokens(name, value, predicate, query))
             }
@@ -126,4 +129,24 @@ impl Reference<'_> {
             .for_each_word(text, |word| words.push(word.to_owned()));
         words
     }
+}
+
+/// Sellers' dynamic program: the edit distance of each prefix of the query to a suffix of the text so far.
+fn has_near_substring(text: &str, query: &FuzzyQuery) -> bool {
+    let Some(distance_max) = query.distance else { return false };
+    let fold = |c: char| match query.case_sensitive {
+        true => c,
+        false => c.to_uppercase().flat_map(char::to_lowercase).next().unwrap(),
+    };
+    let pattern = Vec::from_iter(query.text.chars().map(fold));
+    let mut distances = Vec::from_iter(0..=pattern.len());
+    text.chars().map(fold).any(|character| {
+        let mut diagonal = 0;
+        for (index, &expected) in pattern.iter().enumerate() {
+            let substitution = diagonal + usize::from(character != expected);
+            diagonal = distances[index + 1];
+            distances[index + 1] = substitution.min(diagonal + 1).min(distances[index] + 1);
+        }
+        distances[pattern.len()] <= distance_max.into()
+    })
 }
