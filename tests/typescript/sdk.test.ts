@@ -179,3 +179,20 @@ test("aggregates expressions, and copies asynchronously", async () => {
   assert.deepEqual(aggregations, { mean: 2, last: "src/users.ts" });
   assert.equal((await copy.updateMetadata({ pinning: true })).pinning?.replicas, 1);
 });
+
+test("a token restricts a fuzzy search", async () => {
+  const name = randomUUID();
+  const schema = { text: { type: "string", fuzzy: true } };
+  await createClient()
+    .namespace(name)
+    .write({ upsert_rows: CHUNKS, distance_metric: "cosine_distance", schema });
+  const { token } = await createClient().post<{ token: string }>("/v1/tokens", {
+    body: { namespaces: [name], filters: ["path", "Glob", "src/**"] },
+  });
+  const options = { max_edit_distance: [{ min_query_chars: 6, distance: 1 }] };
+  const filter: Filter = ["text", "Fuzzy", "user xame", options];
+  const namespace = createClient({ apiKey: token }).namespace(name);
+  assert.deepEqual(await listIds(namespace, filter), [1]);
+  assert.deepEqual(await listIds(namespace, ["Not", filter]), [2]);
+  await assert.rejects(namespace.metadata(), { status: 403 });
+});

@@ -19,6 +19,9 @@ pub enum EngineError {
     /// The namespace is marked read-only.
     #[error("namespace '{0}' is read-only")]
     ReadOnly(NamespaceName),
+    /// The write would exceed a storage quota. The message has the sizes.
+    #[error("{0}")]
+    QuotaExceeded(String),
     /// A query asked for a snapshot that has not been committed.
     #[error("min_snapshot_version {requested} is above the current snapshot_version {current}")]
     VersionNotReached {
@@ -109,6 +112,7 @@ impl EngineError {
                 | Self::NamespaceNotFound(_)
                 | Self::NoRestorePoint(_)
                 | Self::ReadOnly(_)
+                | Self::QuotaExceeded(_)
                 | Self::Index(IndexError::InvalidRequest(_) | IndexError::IndexNotReady { .. })
         )
     }

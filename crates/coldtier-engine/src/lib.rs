@@ -73,6 +73,7 @@ pub use error::{EngineError, OwnershipError, Result};
 pub use head::{CheckpointSummary, HeadSummary, SegmentObject};
 pub use lifecycle::{CopyOperation, CopyState};
 pub use name::{InvalidNamespaceName, NamespaceName};
+pub use namespace::sizes::NamespaceSize;
 pub use ordering::{
     ClientProof, OrderRegistration, REORDERING_TOLERANCE, WriteArrival, WriteFraming, WriteOptions,
     WriteOrigin, WritePosition,

@@ -250,6 +250,8 @@ pub struct QueryOutcome {
     pub schema: Arc<Schema>,
     /// The live rows of the snapshot.
     pub row_count: u64,
+    /// The approximate stored size of those rows.
+    pub live_bytes: u64,
     /// The time of the snapshot's last write, in milliseconds since the Unix epoch.
     pub updated_at_ms: i64,
     /// The replicas that the namespace has without any load.

@@ -16,11 +16,12 @@ use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig}
 use futures::future::{FutureExt, RemoteHandle};
 use serde_json::json;
 
-use crate::api::{ApiConfig, ApiKeys, ApiState, Metric, NodeMonitor};
+use crate::api::{ApiConfig, ApiError, ApiKeys, ApiState, ErrorKind, Metric, NodeMonitor};
 use crate::builders::Builders;
 use crate::handover::Handover;
 use crate::health_checks::HealthChecks;
 use crate::memory_governor::read_resident_bytes;
+use crate::metering::{Metering, UsageArgs};
 use crate::replication::{PinningStatus, Replicas, Replicator};
 use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
 use crate::rpc::PeerClient;
@@ -29,6 +30,8 @@ use crate::union::Sessions;
 
 /// After a longer sync, the disk cache survives a restart of the process, but no reboot.
 const DISK_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
+
+const USAGE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The settings of a [`Node`].
 #[derive(Clone)]
@@ -45,6 +48,8 @@ pub struct NodeConfig {
     pub load: LoadConfig,
     /// The accepted API keys.
     pub api_keys: ApiKeys,
+    /// The usage accounting.
+    pub usage: UsageArgs,
     /// The longest time for which a join or a drain waits for caches to be filled.
     pub handover_timeout: Duration,
 }
@@ -66,6 +71,7 @@ impl NodeConfig {
             engine: EngineConfig::default(),
             load: LoadConfig::new(1),
             api_keys: ApiKeys::allow_all(),
+            usage: UsageArgs::default(),
             handover_timeout: Duration::from_secs(20),
         }
     }
@@ -80,6 +86,7 @@ pub struct Node {
     health_checks: Arc<HealthChecks>,
     _handover_task: RemoteHandle<()>,
     _load_task: RemoteHandle<()>,
+    _usage_task: RemoteHandle<()>,
     _erasure_task: RemoteHandle<()>,
 }
 
@@ -136,6 +143,7 @@ impl Node {
             replicas,
             read_count: metrics.replica_read_count.clone(),
         });
+        let metering = Metering::new(config.usage, &peers, &engine);
         let api_state = ApiState::new(ApiConfig {
             runtime: runtime.clone(),
             engine: engine.clone(),
@@ -143,6 +151,7 @@ impl Node {
             block_cache: block_cache.clone(),
             admission: admission.clone(),
             api_keys: config.api_keys,
+            metering: metering.clone(),
             node: Arc::new(Monitor {
                 name,
                 health_checks: health_checks.clone(),
@@ -177,6 +186,7 @@ impl Node {
             scatter,
             builders,
             handover: handover.clone(),
+            metering: metering.clone(),
             resumed_reads,
             pending_reads: Default::default(),
             routed_writes: Default::default(),
@@ -192,6 +202,7 @@ impl Node {
             |task| runtime.spawn_scoped(TaskClass::Normal, runtime.exit_on_panic(task));
         Self {
             _handover_task: spawn_task(handover.run_tasks().boxed()),
+            _usage_task: spawn_task(metering.run_reports().boxed()),
             _load_task: spawn_task(replicator.measure_process_load().boxed()),
             _erasure_task: spawn_task(routing.clone().erase_missed_purges().boxed()),
             router: NodeService(routing.clone()),
@@ -254,6 +265,8 @@ impl Node {
     /// [`Self::drain`], once all requests have been answered.
     pub async fn leave(&self) {
         let runtime = &self.routing.runtime;
+        let report = self.routing.metering.report_usage().boxed();
+        let _ = runtime.run_until(runtime.now() + USAGE_REPORT_TIMEOUT, report).await;
         let sync =
             runtime.run_until(runtime.now() + DISK_SYNC_TIMEOUT, self.block_cache.close_disk());
         let _ = futures::join!(self.get_cluster().leave(), self.storage.stop_uploads(), sync);
@@ -272,6 +285,16 @@ struct Monitor {
 }
 
 impl NodeMonitor for Monitor {
+    fn sign_token(&self, claims: &[u8]) -> Result<[u8; 32], ApiError> {
+        let message = "this node has not read the routing map yet";
+        let tag = self.cluster.sign_client_token(claims);
+        tag.ok_or_else(|| ApiError::new(ErrorKind::Unavailable, message))
+    }
+
+    fn get_format_version(&self) -> u8 {
+        self.cluster.get_map().get_format_version()
+    }
+
     fn maintain_pinning(&self, name: &NamespaceName) -> Option<PinningStatus> {
         self.replicator.maintain_pinning(name)
     }

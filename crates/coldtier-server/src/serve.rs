@@ -122,6 +122,9 @@ pub struct ServeArgs {
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
+    /// The usage accounting.
+    #[command(flatten)]
+    pub usage: crate::UsageArgs,
     /// The certificates.
     #[command(flatten)]
     pub tls: TlsArgs,
@@ -227,6 +230,7 @@ impl ServeArgs {
     ) -> Result<NodeConfig, ServeError> {
         let mut config =
             NodeConfig::new(&format_peer_address(self.advertise.as_ref(), listen_address));
+        config.usage = self.usage.clone();
         config.api_keys = self.api_keys.load_keys(listen_address.ip(), runtime)?;
         if let Some(name) = &self.node_name {
             config.cluster.name = name.clone();

@@ -18,6 +18,13 @@ use crate::timing::{LEASE_DURATION, LINK_CHECK_TIMEOUT};
 use crate::wire::{PADDED_BYTES, UnknownMessage, decode_message, pad_message};
 
 impl Cluster {
+    /// Returns the tag by which every node recognizes the `claims` of a client's token, or `None`
+    /// until this node has read the cluster's secret.
+    pub fn sign_client_token(&self, claims: &[u8]) -> Option<[u8; 32]> {
+        let map = self.get_map();
+        (map.epoch > 0).then(|| crate::peer::compute_token_tag(map.secret, claims))
+    }
+
     /// Sends `request` at most once, and returns the response of the incarnation of `member`.
     pub async fn send_request(
         &self,

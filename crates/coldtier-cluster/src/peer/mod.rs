@@ -14,6 +14,7 @@ pub(crate) use client::SigningClient;
 pub use message::CONTROL_PATH;
 pub(crate) use message::{Message, Status, select_control_options};
 pub use signature::SIGNATURE_HEADER;
+pub(crate) use signature::compute_token_tag;
 pub(crate) use store_proof::{
     StoreProofs, create_record_context, create_request_context, list_keys,
 };

@@ -55,6 +55,12 @@ pub(crate) fn compute_tag(secret: u128, input: &[u8]) -> Tag {
     hmac::sign(&create_key(secret), input).as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
+/// Uses a derived key, since clients choose the `claims` and see the tag.
+pub(crate) fn compute_token_tag(secret: u128, claims: &[u8]) -> Tag {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &compute_tag(secret, b"client token"));
+    hmac::sign(&key, claims).as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
 fn encode_input(subject: &[u8], record: &[u8], names: &[String], headers: &HeaderMap) -> Vec<u8> {
     let mut input = Vec::with_capacity(1024);
     for field in [subject, record] {

@@ -176,6 +176,20 @@ impl Engine {
         })
     }
 
+    /// Returns the latest size of each namespace that this node has committed, loaded or swept since
+    /// the previous call. The first call starts the collection.
+    pub fn take_observed_sizes(
+        &self,
+    ) -> std::collections::BTreeMap<crate::NamespaceName, crate::NamespaceSize> {
+        self.environment.maintenance.sizes.take_sizes()
+    }
+
+    /// Returns the approximate stored size of the live rows in the cached head of `name`.
+    pub fn get_cached_live_bytes(&self, name: &crate::NamespaceName) -> u64 {
+        let stored = self.environment.registry.open_namespace(name).get_cached_head().stored;
+        stored.head.contents.as_ref().map_or(0, |contents| contents.estimate_live_bytes())
+    }
+
     /// Drops every cached head and block.
     pub async fn drop_caches(&self) {
         // A working set starts over when its head is dropped, and must then find no blocks.

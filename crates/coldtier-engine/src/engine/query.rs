@@ -82,9 +82,10 @@ impl Engine {
         &self,
         held: &HeldSnapshot,
         attribute: &str,
+        filter: Option<&coldtier_index::model::Filter>,
         statistics: &mut ReadStatistics,
     ) -> Result<Arc<[Value]>> {
-        self.query_service.read_shadow_values(held, attribute, statistics).await
+        self.query_service.read_shadow_values(held, (attribute, filter), statistics).await
     }
 
     /// Returns the component that runs the tasks of scattered queries.

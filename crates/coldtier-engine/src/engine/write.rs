@@ -126,6 +126,17 @@ impl Engine {
         self.update_metadata(name, change, options).await
     }
 
+    /// Fails the write with `options` by `error`, unless an earlier attempt of it was or may have
+    /// been applied.
+    pub async fn refuse_write(
+        &self,
+        name: &NamespaceName,
+        error: EngineError,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        self.lifecycle.refuse_write(name, error, options).await
+    }
+
     /// Changes the settings of an existing namespace.
     pub async fn update_metadata(
         &self,

@@ -124,6 +124,7 @@ impl Collector {
         let context = create_sweep_context(&self.runtime);
         let stored = self.catalog.read_uncached_head(name, &context).await?;
         self.compactor.upgrade_after_sweep(name, &stored);
+        self.maintenance.sizes.record_head(name, &stored.head);
         let head = &stored.head;
         if head.get_segments().is_empty() && self.copy_destinations.lock().contains(name) {
             return Ok(());

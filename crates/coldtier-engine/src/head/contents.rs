@@ -103,6 +103,10 @@ impl Contents {
         self.segments.iter().map(HeadSegment::count_live_rows).sum()
     }
 
+    pub(crate) fn estimate_live_bytes(&self) -> u64 {
+        self.segments.iter().map(HeadSegment::estimate_live_bytes).sum()
+    }
+
     pub(crate) fn count_objects(&self) -> usize {
         self.segments.iter().filter(|segment| !segment.is_inline()).count()
     }

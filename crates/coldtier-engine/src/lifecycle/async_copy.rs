@@ -18,8 +18,8 @@ use super::Lifecycle;
 use super::clone::DestinationRule;
 use crate::head::{CopyRecord, Head};
 use crate::{
-    CloneMode, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteGuard,
-    WriteOptions, WriteOutcome,
+    CloneMode, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteOptions,
+    WriteOutcome,
 };
 
 /// A copy is resumed or retried for this long after its start, and a failure is kept this long.
@@ -126,15 +126,6 @@ impl CopyOperation {
     }
 }
 
-/// The condition on the version replaces the checks against a replay.
-struct NoGuard;
-
-impl WriteGuard for NoGuard {
-    fn check_write(&self) -> Result<(), OwnershipError> {
-        Ok(())
-    }
-}
-
 impl Lifecycle {
     /// Implements [`crate::Engine::start_copy`].
     pub(crate) async fn start_copy(
@@ -223,14 +214,8 @@ impl Lifecycle {
     ) -> Result<()> {
         let CopyOperation { id, source, started_at_ms, .. } = &task.operation;
         loop {
-            let options = WriteOptions {
-                commit_id: *id,
-                idempotency: None,
-                attempt: None,
-                position: None,
-                deadline: self.runtime.now() + ATTEMPT_TIMEOUT,
-                guard: Arc::new(NoGuard),
-            };
+            // The condition on the version replaces the checks against a replay.
+            let options = WriteOptions::without_client(*id, self.runtime.now() + ATTEMPT_TIMEOUT);
             let copy = self.clone_namespace(
                 source,
                 destination,

@@ -34,7 +34,8 @@ use crate::namespace::registry::Registry;
 use crate::retention::Retention;
 use crate::snapshot::HeadCache;
 use crate::{
-    EngineConfig, MetadataChange, NamespaceName, Ownership, Result, WriteOptions, WriteOutcome,
+    EngineConfig, EngineError, MetadataChange, NamespaceName, Ownership, Result, WriteOptions,
+    WriteOutcome,
 };
 
 /// Deletes, copies and branches namespaces.
@@ -99,6 +100,19 @@ impl Lifecycle {
         self.committer.commit_write(&namespace, &options, &context, prepare).await
     }
 
+    /// Implements [`crate::Engine::refuse_write`].
+    pub(crate) async fn refuse_write(
+        &self,
+        name: &NamespaceName,
+        error: EngineError,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let context = create_context(name, RequestClass::Foreground, options.deadline);
+        let prepare = |_| ready(Ok(Refusal(error.clone())));
+        self.committer.commit_write(&namespace, &options, &context, prepare).await
+    }
+
     /// Tries to commit a tombstone if `head` is absent.
     async fn store_first_tombstone(
         &self,
@@ -110,6 +124,17 @@ impl Lifecycle {
             let commit = self.committer.commit_mutation(namespace, Arc::new(HeadRewrite), None);
             let _ = self.runtime.run_until(context.deadline, commit).await;
         }
+    }
+}
+
+struct Refusal(EngineError);
+
+impl PreparedMutation for Refusal {}
+
+#[async_trait]
+impl Mutation for Refusal {
+    async fn apply(&self, _: &CommitScope<'_>, _: &mut Head) -> CommitResult<WriteOutcome> {
+        Err(self.0.clone().into())
     }
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod activity;
 pub(crate) mod observer;
 pub(crate) mod registry;
+pub(crate) mod sizes;
 
 use std::any::Any;
 use std::collections::BTreeSet;

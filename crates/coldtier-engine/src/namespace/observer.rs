@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use super::Namespace;
+use super::sizes::SizeLog;
 use crate::NamespaceName;
 use crate::error::CommitResult;
 use crate::head::Head;
@@ -25,15 +26,27 @@ pub(crate) trait MaintenanceObserver: Send + Sync {
 
 /// Passes events to an observer that is created later, and does not keep it alive.
 #[derive(Clone, Default)]
-pub(crate) struct MaintenanceNotifier(Arc<OnceLock<Weak<dyn MaintenanceObserver>>>);
+pub(crate) struct MaintenanceNotifier {
+    observer: Arc<OnceLock<Weak<dyn MaintenanceObserver>>>,
+    pub(crate) sizes: Arc<SizeLog>,
+}
 
 impl MaintenanceNotifier {
     pub(crate) fn set_observer(&self, observer: Weak<impl MaintenanceObserver + 'static>) {
-        self.0.get_or_init(|| observer);
+        self.observer.get_or_init(|| observer);
     }
 
     pub(crate) fn send_event(&self, event: MaintenanceEvent<'_>) {
-        if let Some(observer) = self.0.get().and_then(Weak::upgrade) {
+        match event {
+            MaintenanceEvent::HeadCommitted(namespace) => {
+                self.sizes.record_head(&namespace.name, &namespace.get_cached_head().stored.head);
+            }
+            MaintenanceEvent::HeadLoaded(namespace, head) => {
+                self.sizes.record_head(&namespace.name, head)
+            }
+            _ => {}
+        }
+        if let Some(observer) = self.observer.get().and_then(Weak::upgrade) {
             observer.handle_event(event);
         }
     }

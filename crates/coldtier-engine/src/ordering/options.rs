@@ -22,7 +22,22 @@ pub struct WriteOptions {
     pub guard: Arc<dyn WriteGuard>,
 }
 
+/// Admits every swap.
+struct NoGuard;
+
+impl WriteGuard for NoGuard {
+    fn check_write(&self) -> Result<(), crate::OwnershipError> {
+        Ok(())
+    }
+}
+
 impl WriteOptions {
+    /// Creates the options of a write that this node makes by itself, and that has no position.
+    pub fn without_client(commit_id: u128, deadline: Instant) -> Self {
+        let guard = Arc::new(NoGuard);
+        Self { commit_id, idempotency: None, attempt: None, position: None, deadline, guard }
+    }
+
     /// Adopts the deadline to which [`crate::Engine::attempt_write`] has extended this write.
     pub fn refresh_deadline(&mut self) {
         let position = self.position.as_ref();

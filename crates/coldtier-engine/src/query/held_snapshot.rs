@@ -41,6 +41,8 @@ pub struct SnapshotSummary {
     pub snapshot_version: u64,
     /// The live rows.
     pub row_count: u64,
+    /// The approximate stored size of those rows.
+    pub live_bytes: u64,
     /// The time of the last write, in milliseconds since the Unix epoch.
     pub updated_at_ms: i64,
     /// No client may see the snapshot for this long, since a strong read on its owner could miss it.
@@ -72,6 +74,7 @@ impl HeldSnapshot {
         SnapshotSummary {
             snapshot_version: self.stored.head.log.snapshot_version,
             row_count: contents.count_rows(),
+            live_bytes: contents.estimate_live_bytes(),
             updated_at_ms: contents.updated_at_ms,
             visibility_delay: self.visibility_delay,
             schema: contents.schema.clone(),
@@ -89,7 +92,7 @@ impl HeldSnapshot {
 type HeadValues = (Weak<StoredHead>, Arc<[Value]>);
 
 /// The values by which recently queried overlays shadow their bases.
-pub(super) struct ShadowValueCache(ExpiringMap<(NamespaceName, String), HeadValues>);
+pub(super) struct ShadowValueCache(ExpiringMap<(NamespaceName, Vec<u8>), HeadValues>);
 
 impl ShadowValueCache {
     pub(super) fn new(runtime: &Runtime) -> Self {
@@ -151,11 +154,14 @@ impl QueryService {
     pub(crate) async fn read_shadow_values(
         &self,
         HeldSnapshot { namespace, stored, .. }: &HeldSnapshot,
-        attribute: &str,
+        (attribute, filter): (&str, Option<&Filter>),
         statistics: &mut ReadStatistics,
     ) -> Result<Arc<[Value]>> {
         let (name, cache) = (&namespace.name, &self.shadow_values.0);
-        let key = (name.clone(), attribute.to_owned());
+        let key = (
+            name.clone(),
+            postcard::to_stdvec(&(attribute, filter)).expect("a Vec accepts any filter"),
+        );
         let find_values = |(head, values): &mut HeadValues| {
             (head.as_ptr() == Arc::as_ptr(stored)).then(|| values.clone())
         };
@@ -168,7 +174,9 @@ impl QueryService {
         let (mut values, mut byte_count) = (Vec::new(), 0);
         // A full page is followed by another, which must be empty.
         while values.len().is_multiple_of(SHADOWED_VALUE_COUNT_MAX) {
-            let request = Arc::new(create_value_query(attribute, values.last()));
+            let mut request = create_value_query(attribute, values.last());
+            filter.iter().for_each(|filter| request.add_filter(filter));
+            let request = Arc::new(request);
             let mode = ReadMode::Foreground;
             let query = self.run_query(name, stored, &request, mode, &context, statistics);
             let Some(QueryResult::Groups(groups)) = query.await?.results.pop() else {
@@ -188,7 +196,7 @@ impl QueryService {
         }
         statistics.add_statistics(ReadStatistics::new(0, &context.counters));
         let values = Arc::<[Value]>::from(values);
-        let size = ENTRY_OVERHEAD_BYTES + byte_count + size_of_val(&*values);
+        let size = ENTRY_OVERHEAD_BYTES + key.1.len() + byte_count + size_of_val(&*values);
         cache.insert_value(key, (Arc::downgrade(stored), values.clone()), size as u64);
         Ok(values)
     }

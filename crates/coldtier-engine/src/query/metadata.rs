@@ -41,7 +41,7 @@ impl QueryService {
             head_sequence: log.sequence,
             head_bytes: stored.encoded_length,
             row_count: contents.count_rows(),
-            live_bytes: contents.segments.iter().map(HeadSegment::estimate_live_bytes).sum(),
+            live_bytes: contents.estimate_live_bytes(),
             created_at_ms: contents.created_at_ms,
             updated_at_ms: contents.updated_at_ms,
             last_write_at_ms: contents.get_last_write_time(),

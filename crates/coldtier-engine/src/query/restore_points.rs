@@ -35,6 +35,7 @@ impl QueryService {
                         snapshot_version,
                         schema: contents.schema.clone(),
                         row_count: contents.count_rows(),
+                        live_bytes: contents.estimate_live_bytes(),
                         updated_at_ms: contents.updated_at_ms,
                         pinned_replica_count: contents.extension.pinned_replica_count,
                         statistics,

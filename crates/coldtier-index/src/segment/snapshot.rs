@@ -13,6 +13,9 @@ use super::{FieldTotals, Segment, Term};
 use crate::model::{Attribute, AttributeId, Result, Schema};
 use crate::plan::Reader;
 
+/// With more hidden rows, counting the visible ones is faster than a seek for each row and term.
+const SUBTRACTED_ROW_COUNT_MAX: u64 = 8192;
+
 /// Segments with at most this many bytes in total are read whole. Beside a larger one, that would
 /// save no round, and on a busy network more bytes take longer than the round that they save.
 const SMALL_SNAPSHOT_SIZE: u64 = 4_000_000;
@@ -106,6 +109,9 @@ impl LiveSegment {
         let hidden = ordinals - &*self.deleted;
         if hidden.is_empty() {
             return self.clone();
+        }
+        if hidden.len() > SUBTRACTED_ROW_COUNT_MAX {
+            return self.without_rows(&hidden);
         }
         let parent = Some((self.clone(), hidden.iter().collect()));
         Self {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use coldtier_engine::NamespaceName;
+use coldtier_index::model::Filter;
 use coldtier_runtime::Runtime;
 use http::{HeaderMap, header};
 use parking_lot::RwLock;
@@ -66,7 +67,7 @@ pub struct ApiKeys(KeySource);
 #[derive(Clone)]
 enum KeySource {
     AllowAll(Arc<Grant>),
-    File(Arc<RwLock<Vec<StoredKey>>>),
+    File(Arc<RwLock<Vec<Arc<Grant>>>>),
 }
 
 impl Default for ApiKeys {
@@ -99,11 +100,21 @@ impl ApiKeys {
         let start = keys.partition_point(|key| key.digest[..4] < digest[..4]);
         let mut candidates = keys[start..].iter().take_while(|key| key.digest[..4] == digest[..4]);
         let key = candidates.find(|key| key.digest.ct_eq(&digest[..]).into());
-        key.map(|key| key.grant.clone()).ok_or_else(|| reject("the API key is not valid"))
+        key.cloned().ok_or_else(|| reject("the API key is not valid"))
+    }
+
+    /// Returns the keys whose [`Grant::get_key_id`] is `key_id`.
+    pub(super) fn list_grants(&self, key_id: u32) -> Vec<Arc<Grant>> {
+        let keys = match &self.0 {
+            KeySource::AllowAll(grant) => return vec![grant.clone()],
+            KeySource::File(keys) => keys.read(),
+        };
+        let start = keys.partition_point(|key| key.get_key_id() < key_id);
+        keys[start..].iter().take_while(|key| key.get_key_id() == key_id).cloned().collect()
     }
 }
 
-fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+pub(super) fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     let token = token.trim();
     (scheme.eq_ignore_ascii_case("bearer") && !token.is_empty()).then_some(token)
@@ -120,10 +131,31 @@ pub(super) enum Permission {
     Admin,
 }
 
-/// What one API key may do.
-#[derive(Debug, PartialEq)]
+/// The restrictions that a token adds to those of its API key.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct TokenScope {
+    /// Names, and prefixes that end with `*`.
+    pub(super) namespaces: Vec<String>,
+    pub(super) filter: Option<Filter>,
+}
+
+impl TokenScope {
+    fn has_namespace(&self, name: &str) -> bool {
+        self.namespaces.iter().any(|pattern| match pattern.strip_suffix('*') {
+            Some(prefix) => name.starts_with(prefix),
+            None => name == pattern,
+        })
+    }
+}
+
+/// What one API key, or one of its tokens, may do.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Grant {
     pub(super) key_name: String,
+    pub(super) digest: [u8; 32],
+    pub(super) token: Option<TokenScope>,
+    pub(super) max_stored_bytes: Option<u64>,
+    pub(super) requests_per_second: Option<NonZeroU32>,
     pub(super) requests_per_second_per_node: Option<NonZeroU32>,
     /// Sorted; none starts with another.
     namespace_prefixes: Vec<String>,
@@ -134,12 +166,27 @@ impl Grant {
     fn new(key_name: String, mut prefixes: Vec<String>, permissions: Vec<Permission>) -> Self {
         prefixes.sort();
         prefixes.dedup_by(|longer, shorter| longer.starts_with(shorter.as_str()));
-        Self {
-            key_name,
-            requests_per_second_per_node: None,
-            namespace_prefixes: prefixes,
-            permissions,
-        }
+        Self { key_name, namespace_prefixes: prefixes, permissions, ..Self::default() }
+    }
+
+    /// Returns the grant of a token of this key.
+    pub(super) fn restrict_to_token(&self, scope: TokenScope) -> Self {
+        let permissions = self.permissions.iter().copied().filter(|&p| p == Permission::Read);
+        Self { token: Some(scope), permissions: permissions.collect(), ..self.clone() }
+    }
+
+    /// Returns the first bytes of the digest, which sort like it.
+    pub(super) fn get_key_id(&self) -> u32 {
+        u32::from_be_bytes([self.digest[0], self.digest[1], self.digest[2], self.digest[3]])
+    }
+
+    /// Returns the filter of the only rows that the client may see.
+    pub(super) fn get_row_filter(&self) -> Option<&Filter> {
+        self.token.as_ref()?.filter.as_ref()
+    }
+
+    pub(super) fn get_prefixes(&self) -> &[String] {
+        &self.namespace_prefixes
     }
 
     /// The result does not depend on whether `namespace` exists.
@@ -150,13 +197,15 @@ impl Grant {
     ) -> Result<()> {
         let is_in_scope = namespace.is_none_or(|name| {
             self.namespace_prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
+                && self.token.as_ref().is_none_or(|token| token.has_namespace(name.as_str()))
         });
         if is_in_scope && self.permissions.contains(&permission) {
             return Ok(());
         }
         let permission = format!("{permission:?}").to_lowercase();
         let scope = namespace.map(|name| format!(" for namespace '{name}'")).unwrap_or_default();
-        let message = format!("the API key lacks the {permission} permission{scope}");
+        let subject = if self.token.is_some() { "token" } else { "API key" };
+        let message = format!("the {subject} lacks the {permission} permission{scope}");
         Err(ApiError::new(ErrorKind::Forbidden, message))
     }
 
@@ -172,12 +221,6 @@ impl Grant {
     }
 }
 
-#[derive(PartialEq)]
-struct StoredKey {
-    digest: [u8; 32],
-    grant: Arc<Grant>,
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct KeyFile {
@@ -189,13 +232,15 @@ struct KeyFile {
 struct KeyEntry {
     name: String,
     sha256: String,
+    max_stored_bytes: Option<u64>,
+    requests_per_second: Option<NonZeroU32>,
     requests_per_second_per_node: Option<NonZeroU32>,
     namespace_prefixes: Vec<String>,
     permissions: Vec<Permission>,
 }
 
 /// Returns the keys in ascending order of digest.
-fn read_key_file(path: &Path) -> Result<Vec<StoredKey>, ApiKeyError> {
+fn read_key_file(path: &Path) -> Result<Vec<Arc<Grant>>, ApiKeyError> {
     let reject = |reason| ApiKeyError::InvalidFile { path: path.to_owned(), reason };
     let text = std::fs::read_to_string(path).map_err(|error| reject(error.to_string()))?;
     // The parser's own message may quote a key that was pasted into the file by mistake.
@@ -203,25 +248,28 @@ fn read_key_file(path: &Path) -> Result<Vec<StoredKey>, ApiKeyError> {
         serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| {
             reject(format!(
                 "line {}, column {}: expected {{\"keys\": [{{\"name\", \"sha256\", \
-             \"namespace_prefixes\", \"permissions\", \"requests_per_second_per_node\"?}}]}}",
+             \"namespace_prefixes\", \"permissions\", \"max_stored_bytes\"?, \
+             \"requests_per_second\"?, \"requests_per_second_per_node\"?}}]}}",
                 error.line(),
                 error.column()
             ))
         })?;
     let mut keys = Vec::new();
-    for KeyEntry { name, sha256, requests_per_second_per_node, namespace_prefixes, permissions } in
-        file.keys
-    {
-        let mut digest = [0; 32];
-        hex::decode_to_slice(sha256, &mut digest)
+    for entry in file.keys {
+        let (mut digest, name) = ([0; 32], entry.name);
+        hex::decode_to_slice(entry.sha256, &mut digest)
             .map_err(|_| reject(format!("sha256 of key {name:?} is not 64 hexadecimal digits")))?;
-        let grant = Grant::new(name, namespace_prefixes, permissions);
-        let grant = Arc::new(Grant { requests_per_second_per_node, ..grant });
-        keys.push(StoredKey { digest, grant });
+        keys.push(Arc::new(Grant {
+            digest,
+            max_stored_bytes: entry.max_stored_bytes,
+            requests_per_second: entry.requests_per_second,
+            requests_per_second_per_node: entry.requests_per_second_per_node,
+            ..Grant::new(name, entry.namespace_prefixes, entry.permissions)
+        }));
     }
     keys.sort_by_key(|key| key.digest);
     if let Some([first, second]) = keys.array_windows().find(|[a, b]| a.digest == b.digest) {
-        let (first, second) = (&first.grant.key_name, &second.grant.key_name);
+        let (first, second) = (&first.key_name, &second.key_name);
         return Err(reject(format!("keys {first:?} and {second:?} have the same sha256")));
     }
     Ok(keys)

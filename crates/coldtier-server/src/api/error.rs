@@ -28,6 +28,8 @@ pub(crate) enum ErrorKind {
     Unauthenticated,
     /// The API key or the namespace does not permit the operation.
     Forbidden,
+    /// The write would exceed the API key's storage quota.
+    QuotaExceeded,
     /// The namespace or route does not exist.
     NotFound,
     /// The request's body did not arrive in time.
@@ -67,6 +69,7 @@ impl ErrorKind {
             Self::InvalidRequest => (StatusCode::BAD_REQUEST, "invalid_request"),
             Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
             Self::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::QuotaExceeded => (StatusCode::FORBIDDEN, "quota_exceeded"),
             Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "body_timeout"),
             Self::IndexNotReady => (StatusCode::CONFLICT, "index_not_ready"),
@@ -189,6 +192,7 @@ impl From<EngineError> for ApiError {
             EngineError::SnapshotExpired(_)
             | EngineError::NoRestorePoint(_)
             | EngineError::SnapshotLacksIndex(..) => ErrorKind::SnapshotExpired,
+            EngineError::QuotaExceeded(_) => ErrorKind::QuotaExceeded,
             EngineError::ReadOnly(_) => ErrorKind::Forbidden,
             EngineError::NamespaceNotFound(_) => ErrorKind::NotFound,
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,

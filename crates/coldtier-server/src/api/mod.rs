@@ -15,6 +15,7 @@ mod openapi;
 mod request_layer;
 mod retry;
 mod route;
+mod token;
 mod union;
 mod usage;
 mod wire;
@@ -27,6 +28,7 @@ use coldtier_runtime::{Admission, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 use http::{HeaderMap, HeaderName, header};
 
+use crate::metering::Metering;
 use crate::replication::PinningStatus;
 pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
@@ -41,7 +43,9 @@ pub use openapi::build_openapi_document;
 pub(crate) use request_layer::{BodyBudget, Forwarded, process_request};
 pub(crate) use retry::{WriteAttempt, estimate_operation_start};
 pub(crate) use route::{NamespaceOperation, Route, SESSION_PATH_SEGMENT};
-pub(crate) use union::{Overlay, UnionOutcome, UnionQuery, UnionService, UnionTarget};
+pub(crate) use union::{
+    NAMESPACE_FIELD, Overlay, UnionOutcome, UnionQuery, UnionService, UnionTarget,
+};
 pub use wire::replace_lone_surrogates;
 
 pub(crate) const REQUEST_ID_HEADER: HeaderName = HeaderName::from_static("x-request-id");
@@ -72,6 +76,10 @@ pub(crate) trait NodeMonitor: Send + Sync {
     fn check_read_readiness(&self) -> Result<(), ReadinessError>;
     /// Starts the replicas of the pinned namespace `name`. Returns `None` unless this node owns it.
     fn maintain_pinning(&self, name: &NamespaceName) -> Option<PinningStatus>;
+    /// Returns the tag of a token's `claims`, which is the same on every node.
+    fn sign_token(&self, claims: &[u8]) -> Result<[u8; 32], ApiError>;
+    /// Returns the format version that the cluster writes.
+    fn get_format_version(&self) -> u8;
     /// Returns the `node` field of `GET /admin/status`.
     fn get_status(&self) -> serde_json::Value;
     /// Returns further samples for `GET /metrics`.
@@ -92,6 +100,8 @@ pub(crate) struct ApiConfig {
     pub admission: Arc<Admission>,
     /// The accepted API keys.
     pub api_keys: ApiKeys,
+    /// The usage, and the limits of the whole cluster.
+    pub metering: Arc<Metering>,
     /// The source of readiness and cluster status.
     pub node: Arc<dyn NodeMonitor>,
 }
@@ -103,7 +113,16 @@ pub(crate) struct ApiState(Arc<Api>);
 impl ApiState {
     /// Creates the state of one node.
     pub(crate) fn new(config: ApiConfig) -> Self {
-        let ApiConfig { runtime, engine, storage, block_cache, admission, api_keys, node } = config;
+        let ApiConfig {
+            runtime,
+            engine,
+            storage,
+            block_cache,
+            admission,
+            api_keys,
+            metering,
+            node,
+        } = config;
         Self(Arc::new(Api {
             bodies: body::BodyReader::new(runtime.clone(), admission.get_memory_budgets()),
             metrics: metrics::RequestMetrics::new(),
@@ -116,6 +135,7 @@ impl ApiState {
             block_cache,
             admission,
             api_keys,
+            metering,
             node,
         }))
     }
@@ -127,7 +147,7 @@ impl ApiState {
 
     /// Returns whether `headers` have a valid API key, or the node requires none.
     pub(crate) fn has_api_key(&self, headers: &HeaderMap) -> bool {
-        self.0.api_keys.authenticate_request(headers).is_ok()
+        self.0.authenticate_request(headers).is_ok()
     }
 }
 
@@ -138,6 +158,7 @@ struct Api {
     block_cache: BlockCache,
     admission: Arc<Admission>,
     api_keys: ApiKeys,
+    metering: Arc<Metering>,
     node: Arc<dyn NodeMonitor>,
     unions: OnceLock<Weak<dyn UnionService>>,
     bodies: body::BodyReader,

@@ -16,6 +16,7 @@ use twox_hash::XxHash3_64;
 use super::auth::Grant;
 use super::body::{BufferedBody, is_large_body};
 use super::error::{ApiError, ErrorKind, Result, forbid_retry};
+use super::token::check_token_route;
 use super::usage::RequestSample;
 use super::{Api, ApiState, NamespaceOperation, REQUEST_ID_HEADER, Route};
 
@@ -194,7 +195,10 @@ async fn admit_request(
         // A request without a key must not take memory from the budgets.
         None => &mut Body::empty(),
         Some(permission) => {
-            let grant: Arc<Grant> = api.api_keys.authenticate_request(&parts.headers)?;
+            let grant: Arc<Grant> = api.authenticate_request(&parts.headers)?;
+            if grant.token.is_some() {
+                check_token_route(&route, parts.uri.query())?;
+            }
             grant.check_permission(permission, route.get_namespace())?;
             parts.extensions.insert(grant.clone());
             if parts.extensions.get::<Forwarded>().is_none() && !is_poll {
@@ -203,6 +207,13 @@ async fn admit_request(
                     api.usage.record_namespace_request(name, now);
                 }
                 api.usage.check_rate_limit(&grant, now)?;
+                if let Some(rate) = grant.requests_per_second
+                    && !Box::pin(api.metering.admit_request(&grant.key_name, rate)).await
+                {
+                    let message =
+                        format!("the API key exceeds its limit of {rate} requests per second");
+                    return Err(ApiError::new(ErrorKind::RateLimited, message));
+                }
             }
             body
         }

@@ -35,6 +35,10 @@ pub(crate) enum Route {
     ListStoredNamespaces,
     /// `GET /v1/namespaces`.
     ListNamespaces,
+    /// `POST /v1/tokens`.
+    CreateToken,
+    /// `GET /v1/usage`.
+    GetUsage,
     /// `POST /v2/query`.
     QueryNamespaces,
     /// An operation on one namespace.
@@ -73,7 +77,7 @@ pub(crate) enum NamespaceOperation {
 pub(crate) const SESSION_PATH_SEGMENT: &str = "_session";
 
 /// The method and path segments of each route that names no namespace.
-pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 12] = [
+pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 14] = [
     ("GET", &["healthz"], Route::GetHealth),
     ("GET", &["readyz"], Route::GetReadiness),
     ("GET", &["readyz", "reads"], Route::GetReadReadiness),
@@ -85,6 +89,8 @@ pub(super) const NODE_ENDPOINTS: [(&str, &[&str], Route); 12] = [
     ("POST", &["admin", "backup"], Route::RequestBackup),
     ("GET", &["admin", "stored-namespaces"], Route::ListStoredNamespaces),
     ("GET", &["v1", "namespaces"], Route::ListNamespaces),
+    ("POST", &["v1", "tokens"], Route::CreateToken),
+    ("GET", &["v1", "usage"], Route::GetUsage),
     ("POST", &["v2", "query"], Route::QueryNamespaces),
 ];
 
@@ -117,7 +123,9 @@ impl Route {
     pub(crate) fn parse(method: &Method, path: &str) -> Result<Self> {
         let segments: Vec<&str> = path.split('/').skip(1).take(8).collect();
         let segments = match segments.as_slice() {
-            [_, "v1" | "v2", "namespaces", ..] | [_, "v2", "query"] => &segments[1..],
+            [_, "v1" | "v2", "namespaces", ..]
+            | [_, "v2", "query"]
+            | [_, "v1", "tokens" | "usage"] => &segments[1..],
             segments => segments,
         };
         let not_found = || ApiError::new(ErrorKind::NotFound, format!("no route {method} {path}"));
@@ -189,6 +197,8 @@ impl Route {
             ) => Some(Permission::Write),
             Self::ListNamespaces
             | Self::QueryNamespaces
+            | Self::CreateToken
+            | Self::GetUsage
             | Self::Namespace(
                 _,
                 Query | ExplainQuery | PinSnapshot | QuerySnapshot | MeasureRecall | GetMetadata
@@ -212,6 +222,8 @@ impl Route {
             Self::RequestBackup => "request_backup",
             Self::ListStoredNamespaces => "list_stored_namespaces",
             Self::ListNamespaces => "list_namespaces",
+            Self::CreateToken => "create_token",
+            Self::GetUsage => "get_usage",
             Self::QueryNamespaces => "query_namespaces",
             Self::Namespace(_, OpenSession) => "open_session",
             Self::Namespace(_, Write) => "write",

@@ -6,11 +6,14 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_engine::{Consistency, NamespaceName, QueryOutcome};
-use coldtier_index::model::QueryRequest;
+use coldtier_index::model::{Filter, QueryRequest};
 use coldtier_runtime::Ticket;
 use http::HeaderMap;
 
 use super::error::Result;
+
+/// The field of a row that names its namespace. It is the first attribute.
+pub(crate) const NAMESPACE_FIELD: &str = "$namespace";
 
 /// A namespace that shadows another one in a query.
 pub(crate) struct Overlay {
@@ -38,6 +41,8 @@ pub(crate) struct UnionQuery<'a> {
     /// At least one, in the order of their names.
     pub(crate) targets: Vec<UnionTarget>,
     pub(crate) request: Arc<QueryRequest>,
+    /// The filter of the client's token, which `request` already has.
+    pub(crate) visible_rows: Option<&'a Filter>,
     /// The namespace for which the request was routed to this node.
     pub(crate) served_name: Option<&'a NamespaceName>,
     /// Only its staleness applies to the other namespaces.
@@ -57,6 +62,7 @@ pub(crate) struct UnionOutcome {
     /// Its version and schema are those of the first target.
     pub(crate) outcome: QueryOutcome,
     pub(crate) snapshot_versions: BTreeMap<NamespaceName, u64>,
+    pub(crate) live_bytes: Vec<(NamespaceName, u64)>,
 }
 
 /// Reaches the servers of other namespaces.

@@ -37,6 +37,7 @@ use tower::Service;
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route};
 use crate::builders::Builders;
 use crate::handover::Handover;
+use crate::metering::Metering;
 use crate::net::listener::{LoadShedder, RequestService};
 use crate::replication::{PendingReads, Replicator};
 use crate::rpc::{PEER_PATH, PeerClient};
@@ -74,6 +75,7 @@ pub(crate) struct Routing {
     pub(crate) scatter: Arc<Scatter>,
     pub(crate) sessions: Arc<Sessions>,
     pub(crate) builders: Arc<Builders>,
+    pub(crate) metering: Arc<Metering>,
     pub(crate) handover: Arc<Handover>,
     pub(crate) resumed_reads: Arc<FairQueue>,
     pub(crate) pending_reads: PendingReads,

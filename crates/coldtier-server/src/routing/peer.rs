@@ -110,6 +110,7 @@ async fn answer_message(
             routing.engine.cancel_merge_job(&name, output_name).await;
             encode_message(&())
         }
+        PeerMessage::Metering(message) => Box::pin(routing.metering.answer_message(message)).await,
         PeerMessage::GetLoad => encode_message(&routing.replicator.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.replicator.start_follower(name)),
         PeerMessage::CheckHead(check) => {

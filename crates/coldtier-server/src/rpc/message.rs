@@ -10,6 +10,7 @@ use coldtier_engine::{
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::metering::MeteringMessage;
 use super::sessions::SessionMessage;
 use super::units::{ObjectRequest, TaskMessage};
 
@@ -75,6 +76,8 @@ pub(crate) enum PeerMessage {
     CancelMerge { name: NamespaceName, output_name: SegmentName },
     /// Concerns the sessions of a query of several namespaces. Since format version 4.
     Session(SessionMessage),
+    /// Concerns usage or a rate limit. Since format version 4.
+    Metering(MeteringMessage),
 }
 
 /// A replica's request for the current head.

@@ -1,6 +1,7 @@
 //! The messages that nodes exchange on their request threads. `routing` dispatches them.
 
 mod message;
+mod metering;
 mod sessions;
 mod units;
 
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use message::{
     EntryReply, HeadCheck, OwnerRequest, PeerMessage, PolledReply, ReplicaReport, ReportedProof,
 };
+pub(crate) use metering::{MeteringMessage, Usage, UsageBatch, UsageChange};
 pub(crate) use sessions::{
     OpenedSession, SessionFailure, SessionMessage, SessionReply, SessionRequest, SessionTasks,
 };

@@ -23,6 +23,8 @@ pub(crate) struct SessionRequest {
     /// If the namespace is an overlay, the attribute by which it shadows its base.
     pub(crate) shadow_attribute: Option<String>,
     pub(crate) hidden_rows: Option<Filter>,
+    /// A token's filter, which `request` already has. Other rows neither count nor shadow.
+    pub(crate) visible_rows: Option<Filter>,
 }
 
 /// The response to a [`SessionRequest`].

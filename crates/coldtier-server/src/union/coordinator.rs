@@ -73,6 +73,7 @@ impl Coordinator<'_> {
             expects_reuse: namespace_count <= SPECULATIVE_NAMESPACE_COUNT_MAX,
             shadow_attribute: None,
             hidden_rows: None,
+            visible_rows: self.query.visible_rows.cloned(),
         };
         let copy_bytes = (request.request.len() * namespace_count) as u64;
         if copy_bytes > REQUEST_COPY_BYTES_MAX {
@@ -145,11 +146,18 @@ impl Attempt<'_> {
             row_count: summaries().map(|summary| summary.row_count).sum(),
             updated_at_ms: summaries().map(|summary| summary.updated_at_ms).max().unwrap_or(0),
             pinned_replica_count: 0,
+            live_bytes: summaries().map(|summary| summary.live_bytes).sum(),
             statistics,
         };
         let versions =
             participants.iter().map(|p| (p.name.clone(), p.session.summary.snapshot_version));
-        Ok(UnionOutcome { outcome, snapshot_versions: versions.collect() })
+        let live_bytes =
+            participants.iter().map(|p| (p.name.clone(), p.session.summary.live_bytes));
+        Ok(UnionOutcome {
+            outcome,
+            snapshot_versions: versions.collect(),
+            live_bytes: live_bytes.collect(),
+        })
     }
 
     /// Opens a session of namespace `name`, with `request` or else the query's own.

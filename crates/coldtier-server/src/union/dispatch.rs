@@ -18,14 +18,11 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::sessions::Sessions;
-use crate::api::{ApiError, ErrorKind};
+use crate::api::{ApiError, ErrorKind, NAMESPACE_FIELD};
 use crate::rpc::{
     OpenedSession, PeerMessage, SessionFailure, SessionMessage, SessionReply, SessionTasks,
 };
 use crate::scatter::{ChainPosition, OutputMemory, TaskReads, get_unreserved_bytes};
-
-/// The field of a row that names its namespace.
-const NAMESPACE_FIELD: &str = "$namespace";
 
 /// The outputs of one phase in all sessions need no reservation up to this size, unless they are rows.
 const UNRESERVED_PHASE_BYTES_MAX: u64 = 4 << 20;

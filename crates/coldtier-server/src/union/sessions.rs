@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_cluster::encode_message;
 use coldtier_engine::{Consistency, Engine, EngineError, HeldSnapshot, NamespaceName, Result};
-use coldtier_index::model::Filter;
+use coldtier_index::model::{Filter, QueryRequest};
 use coldtier_runtime::{
     Admission, ExpiringMap, FairQueue, Holder, Instant, Permit, RequestKind, Ticket, catch_panic,
 };
@@ -33,6 +33,8 @@ const SESSION_OVERHEAD_BYTES: u64 = 8 << 10;
 struct Session {
     snapshot: Arc<HeldSnapshot>,
     units: UnitGroup,
+    /// The rows that a token must not see, if the query has statistics.
+    invisible_rows: Option<Filter>,
     holder: Holder,
     deadline: Instant,
     _memory: Permit,
@@ -80,20 +82,34 @@ impl Sessions {
             let Some(attribute) = &request.shadow_attribute else {
                 break (snapshot, statistics, Arc::default());
             };
-            match self.engine.read_shadow_values(&snapshot, attribute, &mut statistics).await {
+            match self
+                .engine
+                .read_shadow_values(
+                    &snapshot,
+                    attribute,
+                    request.visible_rows.as_ref(),
+                    &mut statistics,
+                )
+                .await
+            {
                 Ok(values) => break (snapshot, statistics, values),
                 Err(error) if self.engine.recover_held_query(&snapshot, &error).await? => {}
                 Err(error) => return Err(error),
             }
         };
-        let query = decode_session_request(&request.request).await?;
+        let query: QueryRequest = decode_session_request(&request.request).await?;
+        let visible_rows = request.visible_rows.filter(|_| query.has_statistics());
+        let invisible_rows = visible_rows.map(|filter| Filter::Not(Box::new(filter)));
         let (head, mut bound) = self.engine.bind_held_query(&snapshot, query).await?;
-        bound.hidden_rows =
-            request.hidden_rows.map(|filter| snapshot.bind_hidden_rows(&filter)).transpose()?;
+        bound.hidden_rows = join_filters(&invisible_rows, request.hidden_rows)
+            .map(|filter| snapshot.bind_hidden_rows(&filter))
+            .transpose()?;
         let holder = Holder { tenant: request.tenant, ..ticket.get_holder() };
         let units = UnitGroup::new(&self.scatter, &head, &bound, holder).await;
         let (unit_count, summary) = (units.count_units(), snapshot.create_summary());
-        let id = self.insert_session(snapshot.into(), units, holder, ticket.get_deadline()).await?;
+        let id = self
+            .insert_session(snapshot.into(), (units, invisible_rows), holder, ticket.get_deadline())
+            .await?;
         let server = self.peers.cluster.get_identity();
         Ok(OpenedSession { server, id, unit_count, summary, shadow_values, statistics })
     }
@@ -102,7 +118,7 @@ impl Sessions {
     async fn insert_session(
         &self,
         snapshot: Arc<HeldSnapshot>,
-        units: UnitGroup,
+        (units, invisible_rows): (UnitGroup, Option<Filter>),
         holder: Holder,
         deadline: Instant,
     ) -> Result<u128> {
@@ -110,7 +126,7 @@ impl Sessions {
         let ticket = self.issue_ticket(holder, deadline);
         let _memory = ticket.acquire_permit(&self.memory, size).await?;
         let id = self.peers.runtime.generate_u128();
-        let session = Session { snapshot, units, holder, deadline, _memory };
+        let session = Session { snapshot, units, invisible_rows, holder, deadline, _memory };
         self.sessions.insert_value(id, Arc::new(session), 0);
         Ok(id)
     }
@@ -136,8 +152,13 @@ impl Sessions {
         id: u128,
         filter: &Filter,
     ) -> Result<u128, SessionFailure> {
-        let Session { snapshot, units, holder, deadline, .. } = &*self.find_session(id)?;
-        let units = units.hide_rows(&self.scatter, snapshot.bind_hidden_rows(filter)?)?;
+        let Session { snapshot, units, invisible_rows, holder, deadline, .. } =
+            &*self.find_session(id)?;
+        let joined = invisible_rows
+            .as_ref()
+            .and_then(|_| join_filters(invisible_rows, Some(filter.clone())));
+        let hidden = snapshot.bind_hidden_rows(joined.as_ref().unwrap_or(filter))?;
+        let units = (units.hide_rows(&self.scatter, hidden)?, invisible_rows.clone());
         Ok(self.insert_session(snapshot.clone(), units, *holder, *deadline).await?)
     }
 
@@ -180,6 +201,10 @@ impl Sessions {
     fn find_session(&self, id: u128) -> Result<Arc<Session>, SessionFailure> {
         self.sessions.visit_value(&id, |session| session.clone()).ok_or(SessionFailure::Lost)
     }
+}
+
+fn join_filters(first: &Option<Filter>, second: Option<Filter>) -> Option<Filter> {
+    first.iter().cloned().chain(second).reduce(|first, second| Filter::Or(vec![first, second]))
 }
 
 impl From<EngineError> for SessionFailure {

@@ -74,6 +74,7 @@ fn a_highlight_stops_in_the_spaces_after_a_full_stop() {
     for separator in [" ", ")", " \u{93e}", "\u{200b}\u{93e} "] {
         let text = format!("Hello.{}World", separator.repeat(1_000_000));
         let highlight = ComputedAttribute::Highlight(Highlight {
+            patterns: Vec::new(),
             attribute: "text".into(),
             queries: vec![create_text_query("hello")],
             boundary: FragmentBoundary::Sentence,

@@ -71,6 +71,7 @@ impl<'a> Corpus<'a> {
     /// Returns the highlighted words of all rows.
     fn highlight_words(&self, query: TextQuery) -> Vec<&'a str> {
         let highlight = ComputedAttribute::Highlight(Highlight {
+            patterns: Vec::new(),
             attribute: "text".into(),
             queries: vec![query],
             boundary: FragmentBoundary::None,

@@ -139,6 +139,7 @@ fn add_extreme_values(generator: &mut Generator, document: &mut Document) {
 #[test]
 fn every_partition_gives_the_result_of_a_single_unit() {
     let highlight = ComputedAttribute::Highlight(Highlight {
+        patterns: Vec::new(),
         attribute: "titles".into(),
         queries: vec![create_text_query("w1 w2")],
         boundary: FragmentBoundary::Word,

@@ -5,12 +5,15 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use coldtier_engine::{CloneMode, CopyOperation, CopyState, NamespaceName};
 use coldtier_index::model::format_datetime;
 use serde_json::json;
+use subtle::ConstantTimeEq;
 
+use super::tenant::find_quota_error;
 use super::{RequestScope, encode_json, report_internal_error};
 use crate::api::auth::Permission;
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::route::COPY_TOKEN_PREFIX;
 use crate::api::wire::{ParsedWrite, WriteSummary, encode_write_response, parse_write};
+use crate::rpc::Usage;
 
 pub(super) async fn start_copy(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<Vec<u8>> {
     let ParsedWrite::CloneFrom { source, mode: CloneMode::Copy, replaces_rows: false } =
@@ -21,20 +24,29 @@ pub(super) async fn start_copy(scope: &RequestScope<'_>, name: &NamespaceName) -
         ));
     };
     scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
+    if let Some(error) = find_quota_error(scope, 0, Some(&source)).await? {
+        return Err(error.into());
+    }
     let operation = scope.api.engine.start_copy(source, name).await?;
-    let bytes = postcard::to_stdvec(&(name, operation)).map_err(report_internal_error)?;
+    let written_bytes = scope.api.engine.get_cached_live_bytes(&operation.source);
+    let usage = Usage { write_count: 1.0, written_bytes: written_bytes as f64, ..Usage::default() };
+    scope.api.metering.record_request(name, usage);
+    let mut bytes =
+        postcard::to_stdvec(&(operation, written_bytes)).map_err(report_internal_error)?;
+    bytes.extend(compute_tag(scope, name, &bytes)?);
     let token = format!("{COPY_TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes));
     scope.operation_location.get_or_init(|| format!("./operations/{token}"));
     encode_json(&json!({"token": token}))
 }
 
-/// The token needs no signature: a poll has the permissions to start the same copy.
 pub(super) async fn poll_copy(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<Vec<u8>> {
     let reject_token = || {
         let message = format!("namespace '{name}' has no such operation, or it has expired");
         ApiError::new(ErrorKind::NotFound, message)
     };
-    let operation = decode_token(scope.parts.uri.path(), name).ok_or_else(reject_token)?;
+    let (operation, written_bytes) = decode_token(scope, name)?.ok_or_else(reject_token)?;
+    let mut summary = WriteSummary::default();
+    summary.logical_bytes = written_bytes;
     scope.get_grant()?.check_permission(Permission::Read, Some(&operation.source))?;
     let mut body = match scope.api.engine.poll_copy(name, &operation).await? {
         CopyState::Expired => return Err(reject_token()),
@@ -48,9 +60,8 @@ pub(super) async fn poll_copy(scope: &RequestScope<'_>, name: &NamespaceName) ->
             let result = match result {
                 Ok(outcome) => {
                     let duration = std::time::Duration::from_millis(duration_ms);
-                    let response =
-                        encode_write_response(&outcome, WriteSummary::default(), duration)
-                            .and_then(|json| serde_json::from_slice::<serde_json::Value>(&json));
+                    let response = encode_write_response(&outcome, summary, duration)
+                        .and_then(|json| serde_json::from_slice::<serde_json::Value>(&json));
                     json!({"success": response.map_err(report_internal_error)?})
                 }
                 Err(error) => json!({"error": ApiError::from(error).describe_operation_error()}),
@@ -63,10 +74,20 @@ pub(super) async fn poll_copy(scope: &RequestScope<'_>, name: &NamespaceName) ->
     encode_json(&body)
 }
 
-fn decode_token(path: &str, name: &NamespaceName) -> Option<CopyOperation> {
-    let text = path.rsplit('/').next()?.strip_prefix(COPY_TOKEN_PREFIX)?;
-    let (destination, operation): (NamespaceName, CopyOperation) =
-        postcard::from_bytes(&URL_SAFE_NO_PAD.decode(text).ok()?).ok()?;
-    let has_valid_time = (0..1 << 46).contains(&operation.started_at_ms);
-    (destination == *name && has_valid_time).then_some(operation)
+/// A poll can start the copy, so a token must prove that it has passed the quota and was billed.
+fn compute_tag(scope: &RequestScope<'_>, name: &NamespaceName, claims: &[u8]) -> Result<[u8; 32]> {
+    // The input of a client's token starts with a digest instead.
+    scope.api.node.sign_token(&[&[u8::MAX; 32], name.as_str().as_bytes(), b"/", claims].concat())
+}
+
+/// Returns the operation and its billed bytes.
+fn decode_token(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+) -> Result<Option<(CopyOperation, u64)>> {
+    let text = scope.parts.uri.path().rsplit_once(COPY_TOKEN_PREFIX).unwrap_or_default().1;
+    let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+    let Some((claims, tag)) = bytes.split_last_chunk::<32>() else { return Ok(None) };
+    let is_valid = bool::from(compute_tag(scope, name, claims)?.ct_eq(tag));
+    Ok(postcard::from_bytes(claims).ok().filter(|_| is_valid))
 }

@@ -7,6 +7,7 @@ mod node;
 mod query;
 mod recovery;
 mod slow_query;
+mod tenant;
 mod union;
 mod write;
 
@@ -110,6 +111,8 @@ async fn execute_request(
         Route::GetBackup => recovery::get_backup(&scope),
         Route::RequestBackup => recovery::request_backup(api).boxed().await,
         Route::ListStoredNamespaces => recovery::list_stored_namespaces(&scope).boxed().await,
+        Route::CreateToken => tenant::create_token(&scope),
+        Route::GetUsage => tenant::get_usage(&scope).boxed().await,
         Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,
         Route::QueryNamespaces => {
             ticket.run_handler(query::execute_query(&scope, None, None).boxed()).await?

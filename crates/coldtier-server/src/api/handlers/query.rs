@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use coldtier_engine::{Consistency, NamespaceName, RecallSample};
+use coldtier_engine::{Consistency, NamespaceName, QueryOutcome, RecallSample};
 use coldtier_index::model::limits::{RESULT_BYTES_MAX, RESULT_ROW_COUNT_MAX};
 use coldtier_index::model::{DistanceMetric, Id, Projection, Query, QueryRequest, Schema};
-use coldtier_index::query::ResultRow;
+use coldtier_index::query::{QueryResult, ResultRow};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;
@@ -15,10 +15,12 @@ use super::union::{execute_union, select_targets};
 use super::{RequestScope, encode_json, report_internal_error};
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
+use crate::api::union::{NAMESPACE_FIELD, UnionTarget};
 use crate::api::wire::{
     AsOf, ParsedQuery, SnapshotVersions, VectorEncoding, WireRow, encode_query_response,
     estimate_json_length, get_result_size, parse_query, parse_recall,
 };
+use crate::rpc::Usage;
 
 /// The assumed memory of a row with attributes: 768 dimensions, decoded and as JSON.
 const RESULT_ROW_BYTES: u64 = 12 << 10;
@@ -74,7 +76,7 @@ pub(super) async fn execute_query(
     };
     let api = scope.api;
     let ParsedQuery {
-        request,
+        mut request,
         consistency,
         vector_encoding,
         is_multi_query,
@@ -82,22 +84,35 @@ pub(super) async fn execute_query(
         targets,
         overlay,
     } = parse_reserved_body(scope, parse_query).await?;
-    let targets = select_targets(name, targets, overlay)?;
+    let mut targets = select_targets(name, targets, overlay)?;
+    let (row_filter, is_union) = (scope.get_grant()?.get_row_filter(), targets.is_some());
+    if let Some(filter) = row_filter {
+        request.add_filter(filter);
+        // A session also removes the other rows from the statistics.
+        if let Some(name) = name.filter(|_| request.has_statistics()) {
+            targets.get_or_insert_with(|| vec![UnionTarget { name: name.clone(), overlay: None }]);
+        }
+    }
+    let query_count = request.queries.len() as u64;
     let confirmed_sequence = scope.confirmed_sequence;
     let consistency = Consistency { confirmed_sequence, pinned_version, ..consistency };
     if let Some(byte_count) = estimate_large_result(&request) {
         scope.ticket.reserve_result_memory(byte_count).await?;
     }
     let (shape, parsed_at) = (QueryShape::new(&request), api.runtime.now());
-    let mut snapshot_versions = BTreeMap::new();
-    let outcome = match (targets, name, selector) {
+    let (mut snapshot_versions, mut live_bytes) = (BTreeMap::new(), Vec::new());
+    let mut outcome = match (targets, name, selector) {
         (None, Some(name), None) => api.engine.execute_query(name, request, consistency).await?,
         (None, Some(name), Some(AsOf(selector))) => {
             Box::pin(api.engine.query_restore_point(name, request, selector)).await?
         }
         (Some(targets), _, None) if pinned_version.is_none() => {
-            let union = Box::pin(execute_union(scope, targets, request, consistency)).await?;
-            snapshot_versions = union.snapshot_versions;
+            let mut union = Box::pin(execute_union(scope, targets, request, consistency)).await?;
+            live_bytes = union.live_bytes;
+            match is_union {
+                true => snapshot_versions = union.snapshot_versions,
+                false => remove_namespace_fields(&mut union.outcome),
+            }
             union.outcome
         }
         _ => {
@@ -120,6 +135,21 @@ pub(super) async fn execute_query(
         api.slow_query_log.record_query(scope, name, shape, &outcome.statistics, finished_at);
     }
     let result_size = get_result_size(&outcome);
+    let own_bytes = name.filter(|_| live_bytes.is_empty()).map(|name| (name, outcome.live_bytes));
+    let sizes = own_bytes.into_iter().chain(live_bytes.iter().map(|(name, size)| (name, *size)));
+    for (index, (name, size)) in sizes.enumerate() {
+        let usage = Usage {
+            query_count: 1.0,
+            queried_bytes: (size * query_count) as f64,
+            returned_bytes: if index == 0 { result_size as f64 } else { 0.0 },
+            ..Usage::default()
+        };
+        api.metering.record_request(name, usage);
+    }
+    outcome.live_bytes *= query_count;
+    if row_filter.is_some() {
+        clear_statistics(&mut outcome);
+    }
     let byte_count = result_size + estimate_json_length(&outcome, result_size, vector_encoding);
     if byte_count > UNRESERVED_RESPONSE_BYTES_MAX {
         scope.ticket.reserve_result_memory(byte_count as u64).await?;
@@ -135,6 +165,21 @@ pub(super) async fn execute_query(
         )
     };
     run_sized_work(&api.runtime, result_size, encode).await.map_err(report_internal_error)
+}
+
+fn remove_namespace_fields(outcome: &mut QueryOutcome) {
+    for result in &mut outcome.response.results {
+        if let QueryResult::Rows(rows) = result {
+            rows.iter_mut()
+                .for_each(|row| row.attributes.retain(|(name, _)| name != NAMESPACE_FIELD));
+        }
+    }
+}
+
+/// Clears what depends on the rows that a token hides. The bytes read would show which terms they have.
+fn clear_statistics(outcome: &mut QueryOutcome) {
+    (outcome.row_count, outcome.live_bytes, outcome.updated_at_ms) = (0, 0, 0);
+    (outcome.statistics, outcome.response.scanned_code_count) = Default::default();
 }
 
 /// Parses the body. A large one first reserves the memory of its operands.

@@ -6,6 +6,7 @@ use coldtier_storage::keys::SLOT_COUNT;
 use serde::Deserialize;
 use serde_json::json;
 
+use super::tenant::find_quota_error;
 use super::write::build_write_options;
 use super::{RequestScope, encode_json};
 use crate::api::auth::Permission;
@@ -45,6 +46,9 @@ pub(super) async fn restore_namespace(
 ) -> Result<Vec<u8>> {
     let RestoreBody { as_of: AsOf(selector) } = scope.parse_body(|body| parse_json(body)).await?;
     let options = build_write_options(scope).await?;
+    if let Some(error) = find_quota_error(scope, 0, None).await? {
+        return run_restore(scope, scope.api.engine.refuse_write(name, error, options)).await;
+    }
     run_restore(scope, scope.api.engine.restore_namespace(name, selector, options)).await
 }
 

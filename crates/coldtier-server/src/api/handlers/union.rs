@@ -43,6 +43,7 @@ pub(super) async fn execute_union(
     let query = UnionQuery {
         targets,
         request: Arc::new(request),
+        visible_rows: scope.get_grant()?.get_row_filter(),
         served_name: scope.route.get_namespace(),
         consistency,
         headers: &scope.parts.headers,

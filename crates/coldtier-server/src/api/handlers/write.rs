@@ -1,13 +1,14 @@
 //! The routes that commit.
 
 use coldtier_engine::{
-    EngineError, Idempotency, MetadataChange, NamespaceMetadata, NamespaceName, Preparation,
-    RequestAttempt, WriteOptions, WriteOutcome,
+    CloneMode, EngineError, Idempotency, MetadataChange, NamespaceMetadata, NamespaceName,
+    Preparation, RequestAttempt, WriteOptions, WriteOutcome,
 };
 use coldtier_index::model::WriteRequest;
 use coldtier_runtime::BodyStage;
 use serde_json::json;
 
+use super::tenant::find_quota_error;
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
 use crate::api::body::run_body_work;
@@ -18,6 +19,7 @@ use crate::api::wire::{
     parse_write,
 };
 use crate::api::{AuditEntry, IDEMPOTENCY_KEY_HEADER};
+use crate::rpc::Usage;
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
 
@@ -26,6 +28,11 @@ pub(super) async fn write_namespace(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let (outcome, summary) = commit_body(scope, name, parse_write).await?;
+    let written_bytes = summary.compute_written_bytes(outcome.row_counts) as f64;
+    scope
+        .api
+        .metering
+        .record_request(name, Usage { write_count: 1.0, written_bytes, ..Usage::default() });
     let total_time = scope.api.runtime.now() - scope.started_at;
     encode_write_response(&outcome, summary, total_time).map_err(report_internal_error)
 }
@@ -51,6 +58,13 @@ async fn commit_body(
         let (reservation, write) = parse.map_err(EngineError::from)??;
         match write {
             ParsedWrite::Rows(request, summary) => {
+                if summary.has_values()
+                    && let Some(error) =
+                        find_quota_error(scope, summary.logical_bytes, None).await?
+                {
+                    drop((request, reservation));
+                    break (Box::pin(engine.refuse_write(name, error, options)).await?, summary);
+                }
                 let audit_entry = may_destroy_data(&request).then(|| AuditEntry::new(scope.parts));
                 let attempt =
                     engine.attempt_write(name, *request, &options, preparation, reservation);
@@ -66,7 +80,10 @@ async fn commit_body(
             ParsedWrite::CloneFrom { source, mode, replaces_rows } => {
                 drop(reservation);
                 scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
-                let outcome = if replaces_rows {
+                let outcome = if let Some(error) = find_quota_error(scope, 0, Some(&source)).await?
+                {
+                    Box::pin(engine.refuse_write(name, error, options)).await?
+                } else if replaces_rows {
                     let audit_entry = AuditEntry::new(scope.parts);
                     let result = engine.replace_namespace(&source, name, mode, options).await;
                     let result = result.map_err(ApiError::from);
@@ -75,7 +92,11 @@ async fn commit_body(
                 } else {
                     engine.clone_namespace(&source, name, mode, options).await?
                 };
-                break (outcome, WriteSummary::default());
+                let mut summary = WriteSummary::default();
+                if mode == CloneMode::Copy {
+                    summary.logical_bytes = engine.get_cached_live_bytes(name);
+                }
+                break (outcome, summary);
             }
         }
     };

@@ -114,6 +114,9 @@ fn list_parameters(route: &Route) -> Vec<Value> {
         parameters.push(describe("query", "partition", describe_integer()));
         parameters.push(describe("query", "from_backup", describe_type("boolean")));
     }
+    if *route == Route::GetUsage {
+        parameters.push(describe("query", "prefix", describe_type("string")));
+    }
     if *route == Route::ListNamespaces {
         let texts = ["prefix", "cursor"];
         parameters.extend(texts.map(|name| describe("query", name, describe_type("string"))));
@@ -140,6 +143,8 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             None,
             "StoredNamespaces",
         ),
+        Route::CreateToken => ("Issue a short-lived token", Some("TokenRequest"), "Token"),
+        Route::GetUsage => ("Sum the usage under a prefix", None, "Usage"),
         Route::ListNamespaces => ("List namespaces", None, "NamespacePage"),
         Route::QueryNamespaces => {
             ("Query several namespaces as one", Some("QueryRequest"), "UnionQueryResponse")

@@ -3,8 +3,8 @@
 use serde_json::{Value, json};
 
 use super::schema::{
-    describe_array, describe_integer, describe_map, describe_options, describe_type,
-    describe_union, refer_to,
+    describe_array, describe_integer, describe_map, describe_object, describe_options,
+    describe_type, describe_union, refer_to,
 };
 
 pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
@@ -31,6 +31,13 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         ("FullTextConfig", describe_full_text_config()),
         ("WriteRequest", describe_write()),
         ("QueryRequest", describe_query()),
+        (
+            "TokenRequest",
+            describe_object(
+                json!({"namespaces": describe_array(string.clone())}),
+                json!({"filters": refer_to("Filter"), "expires_in_seconds": describe_integer()}),
+            ),
+        ),
         ("RecallRequest", describe_options(json!({}), recall_fields)),
         ("MetadataUpdate", describe_options(json!({}), metadata)),
         ("Encryption", describe_options(json!({"mode": {"enum": ["default"]}}), json!({}))),

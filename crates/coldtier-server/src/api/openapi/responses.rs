@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 use super::schema::{
     describe_array, describe_integer, describe_map, describe_object, describe_type, refer_to,
 };
+use crate::rpc::Usage;
 
 pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     let string = describe_type("string");
@@ -26,6 +27,14 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
             describe_object(json!({"namespaces": names}), json!({"next_cursor": string})),
         ),
         ("QueryPlan", describe_object(plan, json!({}))),
+        ("Token", describe_object(json!({"token": string, "expires_at": string}), json!({}))),
+        (
+            "Usage",
+            describe_object(
+                Value::from_iter(Usage::FIELD_NAMES.map(|name| (name, describe_type("number")))),
+                json!({}),
+            ),
+        ),
         ("CopyToken", describe_object(json!({"token": string}), json!({}))),
         ("CopyOperation", describe_copy_operation()),
         ("Metadata", describe_metadata()),

@@ -6,8 +6,9 @@ use coldtier_index::model::limits::{FUZZY_DISTANCE_MAX, LIST_LENGTH_MAX};
 use coldtier_index::model::{
     Comparison, Filter, FuzzyQuery, Predicate, TextInput, TextQuery, Value, quote_text,
 };
+use serde_json::value::RawValue;
 
-use super::json::{Json, List};
+use super::json::{Json, List, parse_json};
 use crate::api::error::{ApiError, Result};
 
 /// A longer string takes enough of the body.
@@ -16,6 +17,16 @@ const SHORT_STRING_LENGTH_MAX: usize = 2;
 /// Parses the optional filter in `field`.
 pub(super) fn parse_filter_field(field: &str, items: Option<List<Json>>) -> Result<Option<Filter>> {
     items.map(|items| parse_filter(&items.0)).transpose().map_err(|error| error.add_context(field))
+}
+
+/// Parses the `filters` of a token.
+pub(in crate::api) fn parse_token_filter(json: &RawValue) -> Result<Filter> {
+    #[derive(serde::Deserialize)]
+    struct Claims {
+        filters: List<Json>,
+    }
+    let Claims { filters } = parse_json(format!(r#"{{"filters":{json}}}"#).as_bytes())?;
+    parse_filter(&filters.0).map_err(|error| error.add_context("filters"))
 }
 
 pub(super) fn parse_filter(items: &[Json]) -> Result<Filter> {

@@ -75,6 +75,13 @@ pub(super) fn parse_nested_json<'a, T: Deserialize<'a>, E: de::Error>(
     })
 }
 
+/// Distinguishes a null field from an absent one, whose default is `None`.
+pub(in crate::api) fn deserialize_present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
+}
+
 /// Appends `item` and counts it against [`STRUCTURE_BYTES_MAX`].
 pub(super) fn push_counted<T, E: de::Error>(items: &mut Vec<T>, item: T) -> Result<(), E> {
     let previous_capacity = items.capacity();

@@ -20,7 +20,8 @@ mod vector;
 mod write;
 
 pub(super) use as_of::AsOf;
-pub(super) use json::parse_json;
+pub(super) use filter::parse_token_filter;
+pub(super) use json::{deserialize_present, parse_json};
 pub(super) use query::{ParsedQuery, parse_query, parse_recall};
 pub(super) use response::{
     SnapshotVersions, VectorEncoding, WireRow, encode_query_response, encode_write_response,

@@ -271,7 +271,7 @@ pub(in crate::api) fn encode_query_response(
         result,
         versions,
         billing: QueryBilling {
-            billable_logical_bytes_queried: 0,
+            billable_logical_bytes_queried: outcome.live_bytes,
             billable_logical_bytes_returned: result_size,
         },
         performance: QueryPerformance {
@@ -375,7 +375,7 @@ pub(in crate::api) fn encode_write_response(
         upserted_ids: ids.upserted.iter().map(WireId).collect(),
         patched_ids: ids.patched.iter().map(WireId).collect(),
         deleted_ids: ids.deleted.iter().map(WireId).collect(),
-        billing: serde_json::json!({"billable_logical_bytes_written": summary.logical_bytes}),
+        billing: serde_json::json!({"billable_logical_bytes_written": summary.compute_written_bytes(counts)}),
         performance: serde_json::json!({"server_total_ms": total_time.as_millis() as u64}),
     })
 }

@@ -1,15 +1,15 @@
 //! The bodies of the routes that write rows, the schema or the metadata.
 
-use coldtier_engine::{CloneMode, MetadataChange, NamespaceName};
+use coldtier_engine::{CloneMode, MetadataChange, NamespaceName, RowCounts};
 use coldtier_index::model::{
     DistanceMetric, Filter, NamedValues, UntypedRow, WriteConditions, WriteRequest,
 };
+use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Deserializer};
 
 use super::as_of::AsOf;
 use super::filter::{parse_filter, parse_filter_field};
-use super::json::{Json, List, Members, Shorthand, parse_json};
+use super::json::{Json, List, Members, Shorthand, deserialize_present, parse_json};
 use super::rows::{Columns, Row, parse_rows, parse_values};
 use super::schema::{SchemaBody, parse_schema};
 use crate::api::error::{ApiError, Result};
@@ -28,7 +28,24 @@ pub(in crate::api) struct WriteSummary {
     pub(super) has_patches: bool,
     pub(super) has_deletes: bool,
     pub(super) allows_partial: bool,
-    pub(super) logical_bytes: usize,
+    /// The upserted and patched rows as sent, or the source of a copy.
+    pub(in crate::api) logical_bytes: u64,
+    patched_id_count: u64,
+    /// The values of `patch_by_filter`.
+    patch_bytes: u64,
+}
+
+impl WriteSummary {
+    /// Reports whether the write can add data.
+    pub(in crate::api) fn has_values(&self) -> bool {
+        self.logical_bytes + self.patch_bytes > 0
+    }
+
+    /// Returns `billable_logical_bytes_written`. A deleted row counts as an id of 8 bytes.
+    pub(in crate::api) fn compute_written_bytes(&self, counts: RowCounts) -> u64 {
+        let filtered_count = counts.patched.saturating_sub(self.patched_id_count);
+        self.logical_bytes + filtered_count * (self.patch_bytes + 8) + counts.deleted * 8
+    }
 }
 
 #[derive(Deserialize)]
@@ -82,12 +99,6 @@ struct MetadataUpdate {
 #[serde(deny_unknown_fields)]
 struct Pinning {
     replicas: Option<usize>,
-}
-
-fn deserialize_present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    T::deserialize(deserializer).map(Some)
 }
 
 #[derive(Deserialize)]
@@ -216,7 +227,16 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         has_deletes,
         allows_partial: request.delete_by_filter_allow_partial
             || request.patch_by_filter_allow_partial,
-        logical_bytes: request.upserts.iter().chain(&request.patches).map(get_row_size).sum(),
+        logical_bytes: request
+            .upserts
+            .iter()
+            .chain(&request.patches)
+            .map(get_row_size)
+            .sum::<usize>() as u64,
+        patched_id_count: request.patches.len() as u64,
+        patch_bytes: (request.patch_by_filter.iter().flat_map(|(_, values)| values))
+            .map(|(_, value)| value.get_logical_size() as u64)
+            .sum(),
     };
     Ok((request, summary))
 }

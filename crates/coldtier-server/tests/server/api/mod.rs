@@ -20,6 +20,7 @@ mod restore_points;
 mod stalled_uploads;
 mod stored_format;
 mod text_normalization;
+mod tokens;
 mod transport;
 mod unions;
 mod write_filters;

@@ -94,6 +94,7 @@ async fn every_documented_route_succeeds() {
                 "query_namespaces" => {
                     json!({"namespaces": ["documents"], "rank_by": ["id", "asc"], "top_k": 1})
                 }
+                "create_token" => json!({"namespaces": ["documents"]}),
                 "write" => json!({"deletes": [1]}),
                 "restore_namespace" => json!({"as_of": 1}),
                 "update_schema" => json!({"new": "int"}),
@@ -106,6 +107,13 @@ async fn every_documented_route_succeeds() {
             }
             let node = match operation_id.ends_with("backup") {
                 true => start_with_backup().await,
+                false if operation_id == "get_usage" => {
+                    let name = "usage".to_owned().try_into().ok();
+                    TestNode::start_on_store(Default::default(), |config, _| {
+                        config.usage.usage_namespace = name
+                    })
+                    .await
+                }
                 false => TestNode::start_with_documents().await,
             };
             if operation_id == "poll_write" {

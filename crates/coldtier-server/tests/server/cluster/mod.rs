@@ -30,6 +30,7 @@ mod scratch;
 mod sdk_retries;
 mod slow_nodes;
 mod snapshot_pins;
+mod tenants;
 mod traffic;
 mod unions;
 mod upgrade;
