@@ -47,6 +47,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Full scale with the new read path and format](full-scale-version-2.md)
 - [What broke at full scale](full-scale.md)
 - [Stored bytes after churn](garbage-collection.md)
+- [Matching lines and Fuzzy](grep-lines-and-fuzzy.md)
 - [Progress and refusals of the group commit](group-commit.md)
 - [Guarding the main job's cost in CI](guard-of-the-main-job.md)
 - [Handover: a deploy without cold queries](handover.md)
@@ -99,6 +100,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Striping large segments](striping.md)
 - [The outcome of a swap](swap-outcomes.md)
 - [The synthetic corpus](synthetic-corpus.md)
+- [Tokens, usage and cluster-wide limits](tenant-control.md)
 - [Invisible and equivalent characters](text-normalization.md)
 - [Membership at 1,000 nodes](thousand-nodes.md)
 - [Throttling: when to trade bytes for requests](throttling.md)

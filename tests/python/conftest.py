@@ -42,8 +42,12 @@ class Cluster:
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    data_directory = tmp_path_factory.mktemp("cluster")
+    yield from run_cluster(tmp_path_factory.mktemp("cluster"))
+
+
+def run_cluster(data_directory: Path, *serve_options: str) -> Iterator[Cluster]:
     options = ["--listen=127.0.0.1:0", "--profile=instant", f"--data-dir={data_directory}"]
+    options += ["--", *serve_options]
     with subprocess.Popen([BINARY, "dev", *options], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None

@@ -101,5 +101,6 @@ def test_fuzzy(chunks: Namespace, text: str, case_sensitive: bool, expected: lis
 def test_invalid_fuzzy(
     chunks: Namespace, attribute: str, text: str, distances: Any, message: str
 ) -> None:
+    fuzzy: Any = (attribute, "Fuzzy", text, {"max_edit_distance": distances})
     with pytest.raises(APIStatusError, match=message):
-        chunks.query(filters=(attribute, "Fuzzy", text, {"max_edit_distance": distances}), limit=1)
+        chunks.query(filters=fuzzy, limit=1)

@@ -108,7 +108,9 @@ pub(super) fn replace_contents(
     mut contents: Contents,
     now_ms: i64,
 ) -> WriteOutcome {
-    contents.extension = head.contents.as_ref().map(|c| c.extension.clone()).unwrap_or_default();
+    let current = head.contents.as_ref().map(|c| c.extension.clone()).unwrap_or_default();
+    contents.extension.pinned_replica_count = current.pinned_replica_count;
+    contents.extension.copy = contents.extension.copy.or(current.copy);
     if let Some(current) = &head.contents {
         let next_id = &mut Arc::make_mut(&mut contents.schema).next_attribute_id;
         *next_id = current.schema.next_attribute_id.max(*next_id);

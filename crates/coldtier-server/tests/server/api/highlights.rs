@@ -65,7 +65,7 @@ async fn rejects_invalid_highlights() {
         ("lines", json!({}), 400, "requires BM25"),
         ("path", json!({"rank_fragments_by": score}), 400, "full_text_search"),
         ("text", json!({"fragment_limit": 1025}), 400, "fragment_limit is 1025"),
-        ("text", json!({"fragment_by": "line"}), 422, "unknown variant `line`"),
+        ("text", json!({"fragment_by": "page"}), 422, "unknown variant `page`"),
     ] {
         let query = build_query(json!(["text", "BM25", "a"]), attribute, options);
         node.post(QUERY_PATH, query).await.assert_error(status, message);
