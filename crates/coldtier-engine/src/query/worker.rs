@@ -114,7 +114,10 @@ impl UnitWorker {
         UnitTask { unit, part, query_id, request, request_bytes, task, mode, role }: UnitTask,
         context: &RequestContext,
     ) -> (Result<TaskOutput>, u64) {
-        let visits_rows = matches!(task, Task::Rank { .. } | Task::Aggregate { .. });
+        let segment_id = unit.segments.first().map_or(0, |segment| segment.id);
+        let key = task.get_session_index().map(|index| (query_id, segment_id, part, index));
+        let session = key.and_then(|key| self.sessions.remove_value(&key));
+        let visits_rows = task.visits_rows(session.is_some());
         let row_count = match visits_rows {
             true => unit.segments.iter().map(HeadSegment::count_live_rows).sum(),
             false => 0,
@@ -122,12 +125,12 @@ impl UnitWorker {
         let pool =
             is_expensive(request.get_request(), row_count).then_some(BlockingClass::Foreground);
         let mut executor = self.segment_reader.create_unit_executor(&unit, context, pool);
+        if request.has_approximate_search() {
+            executor = executor.with_directory_prefetch();
+        }
         executor.set_mode(mode);
         executor.is_cache_only |= role == WorkerRole::OptionalHelper;
-        let segment_id = unit.segments.first().map_or(0, |segment| segment.id);
-        let key = task.get_session_index().map(|index| (query_id, segment_id, part, index));
-        let has_successor = task.has_successor();
-        let result = match key.and_then(|key| self.sessions.remove_value(&key)) {
+        let result = match session {
             Some(session) => {
                 let plan = Plan::resume(session.get_reader().clone(), session.run_task(task));
                 executor.drive_plan(plan, |_| ()).await
@@ -157,7 +160,9 @@ impl UnitWorker {
         let result = result.map(|(output, session)| {
             let size =
                 SESSION_OVERHEAD_BYTES + request_bytes + session.get_reader().count_held_bytes();
-            if let Some(key) = key.filter(|_| has_successor && size <= SESSION_CAPACITY_BYTES / 2) {
+            if let Some(key) =
+                key.filter(|_| output.expects_successor() && size <= SESSION_CAPACITY_BYTES / 2)
+            {
                 self.sessions.insert_value(key, session, size);
             }
             output

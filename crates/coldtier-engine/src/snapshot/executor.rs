@@ -56,7 +56,7 @@ impl Executor {
         }
     }
 
-    pub(super) fn with_directory_prefetch(self) -> Self {
+    pub(crate) fn with_directory_prefetch(self) -> Self {
         Self { prefetches_directories: true, ..self }
     }
 

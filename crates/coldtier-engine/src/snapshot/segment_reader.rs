@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::AttributeId;
@@ -19,6 +20,9 @@ use crate::{NamespaceName, ScatteredHead, UnitClient, UnitObject};
 
 /// Below this many queries a second, a commit does not wait for workers.
 const STAGED_QUERY_RATE_MIN: f64 = 0.1;
+
+/// Exceeds the time from the first task of a cold scattered query to its last round.
+const COLD_QUERY_DURATION: Duration = Duration::from_secs(1);
 
 /// Opens the objects of segments through the block cache.
 pub(crate) struct SegmentReader {
@@ -82,7 +86,7 @@ impl SegmentReader {
         (local_segments, staging)
     }
 
-    /// Like [`Self::create_head_executor`], for the segments of `unit`.
+    /// Like [`Self::create_executor`] for the segments of `unit`, which are opened only once.
     pub(crate) fn create_unit_executor(
         &self,
         unit: &Unit,
@@ -90,7 +94,7 @@ impl SegmentReader {
         pool: Option<BlockingClass>,
     ) -> Executor {
         let objects = unit.objects.get_or_init(|| self.open_objects(&unit.name, &unit.segments));
-        Executor::new(&self.runtime, objects.clone(), context, pool).with_directory_prefetch()
+        Executor::new(&self.runtime, objects.clone(), context, pool)
     }
 
     pub(crate) fn create_executor(
@@ -191,8 +195,12 @@ impl SegmentReader {
         }
     }
 
-    /// Like [`Self::record_segment_use`], for all segments of `unit`.
+    /// Like [`Self::record_segment_use`], for all segments of `unit`. The unit waits for the others
+    /// between its rounds, and a load that began then would take the link from the next one.
     pub(crate) fn record_unit_use(&self, unit: &Unit, executor: &Executor) {
+        if unit.get_object().is_some() {
+            executor.objects.0.values().for_each(|object| object.defer_load(COLD_QUERY_DURATION));
+        }
         unit.segments.iter().for_each(|s| record_use(s, executor, LoadPolicy::Speculative));
     }
 }

@@ -9,6 +9,7 @@
 //! | [`rank`] | its first rows or groups; on request, their ids or keys | orders, caps, pages and fuses the rows, or sums the groups |
 //! | [`fetch`] | the attributes of its rows on the page | restores their order |
 //!
+//! The units of an approximate search rank in several tasks, which [share their bounds](vector_search).
 //! The phases add no storage round. All subqueries, segments, terms and filter operands are joined,
 //! so they share rounds:
 //!
@@ -64,7 +65,9 @@ pub use self::unit::{BoundRequest, HiddenRows};
 use self::unit::{LocalUnit, UnitMemory};
 pub use self::values::{KeyTuple, LongKeyForm};
 pub use self::vector_presence::find_rows_with_vectors;
-pub use self::vector_search::{Neighbor, VectorSearch, search_vectors};
+pub use self::vector_search::{
+    Neighbor, SearchBounds, SearchReport, SearchStep, VectorSearch, search_vectors,
+};
 use crate::model::{Document, Filter, QueryRequest, Result, Schema};
 use crate::plan::Reader;
 use crate::segment::Snapshot;

@@ -8,6 +8,8 @@ use super::fetch::FetchedRows;
 use super::rank::{PartialGroups, PartialRanking};
 use super::statistics::Statistics;
 use super::values::{KeyTuple, LongKeyForm};
+use super::vector_search::{SearchBounds, SearchReport, SearchStep};
+use crate::model::limits::SUBQUERY_COUNT_MAX;
 use crate::model::{Id, IndexError, Result};
 use crate::segment::SegmentId;
 
@@ -56,6 +58,9 @@ pub enum Task {
     ReadStatistics { query_index: usize, scope: ScoreScope },
     /// Finds the unit's first `offset + limit` rows, with the `statistics` of all units.
     Rank { query_index: usize, statistics: Statistics },
+    /// Continues the approximate search of one stage of pages, past the steps that `bounds` answer. Its
+    /// output is the report of the next step, or else a ranking.
+    Search { query_index: usize, stage_index: usize, bounds: Box<SearchBounds> },
     /// Finds the unit's first `limit` groups.
     Aggregate { query_index: usize },
     /// Reads the ids that order tied `rows`. A round for them also reads `prefetched_rows`.
@@ -68,19 +73,35 @@ pub enum Task {
 }
 
 impl Task {
-    /// Returns the subquery whose [`UnitSession`](super::UnitSession) this task starts or continues.
-    /// The tasks of one session never overlap.
+    /// Returns the [`UnitSession`](super::UnitSession) that this task starts or continues: the index of
+    /// the subquery, except in a further stage. The tasks of one session never overlap.
     pub fn get_session_index(&self) -> Option<usize> {
         match *self {
             Self::ReadStatistics { query_index, scope: ScoreScope::Ranking }
             | Self::Rank { query_index, .. } => Some(query_index),
+            Self::Search { query_index, stage_index, .. } => {
+                Some(query_index + stage_index * SUBQUERY_COUNT_MAX)
+            }
             _ => None,
         }
     }
 
-    /// Reports whether a further task of the session follows, and uses the inputs of this one.
-    pub fn has_successor(&self) -> bool {
-        matches!(self, Self::ReadStatistics { scope: ScoreScope::Ranking, .. })
+    /// Reports whether the time of this task grows with the unit's rows.
+    pub fn visits_rows(&self, has_session: bool) -> bool {
+        match self {
+            Self::Search { bounds, .. } => {
+                !has_session || bounds.get_step() != Some(SearchStep::Estimates)
+            }
+            _ => self.starts_search(),
+        }
+    }
+
+    /// Reports whether this is the first task of its subquery that visits the unit's rows.
+    pub fn starts_search(&self) -> bool {
+        match self {
+            Self::Search { bounds, .. } => bounds.get_step().is_none(),
+            _ => matches!(self, Self::Rank { .. } | Self::Aggregate { .. }),
+        }
     }
 }
 
@@ -90,10 +111,21 @@ impl Task {
 pub enum TaskOutput {
     Statistics(Statistics),
     Ranking(PartialRanking),
+    Search(SearchReport),
     Groups(PartialGroups),
     Ids(Vec<Id>),
     Keys(Vec<KeyTuple>),
     Rows(FetchedRows),
+}
+
+impl TaskOutput {
+    /// Reports whether a further task of the session probably follows, and uses the inputs of this one.
+    pub fn expects_successor(&self) -> bool {
+        match self {
+            Self::Search(report) => report.expects_successor(),
+            _ => matches!(self, Self::Statistics(_)),
+        }
+    }
 }
 
 /// Returns the error for units or messages that disagree about `subject`.

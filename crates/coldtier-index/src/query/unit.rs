@@ -1,13 +1,14 @@
 //! Runs the tasks of a query on segments that this plan reads.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +21,9 @@ use super::score::ScoreInputs;
 use super::statistics::Statistics;
 use super::task::{QueryUnit, RowAddress, ScoreScope, Task, TaskOutput, create_mismatch_error};
 use super::values::read_key_tuples;
+use super::vector_search::{Peers, SearchBounds};
 use crate::model::bind::{ExpressionSize, bind_query};
-use crate::model::{Filter, Id, Query, QueryRequest, Result, RowQuery, Schema};
+use crate::model::{Filter, Id, Query, QueryRequest, Ranking, Result, RowQuery, Schema};
 use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
 
@@ -59,6 +61,12 @@ impl BoundRequest {
         Ok(Self { request, sizes, hidden_rows: None })
     }
 
+    /// Reports whether a subquery needs the directory of a vector index.
+    pub fn has_approximate_search(&self) -> bool {
+        let mut queries = self.request.queries.iter().filter_map(Query::as_rows);
+        queries.any(|query| matches!(query.ranking, Ranking::ApproximateNearest(_)))
+    }
+
     /// Returns the request with its operands in their attributes' types.
     pub fn get_request(&self) -> &QueryRequest {
         &self.request
@@ -92,6 +100,14 @@ struct Subquery<'a> {
     computed_inputs: Mutex<Option<ScoreInputs<'a>>>,
     /// In a fusion, the hits that may be on the subquery's page.
     page: OnceLock<Vec<Hit>>,
+    /// By the index of their stage.
+    searches: Mutex<BTreeMap<usize, SuspendedSearch<'a>>>,
+}
+
+/// An approximate search that waits for the bounds of all units.
+struct SuspendedSearch<'a> {
+    peers: Arc<Peers>,
+    hits: BoxFuture<'a, Result<Vec<Hit>>>,
 }
 
 impl QueryUnit for LocalUnit<'_> {
@@ -105,6 +121,9 @@ impl QueryUnit for LocalUnit<'_> {
                 self.rank_rows(query_index, statistics).await.map(TaskOutput::Ranking)
             }
             .boxed(),
+            Task::Search { query_index, stage_index, bounds } => {
+                self.continue_search(query_index, stage_index, *bounds).boxed()
+            }
             Task::Aggregate { query_index } => async move {
                 let Some(Query::Aggregate(query)) = self.request.queries.get(query_index) else {
                     return Err(create_mismatch_error("the subqueries"));
@@ -202,7 +221,7 @@ impl<'a> LocalUnit<'a> {
         let inputs = self.take_ranking_inputs(query_index, query).await?;
         let mut ranker = inputs.create_ranker(context, statistics)?;
         if self.is_partial {
-            ranker.request_merge_keys()?;
+            ranker.prepare_merge()?;
         }
         let request_finished_pages = || {
             for (index, subquery) in self.subqueries.iter().enumerate() {
@@ -227,7 +246,62 @@ impl<'a> LocalUnit<'a> {
             self.subqueries[query_index].page.get_or_init(|| page.to_vec());
             request_finished_pages();
         }
-        let mut remainders = ranker.compute_score_remainders(&hits)?.into_iter();
+        let ranking = self.create_ranking(&hits, ranker.compute_score_remainders(&hits)?);
+        Ok(PartialRanking { has_unordered_ties: ranker.has_unordered_ties, ..ranking })
+    }
+
+    async fn continue_search(
+        &self,
+        query_index: usize,
+        stage_index: usize,
+        bounds: SearchBounds,
+    ) -> Result<TaskOutput> {
+        let query = self.get_row_query(query_index)?;
+        let searches = &self.subqueries[query_index].searches;
+        let suspended = searches.lock().remove(&stage_index);
+        let mut search = match suspended {
+            Some(search) => search,
+            None => {
+                self.reserve_subquery_memory(query_index).await?;
+                rank::request_keys(self.context, query, self.get_id_source(query_index, query))?;
+                self.start_search(query, stage_index)?
+            }
+        };
+        search.peers.supply_bounds(bounds);
+        let output = poll_fn(|context| match search.hits.poll_unpin(context) {
+            Poll::Ready(hits) => Poll::Ready(hits.map(Either::Left)),
+            Poll::Pending => search
+                .peers
+                .get_report()
+                .map_or(Poll::Pending, |report| Poll::Ready(Ok(Either::Right(report)))),
+        });
+        Ok(match output.await? {
+            Either::Left(hits) => TaskOutput::Ranking(self.create_ranking(&hits, Vec::new())),
+            Either::Right(mut report) => {
+                report.scanned_code_count = self.context.reader.take_scanned_code_count();
+                searches.lock().insert(stage_index, search);
+                TaskOutput::Search(report)
+            }
+        })
+    }
+
+    fn start_search(&self, query: &'a RowQuery, stage_index: usize) -> Result<SuspendedSearch<'a>> {
+        let stage_ends = rank::list_stage_ends(query.limit, query.offset + query.limit);
+        let (Ranking::ApproximateNearest(vector), Some(&top_k)) =
+            (&query.ranking, stage_ends.get(stage_index))
+        else {
+            return Err(create_mismatch_error("the stages of a search"));
+        };
+        let (context, peers) = (self.context, Arc::new(Peers::new(self.context.snapshot)));
+        let (filter, search_peers) = (query.filter.as_ref(), peers.clone());
+        let hits = async move {
+            rank::find_shared_neighbors(context, vector, filter, top_k, &search_peers).await
+        };
+        Ok(SuspendedSearch { peers, hits: hits.boxed() })
+    }
+
+    fn create_ranking(&self, hits: &[Hit], score_remainders: Vec<f64>) -> PartialRanking {
+        let (context, mut remainders) = (self.context, score_remainders.into_iter());
         let rows = hits.iter().map(|hit| RankedRow {
             address: RowAddress {
                 segment_id: context.snapshot.segments[hit.segment_index].id,
@@ -237,7 +311,7 @@ impl<'a> LocalUnit<'a> {
             score_remainder: remainders.next().unwrap_or(0.0),
         });
         let scanned_code_count = context.reader.take_scanned_code_count();
-        Ok(PartialRanking { rows: rows.collect(), scanned_code_count })
+        PartialRanking { rows: rows.collect(), has_unordered_ties: false, scanned_code_count }
     }
 
     async fn read_ids(

@@ -4,7 +4,7 @@
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
-use coldtier_index::query::Task;
+use coldtier_index::query::{SearchStep, Task};
 use parking_lot::Mutex;
 
 /// A task is late after this long, plus twice the time of the slowest comparable one.
@@ -37,6 +37,7 @@ impl HedgeBudget {
 pub(super) struct Phase {
     kind: Discriminant<Task>,
     session_index: Option<usize>,
+    answered_step: Option<SearchStep>,
     /// Its few tasks read single rows, which takes no longer than finding them did.
     reads_rows: bool,
 }
@@ -45,7 +46,16 @@ impl Phase {
     pub(super) fn new(task: &Task) -> Self {
         let reads_rows =
             matches!(task, Task::ReadIds { .. } | Task::ReadKeys { .. } | Task::Fetch { .. });
-        Self { kind: discriminant(task), session_index: task.get_session_index(), reads_rows }
+        let answered_step = match task {
+            Task::Search { bounds, .. } => bounds.get_step(),
+            _ => None,
+        };
+        Self {
+            kind: discriminant(task),
+            session_index: task.get_session_index(),
+            answered_step,
+            reads_rows,
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use coldtier_engine::{
     WorkerRole,
 };
 use coldtier_index::model::IndexError;
-use coldtier_index::query::{Task, TaskOutput};
+use coldtier_index::query::TaskOutput;
 use coldtier_runtime::{
     Admission, BlockingClass, ExpiringMap, Holder, MovingRate, Runtime, Ticket, UnitPhase,
     catch_panic,
@@ -174,8 +174,8 @@ impl Worker {
                 ticket.reserve_miss_memory(reserved_bytes).await?;
             }
             let task = create_task()?;
-            let is_query = matches!(task.task, Task::Rank { .. } | Task::Aggregate { .. })
-                && task.part.is_none_or(|part| part.index == 0);
+            let is_query =
+                task.task.starts_search() && task.part.is_none_or(|part| part.index == 0);
             usage = (task.role == WorkerRole::Holder).then(|| (task.unit.clone(), is_query));
             let result;
             (result, statistics) = self.get_engine_worker()?.run_task(task).await;

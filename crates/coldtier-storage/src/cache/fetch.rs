@@ -112,11 +112,12 @@ impl CachedObject {
 
     /// Returns the parts of `ranges` that no tier holds.
     pub(super) fn find_missing(&self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
-        let missing = self.object.extents.read().subtract_from(ranges, |_, _| {});
-        match &self.tiers.disk {
-            Some(disk) => disk.find_missing(self.object.id, missing),
-            None => missing,
-        }
+        // The disk has a loaded object in a few extents, and the memory parts of it in very many.
+        let missing = match &self.tiers.disk {
+            Some(disk) => disk.find_missing(self.object.id, ranges.to_vec()),
+            None => ranges.to_vec(),
+        };
+        self.object.extents.read().subtract_from(&missing, |_, _| {})
     }
 
     /// Returns blocks that cover `ranges`, which are sorted, disjoint and page-aligned.

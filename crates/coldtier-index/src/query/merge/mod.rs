@@ -5,6 +5,7 @@
 
 mod fusion;
 mod groups;
+mod neighbors;
 mod rankings;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};

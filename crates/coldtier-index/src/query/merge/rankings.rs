@@ -1,7 +1,7 @@
 //! Merges the rankings of all units into one page.
 //!
 //! The merge repeatedly takes the best of each unit's next row. For exact rankings that is their
-//! order. An approximate search is ordered only within its stages, but a prefix of the merge depends
+//! order. With `limit.per`, an approximate search is ordered only within its stages, but a prefix of the merge depends
 //! only on prefixes of the units' sequences, so all pages still share one sequence.
 //!
 //! Each unit applies `limit.per` to its own rows, and the merge applies it again. No row of the
@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use rustc_hash::FxHashMap;
@@ -32,18 +33,12 @@ impl Coordinator<'_> {
         query_index: usize,
         query: &RowQuery,
     ) -> Result<Vec<UnitRow>> {
-        let mut statistics = self.read_statistics(query_index, query, ScoreScope::Ranking).await?;
-        derive_min_score(&mut statistics, query.offset + query.limit);
-        let outputs = self.broadcast_task(Task::Rank { query_index, statistics }).await?;
-        let mut rows = Vec::new();
-        for (unit_index, output) in outputs.into_iter().enumerate() {
-            let TaskOutput::Ranking(ranking) = output else { return reject_output() };
-            self.scanned_code_count.fetch_add(ranking.scanned_code_count, Ordering::Relaxed);
-            rows.extend(ranking.rows.into_iter().map(|row| UnitRow { unit_index, row }));
-        }
-        if rows.first().map(|row| row.unit_index) != rows.last().map(|row| row.unit_index) {
-            rows = Box::pin(self.merge_rankings(query_index, query, rows)).await?;
-        }
+        let mut rows = match (&query.ranking, &query.limit_per_key) {
+            (Ranking::ApproximateNearest(vector), None) if self.units.len() > 1 => {
+                Box::pin(self.search_neighbors(query_index, query, vector)).await?
+            }
+            _ => self.rank_rows(query_index, query).await?,
+        };
         rows.truncate(query.offset + query.limit);
         rows.drain(..query.offset.min(rows.len()));
         let may_span_stages = query.offset > 0 || query.limit_per_key.is_some();
@@ -54,40 +49,83 @@ impl Coordinator<'_> {
         Ok(rows)
     }
 
-    /// `rows` has the ranking of one unit after another.
-    async fn merge_rankings(
+    /// Returns at least the first `offset + limit` rows of the units' own rankings.
+    async fn rank_rows(&self, query_index: usize, query: &RowQuery) -> Result<Vec<UnitRow>> {
+        let page_end = query.offset + query.limit;
+        let mut statistics = self.read_statistics(query_index, query, ScoreScope::Ranking).await?;
+        derive_min_score(&mut statistics, page_end);
+        let outputs = self.broadcast_task(Task::Rank { query_index, statistics }).await?;
+        let (mut rows, mut has_unordered_ties) = (Vec::new(), false);
+        for (unit_index, output) in outputs.into_iter().enumerate() {
+            let TaskOutput::Ranking(ranking) = output else { return reject_output() };
+            self.scanned_code_count.fetch_add(ranking.scanned_code_count, Ordering::Relaxed);
+            has_unordered_ties |= ranking.has_unordered_ties;
+            rows.extend(ranking.rows.into_iter().map(|row| UnitRow { unit_index, row }));
+        }
+        if !has_unordered_ties
+            && rows.first().map(|row| row.unit_index) == rows.last().map(|row| row.unit_index)
+        {
+            return Ok(rows);
+        }
+        let count = if query.limit_per_key.is_some() { rows.len() } else { page_end };
+        Box::pin(self.merge_rankings(
+            query_index,
+            query,
+            (rows, has_unordered_ties),
+            count,
+            query.offset..page_end,
+        ))
+        .await
+    }
+
+    /// Merges `count` of `rows`, which has the ranking of one unit after another. A round for the ids of
+    /// ties also reads the merged rows in `page`.
+    pub(super) async fn merge_rankings(
         &self,
         query_index: usize,
         query: &RowQuery,
-        rows: Vec<UnitRow>,
+        (mut rows, has_unordered_ties): (Vec<UnitRow>, bool),
+        count: usize,
+        page: Range<usize>,
     ) -> Result<Vec<UnitRow>> {
         let keys = self.read_order_keys(&query.ranking, &rows).await?;
-        let page_end = query.offset + query.limit;
-        let count = if query.limit_per_key.is_some() { rows.len() } else { page_end };
-        let select_rows = |indexes: &[usize]| Vec::from_iter(indexes.iter().map(|&i| rows[i]));
+        let select_rows =
+            |rows: &[UnitRow], indexes: &[usize]| Vec::from_iter(indexes.iter().map(|&i| rows[i]));
         let mut order = merge_sequences(&rows, count, |index| keys[index]);
 
-        // Only the ties between units that reach into the merged rows need ids.
+        // Only the unordered ties that reach into the merged rows need ids.
         let mut ties =
-            FxHashMap::from_iter(order.iter().map(|&i| (keys[i], (rows[i].unit_index, false))));
-        for (key, row) in keys.iter().zip(&rows) {
-            if let Some((unit_index, spans_units)) = ties.get_mut(key) {
-                *spans_units |= *unit_index != row.unit_index;
+            FxHashMap::from_iter(order.iter().map(|&index| (keys[index], (index, false))));
+        for (index, key) in keys.iter().enumerate() {
+            if let Some((other_index, is_unordered)) = ties.get_mut(key) {
+                *is_unordered |= rows[*other_index].unit_index != rows[index].unit_index
+                    || has_unordered_ties && *other_index != index;
             }
         }
         let is_tied = |&index: &usize| ties.get(&keys[index]).is_some_and(|tie| tie.1);
         let tied_indexes = Vec::from_iter((0..rows.len()).filter(is_tied));
         if !tied_indexes.is_empty() {
-            let page =
-                select_rows(order.get(query.offset..page_end.min(order.len())).unwrap_or_default());
-            let tie_keys =
-                self.read_tie_keys(query_index, &select_rows(&tied_indexes), &page).await?;
-            let tie_keys = FxHashMap::from_iter(tied_indexes.into_iter().zip(tie_keys));
+            let page = order.get(page.start..page.end.min(order.len())).unwrap_or_default();
+            let (tied_rows, page) = (select_rows(&rows, &tied_indexes), select_rows(&rows, page));
+            let tie_keys = self.read_tie_keys(query_index, &tied_rows, &page).await?;
+            let mut entries = Vec::from_iter(tie_keys.into_iter().zip(tied_rows));
+            let is_run = |a: &(TieKey, UnitRow), b: &(TieKey, UnitRow)| {
+                (a.1.unit_index, a.1.row.score) == (b.1.unit_index, b.1.row.score)
+                    && a.1.row.score_remainder == b.1.row.score_remainder
+            };
+            for run in entries.chunk_by_mut(is_run).filter(|_| has_unordered_ties) {
+                run.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+            }
+            let mut tie_keys = FxHashMap::default();
+            for (index, (tie_key, row)) in tied_indexes.into_iter().zip(entries) {
+                rows[index] = row;
+                tie_keys.insert(index, tie_key);
+            }
             order = merge_sequences(&rows, count, |index| (keys[index], tie_keys.get(&index)));
         }
         match &query.limit_per_key {
-            Some(limit_per_key) => self.cap_rows(limit_per_key, select_rows(&order)).await,
-            None => Ok(select_rows(&order)),
+            Some(limit_per_key) => self.cap_rows(limit_per_key, select_rows(&rows, &order)).await,
+            None => Ok(select_rows(&rows, &order)),
         }
     }
 
@@ -137,7 +175,7 @@ impl Coordinator<'_> {
         &self,
         query_index: usize,
         rows: &mut [UnitRow],
-        prefetch_range: std::ops::Range<usize>,
+        prefetch_range: Range<usize>,
     ) -> Result<()> {
         let is_tied = |a: &UnitRow, b: &UnitRow| a.row.score == b.row.score;
         let tied_rows: Vec<_> =

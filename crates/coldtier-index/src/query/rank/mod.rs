@@ -24,6 +24,7 @@ pub(super) use self::aggregate::find_groups;
 pub(super) use self::fusion_prefetch::RowPrefetch;
 use self::limit_per_key::{CANDIDATE_GROWTH_FACTOR, find_capped_hits};
 use self::neighbors::{find_neighbors, find_staged_neighbors};
+pub(super) use self::neighbors::{find_shared_neighbors, join_stages, list_stage_ends};
 use self::sort::sort_rows;
 use super::context::Context;
 use super::filter::Candidates;
@@ -42,6 +43,9 @@ const TIE_REQUESTS_PER_RESULT_MAX: usize = 6;
 /// This many consecutive rows share a request. Duplicates are in one cluster, so they are close.
 const ROWS_PER_REQUEST: u32 = 64;
 
+/// A unit with more hits orders their ties itself, which shortens its ranking.
+const DEFERRED_HIT_COUNT_MAX: usize = 1024;
+
 /// Reports whether `ranking` reads the rows of all its hits, to compute exact distances.
 pub(super) fn is_vector_ranking(ranking: &Ranking) -> bool {
     matches!(ranking, Ranking::ApproximateNearest(_) | Ranking::ExactNearest(_))
@@ -52,6 +56,8 @@ pub(super) fn is_vector_ranking(ranking: &Ranking) -> bool {
 pub struct PartialRanking {
     /// The rows, with ties in ascending order of id.
     pub rows: Vec<RankedRow>,
+    /// The ties are in any order instead, and `rows` includes all those of the last row.
+    pub has_unordered_ties: bool,
     /// The vector codes that the search has scored.
     pub scanned_code_count: u64,
 }
@@ -116,12 +122,23 @@ impl<'a> RankingInputs<'a> {
         let scorers =
             self.score.map(|score| score.create_scorers(context, statistics)).transpose()?;
         let scorer = scorers.and_then(|mut scorers| scorers.pop());
-        Ok(Ranker { context, query: self.query, scorer, candidates: self.candidates })
+        Ok(Ranker {
+            context,
+            query: self.query,
+            scorer,
+            candidates: self.candidates,
+            may_defer_ties: false,
+            has_unordered_ties: false,
+        })
     }
 }
 
 /// Adds to the next round what locates the ids of hits, and their keys of `limit.per`.
-fn request_keys(context: Context<'_>, query: &RowQuery, id_source: IdSource) -> Result<()> {
+pub(super) fn request_keys(
+    context: Context<'_>,
+    query: &RowQuery,
+    id_source: IdSource,
+) -> Result<()> {
     let caps_by_index = query.limit_per_key.is_some() && !is_vector_ranking(&query.ranking);
     for segment in context.iter_segments() {
         if id_source == IdSource::Rows {
@@ -142,11 +159,16 @@ pub(super) struct Ranker<'a> {
     scorer: Option<Scorer<'a>>,
     /// The candidates of the filter, if they were read and no ranking has consumed them.
     candidates: Option<Candidates<'a>>,
+    may_defer_ties: bool,
+    /// See [`PartialRanking::has_unordered_ties`].
+    pub(super) has_unordered_ties: bool,
 }
 
 impl Ranker<'_> {
-    /// Adds to the next round the keys that order the hits among those of other units.
-    pub(super) fn request_merge_keys(&self) -> Result<()> {
+    /// Declares that the hits are merged with those of other units. The coordinator then reads the rows of
+    /// only those ties that reach its page, and the next round reads the keys that order the hits.
+    pub(super) fn prepare_merge(&mut self) -> Result<()> {
+        self.may_defer_ties = self.query.limit_per_key.is_none();
         let Ranking::Attributes(keys) = &self.query.ranking else { return Ok(()) };
         let attributes = self.context.find_attributes(keys.iter().map(|key| &key.attribute))?;
         request_small_fields(self.context, &attributes)
@@ -166,15 +188,7 @@ impl Ranker<'_> {
         let count = query.offset + query.limit;
         let prefetch_range = if id_source == IdSource::Rows { prefetch_range } else { 0..0 };
         let Some(limit_per_key) = &query.limit_per_key else {
-            let hits = self.find_first_hits(None, count, id_source, prefetch_range.clone()).await?;
-            // Another unit may take a round for its ties, and all units together have few hits.
-            // Reading only some of them would delay the round for the ties between units.
-            if prefetch_range == (0..count)
-                && self.scorer.as_ref().is_some_and(Scorer::has_shared_threshold)
-            {
-                hits::prefetch_rows(context, &hits).await?;
-            }
-            return Ok(hits);
+            return self.find_first_hits(None, count, id_source, prefetch_range).await;
         };
         let hits = Box::pin(find_capped_hits(self, limit_per_key, count)).await?;
         hits::prefetch_rows(context, slice_hits(&hits, prefetch_range)).await?;
@@ -228,6 +242,11 @@ impl Ranker<'_> {
                 let has_large_integers = scorer.has_large_integers();
                 if has_large_integers {
                     scorer.rank_by_extended_scores(context, &mut hits).await?;
+                } else if self.may_defer_ties
+                    && needs_rows_for_ties(context, &hits, &prefetch_range)
+                {
+                    self.has_unordered_ties = true;
+                    return Ok(hits);
                 }
                 let mut hits = order_ties(context, &hits, count, id_source, prefetch_range).await?;
                 if has_large_integers {
@@ -246,6 +265,27 @@ fn slice_hits(hits: &[Hit], range: Range<usize>) -> &[Hit] {
     &hits[range.start.min(hits.len())..range.end.min(hits.len())]
 }
 
+/// Reports whether the rows of `hits` cost less than a round for the ranks of their ids.
+fn prefers_rows_to_ranks(
+    context: Context<'_>,
+    hits: &[Hit],
+    prefetch_range: &Range<usize>,
+) -> bool {
+    let requests = hits.iter().map(|hit| (hit.segment_index, hit.ordinal / ROWS_PER_REQUEST));
+    !hits::has_cached_id_ranks(context)
+        && FxHashSet::from_iter(requests).len()
+            <= TIE_REQUESTS_PER_RESULT_MAX * prefetch_range.len()
+}
+
+/// Reports whether [`order_ties`] would read rows, and `hits` are few enough to be sent instead.
+fn needs_rows_for_ties(context: Context<'_>, hits: &[Hit], prefetch_range: &Range<usize>) -> bool {
+    let mut ties = hits.windows(2).filter(|pair| pair[0].score == pair[1].score).peekable();
+    hits.len() <= DEFERRED_HIT_COUNT_MAX
+        && ties.peek().is_some()
+        && (ties.any(|pair| pair[0].segment_index != pair[1].segment_index)
+            || prefers_rows_to_ranks(context, hits, prefetch_range))
+}
+
 /// Reads ids only for the ties that span segments, or where that saves the round for their ranks.
 /// A round for the ids also reads the rows of the hits in `prefetch_range`.
 async fn order_ties(
@@ -258,10 +298,7 @@ async fn order_ties(
     if hits.windows(2).all(|pair| pair[0].score != pair[1].score) {
         return Ok(hits.to_vec());
     }
-    let requests = hits.iter().map(|hit| (hit.segment_index, hit.ordinal / ROWS_PER_REQUEST));
-    let skips_ranks = !hits::has_cached_id_ranks(context)
-        && FxHashSet::from_iter(requests).len()
-            <= TIE_REQUESTS_PER_RESULT_MAX * prefetch_range.len();
+    let skips_ranks = prefers_rows_to_ranks(context, hits, &prefetch_range);
     let hits = match skips_ranks {
         true => hits.to_vec(),
         false => hits::order_ties_by_id_rank(context, hits, count).await?,

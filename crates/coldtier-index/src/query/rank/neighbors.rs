@@ -4,6 +4,7 @@
 //! one page into the next. So the sequence is built in *stages*: each searches twice as deep as the
 //! previous one, and appends the nearest rows that the sequence lacks.
 
+use std::hash::Hash;
 use std::iter::{repeat_n, successors};
 
 use fixedbitset::FixedBitSet;
@@ -17,7 +18,7 @@ use crate::query::context::Context;
 use crate::query::filter::{Candidates, CompiledFilter};
 use crate::query::hits::{self, Hit, IdSource};
 use crate::query::row_set::RowSet;
-use crate::query::vector_search::{Neighbor, VectorSearch, search_filtered_vectors};
+use crate::query::vector_search::{Neighbor, Peers, VectorSearch, search_filtered_vectors};
 use crate::vector::{FilterSummary, KeyFilter};
 
 /// Beyond this many surplus ties, their order comes from the id column instead of from their rows.
@@ -32,19 +33,44 @@ pub(super) async fn find_staged_neighbors(
     stage_length: usize,
     count: usize,
 ) -> Result<Vec<Hit>> {
-    let get_next_end =
-        |&end: &usize| (end < count).then(|| (2 * end).clamp(1, RESULT_ROW_COUNT_MAX.max(count)));
-    let stage_ends: Vec<_> = successors(Some(stage_length), get_next_end).collect();
-    let mut stages = search_stages(context, query, filter, &stage_ends, false).await?;
-    let mut hits = stages.remove(0);
-    for (stage, &end) in stages.into_iter().zip(&stage_ends[1..]) {
-        let get_row = |hit: &Hit| (hit.segment_index, hit.ordinal);
-        let earlier_rows: FxHashSet<_> = hits.iter().map(get_row).collect();
-        hits.extend(stage.into_iter().filter(|hit| !earlier_rows.contains(&get_row(hit))));
-        hits.truncate(end);
-    }
+    let stage_ends = list_stage_ends(stage_length, count);
+    let stages = search_stages(context, query, filter, &stage_ends, false, None).await?;
+    let mut hits = join_stages(stages, &stage_ends, |hit| (hit.segment_index, hit.ordinal));
     hits.truncate(count);
     Ok(hits)
+}
+
+/// Returns the length of the sequence after each stage, until it has `count` rows.
+pub(in crate::query) fn list_stage_ends(stage_length: usize, count: usize) -> Vec<usize> {
+    let get_next_end =
+        |&end: &usize| (end < count).then(|| (2 * end).clamp(1, RESULT_ROW_COUNT_MAX.max(count)));
+    successors(Some(stage_length), get_next_end).collect()
+}
+
+/// Appends the rows of each stage that the earlier ones lack, up to its end.
+pub(in crate::query) fn join_stages<T, K: Eq + Hash>(
+    mut stages: Vec<Vec<T>>,
+    stage_ends: &[usize],
+    get_key: impl Fn(&T) -> K,
+) -> Vec<T> {
+    let mut rows = stages.remove(0);
+    for (stage, &end) in stages.into_iter().zip(&stage_ends[1..]) {
+        let earlier_keys: FxHashSet<_> = rows.iter().map(&get_key).collect();
+        rows.extend(stage.into_iter().filter(|row| !earlier_keys.contains(&get_key(row))));
+        rows.truncate(end);
+    }
+    rows
+}
+
+/// Returns this unit's part of the `top_k` nearest rows of all units, with ties in ascending order of id.
+pub(in crate::query) async fn find_shared_neighbors(
+    context: Context<'_>,
+    query: &VectorQuery,
+    filter: Option<&Filter>,
+    top_k: usize,
+    peers: &Peers,
+) -> Result<Vec<Hit>> {
+    Ok(search_stages(context, query, filter, &[top_k], false, Some(peers)).await?.remove(0))
 }
 
 /// Sorts `hits` by distance and then by id.
@@ -61,7 +87,7 @@ pub(super) async fn find_neighbors(
     count: usize,
     is_exact: bool,
 ) -> Result<Vec<Hit>> {
-    Ok(search_stages(context, query, filter, &[count], is_exact).await?.remove(0))
+    Ok(search_stages(context, query, filter, &[count], is_exact, None).await?.remove(0))
 }
 
 /// Runs a search for each of `counts` in shared rounds. All share one evaluation of `filter`.
@@ -71,6 +97,7 @@ async fn search_stages(
     filter: Option<&Filter>,
     counts: &[usize],
     is_exact: bool,
+    peers: Option<&Peers>,
 ) -> Result<Vec<Vec<Hit>>> {
     let search = VectorSearch { is_exact, ..create_search(context, query, 0)? };
     if is_zero_query(query) {
@@ -91,7 +118,8 @@ async fn search_stages(
         let filter = summary.as_ref().zip(matches.map(FutureExt::boxed));
         searches.push(async move {
             let search = VectorSearch { top_k, ..search };
-            let neighbors = search_filtered_vectors(snapshot, reader, &search, filter).await?;
+            let neighbors =
+                search_filtered_vectors(snapshot, reader, &search, filter, peers).await?;
             convert_neighbors(context, query, neighbors, top_k).await
         });
     }
@@ -113,6 +141,7 @@ pub(super) async fn find_neighbors_among(
         context.reader,
         &search,
         Some((&summary, matches)),
+        None,
     )
     .await?;
     convert_neighbors(context, query, neighbors, count).await

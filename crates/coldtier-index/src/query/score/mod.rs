@@ -154,11 +154,6 @@ impl<'a> Scorer<'a> {
         Ok(hits)
     }
 
-    /// Reports whether [`Self::find_best_hits`] omits the rows below a threshold of all units.
-    pub(super) fn has_shared_threshold(&self) -> bool {
-        matches!(self, Self::Weighted(sum, _) if sum.min_score > 0.0)
-    }
-
     /// Returns the score of each of `hits`.
     pub(super) fn score_hits(&self, hits: &[Hit]) -> Result<Vec<f64>> {
         let segments = SegmentBatches::new(hits);

@@ -5,6 +5,8 @@
 //! are expected to hold few rows within it. Until then, each round reads more clusters and rows. That
 //! distance then selects the candidates of any [remaining clusters](super::scan_depth).
 
+mod shared_steps;
+
 use roaring::RoaringBitmap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -19,6 +21,7 @@ use super::probe::{Probe, read_probes, select_unread_clusters};
 use super::row_selection::{compute_chance, drop_costly_candidates};
 use super::scan_depth::{list_cluster_batches, scan_batches};
 use super::selection::Goal;
+use super::sharing::{Peers, Thresholds, UnitEstimates};
 use super::ties::SURPLUS_TIE_COUNT_MAX;
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::{DistanceMetric, Result, SearchDepth};
@@ -36,7 +39,7 @@ const UNSCORED_SHARE_MAX: f32 = 0.2;
 /// then be mere noise. No candidate is dropped, and a further round follows for an unscored estimate
 /// within this many standard errors of the median neighbor's distance, or of the last neighbor's. Rows at
 /// just those distances are scored with probabilities of 97% and 84%.
-const INFORMATIVE_CANDIDATE_SHARE_MAX: f32 = 0.125;
+pub(super) const INFORMATIVE_CANDIDATE_SHARE_MAX: f32 = 0.125;
 const MEDIAN_ERROR_COUNT: f32 = 1.9;
 const LAST_ERROR_COUNT: f32 = 1.0;
 
@@ -46,7 +49,7 @@ const DENSE_CANDIDATE_RATIO: usize = 6;
 const DENSE_EXTRA_ERROR_COUNT: f32 = 0.3;
 
 /// The errors of ten neighbors seldom exceed this multiple of their standard errors by chance.
-const CHANCE_ERROR_FACTOR_MAX: f32 = 1.8;
+pub(super) const CHANCE_ERROR_FACTOR_MAX: f32 = 1.8;
 
 /// The most standard errors that one neighbor contributes to the error factor.
 const ERROR_FACTOR_MAX: f32 = 100.0;
@@ -75,8 +78,60 @@ const COSINE_ROUNDING_ERROR: f32 = 5e-7;
 /// Estimates of smaller squared distances lose their precision to underflow.
 const ESTIMATED_DISTANCE_MIN: f32 = 1e-30;
 
+impl Goal {
+    pub(super) fn new(top_k: usize, depth: SearchDepth) -> Self {
+        Self { neighbor_count: top_k.max(PLANNED_NEIGHBOR_COUNT_MIN), depth }
+    }
+}
+
 fn create_goal(search: &VectorSearch<'_>) -> Goal {
-    Goal { neighbor_count: search.top_k.max(PLANNED_NEIGHBOR_COUNT_MIN), depth: search.depth }
+    Goal::new(search.top_k, search.depth)
+}
+
+/// Returns the standard errors by which the predicted distance rises for the number of first candidates.
+pub(super) fn compute_dense_error_count(candidate_count: usize, neighbor_count: usize) -> f32 {
+    let density = candidate_count / (DENSE_CANDIDATE_RATIO * neighbor_count);
+    DENSE_EXTRA_ERROR_COUNT * (2 * density).checked_ilog2().unwrap_or(0) as f32
+}
+
+/// Reports whether many of the `neighbor_count` least `distances` are equal.
+pub(super) fn has_many_ties(mut distances: Vec<f32>, neighbor_count: usize) -> bool {
+    distances.sort_unstable_by(f32::total_cmp);
+    let last = distances.get(neighbor_count - 1).copied().unwrap_or(f32::INFINITY);
+    let ties = distances.windows(2).filter(|pair| pair[0] == pair[1] && pair[0] <= last);
+    ties.count() as f32 >= TIED_COUNT_MIN.min(TIED_SHARE_MIN * neighbor_count as f32)
+}
+
+/// Compares unscored candidates with the squared distances of the neighbors so far.
+pub(super) struct UnscoredTest {
+    pub(super) goal: Goal,
+    pub(super) last_distance: f32,
+    pub(super) median_distance: Option<f32>,
+    pub(super) error_factor: f32,
+    pub(super) extra_error_count: f32,
+    pub(super) trusts_estimates: bool,
+}
+
+impl UnscoredTest {
+    /// Reports whether the `unscored` candidates are too unlikely to be neighbors for a further round.
+    pub(super) fn are_negligible(&self, unscored: &[Candidate]) -> bool {
+        let Self { goal, last_distance, error_factor, .. } = *self;
+        let has_small_share = || {
+            let chances = unscored.iter().map(|c| compute_chance(c, last_distance, error_factor));
+            chances.sum::<f32>() * goal.depth.0 <= UNSCORED_SHARE_MAX * goal.neighbor_count as f32
+        };
+        self.are_excluded(unscored)
+            || self.trusts_estimates && last_distance.is_finite() && has_small_share()
+    }
+
+    /// Reports whether each of them is so by itself.
+    pub(super) fn are_excluded(&self, unscored: &[Candidate]) -> bool {
+        let widen_bound = |count: f32| self.error_factor * (count + self.extra_error_count);
+        unscored.iter().all(|&Candidate { estimate, error, .. }| {
+            estimate - widen_bound(LAST_ERROR_COUNT) * error > self.last_distance
+                && Some(estimate - widen_bound(MEDIAN_ERROR_COUNT) * error) > self.median_distance
+        })
+    }
 }
 
 /// Reads the codes of a filtered search in the filter's own round, in the `columns` whose root can
@@ -103,6 +158,8 @@ pub(super) struct ApproximateSearch<'a> {
     pub(super) search: &'a VectorSearch<'a>,
     /// The normalized query.
     pub(super) query: &'a [f32],
+    /// The searches of the other units, if there are any.
+    pub(super) peers: Option<&'a Peers>,
 }
 
 /// The probe of each column that has one.
@@ -111,7 +168,7 @@ type Probes<'a> = Vec<Option<Probe<'a>>>;
 /// What the rounds so far have found.
 struct Progress {
     neighbor_count: usize,
-    /// The nearest scored rows and their ties.
+    /// The nearest scored rows and their ties, which may be of other units.
     neighbors: Vec<Neighbor>,
     /// The estimate and the standard error of those that were candidates.
     estimates: Vec<(Neighbor, Candidate)>,
@@ -124,6 +181,8 @@ struct Progress {
     error_factor: f32,
     are_projections_checked: bool,
     are_estimates_uninformative: bool,
+    /// The unscored candidates of other units, until this one has compared its own with the neighbors.
+    foreign_candidates: Vec<Candidate>,
 }
 
 impl<'a> ApproximateSearch<'a> {
@@ -134,6 +193,10 @@ impl<'a> ApproximateSearch<'a> {
         let goal @ Goal { neighbor_count, .. } = create_goal(search);
         let match_count: usize = rows.iter().map(MatchingRows::count_clustered_matches).sum();
         if match_count / 2 <= neighbor_count {
+            // The other units read their rows after this step, so these share that round.
+            if let Some(peers) = self.peers.filter(|_| match_count > 0) {
+                peers.exchange_estimates(UnitEstimates::default).await;
+            }
             let positions = rows.iter().map(|rows| rows.list_scored_positions(0));
             return score_positions(rows, positions.collect(), search).await;
         }
@@ -152,9 +215,20 @@ impl<'a> ApproximateSearch<'a> {
             error_factor: 1.0,
             are_projections_checked: false,
             are_estimates_uninformative: search.depth == SearchDepth::WHOLE_SCAN,
+            foreign_candidates: Vec::new(),
         };
+        // Until the units have exchanged their distances.
+        let mut waiting_peers = self.peers;
         loop {
-            let (mut candidates, threshold) = self.select_candidates(&probes, &progress);
+            let (mut candidates, own_threshold) = self.select_candidates(&probes, &progress);
+            let (mut threshold, mut dropped) = (own_threshold, Vec::new());
+            let mut shared = None::<(&Peers, Thresholds)>;
+            if let Some(peers) = waiting_peers {
+                let thresholds = self.share_estimates(peers, &candidates, match_count).await;
+                threshold = threshold.min(thresholds.candidate_distance);
+                dropped.extend(candidates.extract_if(.., |c| c.lower_bound > threshold));
+                shared = Some((peers, thresholds));
+            }
             let mut distances = Vec::from_iter(self.iterate_squared_distances(&progress));
             distances.extend(candidates.iter().map(|candidate| candidate.estimate));
             if progress.detect_ties(distances) {
@@ -167,9 +241,9 @@ impl<'a> ApproximateSearch<'a> {
                     continue;
                 }
             }
-            // The unscanned rows may complete the neighbors.
-            let is_threshold_pending =
-                threshold.is_infinite() && unscanned.iter().any(|positions| !positions.is_empty());
+            // The unscanned rows of any unit may complete the neighbors.
+            let is_threshold_pending = threshold.is_infinite()
+                && (shared.is_some() || unscanned.iter().any(|positions| !positions.is_empty()));
             let clusters = match is_threshold_pending {
                 true => vec![Vec::new(); rows.len()],
                 false => select_unread_clusters(
@@ -183,12 +257,19 @@ impl<'a> ApproximateSearch<'a> {
             let is_extended = clusters.iter().any(|clusters| !clusters.is_empty());
             let is_extension_free = (rows.iter().zip(&clusters))
                 .all(|(rows, clusters)| clusters.is_empty() || rows.column.are_clusters_free());
-            progress.are_estimates_uninformative |=
-                candidates.len() as f32 > INFORMATIVE_CANDIDATE_SHARE_MAX * match_count as f32;
-            let dropped = match progress.neighbors.is_empty() && progress.trusts_estimates() {
-                true => drop_costly_candidates(&mut candidates, rows, goal),
-                false => Vec::new(),
+            progress.are_estimates_uninformative |= match shared {
+                Some((_, thresholds)) => thresholds.are_estimates_uninformative,
+                None => {
+                    candidates.len() as f32 > INFORMATIVE_CANDIDATE_SHARE_MAX * match_count as f32
+                }
             };
+            if progress.neighbors.is_empty() && progress.trusts_estimates() {
+                dropped.extend(match shared.map(|(_, thresholds)| thresholds.row_price) {
+                    Some(Some(price)) => price.drop_candidates(&mut candidates, rows),
+                    Some(None) => Vec::new(),
+                    None => drop_costly_candidates(&mut candidates, rows, goal),
+                });
+            }
             self.request_digests(&probes, &candidates, &progress);
             if progress.neighbors.is_empty() {
                 for (rows, probe) in self.iterate_probes_without_digests(&probes) {
@@ -215,6 +296,15 @@ impl<'a> ApproximateSearch<'a> {
             )?;
             if may_have_many_copies {
                 self.add_equal_vectors(&probes, &mut progress, None).await?;
+            }
+            progress.foreign_candidates.clear();
+            if let Some(shared) = shared {
+                let is_complete = !(is_extended || is_threshold_pending);
+                let thresholds = is_complete.then_some([threshold, own_threshold]);
+                self.share_distances(shared, &mut probes, &mut progress, &dropped, thresholds)
+                    .await?;
+                waiting_peers = None;
+                continue;
             }
 
             let is_verified = !(is_extended || is_threshold_pending)
@@ -344,7 +434,8 @@ impl<'a> ApproximateSearch<'a> {
 
     /// Returns the unscored rows to score next, and the squared distance up to which they suffice.
     fn select_candidates(&self, probes: &Probes<'a>, progress: &Progress) -> (Vec<Candidate>, f32) {
-        let is_first = progress.scored.iter().all(RoaringBitmap::is_empty);
+        let is_first = progress.scored.iter().all(RoaringBitmap::is_empty)
+            && !progress.neighbors.iter().any(Neighbor::is_foreign);
         let mut limits = if is_first { CollectorLimits::FIRST } else { CollectorLimits::FURTHER };
         limits.lower_error_count = progress.widen_bound(limits.lower_error_count);
         let bound = self.compute_distance_bound(progress);
@@ -357,9 +448,9 @@ impl<'a> ApproximateSearch<'a> {
             collector.into_candidates()
         };
         let (mut candidates, mut threshold) = scan_probes(limits);
-        let density = candidates.len() / (DENSE_CANDIDATE_RATIO * progress.neighbor_count);
-        if is_first && density > 0 && !progress.is_strict() {
-            limits.upper_error_count += DENSE_EXTRA_ERROR_COUNT * (2 * density).ilog2() as f32;
+        let extra_count = compute_dense_error_count(candidates.len(), progress.neighbor_count);
+        if is_first && extra_count > 0.0 && !progress.is_strict() {
+            limits.upper_error_count += extra_count;
             (candidates, threshold) = scan_probes(limits);
         }
         if threshold == bound && self.are_negligible(&candidates, progress) {
@@ -370,19 +461,18 @@ impl<'a> ApproximateSearch<'a> {
 
     /// Reports whether the `unscored` candidates are too unlikely to be neighbors for a further round.
     fn are_negligible(&self, unscored: &[Candidate], progress: &Progress) -> bool {
-        let bound = self.compute_distance_bound(progress);
-        let median = self.iterate_squared_distances(progress).nth(progress.neighbor_count / 2 - 1);
-        let is_excluded = |&Candidate { estimate, error, .. }: &Candidate| {
-            estimate - progress.widen_bound(LAST_ERROR_COUNT) * error > bound
-                && Some(estimate - progress.widen_bound(MEDIAN_ERROR_COUNT) * error) > median
+        let test = UnscoredTest {
+            goal: create_goal(self.search),
+            last_distance: self.compute_distance_bound(progress),
+            median_distance: self
+                .iterate_squared_distances(progress)
+                .nth(progress.neighbor_count / 2 - 1),
+            error_factor: progress.error_factor,
+            extra_error_count: progress.get_extra_error_count(),
+            trusts_estimates: progress.trusts_estimates(),
         };
-        let has_small_share = || {
-            let chances = unscored.iter().map(|c| compute_chance(c, bound, progress.error_factor));
-            chances.sum::<f32>() * self.search.depth.0
-                <= UNSCORED_SHARE_MAX * progress.neighbor_count as f32
-        };
-        unscored.iter().all(is_excluded)
-            || progress.trusts_estimates() && bound.is_finite() && has_small_share()
+        test.are_excluded(unscored)
+            || test.are_negligible(&[unscored, &progress.foreign_candidates].concat())
     }
 
     /// Returns the unscored rows that the directions which a projection omits can bring nearest.
@@ -547,18 +637,20 @@ impl<'a> ApproximateSearch<'a> {
         Ok(())
     }
 
+    /// Returns the square of the error of a neighbor's estimate, in standard errors.
+    fn square_error(&self, (neighbor, candidate): &(Neighbor, Candidate)) -> f32 {
+        let distance = convert_to_squared_distance(self.search.metric, neighbor.distance);
+        let error = candidate.error + self.compute_rounding_error(distance);
+        ((candidate.estimate - distance) / error).abs().min(ERROR_FACTOR_MAX).powi(2)
+    }
+
     /// Compares the estimates of the neighbors with their exact distances, and reports whether that
     /// has raised the error factor.
     fn detect_large_errors(&self, progress: &mut Progress) -> bool {
-        let square_error = |(neighbor, candidate): &(Neighbor, Candidate)| {
-            let distance = convert_to_squared_distance(self.search.metric, neighbor.distance);
-            let error = candidate.error + self.compute_rounding_error(distance);
-            ((candidate.estimate - distance) / error).abs().min(ERROR_FACTOR_MAX).powi(2)
-        };
         // The copies of a vector have one error.
         let mut digests = FxHashSet::default();
         let distinct = progress.estimates.iter().filter(|pair| digests.insert(pair.0.digest));
-        let sum: f32 = distinct.map(square_error).sum();
+        let sum: f32 = distinct.map(|pair| self.square_error(pair)).sum();
         let factor = (sum / progress.neighbor_count as f32).sqrt();
         let is_raised = factor > CHANCE_ERROR_FACTOR_MAX * progress.error_factor;
         if is_raised {
@@ -581,24 +673,23 @@ impl Progress {
 
     /// Adapts a bound of `error_count` standard errors to the observed errors and ties.
     fn widen_bound(&self, error_count: f32) -> f32 {
-        let extra_count = match (self.is_query_outlier, self.has_many_ties) {
+        self.error_factor * (error_count + self.get_extra_error_count())
+    }
+
+    fn get_extra_error_count(&self) -> f32 {
+        match (self.is_query_outlier, self.has_many_ties) {
             (Some(true), _) => OUTLIER_EXTRA_ERROR_COUNT,
             (_, true) => TIED_EXTRA_ERROR_COUNT,
             _ => 0.0,
-        };
-        self.error_factor * (error_count + extra_count)
+        }
     }
 
     /// Reports whether the nearest of the exact or estimated `distances` are the first to show many ties.
-    fn detect_ties(&mut self, mut distances: Vec<f32>) -> bool {
+    fn detect_ties(&mut self, distances: Vec<f32>) -> bool {
         if self.has_many_ties {
             return false;
         }
-        distances.sort_unstable_by(f32::total_cmp);
-        let last = distances.get(self.neighbor_count - 1).copied().unwrap_or(f32::INFINITY);
-        let ties = distances.windows(2).filter(|pair| pair[0] == pair[1] && pair[0] <= last);
-        let count_min = TIED_COUNT_MIN.min(TIED_SHARE_MIN * self.neighbor_count as f32);
-        self.has_many_ties = ties.count() as f32 >= count_min;
+        self.has_many_ties = has_many_ties(distances, self.neighbor_count);
         self.has_many_ties
     }
 }

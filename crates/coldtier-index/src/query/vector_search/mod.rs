@@ -24,6 +24,7 @@ mod probe;
 mod row_selection;
 mod scan_depth;
 mod selection;
+mod sharing;
 #[cfg(test)]
 mod tests;
 mod ties;
@@ -35,6 +36,8 @@ use futures::future::BoxFuture;
 
 use self::approximate::{ApproximateSearch, probe_by_bounds};
 use self::column::{Column, MatchingRows};
+pub(super) use self::sharing::{Peers, Reduction, UnitProgress};
+pub use self::sharing::{SearchBounds, SearchReport, SearchStep};
 use crate::model::{AttributeId, DistanceMetric, Result, SearchDepth};
 use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
@@ -72,6 +75,19 @@ pub struct Neighbor {
     pub(crate) digest: Option<u32>,
 }
 
+impl Neighbor {
+    const FOREIGN_SEGMENT_INDEX: usize = usize::MAX;
+
+    /// Returns a neighbor that another unit has found. It only bounds the search.
+    fn create_foreign((ordinal, (distance, digest)): (u32, (f64, Option<u32>))) -> Self {
+        Self { segment_index: Self::FOREIGN_SEGMENT_INDEX, ordinal, distance, digest }
+    }
+
+    fn is_foreign(&self) -> bool {
+        self.segment_index == Self::FOREIGN_SEGMENT_INDEX
+    }
+}
+
 /// A filter's summary, and the future of its live matches in each segment.
 type PendingFilter<'a> = (&'a FilterSummary, BoxFuture<'a, Result<Vec<FixedBitSet>>>);
 
@@ -82,15 +98,17 @@ pub async fn search_vectors(
     reader: &Reader,
     search: &VectorSearch<'_>,
 ) -> Result<Vec<Neighbor>> {
-    search_filtered_vectors(snapshot, reader, search, None).await
+    search_filtered_vectors(snapshot, reader, search, None, None).await
 }
 
 /// Like [`search_vectors`], among the matches of `filter`, whose reads share a round with its own.
-pub(crate) async fn search_filtered_vectors(
+/// With `peers`, it may omit the rows that are beyond the `top_k` nearest of all units.
+pub(super) async fn search_filtered_vectors(
     snapshot: &Snapshot,
     reader: &Reader,
     search: &VectorSearch<'_>,
     filter: Option<PendingFilter<'_>>,
+    peers: Option<&Peers>,
 ) -> Result<Vec<Neighbor>> {
     let (summary, matches) = filter.unzip();
     let columns = Column::open_all(snapshot, reader, search, summary)?;
@@ -119,7 +137,9 @@ pub(crate) async fn search_filtered_vectors(
 
     let is_zero = query_class == VectorClass::Zero;
     let mut neighbors = if is_approximate {
-        ApproximateSearch { rows: &rows, search, query: &query }.find_neighbors(probes).await?
+        ApproximateSearch { rows: &rows, search, query: &query, peers }
+            .find_neighbors(probes)
+            .await?
     } else if is_zero {
         Vec::new()
     } else {
@@ -133,6 +153,7 @@ pub(crate) async fn search_filtered_vectors(
         }
     }
     retain_nearest(&mut neighbors, search.top_k);
+    neighbors.retain(|neighbor| !neighbor.is_foreign());
     Ok(neighbors)
 }
 

@@ -124,14 +124,14 @@ pub(super) async fn read_probes<'a>(
     Ok(probes)
 }
 
-/// Returns the clusters of each of `probes` that are needed for the matches within the squared `distance`.
-pub(super) fn select_unread_clusters(
+/// Returns the selection of each modeled one of `probes`, unless none needs more clusters.
+pub(super) fn select_modeled_clusters(
     probes: &mut [Option<Probe<'_>>],
     rows: &[MatchingRows<'_>],
     goal: Goal,
     distance: f32,
     is_strict: bool,
-) -> Result<Vec<Vec<u32>>> {
+) -> Option<Vec<Selection>> {
     for (probe, rows) in probes.iter_mut().zip(rows) {
         probe.iter_mut().for_each(|probe| probe.count_matches(rows));
     }
@@ -147,8 +147,19 @@ pub(super) fn select_unread_clusters(
             possible_counts: counts,
         })
     }));
+    select_further_clusters(&columns, goal, distance, is_strict)
+}
+
+/// Returns the clusters of each of `probes` that are needed for the matches within the squared `distance`.
+pub(super) fn select_unread_clusters(
+    probes: &mut [Option<Probe<'_>>],
+    rows: &[MatchingRows<'_>],
+    goal: Goal,
+    distance: f32,
+    is_strict: bool,
+) -> Result<Vec<Vec<u32>>> {
     let mut selections =
-        select_further_clusters(&columns, goal, distance, is_strict).into_iter().flatten();
+        select_modeled_clusters(probes, rows, goal, distance, is_strict).into_iter().flatten();
     let list_clusters = |(probe, rows): (&mut Option<Probe<'_>>, &MatchingRows<'_>)| {
         let Some(probe) = probe else { return Ok(Vec::new()) };
         let counts = MatchCounts::Exact(rows);
@@ -279,8 +290,12 @@ impl Probe<'_> {
     /// Drops the clusters that were read. Returns their indexes if the search needs all others.
     pub(super) fn release_clusters(&mut self) -> Option<FixedBitSet> {
         self.clusters.clear();
-        let is_incomplete = matches!(self.scope, Scope::AllClusters) && !self.probed.is_full();
-        is_incomplete.then(|| self.probed.clone())
+        self.has_remaining_clusters().then(|| self.probed.clone())
+    }
+
+    /// Reports whether the search needs all clusters, and has not read them yet.
+    pub(super) fn has_remaining_clusters(&self) -> bool {
+        matches!(self.scope, Scope::AllClusters) && !self.probed.is_full()
     }
 
     /// Reports whether each copy of the vector at `position` has the same estimate, and was scanned if

@@ -1,5 +1,7 @@
 //! Chooses the candidates whose rows are worth their requests.
 
+use serde::{Deserialize, Serialize};
+
 use super::candidates::Candidate;
 use super::column::MatchingRows;
 use super::extents::{Prices, WeightedRange, select_ranges};
@@ -27,54 +29,110 @@ pub(super) fn compute_chance(candidate: &Candidate, distance: f32, error_factor:
     )
 }
 
+/// Says which rows are worth a request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct RowPrice {
+    /// The predicted squared distance of the last neighbor, and the standard errors that are added to it.
+    distance: f32,
+    margin: f32,
+    /// The least probability of a row that is worth a request of its own.
+    chance: f32,
+}
+
+impl RowPrice {
+    /// Returns the highest price, and the neighbors that the dropped `candidates` may be expected to hold.
+    fn new(candidates: &[Candidate], goal: Goal, is_filtered: bool) -> Option<(Self, f32)> {
+        let count = goal.neighbor_count;
+        let distance =
+            (candidates.len() > count).then(|| predict_last_distance(candidates, count))?;
+        // Among dense estimates, the least are partly the largest errors. The distance that the verification
+        // finds is then greater, and it would ask for the dropped candidates.
+        let is_dense = candidates.len() as f32 > DENSE_CANDIDATE_RATIO * count as f32;
+        let margin = if is_dense { DENSE_ERROR_COUNT } else { 0.0 };
+        let tolerance = if is_filtered { FILTERED_TOLERANCE } else { 1.0 };
+        let price = Self { distance, margin, chance: tolerance * REQUEST_CHANCE / goal.depth.0 };
+        Some((price, tolerance * DROPPED_SHARE_MAX * count as f32 / goal.depth.0))
+    }
+
+    fn weigh_candidate(self, candidate: &Candidate) -> f32 {
+        compute_chance(candidate, self.distance + self.margin * candidate.error, 1.0)
+    }
+
+    /// Returns whether each of the sorted `candidates` is read.
+    fn select_rows(self, candidates: &[Candidate], rows: &[MatchingRows<'_>]) -> Vec<bool> {
+        let mut selection = Vec::with_capacity(candidates.len());
+        for group in candidates.chunk_by(|a, b| a.column_index == b.column_index) {
+            let column = rows[group[0].column_index as usize].column;
+            let create_range = |candidate: &Candidate| WeightedRange {
+                bytes: column.estimate_row_range(candidate.position),
+                weight: self.weigh_candidate(candidate),
+            };
+            let request_cost = column.get_request_cost();
+            let prices = Prices { request_cost, bytes_per_weight: request_cost / self.chance };
+            selection.extend(match column.are_rows_free {
+                true => vec![true; group.len()],
+                false => select_ranges(&Vec::from_iter(group.iter().map(create_range)), prices),
+            });
+        }
+        selection
+    }
+
+    /// Removes and returns those of the sorted `candidates` that are not worth their cost.
+    pub(super) fn drop_candidates(
+        self,
+        candidates: &mut Vec<Candidate>,
+        rows: &[MatchingRows<'_>],
+    ) -> Vec<Candidate> {
+        let selection = self.select_rows(candidates, rows);
+        extract_unselected(candidates, &selection)
+    }
+}
+
+/// Returns the price for the `candidates` of all units, as if each took a request.
+pub(super) fn price_separate_rows(
+    candidates: &[Candidate],
+    goal: Goal,
+    is_filtered: bool,
+) -> Option<RowPrice> {
+    let (price, mut remaining_weight) = RowPrice::new(candidates, goal, is_filtered)?;
+    let mut weights = Vec::from_iter(candidates.iter().map(|c| price.weigh_candidate(c)));
+    weights.sort_unstable_by(f32::total_cmp);
+    let first_read = weights.into_iter().find(|weight| {
+        remaining_weight -= weight;
+        remaining_weight < 0.0
+    });
+    let chance = first_read.map_or(price.chance, |weight| weight.min(price.chance));
+    (chance > 0.0).then_some(RowPrice { chance, ..price })
+}
+
 /// Removes and returns the unlikely ones among the sorted `candidates` that would cost a request.
 pub(super) fn drop_costly_candidates(
     candidates: &mut Vec<Candidate>,
     rows: &[MatchingRows<'_>],
     goal: Goal,
 ) -> Vec<Candidate> {
-    if candidates.len() <= goal.neighbor_count {
+    let is_filtered = rows.iter().any(|rows| rows.column.is_filtered);
+    let Some((mut price, dropped_weight_max)) = RowPrice::new(candidates, goal, is_filtered) else {
         return Vec::new();
-    }
-    let distance = predict_last_distance(candidates, goal.neighbor_count);
-    // Among dense estimates, the least are partly the largest errors. The distance that the verification
-    // finds is then greater, and it would ask for the dropped candidates.
-    let is_dense = candidates.len() as f32 > DENSE_CANDIDATE_RATIO * goal.neighbor_count as f32;
-    let margin = if is_dense { DENSE_ERROR_COUNT } else { 0.0 };
-    let create_range = |candidate: &Candidate| WeightedRange {
-        bytes: rows[candidate.column_index as usize].column.estimate_row_range(candidate.position),
-        weight: compute_chance(candidate, distance + margin * candidate.error, 1.0),
     };
-    let ranges = Vec::from_iter(candidates.iter().map(create_range));
-    let tolerance =
-        if rows.iter().any(|rows| rows.column.is_filtered) { FILTERED_TOLERANCE } else { 1.0 };
-    let dropped_weight_max =
-        tolerance * DROPPED_SHARE_MAX * goal.neighbor_count as f32 / goal.depth.0;
-    let mut chance = tolerance * REQUEST_CHANCE / goal.depth.0;
     for _ in 0..4 {
-        let mut selection = Vec::with_capacity(candidates.len());
-        for group in candidates.chunk_by(|a, b| a.column_index == b.column_index) {
-            let column = rows[group[0].column_index as usize].column;
-            let request_cost = column.get_request_cost();
-            let prices = Prices { request_cost, bytes_per_weight: request_cost / chance };
-            selection.extend(match column.are_rows_free {
-                true => vec![true; group.len()],
-                false => select_ranges(&ranges[selection.len()..][..group.len()], prices),
-            });
+        let selection = price.select_rows(candidates, rows);
+        let dropped = candidates.iter().zip(&selection).filter(|(_, is_read)| !**is_read);
+        if dropped.map(|(c, _)| price.weigh_candidate(c)).sum::<f32>() <= dropped_weight_max {
+            return extract_unselected(candidates, &selection);
         }
-        let dropped = ranges.iter().zip(&selection).filter(|(_, is_read)| !**is_read);
-        if dropped.map(|(range, _)| range.weight).sum::<f32>() <= dropped_weight_max {
-            // Equal vectors of a cluster have equal estimates, and only their ids order them.
-            let kept = candidates.iter().zip(&selection).filter(|(_, is_read)| **is_read);
-            let mut estimates = Vec::from_iter(kept.map(|(c, _)| c.estimate.to_bits()));
-            estimates.sort_unstable();
-            let is_dropped =
-                |c: &mut Candidate| estimates.binary_search(&c.estimate.to_bits()).is_err();
-            return candidates.extract_if(.., is_dropped).collect();
-        }
-        chance /= 2.0;
+        price.chance /= 2.0;
     }
     Vec::new()
+}
+
+fn extract_unselected(candidates: &mut Vec<Candidate>, selection: &[bool]) -> Vec<Candidate> {
+    // Equal vectors of a cluster have equal estimates, and only their ids order them.
+    let kept = candidates.iter().zip(selection).filter(|(_, is_read)| **is_read);
+    let mut estimates = Vec::from_iter(kept.map(|(c, _)| c.estimate.to_bits()));
+    estimates.sort_unstable();
+    let is_dropped = |c: &mut Candidate| estimates.binary_search(&c.estimate.to_bits()).is_err();
+    candidates.extract_if(.., is_dropped).collect()
 }
 
 /// Returns the squared distance within which `count` of the more numerous `candidates` are expected.

@@ -30,6 +30,8 @@ pub(in crate::cache) struct Demand {
     pub(super) last_load: Option<(Vec<Range<u64>>, Instant)>,
     /// When the last foreground round that missed the cache ended.
     pub(super) missed_at: Instant,
+    /// No speculative load starts before this.
+    pub(super) deferred_until: Instant,
     use_rate: MovingRate<DECAY_SECONDS>,
     counted_at: Option<Instant>,
     burst_use_count: u32,

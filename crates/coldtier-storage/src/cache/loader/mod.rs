@@ -144,6 +144,15 @@ impl CachedObject {
         self.record_use(&all_ranges, policy);
     }
 
+    /// Precedes the use by a query that may pause between its rounds, and ends within `duration`. A
+    /// speculative load that this use starts waits for that long, unless reuse justifies it sooner.
+    pub fn defer_load(&self, duration: Duration) {
+        if !self.is_resident() && !self.is_prefetching() {
+            let now = self.tiers.storage.get_runtime().now();
+            self.object.demand.lock().deferred_until = now + duration;
+        }
+    }
+
     /// Loads `ranges` unconditionally. See [`Self::record_use`].
     pub fn prefetch(&self, ranges: &[Range<u64>]) {
         self.record_use(ranges, LoadPolicy::Unconditional);
@@ -348,10 +357,14 @@ impl Load {
     fn is_query_running(&self, now: Instant) -> bool {
         let object = &self.target.object;
         let has_reads = || object.pending_reads.lock().count_reads(..ReadKind::Load) > 0;
+        let is_between_rounds = || {
+            let demand = object.demand.lock();
+            now < demand.deferred_until || now - demand.get_activity_time() < PASS_INTERVAL
+        };
         !self.has_started
             && self.policy == LoadPolicy::Speculative
             && !self.target.is_load_allowed(LoadPolicy::OnReuse, now)
-            && (has_reads() || now - object.demand.lock().get_activity_time() < PASS_INTERVAL)
+            && (has_reads() || is_between_rounds())
     }
 
     /// Skips cached bytes, and returns the longest read that may follow: the next missing range, and

@@ -6,6 +6,7 @@ mod exact;
 mod reads;
 mod recall;
 mod scan_depth;
+mod sharing;
 mod stored_format;
 
 use std::sync::Arc;
@@ -140,7 +141,7 @@ impl Fixture {
             };
             let summary = FilterSummary { keys: KeyFilter::Unknown, match_count: None };
             let filter = matches.map(|matches| (&summary, read_matches(matches).boxed()));
-            search_filtered_vectors(&self.snapshot, &reader, search, filter).await
+            search_filtered_vectors(&self.snapshot, &reader, search, filter, None).await
         });
         plan.run_synchronously(|name, range| {
             self.data[name.nonce as usize].slice(range.start as usize..range.end as usize)

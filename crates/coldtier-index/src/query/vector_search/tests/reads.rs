@@ -189,7 +189,7 @@ fn search_pauses_before_it_scores_a_dense_group() {
         let fixture = &Fixture::build(EuclideanSquared, vectors);
         let search = &fixture.create_search(&fixture.vectors[0], 10);
         let mut plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
-            search_filtered_vectors(&fixture.snapshot, &reader, search, None).await.unwrap()
+            search_filtered_vectors(&fixture.snapshot, &reader, search, None, None).await.unwrap()
         });
         let mut pause_count = 0;
         loop {

@@ -249,7 +249,7 @@ fn recall_holds_in_a_large_segment_without_cluster_structure() {
 }
 
 /// Returns overlapping topics with enough dimensions and rows for routing.
-fn generate_routed_topics(seed: u64, count: usize) -> Vec<Vec<f32>> {
+pub(super) fn generate_routed_topics(seed: u64, count: usize) -> Vec<Vec<f32>> {
     let (topics, mut vectors) = (generate_uniform(0, 400, 512), generate_uniform(seed, count, 512));
     for (row, vector) in vectors.iter_mut().enumerate() {
         for (axis, value) in vector.iter_mut().enumerate() {

@@ -131,7 +131,7 @@ fn joined_searches_hold_at_most_one_batch_of_codes() {
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             let searches = Vec::from_iter(queries.iter().map(|q| create_whole_scan(fixture, q)));
             let run_search =
-                |search| search_filtered_vectors(&fixture.snapshot, &reader, search, None);
+                |search| search_filtered_vectors(&fixture.snapshot, &reader, search, None, None);
             futures::future::try_join_all(Vec::from_iter(searches.iter().map(run_search)))
                 .await
                 .unwrap()
