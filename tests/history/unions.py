@@ -21,7 +21,9 @@ def build_union_query(generator: random.Random, names: list[str], id_filter: lis
             {"filters": id_filter, "aggregate_by": {"count": ["Count"], "sum": ["Sum", "stamp"]}},
         ]
     }
-    details: Json = {"level": "strong", "word": word, "shadow_by": generator.choice([None, "id", "group"])}
+    # A hot namespace has more ids than an overlay may have values.
+    shadow_by = generator.choice([None, "group" if names[1].startswith("hot-") else "id", "group"])
+    details: Json = {"level": "strong", "word": word, "shadow_by": shadow_by}
     if generator.random() < 0.15:
         details |= {"level": "eventual", "staleness": generator.choice([1, 5, 60])}
         body["consistency"] = {"level": "eventual", "max_staleness_seconds": details["staleness"]}
