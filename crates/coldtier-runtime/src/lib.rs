@@ -16,6 +16,7 @@ mod platform;
 mod queue;
 mod runtime;
 mod system;
+mod thread_priority;
 mod virtual_time;
 
 pub use admission::{
@@ -32,4 +33,5 @@ pub use platform::{BlockingClass, CpuClock, Platform, TaskClass};
 pub use queue::{FairQueue, Holder, Permit};
 pub use runtime::{DeadlineExceeded, Runtime};
 pub use system::SystemPlatform;
+pub use thread_priority::shorten_time_slice;
 pub use virtual_time::VirtualPlatform;

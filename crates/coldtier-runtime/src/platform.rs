@@ -81,6 +81,11 @@ pub trait Platform: Send + Sync + 'static {
     fn yield_to_ready_tasks(&self) -> BoxFuture<'static, ()> {
         requeue_task().boxed()
     }
+    /// Like [`Self::yield_to_ready_tasks`], but a thread polls its sockets again between any two
+    /// tasks that resume from this call, which they do by ascending `position`.
+    fn wait_for_exclusive_turn(&self, _position: u64) -> BoxFuture<'static, ()> {
+        self.yield_to_ready_tasks()
+    }
     /// Returns uniformly distributed bits.
     fn generate_random(&self) -> u64;
     /// Runs `task` to completion.

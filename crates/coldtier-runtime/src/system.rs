@@ -1,6 +1,8 @@
 //! The platform of a real node.
 
+use std::cell::RefCell;
 use std::io;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, FutureExt};
@@ -16,6 +18,7 @@ use crate::platform::{
     WRITE_FUNCTIONS_PER_CORE, requeue_task,
 };
 use crate::queue::RESERVE_DIVISOR;
+use crate::thread_priority::lower_thread_priority;
 
 /// `CLOCK_MONOTONIC` stops during suspension on Linux, which would extend a lease.
 #[cfg(target_os = "linux")]
@@ -144,32 +147,6 @@ impl SystemPlatform {
     }
 }
 
-/// Sets the nice value of the calling thread, and gives it a long time slice. From Linux 6.12 on, a
-/// thread with a shorter slice preempts it on wake-up instead of waiting for the next timer tick.
-#[cfg(target_os = "linux")]
-fn lower_thread_priority(nice_value: i32) {
-    const TIME_SLICE: Duration = Duration::from_millis(20);
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_BATCH as u32,
-        sched_flags: 0,
-        sched_nice: nice_value,
-        sched_priority: 0,
-        sched_runtime: TIME_SLICE.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the call reads `attributes.size` bytes of `attributes`, which outlives it.
-    if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } != 0 {
-        let error = io::Error::last_os_error();
-        tracing::warn!(nice_value, %error, "cannot lower the priority of a background thread");
-    }
-}
-
-/// Only Linux has a nice value per thread.
-#[cfg(not(target_os = "linux"))]
-fn lower_thread_priority(_nice_value: i32) {}
-
 fn read_clock(clock: ClockId) -> Duration {
     let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
@@ -216,6 +193,32 @@ impl Platform for SystemPlatform {
     /// tasks of those sockets.
     fn yield_to_ready_tasks(&self) -> BoxFuture<'static, ()> {
         tokio::task::yield_now().then(|()| requeue_task()).boxed()
+    }
+
+    /// The tasks that have yielded on a thread resume together. The lowest position then proceeds.
+    fn wait_for_exclusive_turn(&self, position: u64) -> BoxFuture<'static, ()> {
+        thread_local! {
+            /// The lowest position of this round. Its task holds the other reference meanwhile.
+            static FIRST_TASK: RefCell<(u64, Weak<()>)> = const { RefCell::new((0, Weak::new())) };
+        }
+        Box::pin(async move {
+            loop {
+                tokio::task::yield_now().await;
+                let (thread_id, round) = (std::thread::current().id(), Arc::new(()));
+                FIRST_TASK.with_borrow_mut(|first| {
+                    if first.1.strong_count() == 0 || position < first.0 {
+                        *first = (position, Arc::downgrade(&round));
+                    }
+                });
+                requeue_task().await;
+                // Only an idle thread steals a task.
+                if std::thread::current().id() != thread_id
+                    || FIRST_TASK.with_borrow(|first| first.0 == position)
+                {
+                    return;
+                }
+            }
+        })
     }
 
     fn generate_random(&self) -> u64 {

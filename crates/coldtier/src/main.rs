@@ -64,6 +64,7 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => process::run_async(None, dev::run_cluster(args)),
         Command::Serve(args) => {
+            coldtier_runtime::shorten_time_slice();
             let thread_count = args.threads;
             let node = coldtier_server::serve(*args, allocator::purge_freed_memory);
             process::run_async(thread_count, node)

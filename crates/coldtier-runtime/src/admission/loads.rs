@@ -16,6 +16,9 @@ const PRUNED_LOAD_DIVISOR: f64 = 10.0;
 
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Exclusive turns cost a saturated node a few percent, so they end this long after a light read.
+const EXCLUSIVE_TURN_PERIOD: Duration = Duration::from_secs(1);
+
 /// A tenant's group is its remainder by this number, and so the slot of its namespace.
 const TENANT_GROUP_COUNT: usize = 16_384;
 
@@ -69,6 +72,7 @@ pub(super) struct LoadTable {
     /// The reads of an API key below this load do not yield to other light ones.
     light_key_load_max: f64,
     next_ranking_at: Instant,
+    exclusive_turns_until: Instant,
     /// The time until which each slow tenant stays so.
     slow_tenants: BTreeMap<(RequestKind, u64), Instant>,
     /// The time until which each group of tenants counts as answered. Empty before the first answer.
@@ -90,6 +94,7 @@ impl LoadTable {
             heavy_load: config.get_heavy_load(),
             light_key_load_max: 0.0,
             next_ranking_at: Instant::default(),
+            exclusive_turns_until: Instant::default(),
             slow_tenants: BTreeMap::new(),
             answered_groups: Vec::new(),
             light_read_load: MovingRate::default(),
@@ -128,6 +133,15 @@ impl LoadTable {
         let key_load = self.key_loads.get(&holder.api_key).map_or(0.0, |load| load.get_rate(now));
         self.is_heavy_tenant(RequestKind::Read, holder.tenant, now)
             || key_load >= self.light_key_load_max && self.is_light_load_high(now)
+    }
+
+    /// Records a read that does not yield, for whose sake the others take exclusive turns.
+    pub(super) fn record_light_read(&mut self, now: Instant) {
+        self.exclusive_turns_until = now + EXCLUSIVE_TURN_PERIOD;
+    }
+
+    pub(super) fn needs_exclusive_turns(&self, now: Instant) -> bool {
+        now < self.exclusive_turns_until
     }
 
     fn rank_loads(&mut self, now: Instant) {

@@ -354,6 +354,36 @@ async fn light_handler_precedes_the_backlog_of_a_heavy_tenant() {
 }
 
 #[tokio::test]
+async fn socket_is_polled_between_any_two_heavy_handlers_after_a_light_read() {
+    use std::io::Write;
+    let admission = start_system_node(1);
+    let (sender, receiver) = std::os::unix::net::UnixStream::pair().unwrap();
+    receiver.set_nonblocking(true).unwrap();
+    let (sender, receiver) =
+        (Arc::new(sender), tokio::net::UnixStream::from_std(receiver).unwrap());
+    let spawn_handler = |_| {
+        let (ticket, sender) = (issue_ticket(&admission, 0), sender.clone());
+        let handler = async move { (&*sender).write_all(&[0]).unwrap() };
+        tokio::spawn(async move { ticket.run_handler(handler).await.unwrap() })
+    };
+    let light_ticket = issue_ticket(&admission, 1);
+    let count_batches = async move {
+        let (mut byte_count, mut batch_count) = (0, 0);
+        while byte_count < 12 {
+            light_ticket.run_handler(async {}).await.unwrap();
+            receiver.readable().await.unwrap();
+            if let Ok(length) = receiver.try_read(&mut [0; 12]) {
+                (byte_count, batch_count) = (byte_count + length, batch_count + 1);
+            }
+        }
+        batch_count
+    };
+    let batch_count = tokio::spawn(count_batches);
+    join_all((0..12).map(spawn_handler)).await;
+    assert_eq!(batch_count.await.unwrap(), 12);
+}
+
+#[tokio::test]
 async fn tenant_that_occupies_its_cores_delays_only_its_own_functions() {
     let admission = start_system_node(1);
     let (sender, receiver) = mpsc::channel();

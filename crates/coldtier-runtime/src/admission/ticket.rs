@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -287,9 +288,12 @@ impl Ticket {
         self.admission.charge_time(self.kind, self.holder, REQUEST_OVERHEAD);
         let mut should_yield =
             is_read && self.admission.loads.lock().should_yield(self.holder, runtime.now());
+        if is_read && !should_yield {
+            self.admission.loads.lock().record_light_read(runtime.now());
+        }
         loop {
             if should_yield {
-                runtime.yield_to_ready_tasks().await;
+                self.yield_to_light_reads().await;
             }
             let poll = || handler.as_mut().poll(&mut Context::from_waker(&waker));
             if let Poll::Ready(output) = self.charge_function(poll).0 {
@@ -305,6 +309,16 @@ impl Ticket {
             if should_yield {
                 permit = Some(self.acquire_in_order(queue, 1).await);
             }
+        }
+    }
+
+    /// Several polls hold a permit for each thread. With exclusive turns, a light read waits for one
+    /// of them at each hop, instead of for all.
+    fn yield_to_light_reads(&self) -> BoxFuture<'static, ()> {
+        let Admission { runtime, loads, .. } = &*self.admission;
+        match loads.lock().needs_exclusive_turns(runtime.now()) {
+            true => runtime.0.wait_for_exclusive_turn(self.number),
+            false => runtime.yield_to_ready_tasks(),
         }
     }
 
