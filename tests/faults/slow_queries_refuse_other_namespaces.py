@@ -1,13 +1,15 @@
 """Promise: the slow queries of many namespaces fail no query of another namespace with the same API key.
 
 Each slow query takes seconds, so none has finished when the other namespace's queries start. The control sends
-them all to one namespace.
+them all to one namespace. With `--contended`, busy processes share the node's cores. With `--first-query`, the other
+namespace has had no query either, and starts together with the slow ones.
 """
 
 import collections
 import os
 import random
 import string
+import subprocess
 import sys
 import threading
 import time
@@ -18,6 +20,7 @@ from peer_proxy import get_metric
 NAMESPACE_COUNT = 16
 CLIENT_COUNT = 32
 QUERY_COUNT = 20
+COMPETITOR_COUNT = 2
 # A namespace becomes slow after 0.1 s of CPU time.
 CLASSIFICATION_CPU_SECONDS = 4
 SLOW_QUERY = {"filters": ["text", "Regex", r"(?s)[a-m].{22}[n-z]\W{9}\d{3}"], "top_k": 10}
@@ -38,7 +41,12 @@ def check_short_queries(cluster: Cluster, is_control: bool) -> str | None:
     assert node.send_write("slow-0", {"schema": schema, "upsert_rows": rows}, timeout=120)[0] == 200
     for index in range(1, NAMESPACE_COUNT):
         assert node.send_write(f"slow-{index}", {"copy_from_namespace": "slow-0"})[0] == 200
-    assert node.send_query("other", SHORT_QUERY)[0] == 200
+    is_first_query = "--first-query" in sys.argv
+    assert is_first_query or node.send_query("other", SHORT_QUERY)[0] == 200
+    # Each one ends with this process.
+    busy_loop = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
+    for _ in range(COMPETITOR_COUNT if "--contended" in sys.argv else 0):
+        subprocess.Popen([sys.executable, "-c", busy_loop])
 
     stop_event = threading.Event()
 
@@ -46,7 +54,8 @@ def check_short_queries(cluster: Cluster, is_control: bool) -> str | None:
         while not stop_event.wait(0.1):
             node.send_query(f"slow-{0 if is_control else index % NAMESPACE_COUNT}", SLOW_QUERY)
 
-    cpu_seconds_min = get_metric(node, "process_cpu_seconds_total") + CLASSIFICATION_CPU_SECONDS
+    cpu_seconds_min = get_metric(node, "process_cpu_seconds_total")
+    cpu_seconds_min += 0.5 if is_first_query else CLASSIFICATION_CPU_SECONDS
     for index in range(CLIENT_COUNT):
         threading.Thread(target=send_slow_queries, args=(index,), daemon=True).start()
     assert wait_until(lambda: get_metric(node, "process_cpu_seconds_total") > cpu_seconds_min, 60)

@@ -36,6 +36,14 @@ impl Replicator {
         self.admission.sum_read_loads().max(self.replicas.get_process_load())
     }
 
+    /// Returns whether this node refuses reads although it uses few of its cores, as when it is slow
+    /// or has just resumed. In virtual time it uses none.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.admission.is_refusing_reads()
+            && !self.runtime.get_process_cpu_time().is_zero()
+            && self.get_process_load() < self.admission.get_config().target_load
+    }
+
     /// Returns the cores that the reads of namespace `name` keep busy.
     pub(crate) fn get_read_load(&self, name: &NamespaceName) -> f64 {
         self.admission.get_read_load(name.compute_tenant())

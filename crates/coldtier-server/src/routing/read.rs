@@ -1,8 +1,8 @@
 //! Routes reads. Every node answers a read correctly, so the choice affects only its speed. Only the
 //! owner holds pins, so another node answers a request that needs one with a 503.
 //!
-//! A read tries a list of [`Target`]s in order. It leaves a node that has failed, but never one that
-//! is only slow. See `journal/failover.md`.
+//! A read tries a list of [`Target`]s in order. It leaves a node that has failed, and a slow one only
+//! if that refuses it. See `journal/failover.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -432,6 +432,16 @@ impl<'a> Read<'a> {
             let (directory, now) = (&routing.replicator.replicas.directory, routing.runtime.now());
             directory.write_header(&request.name, response.headers_mut(), now);
             routing.add_failed_bucket_header(&mut response);
+        }
+        // A cold successor would only spread an overload, but it is faster than a starved node.
+        if response.status() == StatusCode::TOO_MANY_REQUESTS
+            && received.is_some_and(|header| !header.is_fallback)
+            && self.is_query()
+            && routing.replicator.is_starved()
+        {
+            let message = "the node is overloaded: it gets too little CPU time";
+            let error = ApiError::new(ErrorKind::Overloaded, message);
+            return create_refusal(self.map.get_epoch(), error);
         }
         response
     }

@@ -83,6 +83,9 @@ pub(crate) struct Process {
     pub(crate) storage_fault: Mutex<Option<StorageFault>>,
     pub(crate) wall_clock_offset: Mutex<Duration>,
     pub(crate) disk_delay: Mutex<Duration>,
+    pub(crate) query_delay: Mutex<Duration>,
+    /// The cores that the process seems to have kept busy since the origin of time.
+    pub(crate) busy_core_count: Mutex<f64>,
 }
 
 impl Process {
@@ -137,12 +140,19 @@ impl Platform for ProcessPlatform {
     }
 
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
-        match *self.1.disk_delay.lock() {
-            delay if class == BlockingClass::Disk && !delay.is_zero() => {
-                self.spawn(TaskClass::Normal, sleep(delay).map(|()| function()).boxed())
-            }
-            _ => self.0.spawn_blocking(class, function),
+        let delay = match class {
+            BlockingClass::Disk => *self.1.disk_delay.lock(),
+            BlockingClass::Foreground | BlockingClass::ThrottledRead => *self.1.query_delay.lock(),
+            _ => Duration::ZERO,
+        };
+        match delay.is_zero() {
+            true => self.0.spawn_blocking(class, function),
+            false => self.spawn(TaskClass::Normal, sleep(delay).map(|()| function()).boxed()),
         }
+    }
+
+    fn get_process_cpu_time(&self) -> Duration {
+        (self.now() - Instant::default()).mul_f64(*self.1.busy_core_count.lock())
     }
 }
 

@@ -135,6 +135,12 @@ impl TestCluster {
         *self.nodes[&index].1.disk_delay.lock() = delay;
     }
 
+    /// Makes each function of a query take `delay`, while the node uses `busy_core_count` cores.
+    pub(crate) fn set_query_delay(&self, index: usize, delay: Duration, busy_core_count: f64) {
+        let process = &self.nodes[&index].1;
+        (*process.query_delay.lock(), *process.busy_core_count.lock()) = (delay, busy_core_count);
+    }
+
     /// Kills all nodes and starts them again with empty memory.
     pub(crate) async fn restart_all_nodes(&mut self) {
         let indexes = Vec::from_iter(self.nodes.keys().copied());

@@ -163,3 +163,20 @@ async fn slowness_of_one_second_moves_no_slot() {
         cluster.assert_stable(5 * SECOND).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_a_starved_owner_refuses_go_to_its_successor_but_an_overload_does_not() {
+    for (busy_core_count, expected_refusal_count) in [(0.1, 0), (1.0, 5)] {
+        let cluster = TestCluster::start(3).await;
+        let client = cluster.create_client(1, &cluster.find_namespace(0));
+        client.write_value(7).await.unwrap();
+        cluster.set_query_delay(0, 5 * SECOND, busy_core_count);
+        sleep(2 * SECOND).await;
+        // So many rows need a query thread.
+        let query = serde_json::json!({"rank_by": ["id", "asc"], "top_k": 1000});
+        let results = (0..6).map(|_| client.send_query(query.clone()));
+        let results = futures::future::join_all(results).await;
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        assert_eq!(errors, vec!["overloaded"; expected_refusal_count]);
+    }
+}
