@@ -32,6 +32,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Verifying copies without reading each one back](copy-verification.md)
 - [Aggregates, asynchronous copies and pinning](current-sdk.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
+- [Refusing before the HTTP library](early-refusals.md)
 - [Components of the engine](engine-components.md)
 - [Erasure](erasure.md)
 - [Exporting one snapshot](export.md)
@@ -53,6 +54,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Handover: a deploy without cold queries](handover.md)
 - [How `import` chooses types](import-types.md)
 - [Types that the first write cannot determine](inferred-types.md)
+- [What delays a light tenant](isolation.md)
 - [Rows and postings in format version 2](keyword-layout.md)
 - [Pruning keyword queries in large namespaces](keyword-pruning.md)
 - [Keyword search](keyword-search.md)

@@ -22,7 +22,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
-    "slow_queries_refuse_other_namespaces.py",
+    "slow_queries_refuse_other_namespaces.py --first-query --contended",
     "recall_is_low_for_mixtures_of_few_features.py --noise --delete-neighbors",
     "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
@@ -73,6 +73,7 @@ FIXED_SCRIPTS = [
     "restarted_majority_stays_locked_out.py",
     "refused_new_connections_block_writes.py",
     "keyless_tls_connections_block_clients.py",
+    "slow_queries_refuse_other_namespaces.py --contended",
     "put_fault_in_second_bucket_blocks_writes.py",
     "column_names_exceed_memory_bound.py",
     "pipelined_writes_overtake_each_other.py",

@@ -1,0 +1,51 @@
+# Refusing before the HTTP library
+
+This follows [load-shedding.md](load-shedding.md) and [request-overhead.md](request-overhead.md#the-roofline-of-overload).
+
+## Problem
+
+Goodput at eight times the capacity was known as 40%, from a busy machine. On a quiet one, where the capacity is higher, the node collapsed: 3%, 10% and 25%,
+with up to 48,000 attempts that got no response.
+
+A node that answers a query in Q and refuses one in R keeps (1 - F r) / (1 - r) of its capacity at F times that load, where r = R / Q. At r = 1/8 nothing is left.
+
+## Where the time went
+
+Shares of one core at 7,500 requests a second, in single profiles on a busy machine. Symbols are grouped by crate, so the rows also contain the part of the answers.
+
+| Part | Before | After |
+|---|--:|--:|
+| Plans | 14% | 32% |
+| Builds and commits | 10% | 8% |
+| Kernel | 19% | 14% |
+| hyper and its buffers | 13% | 7% |
+| Tokio | 11% | 7% |
+| Allocations and copies | 9% | 7% |
+| Routing, request layer and admission | 13% | 9% |
+| Other, which is mostly inlined parts of plans | 11% | 16% |
+| Open connections | 4,370 | 1,400 |
+| Refusals by the limit on reads, instead of a queue | 37% | 94% |
+| Goodput | 28% | 58% |
+
+So a refusal cost about 80 microseconds, against 37 in the earlier profile. Three effects reinforced each other:
+
+1. **The limit on reads made only a third of the refusals.** Its floor is 32 reads a core. Once refusals slowed the node, the standing queue predicted over 25 ms for fewer than that, and refused first: after the ticket, the body budget, routing and two boxed futures.
+2. A client opens a connection whenever none is idle, so slow refusals leave thousands. Their buffers and states miss the processor's caches.
+3. Above 2,048 connections each read takes 4 KiB, so a query arrives in three frames.
+
+**Wrong guess** of the earlier entries: that R is a constant.
+
+## Changes
+
+| Option | Verdict |
+|---|---|
+| A lower floor for the limit | Not built. At 8 reads, four busy tenants leave none for a fifth |
+| **A read that has passed the limit is not refused for its predicted wait** | Chosen. It still times out after 100 ms, which lowers the limit |
+| A shorter path inside hyper's service | Not built. It keeps hyper's part and the cold buffers |
+| **A stream below hyper that answers excess queries itself** | Chosen |
+
+The two were measured only together: the second acts only on refusals by the limit, which the first makes common.
+
+The stream had been rejected because two parsers can disagree, and because it repeats authentication and metrics. It uses hyper's own parser, follows only a single `Content-Length`, and stops
+for good at any other framing. It refuses only a complete request, after every earlier response has been flushed, and leaves every other error to the request layer. It reads into one buffer for each thread.
+Its response has no `Date`.
