@@ -28,15 +28,9 @@ pub(crate) fn list_classes(
 ) -> Vec<(String, Vec<QueryRequest>)> {
     let mut random = StdRng::seed_from_u64(0);
     let paths = Vec::from_iter(chunks.choose_multiple(&mut random, FILTER_QUERY_COUNT));
-    let directories = Vec::from_iter(paths.iter().map(|Record { path, .. }| {
-        let end = path.match_indices('/').choose(&mut random).map_or(0, |(index, _)| index + 1);
-        let pattern = format!("{}**", &path[..end]);
-        Filter::Attribute("path".into(), Predicate::Glob { pattern, case_insensitive: false })
-    }));
-    let languages = paths.iter().map(|record| {
-        let language = Value::String(get_language(&record.path).into());
-        Filter::Attribute("language".into(), Predicate::Compare(Comparison::Eq, language))
-    });
+    let directories =
+        Vec::from_iter(paths.iter().map(|record| create_directory_filter(&record.path, &mut random)));
+    let languages = paths.iter().map(|record| create_language_filter(&record.path));
     let mut classes = Vec::new();
     for kind in ["prose", "code", "word", "identifier"] {
         let texts = || queries.iter().filter(|query| query.kind == kind).map(|query| &query.text);
@@ -86,21 +80,33 @@ pub(crate) fn list_classes(
     classes
 }
 
+/// Selects a random ancestor of `path`.
+pub(crate) fn create_directory_filter(path: &str, random: &mut StdRng) -> Filter {
+    let end = path.match_indices('/').choose(random).map_or(0, |(index, _)| index + 1);
+    let pattern = format!("{}**", &path[..end]);
+    Filter::Attribute("path".into(), Predicate::Glob { pattern, case_insensitive: false })
+}
+
+pub(crate) fn create_language_filter(path: &str) -> Filter {
+    let language = Value::String(get_language(path).into());
+    Filter::Attribute("language".into(), Predicate::Compare(Comparison::Eq, language))
+}
+
 fn create_text_query(text: &str) -> TextQuery {
     TextQuery { input: TextInput::Text(text.into()), last_as_prefix: false }
 }
 
-fn create_search(text: &str, filter: Option<Filter>, limit: usize) -> QueryRequest {
+pub(crate) fn create_search(text: &str, filter: Option<Filter>, limit: usize) -> QueryRequest {
     let score = Score::Bm25("text".into(), create_text_query(text));
     create_request(Ranking::Score(score), filter, limit)
 }
 
-fn create_vector_search(vector: &[f32]) -> QueryRequest {
+pub(crate) fn create_vector_search(vector: &[f32]) -> QueryRequest {
     let query = VectorQuery::new("vector".into(), vector.to_vec());
     create_request(Ranking::ApproximateNearest(query), None, 10)
 }
 
-fn create_hybrid_search(text: &str, vector: &[f32]) -> QueryRequest {
+pub(crate) fn create_hybrid_search(text: &str, vector: &[f32]) -> QueryRequest {
     let queries =
         [create_vector_search(vector).queries, create_search(text, None, 10).queries].concat();
     let fusion =

@@ -96,8 +96,14 @@ pub(crate) fn build_segments(
 
 /// Returns the vector of each of `queries`.
 pub(crate) fn read_query_vectors(directory: &Path, queries: &[Record]) -> Result<Vec<Vec<f32>>> {
-    let mut vectors = VectorSource::open(&directory.join("queries.npy"), queries.len())?;
-    queries.iter().map(|query| Ok(vectors.read_vector(&query.text)?.to_f32_vec())).collect()
+    let vectors = read_vectors(&directory.join("queries.npy"), queries)?;
+    Ok(vectors.iter().map(|vector| vector.to_f32_vec()).collect())
+}
+
+/// Returns the vector of each of `records`.
+pub(crate) fn read_vectors(path: &Path, records: &[Record]) -> Result<Vec<Vec<f16>>> {
+    let mut vectors = VectorSource::open(path, records.len())?;
+    records.iter().map(|record| vectors.read_vector(&record.text)).collect()
 }
 
 enum VectorSource {
