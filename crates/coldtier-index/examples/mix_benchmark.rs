@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -26,8 +26,10 @@ use coldtier_index::plan::{DataLocation, Plan, SegmentCache, SegmentName};
 use coldtier_index::query::execute_query;
 use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use half::f16;
+use parking_lot::RwLock;
 use rand::prelude::*;
 use roaring::RoaringBitmap;
+use rustix::time::{ClockId, clock_gettime};
 use twox_hash::XxHash3_64;
 
 use crate::classes::{create_hybrid_search, create_search, create_vector_search};
@@ -60,13 +62,22 @@ struct Arguments {
     pass_count: usize,
 }
 
-/// Segment data, by the nonce of the segment's name.
-struct SegmentData(Vec<Bytes>);
+/// Segment data and derived blocks, by the nonce of the segment's name.
+struct SegmentData(Vec<Bytes>, RwLock<BTreeMap<(u128, u64), Bytes>>);
 
 impl SegmentCache for SegmentData {
     fn get_ranges(&self, name: SegmentName, ranges: &[Range<u64>]) -> Vec<Option<Bytes>> {
         let data = &self.0[name.nonce as usize];
         ranges.iter().map(|r| Some(data.slice(r.start as usize..r.end as usize))).collect()
+    }
+
+    fn get_derived_blocks(&self, name: SegmentName, keys: &[u64]) -> Vec<Option<Bytes>> {
+        let blocks = self.1.read();
+        keys.iter().map(|&key| blocks.get(&(name.nonce, key)).cloned()).collect()
+    }
+
+    fn insert_derived_block(&self, name: SegmentName, key: u64, bytes: Bytes) {
+        self.1.write().insert((name.nonce, key), bytes);
     }
 }
 
@@ -104,7 +115,7 @@ fn main() -> Result<()> {
                 let ordinals = ordinals.map(|ordinal| ordinal as u32).collect();
                 snapshot.segments[0] = snapshot.segments[0].without_rows(&ordinals);
             }
-            let (snapshot, started_at) = (&*snapshot, Instant::now());
+            let (snapshot, started_at) = (&*snapshot, read_cpu_time()?);
             let execute = |reader| async move { execute_query(snapshot, &reader, request).await };
             let plan = Plan::new(data.clone(), execute);
             let response = plan.run_synchronously(|_, _| unreachable!("all data is cached")).0?;
@@ -113,19 +124,27 @@ fn main() -> Result<()> {
                 digest = XxHash3_64::oneshot_with_seed(digest, text.as_bytes());
                 continue;
             }
-            let duration = started_at.elapsed();
+            let duration = read_cpu_time()? - started_at;
             for class in [class.as_str(), "all"] {
                 let total = totals.entry(class).or_default();
                 *total = (total.0 + 1, total.1 + duration, total.2 + response.scanned_code_count);
             }
         }
     }
-    println!("digest {digest:016x}");
+    let blocks = namespaces[0].1.1.read();
+    println!(
+        "digest {digest:016x}, {} derived bytes",
+        blocks.values().map(Bytes::len).sum::<usize>()
+    );
     for (class, (count, duration, code_count)) in totals {
         let microseconds = (duration / count).as_micros();
         println!("{class:<20}{microseconds:6} us{:8} codes", code_count / u64::from(count));
     }
     Ok(())
+}
+
+fn read_cpu_time() -> Result<Duration> {
+    Ok(clock_gettime(ClockId::ThreadCPUTime).try_into()?)
 }
 
 /// Builds a segment of all `chunks`, and small ones that each replace some files of it.
@@ -178,7 +197,10 @@ fn open_namespace(
         }
         segments.push(LiveSegment::new(SegmentId(nonce), segment.into(), deleted.clone().into()));
     }
-    Ok((Snapshot { schema: schema.clone(), segments }, Arc::new(SegmentData(data))))
+    Ok((
+        Snapshot { schema: schema.clone(), segments },
+        Arc::new(SegmentData(data, RwLock::default())),
+    ))
 }
 
 /// A filter selects a directory of a random row (60%), its language (20%) or both.

@@ -59,4 +59,12 @@ impl SegmentCache for SegmentObjects {
     fn is_local(&self, name: SegmentName, range: &Range<u64>) -> bool {
         self.0[&name].is_on_disk(range.clone())
     }
+
+    fn get_derived_blocks(&self, name: SegmentName, keys: &[u64]) -> Vec<Option<Bytes>> {
+        self.0[&name].get_derived_blocks(keys)
+    }
+
+    fn insert_derived_block(&self, name: SegmentName, key: u64, bytes: Bytes) {
+        self.0[&name].insert_derived_block(key, bytes);
+    }
 }

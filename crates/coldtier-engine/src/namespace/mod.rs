@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use coldtier_index::segment::INLINE_DERIVED_DIVISOR;
 use coldtier_runtime::{Instant, MovingRate};
 use coldtier_storage::{ETag, keys};
 use futures::future::{BoxFuture, WeakShared};
@@ -242,4 +243,5 @@ fn estimate_memory(stored: &StoredHead) -> u64 {
         + segment_count * segment_bytes
         + object_count * OBJECT_HANDLE_BYTES
         + (stored.encoded_length + external_root_bytes) * 5 / 4
+        + stored.head.contents.as_ref().map_or(0, |c| c.count_tail_bytes()) / INLINE_DERIVED_DIVISOR
 }

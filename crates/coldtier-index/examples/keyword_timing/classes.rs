@@ -28,8 +28,9 @@ pub(crate) fn list_classes(
 ) -> Vec<(String, Vec<QueryRequest>)> {
     let mut random = StdRng::seed_from_u64(0);
     let paths = Vec::from_iter(chunks.choose_multiple(&mut random, FILTER_QUERY_COUNT));
-    let directories =
-        Vec::from_iter(paths.iter().map(|record| create_directory_filter(&record.path, &mut random)));
+    let directories = Vec::from_iter(
+        paths.iter().map(|record| create_directory_filter(&record.path, &mut random)),
+    );
     let languages = paths.iter().map(|record| create_language_filter(&record.path));
     let mut classes = Vec::new();
     for kind in ["prose", "code", "word", "identifier"] {

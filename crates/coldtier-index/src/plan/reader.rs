@@ -22,6 +22,14 @@ pub trait SegmentCache: Send + Sync {
     fn is_local(&self, _name: SegmentName, _range: &Range<u64>) -> bool {
         false
     }
+
+    /// Returns the block that was inserted with each of `keys`, unless it has been evicted.
+    fn get_derived_blocks(&self, _name: SegmentName, keys: &[u64]) -> Vec<Option<Bytes>> {
+        vec![None; keys.len()]
+    }
+
+    /// Caches `bytes` that a plan has derived from the segment. `key` is less than its length.
+    fn insert_derived_block(&self, _name: SegmentName, _key: u64, _bytes: Bytes) {}
 }
 
 /// A cache that holds nothing.
@@ -329,6 +337,21 @@ impl SegmentReader<'_> {
         let cached = self.reader.cache.get_ranges(name, &ranges);
         slots.into_iter().zip(cached).for_each(|(slot, bytes)| *slot = bytes);
         results
+    }
+
+    /// See [`SegmentCache::get_derived_blocks`]. An inline segment has none.
+    pub(crate) fn get_derived_blocks(&self, keys: &[u64]) -> Vec<Option<Bytes>> {
+        match self.location {
+            DataLocation::Object(name) => self.reader.cache.get_derived_blocks(*name, keys),
+            DataLocation::Inline(_) => vec![None; keys.len()],
+        }
+    }
+
+    /// See [`SegmentCache::insert_derived_block`].
+    pub(crate) fn insert_derived_block(&self, key: u64, bytes: Bytes) {
+        if let DataLocation::Object(name) = self.location {
+            self.reader.cache.insert_derived_block(*name, key, bytes);
+        }
     }
 
     fn fill_from_supplied(

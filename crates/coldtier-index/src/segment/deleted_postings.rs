@@ -56,7 +56,8 @@ impl DeletedPostingCache {
         let Some(live_rows) = live.get_live_rows() else { return Ok(0) };
         let (key, postings) = ((attribute_id, term.rank), &term.postings);
         let posting_count = postings.get_document_count();
-        let is_seeking_faster = |row_count: usize| row_count * SEEK_COST < posting_count as usize;
+        let seek_cost = if postings.get_dense().is_some() { 1 } else { SEEK_COST };
+        let is_seeking_faster = |row_count: usize| row_count * seek_cost < posting_count as usize;
         let is_cacheable = posting_count
             >= CACHED_POSTING_COUNT_MIN
                 .min(16.max(live.segment.get_row_count() / CACHED_TERM_SPACING_MAX));
@@ -65,7 +66,9 @@ impl DeletedPostingCache {
             Some((count, [])) => return Ok(count),
             Some((count, uncounted)) if is_seeking_faster(uncounted.len()) => {
                 let mut ordinals = uncounted.to_vec();
-                ordinals.sort_unstable();
+                if postings.get_dense().is_none() {
+                    ordinals.sort_unstable();
+                }
                 count + count_by_seeking(postings, ordinals.into_iter())?
             }
             _ if is_seeking_faster(live.deleted.len() as usize) => {
@@ -81,11 +84,14 @@ impl DeletedPostingCache {
     }
 }
 
-/// Counts the postings of `ordinals`, which ascend.
+/// Counts the postings of `ordinals`, which ascend unless the list has its dense form.
 pub(super) fn count_by_seeking(
     postings: &Postings,
     ordinals: impl Iterator<Item = u32>,
 ) -> Result<u32> {
+    if let Some(dense) = postings.get_dense() {
+        return Ok(ordinals.filter(|&ordinal| dense.contains_row(ordinal)).count() as u32);
+    }
     let mut ordinals = ordinals.peekable();
     let Some(&first) = ordinals.peek() else { return Ok(0) };
     SuspendedCursor::default().resume_at(postings, first, |cursor| {
@@ -95,6 +101,12 @@ pub(super) fn count_by_seeking(
 
 /// Counts the postings of `rows`. It decodes only the blocks from their first to their last.
 fn count_by_scanning(postings: &Postings, rows: &FixedBitSet) -> Result<u32> {
+    if postings.is_short() {
+        let mut count = 0;
+        postings
+            .for_each_short_posting(|p| count += u32::from(rows.contains(p.ordinal as usize)))?;
+        return Ok(count);
+    }
     let (Some(first), Some(last)) = (rows.minimum(), rows.maximum()) else { return Ok(0) };
     SuspendedCursor::default().resume_at(postings, first as u32, |cursor| {
         let mut count = 0;

@@ -35,6 +35,7 @@
 pub(crate) mod column;
 pub(crate) mod compression;
 mod deleted_postings;
+mod derived;
 mod dictionary;
 pub(crate) mod encoding;
 pub(crate) mod field;
@@ -51,6 +52,7 @@ pub(crate) mod row;
 pub(crate) mod row_block;
 mod snapshot;
 pub(crate) mod term_block;
+mod term_hash;
 #[cfg(test)]
 mod tests;
 pub(crate) mod token_pairs;
@@ -60,6 +62,7 @@ mod word_keys;
 pub use column::Column;
 pub(crate) use column::ColumnValues;
 pub(crate) use compression::SymbolTable;
+pub use derived::INLINE_DERIVED_DIVISOR;
 pub(crate) use dictionary::{Dictionary, PostingLists};
 pub use field::Field;
 pub(crate) use field::FieldTotals;
@@ -69,7 +72,9 @@ pub(crate) use key::{
 };
 pub(crate) use patterns::{encode_trigram, normalize_character};
 pub use postings::Postings;
-pub(crate) use postings::{BLOCK_LENGTH, BlockValues, SuspendedCursor};
+pub(crate) use postings::{
+    BLOCK_LENGTH, BlockValues, DensePostings, Posting, SATURATED_FREQUENCY, SuspendedCursor,
+};
 pub(crate) use prefetch::{is_probably_cached, request_uncached_range};
 pub use reader::Segment;
 pub use root_stub::RootLocation;

@@ -7,6 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
+use super::derived::DerivedState;
 use super::encoding::create_corruption_error;
 use super::field::{EMPTY_FIELD, Field, FieldLayout, TERM_BATCH_SIZE};
 use super::key::{KeyConversion, convert_to_id, decode_key, encode_id_key};
@@ -37,6 +38,7 @@ pub struct Segment {
     pub(crate) root: OpenedRoot,
     location: DataLocation,
     omitted_word_scans: Mutex<BTreeMap<AttributeId, OmittedWordScan>>,
+    pub(super) derived: DerivedState,
 }
 
 impl fmt::Debug for Segment {
@@ -53,7 +55,8 @@ impl Segment {
     /// Validates `root`, which may be a stub, and opens the segment whose data is at `location`.
     pub fn open(root: Bytes, location: DataLocation) -> Result<Self> {
         let (root_length, root) = (root.len(), OpenedRoot::decode(&root)?);
-        let segment = Self { root_length, root, location, omitted_word_scans: Mutex::default() };
+        let (omitted_word_scans, derived) = Default::default();
+        let segment = Self { root_length, root, location, omitted_word_scans, derived };
         if let DataLocation::Inline(data) = &segment.location {
             if data.len() as u64 != segment.get_data_length() {
                 return Err(create_corruption_error(format!(

@@ -113,16 +113,16 @@ fn compare_keys(left: &[u8], right: &[u8]) -> (usize, Ordering) {
 }
 
 /// A stored term. Its key is the first `shared_length` bytes of the previous key, then `suffix`.
-struct Entry<'a> {
-    shared_length: usize,
-    suffix: &'a [u8],
-    document_count: u32,
-    postings: &'a [u8],
+pub(super) struct Entry<'a> {
+    pub(super) shared_length: usize,
+    pub(super) suffix: &'a [u8],
+    pub(super) document_count: u32,
+    pub(super) postings: &'a [u8],
 }
 
 impl<'a> Entry<'a> {
     #[inline(always)]
-    fn read(decoder: &mut Decoder<'a>) -> Result<Self> {
+    pub(super) fn read(decoder: &mut Decoder<'a>) -> Result<Self> {
         Ok(Self {
             shared_length: decoder.read_varint_u32()? as usize,
             suffix: decoder.read_slice()?,
@@ -130,6 +130,32 @@ impl<'a> Entry<'a> {
             postings: decoder.read_slice()?,
         })
     }
+}
+
+/// Returns the rank and the entry of `key` among the first `ranks`, up to the next restart. `decoder` is
+/// at a restart. It does not assemble the keys that precede `key`.
+#[inline]
+pub(super) fn scan_interval<'a>(
+    mut decoder: Decoder<'a>,
+    ranks: Range<u32>,
+    key: &[u8],
+) -> Result<Option<(u32, Entry<'a>)>> {
+    // The previous key is less than `key`, and has this many bytes in common with it.
+    let mut matched_length = 0;
+    for rank in ranks.take(RESTART_INTERVAL as usize) {
+        let entry = Entry::read(&mut decoder)?;
+        let (common_length, order) = match entry.shared_length.cmp(&matched_length) {
+            Ordering::Less => break,
+            Ordering::Equal => compare_keys(entry.suffix, &key[matched_length..]),
+            Ordering::Greater => continue,
+        };
+        match order {
+            Ordering::Less => matched_length += common_length,
+            Ordering::Equal => return Ok(Some((rank, entry))),
+            Ordering::Greater => break,
+        }
+    }
+    Ok(None)
 }
 
 /// A dictionary entry.
@@ -180,29 +206,11 @@ impl TermBlock {
         );
     }
 
-    /// Returns the term of `key` in the interval of `restart`, without assembling the keys that
-    /// precede it.
+    /// Returns the term of `key` in the interval of `restart`.
     fn find_term(&self, restart: u32, key: &[u8]) -> Result<Option<Term>> {
-        let mut decoder = self.decode_restart(restart)?;
         let ranks = self.ranks.start + restart * RESTART_INTERVAL..self.ranks.end;
-        // The previous key is less than `key`, and has this many bytes in common with it.
-        let mut matched_length = 0;
-        for rank in ranks.take(RESTART_INTERVAL as usize) {
-            let entry = Entry::read(&mut decoder)?;
-            let (common_length, order) = match entry.shared_length.cmp(&matched_length) {
-                Ordering::Less => break,
-                Ordering::Equal => compare_keys(entry.suffix, &key[matched_length..]),
-                Ordering::Greater => continue,
-            };
-            match order {
-                Ordering::Less => matched_length += common_length,
-                Ordering::Equal => {
-                    return self.create_term(rank, entry.document_count, entry.postings).map(Some);
-                }
-                Ordering::Greater => break,
-            }
-        }
-        Ok(None)
+        let found = scan_interval(self.decode_restart(restart)?, ranks, key)?;
+        found.map(|(rank, e)| self.create_term(rank, e.document_count, e.postings)).transpose()
     }
 
     /// Returns a cursor at the first term whose key is at least `key`.
@@ -285,7 +293,7 @@ impl TermBlock {
     }
 
     #[inline(always)]
-    fn decode_restart(&self, restart: u32) -> Result<Decoder<'_>> {
+    pub(super) fn decode_restart(&self, restart: u32) -> Result<Decoder<'_>> {
         Decoder::open_at(&self.bytes, self.locate_restart(restart)?)
     }
 

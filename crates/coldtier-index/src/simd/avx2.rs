@@ -3,8 +3,8 @@
 use std::arch::x86_64::*;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PRODUCT_ELEMENT_MAX,
-    PanelGroup, ScoreCoefficients, TableGroup, compute_terms, portable,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
+    PRODUCT_ELEMENT_MAX, PanelGroup, ScoreCoefficients, TableGroup, compute_terms, portable,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -191,6 +191,31 @@ pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
     let halves = bytes.as_chunks::<32>().0;
     let pack_half = |half| u64::from(_mm256_movemask_epi8(load_register(half)).cast_unsigned());
     pack_half(&halves[0]) | pack_half(&halves[1]) << 32
+}
+
+#[target_feature(enable = "avx2")]
+pub(super) fn add_nibble_entries(
+    table: [u8; 16],
+    factor: u16,
+    groups: &[NibbleGroup],
+    sums: &mut [NibbleSums],
+) {
+    let (table, factor) = (load_register(&[table; 2]), _mm256_set1_epi16(factor.cast_signed()));
+    for (index, (group, sums)) in groups.iter().zip(sums).enumerate() {
+        super::prefetch_nibbles(groups, index);
+        for (half, words) in group.as_chunks::<32>().0.iter().enumerate() {
+            let mut words = load_register(words);
+            for sums in sums.iter_mut().map(|sums| &mut sums.as_chunks_mut::<16>().0[half]) {
+                let entries =
+                    _mm256_shuffle_epi8(table, _mm256_and_si256(words, _mm256_set1_epi16(15)));
+                let totals =
+                    _mm256_add_epi16(load_register(sums), _mm256_mullo_epi16(entries, factor));
+                // SAFETY: `sums` has 32 bytes, and the store needs no alignment.
+                unsafe { _mm256_storeu_si256(sums.as_mut_ptr().cast(), totals) };
+                words = _mm256_srli_epi16::<4>(words);
+            }
+        }
+    }
 }
 
 #[target_feature(enable = "avx2,f16c")]

@@ -3,8 +3,8 @@
 use std::arch::x86_64::*;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
-    ScoreCoefficients, TableGroup, avx2, compute_terms, portable,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
+    PanelGroup, ScoreCoefficients, TableGroup, avx2, compute_terms, portable,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -178,6 +178,29 @@ fn multiply_tile<const PANEL_COUNT: usize>(
 #[target_feature(enable = "avx512bw")]
 pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
     _mm512_movepi8_mask(load_register(&bytes))
+}
+
+#[target_feature(enable = "avx512bw")]
+pub(super) fn add_nibble_entries(
+    table: [u8; 16],
+    factor: u16,
+    groups: &[NibbleGroup],
+    sums: &mut [NibbleSums],
+) {
+    // The permutation uses 5 bits of each index, so the table repeats.
+    let entries = _mm512_cvtepu8_epi16(avx2::load_register(&[table; 2]));
+    let entries = _mm512_mullo_epi16(entries, _mm512_set1_epi16(factor.cast_signed()));
+    for (index, (group, sums)) in groups.iter().zip(sums).enumerate() {
+        super::prefetch_nibbles(groups, index);
+        let mut words = load_register(group);
+        for sums in sums {
+            let totals =
+                _mm512_add_epi16(load_register(sums), _mm512_permutexvar_epi16(words, entries));
+            // SAFETY: `sums` has 64 bytes, and the store needs no alignment.
+            unsafe { _mm512_storeu_si512(sums.as_mut_ptr().cast(), totals) };
+            words = _mm512_srli_epi16::<4>(words);
+        }
+    }
 }
 
 #[target_feature(enable = "avx512bw")]

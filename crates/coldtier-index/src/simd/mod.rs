@@ -45,6 +45,10 @@ pub(crate) struct TableGroup {
     pub(crate) high: [[u8; 16]; 4],
 }
 
+/// Bits `4 * j..4 * j + 4` of its little-endian word `i` are the nibble of `sums[j][i]`.
+pub(crate) type NibbleGroup = [u8; 64];
+pub(crate) type NibbleSums = [[u16; 32]; 4];
+
 /// The codes and correction factors of [`BLOCK_ROW_COUNT`] rows.
 #[derive(Clone, Copy)]
 pub(crate) struct Block<'a> {
@@ -170,6 +174,16 @@ impl Simd {
         dispatch!(self, pack_sign_bits(bytes))
     }
 
+    /// Adds `factor * table[nibble]` to the sum of each nibble of `groups`. `table[0]` must be 0.
+    pub(crate) fn add_nibble_entries(
+        self,
+        (table, factor): ([u8; 16], u16),
+        groups: &[NibbleGroup],
+        sums: &mut [NibbleSums],
+    ) {
+        dispatch!(self, add_nibble_entries(table, factor, groups, sums));
+    }
+
     /// Converts little-endian half-precision elements.
     pub(crate) fn decode_f16(self, bytes: &[u8], output: &mut [f32]) {
         dispatch!(self, decode_f16(bytes, output));
@@ -254,6 +268,14 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
     }
     #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
     let _ = bytes;
+}
+
+/// Starts loading the group that a scan of `groups` reaches some time after `index`.
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+#[inline(always)]
+fn prefetch_nibbles(groups: &[NibbleGroup], index: usize) {
+    const PREFETCH_DISTANCE: usize = 32;
+    groups.get(index + PREFETCH_DISTANCE).inspect(|&group| prefetch_bytes(group));
 }
 
 /// Rounds `value`, in `-128.0..256.0`, to the nearest integer and returns its low byte.

@@ -4,8 +4,8 @@ use std::arch::aarch64::*;
 use std::arch::{asm, is_aarch64_feature_detected};
 
 use super::{
-    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
-    ScoreCoefficients, TableGroup, compute_terms, portable,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
+    PanelGroup, ScoreCoefficients, TableGroup, compute_terms, portable,
 };
 
 /// The rows of a matrix product whose sums, in 16 of the 32 registers, are computed together.
@@ -139,6 +139,31 @@ pub(super) fn multiply_panels(
                     // SAFETY: `output` has 4 elements.
                     unsafe { vst1q_s32(output.as_mut_ptr(), sums) };
                 }
+            }
+        }
+    }
+}
+
+#[target_feature(enable = "neon")]
+pub(super) fn add_nibble_entries(
+    table: [u8; 16],
+    factor: u16,
+    groups: &[NibbleGroup],
+    sums: &mut [NibbleSums],
+) {
+    let table = load_register(&table);
+    for (index, (group, sums)) in groups.iter().zip(sums).enumerate() {
+        super::prefetch_nibbles(groups, index);
+        for (quarter, words) in group.as_chunks::<16>().0.iter().enumerate() {
+            let mut words = vreinterpretq_u16_u8(load_register(words));
+            for sums in sums.iter_mut().map(|sums| &mut sums.as_chunks_mut::<8>().0[quarter]) {
+                let nibbles = vreinterpretq_u8_u16(vandq_u16(words, vdupq_n_u16(15)));
+                let entries = vreinterpretq_u16_u8(vqtbl1q_u8(table, nibbles));
+                let totals =
+                    vmlaq_n_u16(vreinterpretq_u16_u8(load_register(sums)), entries, factor);
+                // SAFETY: `sums` has 8 elements.
+                unsafe { vst1q_u16(sums.as_mut_ptr(), totals) };
+                words = vshrq_n_u16::<4>(words);
             }
         }
     }

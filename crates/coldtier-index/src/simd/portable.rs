@@ -3,8 +3,8 @@
 use half::f16;
 
 use super::{
-    BLOCK_ROW_COUNT, Block, LANE_COUNT, PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup,
-    ScoreCoefficients, TableGroup,
+    BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
+    PanelGroup, ScoreCoefficients, TableGroup,
 };
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
@@ -78,6 +78,22 @@ pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
         // The product has the sign of byte `i` in bit `56 + i`.
         (signs.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
     }))
+}
+
+pub(super) fn add_nibble_entries(
+    table: [u8; 16],
+    factor: u16,
+    groups: &[NibbleGroup],
+    sums: &mut [NibbleSums],
+) {
+    for (group, sums) in groups.iter().zip(sums) {
+        for (sums, shift) in sums.iter_mut().zip([0, 4, 8, 12]) {
+            for (sum, &word) in sums.iter_mut().zip(group.as_chunks().0) {
+                let entry = table[usize::from(u16::from_le_bytes(word) >> shift & 15)];
+                *sum = sum.wrapping_add(factor.wrapping_mul(entry.into()));
+            }
+        }
+    }
 }
 
 pub(super) fn decode_f16(bytes: &[u8], output: &mut [f32]) {

@@ -126,3 +126,22 @@ fn dot_product_is_accurate_and_independent_of_the_instruction_set() {
         }
     }
 }
+
+#[test]
+fn nibble_entries_match_the_scalar_reference() {
+    let mut random = SmallRng::seed_from_u64(6);
+    let groups: [NibbleGroup; 40] = random.random();
+    let (mut table, initial): ([u8; 16], [NibbleSums; 39]) = random.random();
+    table[0] = 0;
+    let mut expected = initial;
+    for (row, sum) in expected.as_flattened_mut().as_flattened_mut().iter_mut().enumerate() {
+        let byte = groups[row / 128][row % 32 * 2 + row % 128 / 64];
+        let entry = table[usize::from(byte >> (row / 32 % 2 * 4) & 15)];
+        *sum = sum.wrapping_add(119 * u16::from(entry));
+    }
+    for simd in Simd::list_supported() {
+        let mut sums = initial;
+        simd.add_nibble_entries((table, 119), &groups, &mut sums);
+        assert_eq!(sums, expected, "{simd:?}");
+    }
+}

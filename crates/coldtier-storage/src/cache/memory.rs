@@ -33,6 +33,9 @@ const PROBATION_DIVISOR: u64 = 4;
 /// each search of the map costs several mispredicted branches.
 const RECENT_BLOCK_COUNT: usize = 128;
 
+/// A derived block has an extent of one byte, at its key plus this offset beyond any object.
+const DERIVED_START: u64 = 1 << 62;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum QueueKind {
     Probation,
@@ -137,6 +140,26 @@ impl MemoryCache {
         results
     }
 
+    pub(super) fn get_derived_blocks(&self, object: &Object, keys: &[u64]) -> Vec<Option<Bytes>> {
+        let extents = object.extents.read();
+        let get_block = |&key: &u64| {
+            let entry = &extents.find(&locate_derived_block(key))?.value;
+            entry.mark_referenced();
+            Some(entry.block.bytes.clone())
+        };
+        keys.iter().map(get_block).collect()
+    }
+
+    pub(super) fn insert_derived_block(&self, object: &Arc<Object>, key: u64, bytes: Bytes) {
+        let (mut queues, range) = (self.queues.lock(), locate_derived_block(key));
+        // The object may have been removed since the caller read it.
+        if !object.extents.read().is_empty() {
+            let block = Block { start: range.start, bytes };
+            queues.insert_block(object, range, block, QueueKind::Probation);
+            queues.evict_blocks(self.limit.load(Ordering::Relaxed));
+        }
+    }
+
     /// Adds the cached blocks that overlap `ranges` to `blocks`, and returns the uncached parts.
     pub(super) fn collect_blocks(
         &self,
@@ -163,7 +186,7 @@ impl MemoryCache {
             return;
         }
         for block in blocks {
-            queues.insert_block(&token.object, block.clone(), kind);
+            queues.insert_block(&token.object, block.get_range(), block.clone(), kind);
         }
         queues.evict_blocks(self.limit.load(Ordering::Relaxed));
     }
@@ -215,6 +238,10 @@ impl MemoryCache {
     }
 }
 
+fn locate_derived_block(key: u64) -> Range<u64> {
+    DERIVED_START + key..DERIVED_START + key + 1
+}
+
 /// Returns `range` from `blocks`, which are in order, may overlap, and together cover it.
 pub(super) fn concatenate_blocks(blocks: &[Block], range: &Range<u64>) -> Bytes {
     if let [block] = blocks {
@@ -240,10 +267,16 @@ impl Queues {
         }
     }
 
-    fn insert_block(&mut self, object: &Arc<Object>, block: Block, queue: QueueKind) {
+    fn insert_block(
+        &mut self,
+        object: &Arc<Object>,
+        range: Range<u64>,
+        block: Block,
+        queue: QueueKind,
+    ) {
         let mut extents = object.extents.write();
         let overhead = BLOCK_OVERHEAD + if extents.is_empty() { OBJECT_OVERHEAD } else { 0 };
-        let (range, id) = (block.get_range(), self.next_id);
+        let (length, id) = (block.bytes.len() as u64, self.next_id);
         // The reference keeps a loaded block behind those that its insertion promotes.
         let is_referenced = AtomicBool::new(queue == QueueKind::Protected);
         let entry = MemoryEntry { block, id, queue, is_referenced };
@@ -251,11 +284,11 @@ impl Queues {
         replaced.iter().for_each(|extent| self.release_bytes(extent));
         self.next_id += 1;
         let entry = QueueEntry { object: object.clone(), start: range.start, id, overhead };
-        self.select_queue(queue).push_entry(entry, get_length(&range));
+        self.select_queue(queue).push_entry(entry, length);
     }
 
     fn release_bytes(&mut self, extent: &Extent<MemoryEntry>) {
-        self.select_queue(extent.value.queue).used_bytes -= get_length(&extent.range);
+        self.select_queue(extent.value.queue).used_bytes -= extent.value.block.bytes.len() as u64;
     }
 
     fn evict_blocks(&mut self, limit: u64) {
@@ -276,7 +309,7 @@ impl Queues {
         };
         self.release_bytes(&extent);
         if std::mem::take(extent.value.is_referenced.get_mut()) {
-            let length = get_length(&extent.range);
+            let length = extent.value.block.bytes.len() as u64;
             extents
                 .insert(extent.range, MemoryEntry { queue: QueueKind::Protected, ..extent.value });
             drop(extents);
@@ -289,5 +322,31 @@ impl Queue {
     fn push_entry(&mut self, entry: QueueEntry, block_length: u64) {
         self.used_bytes += entry.overhead + block_length;
         self.entries.push_back(entry);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::object::ObjectRegistry;
+    use super::*;
+
+    #[test]
+    fn derived_blocks_are_counted_evicted_and_removed_with_their_object() {
+        let (cache, object) =
+            (MemoryCache::new(100_000), ObjectRegistry::default().open("a", 4096));
+        let count_derived = || {
+            cache.get_derived_blocks(&object, &Vec::from_iter(0..20)).into_iter().flatten().count()
+        };
+        cache.insert_derived_block(&object, 0, vec![1; 10_000].into());
+        assert_eq!(count_derived(), 0, "an object without blocks may have been removed");
+        let block = Block { start: 0, bytes: vec![7; 4096].into() };
+        cache.insert_protected_blocks(&FillToken::new(&object), slice::from_ref(&block));
+        (0..20).for_each(|key| cache.insert_derived_block(&object, key, vec![1; 10_000].into()));
+        assert_eq!(count_derived(), 9);
+        assert!((94_096..=100_000).contains(&cache.get_used_bytes()));
+        assert_eq!(cache.get_ranges(&object, &[block.get_range()]), [Some(block.bytes)]);
+        cache.remove_object(&object);
+        assert_eq!(count_derived(), 0);
+        assert!(cache.get_used_bytes() < 10_000);
     }
 }

@@ -299,6 +299,17 @@ impl CachedObject {
         self.tiers.memory.get_ranges(&self.object, ranges)
     }
 
+    /// Returns the block that was inserted with each of `keys`, unless it has been evicted.
+    pub fn get_derived_blocks(&self, keys: &[u64]) -> Vec<Option<Bytes>> {
+        self.tiers.memory.get_derived_blocks(&self.object, keys)
+    }
+
+    /// Keeps `bytes`, which the caller has derived from this object, in memory like one of its blocks.
+    /// `key` is less than the object's length.
+    pub fn insert_derived_block(&self, key: u64, bytes: Bytes) {
+        self.tiers.memory.insert_derived_block(&self.object, key, bytes);
+    }
+
     /// Returns whether all of `range` is in the disk cache.
     pub fn is_on_disk(&self, range: Range<u64>) -> bool {
         let disk = self.tiers.disk.as_ref();

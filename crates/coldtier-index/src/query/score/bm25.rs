@@ -120,7 +120,7 @@ impl<'a> TermInputs<'a> {
             return Ok(None);
         }
         let parameters = Parameters::new(self.get_parameters(), statistics);
-        let norms = self.create_norms(&parameters);
+        let norms = self.create_norms(&parameters).into();
         let sum = WeightedSum::new(self.create_clauses(
             self.postings.clone(),
             &norms,
@@ -159,29 +159,29 @@ impl<'a> TermInputs<'a> {
         [self.options.k1, self.options.b, self.options.k3]
     }
 
-    fn create_norms(&self, parameters: &Parameters) -> Vec<Arc<LengthNorms>> {
+    fn create_norms(&self, parameters: &Parameters) -> Vec<LengthNorms> {
         let Parameters { intercept, slope, k1, .. } = *parameters;
-        let create_norms =
-            |lengths| Arc::new(LengthNorms { lengths, intercept, slope, mean_norm: k1 });
+        let create_norms = |lengths| LengthNorms { lengths, intercept, slope, mean_norm: k1 };
         self.lengths.iter().cloned().map(create_norms).collect()
     }
 
     fn create_clauses(
         &self,
         postings: Vec<Vec<Option<Postings>>>,
-        norms: &[Arc<LengthNorms>],
+        norms: &Arc<[LengthNorms]>,
         parameters: &Parameters,
         statistics: &OperandStatistics,
     ) -> Vec<Clause> {
         let create_clause = |(&qf, &row_count): (&u32, &u64)| {
             let weight = parameters.compute_weight(qf.into(), row_count);
-            Clause { weight, row_count, sources: Vec::with_capacity(norms.len()) }
+            let (sources, norms) = (Vec::with_capacity(norms.len()), Some(norms.clone()));
+            Clause { weight, row_count, sources, norms }
         };
         let counts = self.query_frequencies.iter().zip(&statistics.match_counts);
         let mut clauses = Vec::from_iter(counts.map(create_clause));
-        for (postings, norms) in postings.into_iter().zip(norms) {
+        for postings in postings {
             for (clause, postings) in clauses.iter_mut().zip(postings) {
-                clause.sources.push(postings.map(|postings| Source::Term(postings, norms.clone())));
+                clause.sources.push(postings.map(Source::Term));
             }
         }
         clauses
@@ -277,7 +277,7 @@ async fn read_segment(
     };
     let (missed, terms, lengths, live_totals) = futures::try_join!(
         read_missed,
-        field.find_terms(tokens),
+        live.segment.find_scored_terms(field, tokens),
         column.read_all(),
         live.read_text_totals(context.reader, attribute.name, attribute.get_definition()?),
     )?;

@@ -16,7 +16,7 @@ use crate::segment::ColumnValues;
 pub(in crate::query) struct SharedColumns {
     pub(super) values: ColumnCache<ValueColumn<f64>>,
     pub(super) lengths: ColumnCache<ColumnValues>,
-    pub(super) norms: ColumnCache<Arc<LengthNorms>>,
+    pub(super) norms: ColumnCache<LengthNorms>,
 }
 
 impl SharedColumns {
@@ -30,7 +30,7 @@ impl SharedColumns {
 /// The columns of all attributes on which a score depends.
 pub(in crate::query) struct Dependencies {
     values: Vec<Arc<[ValueColumn<f64>]>>,
-    norms: Vec<Arc<[Arc<LengthNorms>]>>,
+    norms: Vec<Arc<[LengthNorms]>>,
 }
 
 impl Dependencies {

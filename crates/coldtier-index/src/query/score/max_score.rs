@@ -30,6 +30,10 @@ const POSITIVE_SCORE_MIN: f64 = 0.0_f64.next_up();
 /// Looking up a candidate in all remaining clauses costs about as much as scanning this many postings.
 const LOOKUP_COST: f64 = 16.0;
 
+/// The same in dense clauses, one of which costs as much to scan as a posting in one of this many rows.
+const DENSE_LOOKUP_COST: f64 = 5.0;
+const DENSE_SCAN_SPACING: f64 = 48.0;
+
 /// A clause with a posting in under one of this many rows is scanned without counting the candidates.
 const SPARSE_CLAUSE_SPACING: f64 = 128.0;
 
@@ -230,11 +234,14 @@ impl SegmentSearch<'_> {
         match_count: usize,
         min_score: f64,
     ) -> bool {
-        let density = cursor.row_count as f64 / f64::from(self.matches.get_capacity());
+        let (density, lookup_cost) = match cursor.get_dense() {
+            Some(_) => (DENSE_SCAN_SPACING.recip(), DENSE_LOOKUP_COST),
+            None => (cursor.row_count as f64 / f64::from(self.matches.get_capacity()), LOOKUP_COST),
+        };
         let is_sparse = bounds.has_sums() && density * SPARSE_CLAUSE_SPACING < 1.0;
         let share =
             if min_score <= 0.0 || is_sparse { 1.0 } else { bounds.estimate_row_share(min_score) };
-        share * match_count as f64 * LOOKUP_COST > density * bounds.get_row_count() as f64
+        share * match_count as f64 * lookup_cost > density * bounds.get_row_count() as f64
     }
 
     /// Empties `survivors`, which have ascending ordinals and bounds of their whole scores.

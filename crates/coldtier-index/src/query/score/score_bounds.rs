@@ -11,13 +11,13 @@ use super::selection::{SumGroup, select_sums};
 use super::weighted_sum::{ClauseCursor, LengthNorms, WeightedSum};
 use crate::model::Result;
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
-use crate::segment::{BLOCK_LENGTH, BlockValues};
+use crate::segment::{BLOCK_LENGTH, BlockValues, DensePostings, Posting, SATURATED_FREQUENCY};
 use crate::simd::{Simd, round_to_i16};
 
 /// The sums of a window stay in the processor's second cache.
 pub(super) const WINDOW_ROW_COUNT: u32 = 1 << 15;
 
-/// The units of all weights together. Rounding adds up to 2 for each clause.
+/// The units of all weights together. Rounding adds up to 2 for each clause, and 0.4%.
 const TOTAL_UNITS: f64 = 30_000.0;
 const CLAUSE_COUNT_MAX: usize = 16_000;
 
@@ -114,12 +114,41 @@ impl<'a> ScoreBounds<'a> {
     pub(super) fn add_clause(&mut self, cursor: &mut ClauseCursor<'_>) -> Result<()> {
         let weight = (cursor.weight / self.unit) as f32;
         let norm = cursor.get_norms().map_or(0.0, LengthNorms::get_reference_norm);
+        if let Some(dense) = cursor.get_dense() {
+            self.add_dense_term(dense, weight, norm);
+            return Ok(());
+        }
+        if let Some(postings) = cursor.get_postings().filter(|postings| postings.is_short()) {
+            return postings.for_each_short_posting(|Posting { ordinal, frequency }| {
+                if self.ordinals.contains(&ordinal) {
+                    self.clear_stale_sums();
+                    let sum = &mut self.sums[(ordinal % WINDOW_ROW_COUNT) as usize];
+                    *sum = sum.wrapping_add(compute_impact(weight, norm, frequency));
+                }
+            });
+        }
         let mut impacts = [0; BLOCK_LENGTH];
         cursor.scan_blocks(self.ordinals.clone(), |ordinals, frequencies, range| {
             self.clear_stale_sums();
             compute_impacts(weight, norm, frequencies, &mut impacts);
             add_impacts(self.sums, &ordinals[range.clone()], &impacts[range]);
         })
+    }
+
+    /// Adds a multiple of one step to each row, so that a table of bytes has all impacts.
+    fn add_dense_term(&mut self, dense: &DensePostings, weight: f32, norm: f32) {
+        let step = (weight / 254.0) as u16 + 1;
+        let weight = weight * SINGLE_PRECISION_MARGIN / f32::from(step);
+        let table = std::array::from_fn(|frequency| match frequency as u8 {
+            0 => 0,
+            SATURATED_FREQUENCY => weight as u8 + 1,
+            frequency => (weight * f32::from(frequency) / (f32::from(frequency) + norm)) as u8 + 1,
+        });
+        self.clear_stale_sums();
+        let group_count = self.ordinals.len().div_ceil(DensePostings::GROUP_ROW_COUNT);
+        let sums = &mut self.sums.as_chunks_mut().0.as_chunks_mut().0[..group_count];
+        let groups = dense.get_groups(self.ordinals.start);
+        Simd::detect().add_nibble_entries((table, step), groups, sums);
     }
 
     /// Returns about the share of all rows that [`Self::collect_rows`] finds for a positive `min_score`.
@@ -205,7 +234,6 @@ impl<'a> ScoreBounds<'a> {
     }
 }
 
-/// Writes at least `weight * frequency / (frequency + norm)`, and less than 2 more.
 #[inline]
 fn compute_impacts(
     weight: f32,
@@ -215,15 +243,15 @@ fn compute_impacts(
 ) {
     Simd::detect().vectorize(
         #[inline(always)]
-        move || {
-            *impacts = frequencies.map(|frequency| {
-                let frequency = frequency.cast_signed() as f32;
-                round_to_i16(weight * (frequency / (frequency + norm)))
-                    .cast_unsigned()
-                    .wrapping_add(1)
-            });
-        },
+        move || *impacts = frequencies.map(|frequency| compute_impact(weight, norm, frequency)),
     );
+}
+
+/// Returns at least `weight * frequency / (frequency + norm)`, and less than 2 more.
+#[inline(always)]
+fn compute_impact(weight: f32, norm: f32, frequency: u32) -> u16 {
+    let frequency = frequency.cast_signed() as f32;
+    round_to_i16(weight * (frequency / (frequency + norm))).cast_unsigned().wrapping_add(1)
 }
 
 /// Only corrupt frequencies make a sum wrap.

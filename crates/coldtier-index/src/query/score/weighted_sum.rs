@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use crate::model::Result;
 use crate::query::row_set::{RowSet, WORD_ROW_COUNT};
-use crate::segment::{BLOCK_LENGTH, BlockValues, ColumnValues, Postings, SuspendedCursor};
+use crate::segment::{
+    BLOCK_LENGTH, BlockValues, ColumnValues, DensePostings, Posting, Postings, SATURATED_FREQUENCY,
+    SuspendedCursor,
+};
 use crate::simd::Simd;
 
 /// The dense scoring of rows has a score for each of this many, in 512 KiB.
@@ -30,11 +33,13 @@ pub(super) struct Clause {
     pub(super) row_count: u64,
     /// For each segment, the rows that the clause applies to, if there are any.
     pub(super) sources: Vec<Option<Source>>,
+    /// Those of each segment, if the clause is a term.
+    pub(super) norms: Option<Arc<[LengthNorms]>>,
 }
 
 pub(super) enum Source {
     /// A row gains `weight` times its saturated term frequency.
-    Term(Postings, Arc<LengthNorms>),
+    Term(Postings),
     /// A row gains `weight`.
     Rows(RowSet),
 }
@@ -50,8 +55,8 @@ pub(super) struct LengthNorms {
 
 impl LengthNorms {
     #[inline]
-    fn get_length(&self, ordinal: u32) -> u32 {
-        self.lengths.get(ordinal).unwrap_or(0)
+    fn score_posting(&self, weight: f64, ordinal: u32, frequency: u32) -> f64 {
+        weight * self.saturate_frequency(frequency, self.lengths.get(ordinal).unwrap_or(0))
     }
 
     /// Returns the norm at which a scan bounds the saturated frequencies.
@@ -120,12 +125,13 @@ impl WeightedSum {
             Some(ClauseCursor {
                 weight: clause.weight,
                 row_count: match source {
-                    Source::Term(postings, _) => postings.get_document_count() as usize,
+                    Source::Term(postings) => postings.get_document_count() as usize,
                     Source::Rows(rows) => {
                         (rows.get_capacity() as usize).min(clause.row_count as usize)
                     }
                 },
                 source,
+                norms: clause.norms.as_ref().map(|norms| &norms[segment_index]),
                 postings: SuspendedCursor::default(),
             })
         });
@@ -184,6 +190,7 @@ impl Clause {
             weight: 1.0,
             row_count,
             sources: matches.into_iter().map(Source::Rows).map(Some).collect(),
+            norms: None,
         }
     }
 }
@@ -194,16 +201,26 @@ pub(super) struct ClauseCursor<'a> {
     /// About the number of the segment's rows that the clause applies to.
     pub(super) row_count: usize,
     source: &'a Source,
+    norms: Option<&'a LengthNorms>,
     postings: SuspendedCursor,
 }
 
 impl<'a> ClauseCursor<'a> {
     /// Returns `None` unless the clause is a term.
     pub(super) fn get_norms(&self) -> Option<&'a LengthNorms> {
+        self.norms
+    }
+
+    /// Returns `None` unless the clause is a term.
+    pub(super) fn get_postings(&self) -> Option<&'a Postings> {
         match self.source {
-            Source::Term(_, norms) => Some(norms),
+            Source::Term(postings) => Some(postings),
             Source::Rows(_) => None,
         }
+    }
+
+    pub(super) fn get_dense(&self) -> Option<&'a DensePostings> {
+        self.get_postings()?.get_dense()
     }
 
     /// Calls `visit` with blocks of ordinals and frequencies, and the range of each that has the
@@ -216,7 +233,7 @@ impl<'a> ClauseCursor<'a> {
     ) -> Result<()> {
         let postings = match self.source {
             Source::Term(..) if self.postings.get_min_ordinal() >= ordinals.end => return Ok(()),
-            Source::Term(postings, _) => postings,
+            Source::Term(postings) => postings,
             Source::Rows(rows) => {
                 let (mut selected, mut block) = (rows.iter_range(ordinals).peekable(), [0; _]);
                 while selected.peek().is_some() {
@@ -243,21 +260,60 @@ impl<'a> ClauseCursor<'a> {
     pub(super) fn add_to_rows(&mut self, rows: &mut [(u32, f64)]) -> Result<()> {
         let weight = self.weight;
         let (postings, norms) = match self.source {
-            Source::Term(postings, norms) => (postings, norms),
+            Source::Term(postings) => (postings, self.norms.expect("a term has norms")),
             Source::Rows(members) => {
                 let selected = rows.iter_mut().filter(|(ordinal, _)| members.contains(*ordinal));
                 selected.for_each(|(_, score)| *score += weight);
                 return Ok(());
             }
         };
+        if postings.is_short() {
+            return postings.for_each_short_posting(|Posting { ordinal, frequency }| {
+                if let Ok(index) = rows.binary_search_by_key(&ordinal, |row| row.0) {
+                    rows[index].1 += norms.score_posting(weight, ordinal, frequency);
+                }
+            });
+        }
+        let Some(dense) = postings.get_dense() else {
+            return self.seek_rows(postings, norms, rows);
+        };
+        let mut saturated = Vec::new();
+        for rows in rows.chunks_mut(BLOCK_LENGTH) {
+            // Whether a row has the term is unpredictable, so this loop does not branch on it.
+            let (mut hits, mut hit_count) = ([[0_u8; 2]; BLOCK_LENGTH], 0);
+            for (index, &(ordinal, _)) in rows.iter().enumerate() {
+                let frequency = dense.get_frequency(ordinal);
+                hits[hit_count % BLOCK_LENGTH] = [index as u8, frequency];
+                hit_count += usize::from(frequency > 0);
+            }
+            for &[index, frequency] in &hits[..hit_count] {
+                let (ordinal, score) = &mut rows[usize::from(index)];
+                match frequency {
+                    SATURATED_FREQUENCY => saturated.push((*ordinal, *score)),
+                    _ => *score += norms.score_posting(weight, *ordinal, frequency.into()),
+                }
+            }
+        }
+        self.seek_rows(postings, norms, &mut saturated)?;
+        for row in saturated {
+            rows[rows.partition_point(|other| other.0 < row.0)] = row;
+        }
+        Ok(())
+    }
+
+    fn seek_rows(
+        &mut self,
+        postings: &Postings,
+        norms: &LengthNorms,
+        rows: &mut [(u32, f64)],
+    ) -> Result<()> {
         let start = rows.partition_point(|row| row.0 < self.postings.get_min_ordinal());
-        let rows = &mut rows[start..];
+        let (rows, weight) = (&mut rows[start..], self.weight);
         let Some(&(first_ordinal, _)) = rows.first() else { return Ok(()) };
         self.postings.resume_at(postings, first_ordinal, |cursor| {
             for (ordinal, score) in rows {
                 if cursor.seek_ordinal(*ordinal)? == *ordinal {
-                    let length = norms.get_length(*ordinal);
-                    *score += weight * norms.saturate_frequency(cursor.get_frequency(), length);
+                    *score += norms.score_posting(weight, *ordinal, cursor.get_frequency());
                 }
             }
             Ok(())

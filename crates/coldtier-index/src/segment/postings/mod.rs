@@ -17,6 +17,7 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod cursor;
+mod dense;
 mod packing;
 mod writer;
 
@@ -27,6 +28,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
 
 pub(crate) use self::cursor::{PostingCursor, SuspendedCursor};
+pub(crate) use self::dense::{DensePostings, SATURATED_FREQUENCY};
 use self::packing::Packing;
 pub(crate) use self::writer::{write_postings, write_varint_postings};
 use super::encoding::{Decoder, create_corruption_error};
@@ -42,6 +44,12 @@ pub(crate) const END_ORDINAL: u32 = u32::MAX;
 /// The number of bytes by which prefetching precedes decoding. Most lists end before the hardware
 /// prefetcher starts.
 const PREFETCH_DISTANCE: usize = 768;
+
+/// A list of at most this many postings is decoded faster than a cursor is opened.
+const SHORT_LIST_LENGTH_MAX: u32 = 10;
+
+/// With a posting in one of this many rows, a scan of the dense form is as fast as that of the list.
+const FREQUENT_SPACING_MAX: u32 = 32;
 
 /// A value for each posting of a block.
 pub(crate) type BlockValues = [u32; BLOCK_LENGTH];
@@ -110,11 +118,12 @@ pub struct Postings {
     bytes: Bytes,
     document_count: u32,
     row_count: u32,
+    dense: Option<Box<DensePostings>>,
 }
 
 impl Postings {
     pub(crate) fn new(bytes: Bytes, document_count: u32, row_count: u32) -> Result<Self> {
-        let postings = Self { bytes, document_count, row_count };
+        let postings = Self { bytes, document_count, row_count, dense: None };
         if !(1..=row_count).contains(&document_count)
             || postings.bytes.len() < postings.get_skip_table_size()
         {
@@ -159,8 +168,51 @@ impl Postings {
         self.document_count
     }
 
-    /// Starts loading the beginning of the skip table and of the blocks.
+    /// Reports whether the list is worth a dense form.
+    pub(super) fn is_frequent(&self) -> bool {
+        self.document_count >= (self.row_count / FREQUENT_SPACING_MAX).max(BLOCK_LENGTH as u32)
+    }
+
+    pub(super) fn set_dense(&mut self, dense: DensePostings) {
+        self.dense = Some(Box::new(dense));
+    }
+
+    #[inline]
+    pub(crate) fn get_dense(&self) -> Option<&DensePostings> {
+        self.dense.as_deref()
+    }
+
+    /// Reports whether [`Self::for_each_short_posting`] applies.
+    #[inline]
+    pub(crate) fn is_short(&self) -> bool {
+        self.document_count <= SHORT_LIST_LENGTH_MAX
+    }
+
+    /// Calls `visit` with each posting of a short list, in ascending order.
+    #[inline]
+    pub(crate) fn for_each_short_posting(&self, mut visit: impl FnMut(Posting)) -> Result<()> {
+        debug_assert!(self.is_short());
+        let (mut decoder, mut ordinal_min) = (Decoder::new(&self.bytes), 0_u32);
+        for _ in 0..self.document_count {
+            let posting = read_varint_posting(&mut decoder, ordinal_min.saturating_sub(1))?;
+            if !(ordinal_min..self.row_count).contains(&posting.ordinal) {
+                return Err(create_corruption_error(format!(
+                    "posting ordinal {} is not in {ordinal_min}..{}",
+                    { posting.ordinal },
+                    self.row_count
+                )));
+            }
+            ordinal_min = posting.ordinal + 1;
+            visit(posting);
+        }
+        Ok(())
+    }
+
+    /// Starts loading the beginning of the skip table and of the blocks, unless they are not needed.
     pub(crate) fn prefetch_start(&self) {
+        if self.is_short() || self.dense.is_some() {
+            return;
+        }
         let blocks_start = self.get_skip_table_size();
         self.prefetch_range(0..blocks_start.min(PREFETCH_DISTANCE));
         self.prefetch_range(blocks_start..blocks_start + PREFETCH_DISTANCE);
@@ -178,8 +230,14 @@ impl Postings {
 
     /// Calls `visit` with each block's ordinals, in ascending order.
     pub fn for_each_block(&self, mut visit: impl FnMut(&[u32])) -> Result<()> {
-        if self.document_count == 1 {
-            return self.read_only_ordinal().map(|ordinal| visit(&[ordinal]));
+        if self.is_short() {
+            let (mut ordinals, mut count) = ([0; SHORT_LIST_LENGTH_MAX as usize], 0);
+            self.for_each_short_posting(|posting| {
+                ordinals[count] = posting.ordinal;
+                count += 1;
+            })?;
+            visit(&ordinals[..count]);
+            return Ok(());
         }
         SuspendedCursor::default().resume_at(self, 0, |cursor| {
             while cursor.get_ordinal() != END_ORDINAL {
@@ -187,18 +245,6 @@ impl Postings {
                 cursor.advance_block()?;
             }
             Ok(())
-        })
-    }
-
-    /// Decodes a list of one posting, a common case, without a cursor.
-    fn read_only_ordinal(&self) -> Result<u32> {
-        let mut decoder = Decoder::open_at(&self.bytes, self.get_first_block().start)?;
-        let ordinal = read_varint_posting(&mut decoder, 0)?.ordinal;
-        (ordinal < self.row_count).then_some(ordinal).ok_or_else(|| {
-            create_corruption_error(format!(
-                "posting ordinal {ordinal} exceeds {} rows",
-                self.row_count
-            ))
         })
     }
 

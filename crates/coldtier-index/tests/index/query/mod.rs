@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod cancellation;
+mod derived_structures;
 mod earlier_indexes;
 mod earlier_versions;
 mod fixture;
