@@ -1,17 +1,22 @@
-//! Kernels for AVX2 with F16C.
+//! Kernels for AVX2 with F16C, BMI and POPCNT.
 
 use std::arch::x86_64::*;
 
 use super::{
     BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
-    PRODUCT_ELEMENT_MAX, PanelGroup, ScoreCoefficients, TableGroup, compute_terms, portable,
+    PRODUCT_ELEMENT_MAX, PanelGroup, ScoreCoefficients, TableGroup, UpcomingBlocks, compute_terms,
+    portable,
 };
 
 pub(super) fn is_supported() -> bool {
-    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("f16c")
+    is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("f16c")
+        && is_x86_feature_detected!("bmi1")
+        && is_x86_feature_detected!("bmi2")
+        && is_x86_feature_detected!("popcnt")
 }
 
-#[target_feature(enable = "avx2")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
 }
@@ -41,7 +46,7 @@ pub(super) fn separate_row_sums(pair_sums: __m256i, odd_sums: __m256i) -> [__m12
 #[inline]
 pub(super) fn score_block(
     block: Block<'_>,
-    upcoming: Block<'_>,
+    upcoming: UpcomingBlocks<'_>,
     tables: &[TableGroup],
     coefficients: &ScoreCoefficients,
     threshold: f32,
@@ -49,8 +54,9 @@ pub(super) fn score_block(
 ) -> u16 {
     let nibble_mask = _mm256_set1_epi8(15);
     let (mut pair_sums, mut odd_sums) = (_mm256_setzero_si256(), _mm256_setzero_si256());
-    for ((codes, group), upcoming) in block.codes.iter().zip(tables).zip(upcoming.codes) {
-        super::prefetch_bytes(upcoming);
+    upcoming.prefetch_factors();
+    for (group_index, (codes, group)) in block.codes.iter().zip(tables).enumerate() {
+        upcoming.prefetch_group(group_index);
         for half in 0..2 {
             let codes = load_register(&codes.as_chunks::<32>().0[half]);
             let low_nibbles = _mm256_and_si256(codes, nibble_mask);
@@ -191,6 +197,16 @@ pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
     let halves = bytes.as_chunks::<32>().0;
     let pack_half = |half| u64::from(_mm256_movemask_epi8(load_register(half)).cast_unsigned());
     pack_half(&halves[0]) | pack_half(&halves[1]) << 32
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn compare_lanes(values: [f32; BLOCK_ROW_COUNT], threshold: f32) -> u16 {
+    let compare_half = |half| {
+        let values = _mm256_castsi256_ps(load_register(&values.as_chunks::<8>().0[half]));
+        _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_LE_OQ>(values, _mm256_set1_ps(threshold))) as u16
+    };
+    compare_half(0) | compare_half(1) << 8
 }
 
 #[target_feature(enable = "avx2")]

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use super::{
     BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
-    PanelGroup, ScoreCoefficients, TableGroup, avx2, compute_terms, portable,
+    PanelGroup, ScoreCoefficients, TableGroup, UpcomingBlocks, avx2, compute_terms, portable,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -14,7 +14,7 @@ pub(super) fn is_supported() -> bool {
         && is_x86_feature_detected!("avx512vnni")
 }
 
-#[target_feature(enable = "avx512bw")]
+#[target_feature(enable = "avx512bw,bmi1,bmi2,popcnt")]
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
 }
@@ -31,7 +31,7 @@ fn load_register<T: Copy>(value: &T) -> __m512i {
 #[inline]
 pub(super) fn score_block(
     block: Block<'_>,
-    upcoming: Block<'_>,
+    upcoming: UpcomingBlocks<'_>,
     tables: &[TableGroup],
     coefficients: &ScoreCoefficients,
     threshold: f32,
@@ -39,8 +39,9 @@ pub(super) fn score_block(
 ) -> u16 {
     let nibble_mask = _mm512_set1_epi8(15);
     let (mut pair_sums, mut odd_sums) = (_mm512_setzero_si512(), _mm512_setzero_si512());
-    for ((codes, group), upcoming) in block.codes.iter().zip(tables).zip(upcoming.codes) {
-        super::prefetch_bytes(upcoming);
+    upcoming.prefetch_factors();
+    for (group_index, (codes, group)) in block.codes.iter().zip(tables).enumerate() {
+        upcoming.prefetch_group(group_index);
         let codes = load_register(codes);
         let low_nibbles = _mm512_and_si512(codes, nibble_mask);
         let high_nibbles = _mm512_and_si512(_mm512_srli_epi16::<4>(codes), nibble_mask);
@@ -178,6 +179,13 @@ fn multiply_tile<const PANEL_COUNT: usize>(
 #[target_feature(enable = "avx512bw")]
 pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
     _mm512_movepi8_mask(load_register(&bytes))
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+pub(super) fn compare_lanes(values: [f32; BLOCK_ROW_COUNT], threshold: f32) -> u16 {
+    let values = _mm512_castsi512_ps(load_register(&values));
+    _mm512_cmp_ps_mask::<_CMP_LE_OQ>(values, _mm512_set1_ps(threshold))
 }
 
 #[target_feature(enable = "avx512bw")]

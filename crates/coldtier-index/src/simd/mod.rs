@@ -31,6 +31,8 @@ pub(crate) const PRODUCT_ELEMENT_MAX: i8 = 45;
 #[repr(C, align(64))]
 pub(crate) struct PanelGroup(pub(crate) [[i8; 4]; PANEL_WIDTH]);
 
+const CACHE_LINE_LENGTH: usize = 64;
+
 /// The number of partial sums of a floating-point reduction: four AVX-512 registers.
 const LANE_COUNT: usize = 64;
 
@@ -58,6 +60,48 @@ pub(crate) struct Block<'a> {
     pub(crate) scales: &'a [u8; 64],
     /// One element per [`TableGroup`]: four code bytes, each for all rows in turn.
     pub(crate) codes: &'a [[u8; 64]],
+}
+
+/// The stored bytes of two later blocks of a scan.
+#[derive(Clone, Copy)]
+pub(crate) struct UpcomingBlocks<'a> {
+    /// It is loaded into the first cache.
+    near: &'a [u8],
+    /// It is loaded into the second cache, which has three times as many misses in flight.
+    far: &'a [u8],
+}
+
+impl<'a> UpcomingBlocks<'a> {
+    /// The number of blocks by which the prefetches precede a scan.
+    const NEAR_DISTANCE: usize = 2;
+    pub(crate) const FAR_DISTANCE: usize = 8;
+
+    /// The lines of a block without its codes, if it does not start at a line.
+    const FACTOR_LINE_COUNT: usize = 3;
+
+    /// Returns those of block `index`. `get_block` returns `None` beyond the last.
+    #[inline(always)]
+    pub(crate) fn find(index: usize, get_block: impl Fn(usize) -> Option<&'a [u8]>) -> Self {
+        let current = get_block(index).unwrap_or_default();
+        let near = get_block(index + Self::NEAR_DISTANCE).unwrap_or(current);
+        Self { near, far: get_block(index + Self::FAR_DISTANCE).unwrap_or(near) }
+    }
+
+    #[inline(always)]
+    fn prefetch_factors(self) {
+        (0..Self::FACTOR_LINE_COUNT).for_each(|index| self.prefetch_line(index));
+    }
+
+    #[inline(always)]
+    fn prefetch_group(self, group_index: usize) {
+        self.prefetch_line(Self::FACTOR_LINE_COUNT + group_index);
+    }
+
+    #[inline(always)]
+    fn prefetch_line(self, index: usize) {
+        prefetch_address::<false>(self.far.as_ptr().wrapping_add(CACHE_LINE_LENGTH * index));
+        prefetch_address::<true>(self.near.as_ptr().wrapping_add(CACHE_LINE_LENGTH * index));
+    }
 }
 
 /// Defines a row's score: `(constant + offset) + scale * (intercept + slope * table_sum)`.
@@ -129,13 +173,13 @@ impl Simd {
     }
 
     /// Writes the score of each row of `block`, and returns a mask of those at most `threshold`.
-    /// A row's table sum must fit in 16 bits. It prefetches the codes of `upcoming` one line at a
-    /// time, since a burst of prefetches would stall the computation.
+    /// A row's table sum must fit in 16 bits. It prefetches `upcoming` one line at a time, since a
+    /// burst of prefetches would stall the computation.
     #[inline(always)]
     pub(crate) fn score_block(
         self,
         block: Block<'_>,
-        upcoming: Block<'_>,
+        upcoming: UpcomingBlocks<'_>,
         tables: &[TableGroup],
         coefficients: &ScoreCoefficients,
         threshold: f32,
@@ -172,6 +216,12 @@ impl Simd {
     #[inline(always)]
     pub(crate) fn pack_sign_bits(self, bytes: [i8; 64]) -> u64 {
         dispatch!(self, pack_sign_bits(bytes))
+    }
+
+    /// Returns the word whose bit `i` is set if `values[i]` is at most `threshold`.
+    #[inline(always)]
+    pub(crate) fn compare_lanes(self, values: [f32; BLOCK_ROW_COUNT], threshold: f32) -> u16 {
+        dispatch!(self, compare_lanes(values, threshold))
     }
 
     /// Adds `factor * table[nibble]` to the sum of each nibble of `groups`. `table[0]` must be 0.
@@ -246,28 +296,44 @@ pub(crate) fn iterate_set_bits(mut word: u64) -> impl Iterator<Item = u32> {
     })
 }
 
-/// Starts loading `bytes` into the processor's cache.
+/// Starts loading `bytes` into the processor's first cache.
 #[inline]
 pub(crate) fn prefetch_bytes(bytes: &[u8]) {
+    bytes.chunks(CACHE_LINE_LENGTH).for_each(|line| prefetch_address::<true>(line.as_ptr()));
+}
+
+/// Likewise into the second cache, for bytes that are needed later.
+#[inline]
+pub(crate) fn prefetch_far_bytes(bytes: &[u8]) {
+    bytes.chunks(CACHE_LINE_LENGTH).for_each(|line| prefetch_address::<false>(line.as_ptr()));
+}
+
+#[inline(always)]
+fn prefetch_address<const IS_NEAR: bool>(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
-    for line in bytes.chunks(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: SSE is part of x86-64, and the address is inside `bytes`.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no observable effect.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+        match IS_NEAR {
+            true => _mm_prefetch::<_MM_HINT_T0>(address.cast()),
+            false => _mm_prefetch::<_MM_HINT_T1>(address.cast()),
+        }
     }
     #[cfg(target_arch = "aarch64")]
-    for line in bytes.chunks(64) {
-        // SAFETY: a prefetch has no effect that a program can observe.
-        unsafe {
-            std::arch::asm!(
-                "prfm pldl1keep, [{}]",
-                in(reg) line.as_ptr(),
-                options(readonly, nostack, preserves_flags),
-            );
+    // SAFETY: a prefetch of any address has no observable effect.
+    unsafe {
+        use std::arch::asm;
+        match IS_NEAR {
+            true => {
+                asm!("prfm pldl1keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags))
+            }
+            false => {
+                asm!("prfm pldl2keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags))
+            }
         }
     }
     #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
-    let _ = bytes;
+    let _ = address;
 }
 
 /// Starts loading the group that a scan of `groups` reaches some time after `index`.

@@ -5,7 +5,7 @@ use std::arch::{asm, is_aarch64_feature_detected};
 
 use super::{
     BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
-    PanelGroup, ScoreCoefficients, TableGroup, compute_terms, portable,
+    PanelGroup, ScoreCoefficients, TableGroup, UpcomingBlocks, compute_terms, portable,
 };
 
 /// The rows of a matrix product whose sums, in 16 of the 32 registers, are computed together.
@@ -60,15 +60,16 @@ fn add_dot_products(mut sums: int32x4_t, left: uint8x16_t, right: uint8x16_t) ->
 #[target_feature(enable = "neon")]
 pub(super) fn score_block(
     block: Block<'_>,
-    upcoming: Block<'_>,
+    upcoming: UpcomingBlocks<'_>,
     tables: &[TableGroup],
     coefficients: &ScoreCoefficients,
     threshold: f32,
     scores: &mut [f32; BLOCK_ROW_COUNT],
 ) -> u16 {
     let (mut first_sums, mut last_sums) = (vdupq_n_u16(0), vdupq_n_u16(0));
-    for ((codes, group), upcoming) in block.codes.iter().zip(tables).zip(upcoming.codes) {
-        super::prefetch_bytes(upcoming);
+    upcoming.prefetch_factors();
+    for (group_index, (codes, group)) in block.codes.iter().zip(tables).enumerate() {
+        upcoming.prefetch_group(group_index);
         for (index, codes) in codes.as_chunks::<16>().0.iter().map(load_register).enumerate() {
             let entries = vaddq_u8(
                 vqtbl1q_u8(load_register(&group.low[index]), vandq_u8(codes, vdupq_n_u8(15))),
@@ -142,6 +143,12 @@ pub(super) fn multiply_panels(
             }
         }
     }
+}
+
+#[inline]
+#[target_feature(enable = "neon")]
+pub(super) fn compare_lanes(values: [f32; BLOCK_ROW_COUNT], threshold: f32) -> u16 {
+    portable::compare_lanes(values, threshold)
 }
 
 #[target_feature(enable = "neon")]

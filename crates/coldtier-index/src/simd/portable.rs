@@ -4,7 +4,7 @@ use half::f16;
 
 use super::{
     BLOCK_ROW_COUNT, Block, LANE_COUNT, NibbleGroup, NibbleSums, PANEL_WIDTH, PRODUCT_BATCH_LENGTH,
-    PanelGroup, ScoreCoefficients, TableGroup,
+    PanelGroup, ScoreCoefficients, TableGroup, UpcomingBlocks,
 };
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
@@ -13,14 +13,16 @@ pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
 
 pub(super) fn score_block(
     block: Block<'_>,
-    _upcoming: Block<'_>,
+    upcoming: UpcomingBlocks<'_>,
     tables: &[TableGroup],
     coefficients: &ScoreCoefficients,
     threshold: f32,
     scores: &mut [f32; BLOCK_ROW_COUNT],
 ) -> u16 {
     let mut sums = [0u32; BLOCK_ROW_COUNT];
-    for (codes, group) in block.codes.iter().zip(tables) {
+    upcoming.prefetch_factors();
+    for (group_index, (codes, group)) in block.codes.iter().zip(tables).enumerate() {
+        upcoming.prefetch_group(group_index);
         for (index, bytes) in codes.as_chunks::<BLOCK_ROW_COUNT>().0.iter().enumerate() {
             for (sum, &byte) in sums.iter_mut().zip(bytes) {
                 *sum += u32::from(group.low[index][usize::from(byte & 15)])
@@ -78,6 +80,11 @@ pub(super) fn pack_sign_bits(bytes: [i8; 64]) -> u64 {
         // The product has the sign of byte `i` in bit `56 + i`.
         (signs.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
     }))
+}
+
+#[inline]
+pub(super) fn compare_lanes(values: [f32; BLOCK_ROW_COUNT], threshold: f32) -> u16 {
+    super::compute_mask(&values, |value| value <= threshold) as u16
 }
 
 pub(super) fn add_nibble_entries(

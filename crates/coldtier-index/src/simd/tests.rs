@@ -37,9 +37,16 @@ fn block_scores_match_the_scalar_reference() {
         let coefficients = ScoreCoefficients { constant: 0.5, intercept: 3.0, slope: -0.01 };
         for simd in Simd::list_supported() {
             let mut scores = [0.0; 16];
-            let mask =
-                simd.score_block(block, block, &tables, &coefficients, expected[5], &mut scores);
+            let mask = simd.score_block(
+                block,
+                UpcomingBlocks::find(0, |_| None),
+                &tables,
+                &coefficients,
+                expected[5],
+                &mut scores,
+            );
             assert_eq!((scores, mask), (expected, expected_mask), "{simd:?}");
+            assert_eq!(simd.compare_lanes(expected, expected[5]), expected_mask, "{simd:?}");
         }
     }
 }

@@ -16,7 +16,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::simd::{
-    BLOCK_ROW_COUNT, Block, ScoreCoefficients, Simd, TABLE_ENTRY_MAX, TableGroup, round_to_byte,
+    BLOCK_ROW_COUNT, Block, ScoreCoefficients, Simd, TABLE_ENTRY_MAX, TableGroup, UpcomingBlocks,
+    prefetch_far_bytes, round_to_byte,
 };
 
 /// The length of the offsets, and of the scales, of a block.
@@ -47,16 +48,16 @@ pub(crate) fn open_block(bytes: &[u8]) -> Block<'_> {
 
 /// Returns the score of each row of the blocks in `bytes` for a centroid at the query of `tables`.
 pub(crate) fn score_blocks(bytes: &[u8], bit_count: usize, tables: &LookupTables) -> Vec<f32> {
-    /// The number of blocks by which prefetching precedes the scan.
-    const PREFETCH_DISTANCE: usize = 4;
     let (simd, coefficients) = (Simd::detect(), tables.get_coefficients(0.0, 0.0));
-    let mut scores = vec![[0.0; BLOCK_ROW_COUNT]; bytes.len() / get_block_length(bit_count)];
-    let mut upcoming_blocks = iterate_blocks(bytes, bit_count).skip(PREFETCH_DISTANCE);
+    let length = get_block_length(bit_count);
+    let mut scores = vec![[0.0; BLOCK_ROW_COUNT]; bytes.len() / length];
+    prefetch_far_bytes(&bytes[..bytes.len().min(UpcomingBlocks::FAR_DISTANCE * length)]);
     simd.vectorize(
         #[inline(always)]
         || {
-            for (block, scores) in iterate_blocks(bytes, bit_count).zip(&mut scores) {
-                let upcoming = upcoming_blocks.next().unwrap_or(block);
+            let blocks = iterate_blocks(bytes, bit_count).enumerate();
+            for ((index, block), scores) in blocks.zip(&mut scores) {
+                let upcoming = UpcomingBlocks::find(index, |i| bytes.get(i * length..)?.get(..1));
                 simd.score_block(block, upcoming, tables.get_groups(), &coefficients, 0.0, scores);
             }
         },
@@ -99,6 +100,14 @@ fn write_code(
 #[inline(always)]
 pub(crate) fn get_scale(block: Block<'_>, row_index: usize) -> f32 {
     f32::from_le_bytes(block.scales.as_chunks().0[row_index])
+}
+
+/// Returns the greatest magnitude of a scale of `block`.
+#[inline]
+pub(crate) fn find_greatest_scale(block: Block<'_>) -> f32 {
+    // Magnitudes order like their bits, whose maximum is vectorized.
+    let magnitudes = block.scales.as_chunks().0.iter().map(|&x| i32::from_le_bytes(x) & i32::MAX);
+    f32::from_bits(magnitudes.fold(0, i32::max).cast_unsigned())
 }
 
 /// Returns the offsets and the scales of `block`.
@@ -183,6 +192,10 @@ impl ErrorSample {
     pub(crate) fn new(errors: &[Vec<u8>]) -> Self {
         let stride = errors.len().div_ceil(Self::ERROR_COUNT).max(1);
         Self { elements: errors.iter().step_by(stride).flatten().copied().collect() }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.elements.is_empty()
     }
 
     /// Returns the standard error for `query`, rotated and minus a centroid, relative to that of
@@ -288,9 +301,13 @@ impl LookupTables {
     /// centroid is at squared distance `centroid_distance` from the query.
     #[inline(always)]
     pub(crate) fn compute_unit_error(&self, centroid_distance: f32) -> f32 {
-        // Each of the 8 tables of a group is rounded to a multiple of `2 * step`.
-        let rounding_variance = (self.groups.len() * 8) as f32 * self.step * self.step / 3.0;
-        (UNREPRESENTED_FRACTION * centroid_distance + rounding_variance).sqrt()
+        compute_unit_error(centroid_distance, self.compute_rounding_variance())
+    }
+
+    /// Each of the 8 tables of a group is rounded to a multiple of `2 * step`.
+    #[inline(always)]
+    pub(crate) fn compute_rounding_variance(&self) -> f32 {
+        (self.groups.len() * 8) as f32 * self.step * self.step / 3.0
     }
 
     /// Returns the coefficients with which a row's score is `estimate - margin * scale`.
@@ -305,6 +322,12 @@ impl LookupTables {
             slope: -2.0 * self.step,
         }
     }
+}
+
+/// See [`LookupTables::compute_unit_error`].
+#[inline(always)]
+pub(crate) fn compute_unit_error(centroid_distance: f32, rounding_variance: f32) -> f32 {
+    (UNREPRESENTED_FRACTION * centroid_distance + rounding_variance).sqrt()
 }
 
 /// Entry `nibble` is the sum of the magnitudes of the `values` whose signs agree with its bits.
@@ -371,7 +394,7 @@ mod tests {
                 let mut scores = [0.0; BLOCK_ROW_COUNT];
                 simd.score_block(
                     block,
-                    block,
+                    UpcomingBlocks::find(0, |_| None),
                     tables.get_groups(),
                     &coefficients,
                     0.0,

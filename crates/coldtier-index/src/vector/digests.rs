@@ -13,6 +13,7 @@ use twox_hash::XxHash3_64;
 use super::IndexOutput;
 use crate::model::Result;
 use crate::plan::SegmentReader;
+use crate::simd::prefetch_bytes;
 
 const ENTRY_LENGTH: u64 = 8;
 
@@ -69,6 +70,10 @@ impl DigestTables {
 }
 
 impl DigestTable {
+    pub(crate) fn is_empty(self) -> bool {
+        self.entry_count == 0
+    }
+
     fn predict_index(self, digest: u32) -> u32 {
         ((u64::from(digest) * u64::from(self.entry_count)) >> 32) as u32
     }
@@ -91,6 +96,9 @@ impl DigestTable {
         data_offset: u64,
         digests: &[u32],
     ) -> Result<Vec<Vec<u32>>> {
+        if digests.is_empty() {
+            return Ok(Vec::new());
+        }
         let get_start = |digest| self.predict_index(digest).saturating_sub(self.deviation_max);
         let get_end = |digest| {
             (self.predict_index(digest) + 1)
@@ -101,8 +109,13 @@ impl DigestTable {
         let ranges = Vec::from_iter(groups.clone().map(|group| {
             self.locate_entries(get_start(group[0])..get_end(group[group.len() - 1]), data_offset)
         }));
-        let mut positions = Vec::new();
-        for (group, bytes) in groups.zip(data.read_ranges(&ranges).await?) {
+        let (mut positions, contents) =
+            (Vec::with_capacity(digests.len()), data.read_ranges(&ranges).await?);
+        // The search of a range starts in its middle.
+        contents
+            .iter()
+            .for_each(|b| prefetch_bytes(b.get(b.len() / 2..=b.len() / 2).unwrap_or(&[])));
+        for (group, bytes) in groups.zip(contents) {
             let entries = bytes.as_chunks().0.as_chunks::<2>().0;
             for &digest in group {
                 let start = entries.partition_point(|entry| u32::from_le_bytes(entry[0]) < digest);

@@ -204,11 +204,10 @@ impl<'a> Directory<'a> {
         self.replica_boundaries.get(cluster_index as usize).map_or(0, |&x| u32::from_le_bytes(x))
     }
 
-    /// Returns the positions of a cluster. Unlike [`Self::get_positions`], it checks only their order.
+    /// Iterates over the first position of each cluster, and the end of the last. It checks nothing.
     #[inline(always)]
-    pub(crate) fn get_unchecked_positions(&self, cluster_index: u32) -> Range<u32> {
-        let [start, end] = [0, 1].map(|offset| self.get_boundary(cluster_index + offset)[0]);
-        start..end.max(start)
+    pub(crate) fn iterate_boundaries(&self) -> impl Iterator<Item = u32> {
+        self.boundaries.iter().map(|[position, _]| u32::from_le_bytes(*position))
     }
 
     /// Writes the number of rows of each cluster to `counts`.

@@ -39,6 +39,7 @@
 //! replicas and no projection.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -140,6 +141,8 @@ pub(crate) struct VectorIndex {
     pub(crate) header: Header,
     pub(crate) data_offset: u64,
     root_directory: Bytes,
+    /// What the first query has found in the directory for all others.
+    pub(super) offset_range: OnceLock<[f32; 2]>,
 }
 
 impl VectorIndex {
@@ -148,7 +151,8 @@ impl VectorIndex {
         let create_error = |reason: String| IndexError::Corrupt(format!("vector index: {reason}"));
         let (header, rest) =
             Header::decode(&root, version).map_err(|error| create_error(error.to_string()))?;
-        let index = Self { header, data_offset, root_directory: root.slice_ref(rest) };
+        let root_directory = root.slice_ref(rest);
+        let index = Self { header, data_offset, root_directory, offset_range: OnceLock::new() };
         index.validate_header().map_err(create_error)?;
         Ok(index)
     }

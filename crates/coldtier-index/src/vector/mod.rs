@@ -8,7 +8,7 @@ mod build;
 pub(crate) mod chance;
 pub(crate) mod cluster_model;
 pub(crate) mod codes;
-mod digests;
+pub(crate) mod digests;
 pub(crate) mod directory;
 pub(crate) mod distance;
 pub(crate) mod index;

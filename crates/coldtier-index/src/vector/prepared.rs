@@ -45,6 +45,10 @@ impl<'a> PreparedQuery<'a> {
 
     /// Returns the least and the greatest squared norm plus penalty of a centroid.
     pub(crate) fn find_offset_range(&self) -> [f32; 2] {
+        *self.index.offset_range.get_or_init(|| self.compute_offset_range())
+    }
+
+    fn compute_offset_range(&self) -> [f32; 2] {
         let (directory, count) = (self.get_directory(), self.cluster_scores.len());
         let (mut least, mut greatest) = ([f32::INFINITY; BLOCK_ROW_COUNT], [0.0; BLOCK_ROW_COUNT]);
         Simd::detect().vectorize(

@@ -13,7 +13,7 @@ use crate::format::FormatVersion;
 use crate::model::{DistanceMetric, IndexError, Result, VectorType};
 use crate::plan::{DataLocation, Reader, SegmentReader};
 use crate::segment::{LiveSegment, Segment, Snapshot, is_probably_cached, request_uncached_range};
-use crate::simd::prefetch_bytes;
+use crate::simd::prefetch_far_bytes;
 use crate::vector::compute_digest;
 use crate::vector::distance::ExactScorer;
 use crate::vector::index::VectorIndex;
@@ -39,6 +39,9 @@ const COST_FACTOR_MAX: f32 = 8.0;
 
 /// The nanoseconds to select and score one row. Its bytes alone understate them for a short vector.
 const SCORED_ROW_COST: usize = 2000;
+
+/// The number of rows by which prefetching precedes exact scoring.
+const PREFETCHED_VECTOR_COUNT: usize = 3;
 
 /// Up to this many ordinals are read as one range each.
 const SINGLE_ORDINAL_COUNT_MAX: usize = 16 << 10;
@@ -323,16 +326,32 @@ impl MatchingRows<'_> {
             neighbors.reserve(batch.len());
             let vectors = rows.iter().map(|row| row.get_vector_bytes(search.attribute_id));
             let vectors = vectors.collect::<Result<Vec<_>>>()?;
-            vectors.iter().take(2).copied().for_each(prefetch_bytes);
+            vectors.iter().take(PREFETCHED_VECTOR_COUNT).copied().for_each(prefetch_far_bytes);
+            let batch_start = neighbors.len();
             for (row_index, (stored, &ordinal)) in vectors.iter().zip(batch).enumerate() {
-                prefetch_bytes(vectors.get(row_index + 2).copied().unwrap_or_default());
+                let upcoming = vectors.get(row_index + PREFETCHED_VECTOR_COUNT);
+                prefetch_far_bytes(upcoming.copied().unwrap_or_default());
                 let distance = scorer.compute_distance(stored)?;
-                let digest = (!search.is_exact).then(|| compute_digest(stored));
-                neighbors.push(Neighbor { segment_index, ordinal, distance, digest });
+                neighbors.push(Neighbor { segment_index, ordinal, distance, digest: None });
+            }
+            if !search.is_exact {
+                add_digests(&mut neighbors[batch_start..], &vectors, search.top_k);
             }
         }
         self.retain_nearest(&mut neighbors, search.top_k).await?;
         neighbors.shrink_to_fit();
         Ok(neighbors)
+    }
+}
+
+/// Gives the `top_k` nearest of `neighbors`, and their ties, the digests of their stored `vectors`.
+fn add_digests(neighbors: &mut [Neighbor], vectors: &[&[u8]], top_k: usize) {
+    let mut distance_max = f64::INFINITY;
+    if top_k < neighbors.len() {
+        let mut distances = Vec::from_iter(neighbors.iter().map(|neighbor| neighbor.distance));
+        distance_max = *distances.select_nth_unstable_by(top_k.saturating_sub(1), f64::total_cmp).1;
+    }
+    for (neighbor, stored) in neighbors.iter_mut().zip(vectors) {
+        neighbor.digest = (neighbor.distance <= distance_max).then(|| compute_digest(stored));
     }
 }

@@ -7,7 +7,7 @@ use fixedbitset::FixedBitSet;
 use roaring::RoaringBitmap;
 
 use super::candidates::{CandidateCollector, CollectorLimits};
-use super::cluster_scan::{ProbedCluster, scan_clusters};
+use super::cluster_scan::{ProbedCluster, ScanHistory, scan_clusters};
 use super::column::MatchingRows;
 use super::match_counts::MatchCounts;
 use super::probe::{compute_leading_length, list_nearest_clusters, read_clusters};
@@ -109,7 +109,7 @@ impl MatchingRows<'_> {
         let limits = CollectorLimits::create_unlimited(search.error_factor * COPY_ERROR_COUNT);
         let mut collector =
             CandidateCollector::new(0, limits, search.distance_max, std::slice::from_ref(scored));
-        scan_clusters(query, &clusters, self, 0, &mut collector);
+        scan_clusters(query, &clusters, &mut ScanHistory::default(), self, 0, &mut collector);
         let positions = Vec::from_iter(collector.into_candidates().0.iter().map(|c| c.position));
         let Some(vectors) = search.vectors else { return positions };
 

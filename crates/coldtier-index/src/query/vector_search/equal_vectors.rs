@@ -10,6 +10,7 @@ use super::ties::SURPLUS_TIE_COUNT_MAX;
 use crate::model::Result;
 use crate::plan::try_join_all;
 use crate::segment::request_uncached_range;
+use crate::vector::digests::DigestTable;
 
 /// A table up to this length transfers in less time than a round trip takes.
 const SPECULATIVE_TABLE_LENGTH_MAX: u64 = 4 << 20;
@@ -37,35 +38,40 @@ impl MatchingRows<'_> {
         neighbor_count: usize,
         scored: &mut RoaringBitmap,
     ) -> Result<Vec<u32>> {
-        let mut selections = Vec::new();
+        let (mut selected, mut selections) = (Vec::new(), Vec::new());
         for mut positions in self.find_equal_vectors(neighbors).await? {
             positions.retain(|&p| self.is_clustered_match(p) && scored.insert(p));
+            if positions.len() <= SURPLUS_TIE_COUNT_MAX {
+                selected.extend(positions);
+                continue;
+            }
             selections.push(async move {
-                if positions.len() <= SURPLUS_TIE_COUNT_MAX {
-                    return Ok(positions);
-                }
                 let ordinals = self.read_ordinals(positions.clone()).await?;
                 let mut rows = Vec::from_iter(positions.into_iter().zip(ordinals));
                 // The factor allows for other vectors with the same digest.
                 self.retain_lowest_ids(&mut rows, 2 * neighbor_count, |row| row.1).await?;
-                Result::<_>::Ok(rows.into_iter().map(|row| row.0).collect())
+                Result::<_>::Ok(Vec::from_iter(rows.into_iter().map(|row| row.0)))
             });
         }
-        Ok(try_join_all(selections).await?.concat())
+        selected.extend(try_join_all(selections).await?.into_iter().flatten());
+        Ok(selected)
     }
 
     /// Returns the positions with each digest of `neighbors`, except one that is only a neighbor's own.
     async fn find_equal_vectors(&self, neighbors: &[Neighbor]) -> Result<Vec<Vec<u32>>> {
-        let list_digests = |skipped_segment| {
+        let (index, data) = (self.column.index, self.column.open_data());
+        let tables = index.header.digest_tables;
+        let list_digests = |(table, skipped_segment): (DigestTable, _)| {
+            let neighbors = if table.is_empty() { &[] } else { neighbors };
             let selected = neighbors.iter().filter(|n| Some(n.segment_index) != skipped_segment);
             let mut digests = Vec::from_iter(selected.filter_map(|neighbor| neighbor.digest));
             digests.sort_unstable();
             digests.dedup();
             digests
         };
-        let [digests, other_digests] = [None, Some(self.column.segment_index)].map(list_digests);
-        let (index, data) = (self.column.index, self.column.open_data());
-        let tables = index.header.digest_tables;
+        let [digests, other_digests] =
+            [(tables.repeated, None), (tables.unique, Some(self.column.segment_index))]
+                .map(list_digests);
         let (repeated, unique) = futures::try_join!(
             tables.repeated.find_positions(data, index.data_offset, &digests),
             tables.unique.find_positions(data, index.data_offset, &other_digests),

@@ -72,6 +72,29 @@ impl BitMask {
         )
     }
 
+    /// Writes the number of set bits between each two consecutive `boundaries`, or 0 if they descend.
+    #[inline(always)]
+    pub(super) fn count_intervals(
+        &self,
+        boundaries: impl Iterator<Item = u32>,
+        counts: &mut [f32],
+    ) {
+        let (mut totals, mut total) = (vec![0_u32; self.words.len() + 1], 0);
+        for (word_total, word) in totals[1..].iter_mut().zip(&self.words) {
+            total += word.count_ones();
+            *word_total = total;
+        }
+        let mut ranks = boundaries.map(|end| {
+            let low_bits = self.get_word(end / 64) & !(u64::MAX << (end % 64));
+            totals.get(end as usize / 64).map_or(total, |rank| rank + low_bits.count_ones())
+        });
+        let mut previous = ranks.next().unwrap_or(0);
+        for count in counts {
+            let rank = ranks.next().unwrap_or(previous);
+            *count = rank.saturating_sub(std::mem::replace(&mut previous, rank)) as f32;
+        }
+    }
+
     /// Returns the indexes of the set bits in `range`.
     pub(super) fn list_bits(&self, range: Range<u32>) -> Vec<u32> {
         let list_word = |(index, mask)| {
@@ -118,6 +141,10 @@ mod tests {
             let mask = BitMask::from_bit_set(&bitmap.iter().map(|value| value as usize).collect());
             let expected: Vec<u32> = bitmap.range(start..BIT_COUNT).collect();
             prop_assert_eq!(mask.count_bits(start..BIT_COUNT), expected.len());
+            let mut counts = [-1.0; 4];
+            mask.count_intervals([start, BIT_COUNT, 0, start].into_iter(), &mut counts);
+            let leading_count = bitmap.range_cardinality(..start) as f32;
+            prop_assert_eq!(counts, [expected.len() as f32, 0.0, leading_count, 0.0]);
             prop_assert_eq!(mask.list_bits(start..BIT_COUNT), expected);
             let expected_bits: u16 = bitmap.range(start..start + 16).map(|v| 1 << (v - start)).sum();
             prop_assert_eq!(mask.get_block_bits(start), expected_bits);

@@ -24,25 +24,31 @@ impl MatchCounts<'_> {
         query: &PreparedQuery<'_>,
     ) -> (Vec<Lanes>, Option<Vec<Lanes>>) {
         let (directory, count) = (query.get_directory(), query.cluster_scores.len());
-        let mut certain = vec![[0.0; BLOCK_ROW_COUNT]; count.div_ceil(BLOCK_ROW_COUNT)];
-        let mut possible = matches!(self, Self::Bounded(..)).then(|| certain.clone());
+        let mut sizes = vec![[0.0; BLOCK_ROW_COUNT]; count.div_ceil(BLOCK_ROW_COUNT)];
+        let mut counts = sizes.clone();
+        let (mask, bounds) = match self {
+            Self::Exact(rows) => (rows.mask.as_ref(), None),
+            Self::Bounded(bounds, live) => (live, Some(bounds)),
+        };
         Simd::detect().vectorize(
             #[inline(always)]
             || {
-                if matches!(self, Self::Exact(rows) if rows.mask.is_none()) {
-                    return directory.count_cluster_rows(certain.as_flattened_mut());
+                let counts = counts.as_flattened_mut();
+                match mask {
+                    Some(mask) => mask.count_intervals(directory.iterate_boundaries(), counts),
+                    None => directory.count_cluster_rows(counts),
                 }
-                for index in 0..count {
-                    let positions = directory.get_unchecked_positions(index as u32);
-                    let counts = self.count_cluster(index as u32, positions);
-                    certain.as_flattened_mut()[index] = counts[0];
-                    if let Some(possible) = &mut possible {
-                        possible.as_flattened_mut()[index] = counts[1];
-                    }
+                let Some(bounds) = bounds else { return };
+                let sizes = sizes.as_flattened_mut();
+                directory.count_cluster_rows(sizes);
+                for (index, (live_count, size)) in
+                    (0..count as u32).zip(counts.iter_mut().zip(sizes))
+                {
+                    [*live_count, *size] = bound_live_matches(bounds, index, *size, *live_count);
                 }
             },
         );
-        (certain, possible)
+        (counts, bounds.map(|_| sizes))
     }
 
     /// Returns the number of certain matches in a cluster, and that of possible ones.
@@ -51,12 +57,23 @@ impl MatchCounts<'_> {
         match self {
             Self::Exact(rows) => [rows.count_matches(positions) as f32; 2],
             Self::Bounded(bounds, live) => {
-                let [certain, possible] = bounds.count_matches(cluster_index);
                 let row_count = positions.len();
                 let live_count = live.map_or(row_count, |mask| mask.count_bits(positions));
-                let certain = certain - (row_count - live_count) as f32;
-                [certain, possible].map(|count| count.clamp(0.0, live_count as f32))
+                bound_live_matches(bounds, cluster_index, row_count as f32, live_count as f32)
             }
         }
     }
+}
+
+/// Returns the certain and the possible matches of a cluster of `row_count` rows.
+#[inline(always)]
+fn bound_live_matches(
+    bounds: &MatchBounds<'_>,
+    cluster_index: u32,
+    row_count: f32,
+    live_count: f32,
+) -> [f32; 2] {
+    let [certain, possible] = bounds.count_matches(cluster_index);
+    let certain = certain - (row_count - live_count);
+    [certain.clamp(0.0, live_count), possible.clamp(0.0, live_count)]
 }

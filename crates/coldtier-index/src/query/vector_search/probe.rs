@@ -4,9 +4,10 @@
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
+use parking_lot::Mutex;
 
 use super::candidates::CandidateCollector;
-use super::cluster_scan::{ProbedCluster, scan_clusters};
+use super::cluster_scan::{ProbedCluster, ScanHistory, scan_clusters};
 use super::column::{Column, MatchingRows};
 use super::copy_scan::{CopyExtent, scan_copy};
 use super::extents::compute_read_cost;
@@ -42,6 +43,7 @@ pub(super) struct Probe<'a> {
     pub(super) query: PreparedQuery<'a>,
     /// The nearest is the first.
     clusters: Vec<ProbedCluster>,
+    history: Mutex<ScanHistory>,
     /// The clusters that were selected so far.
     probed: FixedBitSet,
     /// Runs of blocks of the residual lists or of an ordered copy.
@@ -82,7 +84,8 @@ pub(super) async fn read_probes<'a>(
             Some(routing) => Scope::Modeled(ClusterModel::new(&query, &routing), Vec::new()),
             None => Scope::Copy,
         };
-        Result::<_>::Ok(Probe { query, clusters: Vec::new(), probed, extents: Vec::new(), scope })
+        let (clusters, history, extents) = Default::default();
+        Result::<_>::Ok(Probe { query, clusters, history, probed, extents, scope })
     };
     let mut probes = try_join_all(inputs.iter().map(open_probe)).await?;
 
@@ -290,6 +293,7 @@ impl Probe<'_> {
     /// Drops the clusters that were read. Returns their indexes if the search needs all others.
     pub(super) fn release_clusters(&mut self) -> Option<FixedBitSet> {
         self.clusters.clear();
+        self.history = Mutex::default();
         self.has_remaining_clusters().then(|| self.probed.clone())
     }
 
@@ -313,7 +317,8 @@ impl Probe<'_> {
         column_index: u32,
         collector: &mut CandidateCollector<'_>,
     ) {
-        scan_clusters(&self.query, &self.clusters, rows, column_index, collector);
+        let history = &mut self.history.lock();
+        scan_clusters(&self.query, &self.clusters, history, rows, column_index, collector);
         scan_copy(&self.query, &self.extents, &self.probed, rows, column_index, collector);
     }
 }

@@ -4,7 +4,7 @@
 use fixedbitset::FixedBitSet;
 
 use super::candidates::CandidateCollector;
-use super::cluster_scan::scan_clusters;
+use super::cluster_scan::{ScanHistory, scan_clusters};
 use super::column::MatchingRows;
 use super::probe::{get_batch_length_max, read_clusters};
 use crate::model::Result;
@@ -52,8 +52,9 @@ pub(super) async fn scan_batches(
 ) -> Result<()> {
     for batch in batches {
         let clusters = read_clusters(rows.column, query, batch.clone()).await?;
+        let mut history = ScanHistory::default();
         for collector in &mut *collectors {
-            scan_clusters(query, &clusters, rows, column_index, collector);
+            scan_clusters(query, &clusters, &mut history, rows, column_index, collector);
         }
     }
     Ok(())
