@@ -48,8 +48,7 @@ struct Average {
 }
 
 impl Average {
-    fn add_sample(&mut self, cpu_seconds: f64, seconds: f64) {
-        let decay = (-seconds / AVERAGING_SECONDS).exp();
+    fn add_sample(&mut self, cpu_seconds: f64, seconds: f64, decay: f64) {
         self.cpu_seconds = self.cpu_seconds * decay + cpu_seconds;
         self.seconds = self.seconds * decay + seconds;
     }
@@ -82,25 +81,34 @@ impl SlotLoads {
         now: Instant,
     ) {
         let started_at = self.sampled_at.replace(now).unwrap_or(now);
-        let (seconds, old_slots) =
-            ((now - started_at).as_secs_f64(), std::mem::take(&mut self.slots));
+        let seconds = (now - started_at).as_secs_f64();
+        let decay = (-seconds / AVERAGING_SECONDS).exp();
+        let terms = Vec::from_iter(terms);
+        let mut has_lost_slot = false;
+        if !self.slots.iter().map(|(&index, entry)| (index, entry.0)).eq(terms.iter().copied()) {
+            let old_slots = std::mem::take(&mut self.slots);
+            for (index, epoch) in terms {
+                let old_entry = old_slots.get(&index).filter(|entry| entry.0 == epoch).copied();
+                let entry =
+                    old_entry.unwrap_or((epoch, now + WARM_UP_DURATION, Average::default()));
+                if old_entry.is_none() {
+                    self.settles_at = entry.1 + MEASUREMENT_DURATION_MIN;
+                    self.reserved_until = now;
+                }
+                self.slots.insert(index, entry);
+            }
+            has_lost_slot = old_slots.keys().any(|index| !self.slots.contains_key(index));
+        }
         let mut foreign_seconds: f64 = cpu_seconds.iter().sum();
-        for (index, epoch) in terms {
-            let old_entry = old_slots.get(&index).filter(|entry| entry.0 == epoch).copied();
-            let mut entry =
-                old_entry.unwrap_or((epoch, now + WARM_UP_DURATION, Average::default()));
-            if old_entry.is_none() {
-                self.settles_at = entry.1 + MEASUREMENT_DURATION_MIN;
-                self.reserved_until = now;
-            } else if now >= entry.1 {
-                entry.2.add_sample(cpu_seconds[index], seconds);
+        for (&index, (_, starts_at, average)) in &mut self.slots {
+            if now >= *starts_at {
+                average.add_sample(cpu_seconds[index], seconds, decay);
             }
             foreign_seconds -= cpu_seconds[index];
-            self.slots.insert(index, entry);
         }
         // The sample includes the last work for the slots that have left.
-        if old_slots.keys().all(|index| self.slots.contains_key(index)) {
-            self.foreign.add_sample(foreign_seconds.max(0.0), seconds);
+        if !has_lost_slot {
+            self.foreign.add_sample(foreign_seconds.max(0.0), seconds, decay);
         }
     }
 

@@ -16,7 +16,9 @@ const BYTES_PER_SECOND_MIN: f64 = 25e6;
 const HEDGE_DELAY_FACTOR: f64 = 1.55;
 
 pub(super) struct LatencyBaseline {
+    /// The latest first, and the same in ascending order.
     samples: VecDeque<Duration>,
+    sorted_samples: Vec<Duration>,
     median: Duration,
     /// The latency that about one read in 10,000 exceeds without congestion.
     tail: Duration,
@@ -28,6 +30,7 @@ impl Default for LatencyBaseline {
     fn default() -> Self {
         Self {
             samples: VecDeque::new(),
+            sorted_samples: Vec::new(),
             median: NOMINAL_LATENCY,
             tail: 2 * NOMINAL_LATENCY,
             part_interval: Duration::ZERO,
@@ -39,11 +42,14 @@ impl LatencyBaseline {
     /// The tail rises only with samples that are `is_unloaded`, so that it does not follow the delay
     /// that bulk reads cause.
     pub(super) fn record_sample(&mut self, latency: Duration, is_unloaded: bool) {
-        self.samples.truncate(SAMPLE_COUNT - 1);
+        let sorted = &mut self.sorted_samples;
+        for oldest in self.samples.drain(self.samples.len().min(SAMPLE_COUNT - 1)..) {
+            sorted.remove(sorted.partition_point(|&sample| sample < oldest));
+        }
         self.samples.push_front(latency);
-        let (mut samples, count) = (Vec::from(self.samples.clone()), self.samples.len());
-        self.median = *samples.select_nth_unstable(count / 2).1;
-        let first_decile = *samples.select_nth_unstable(count / 10).1;
+        sorted.insert(sorted.partition_point(|&sample| sample < latency), latency);
+        let (count, first_decile) = (sorted.len(), sorted[sorted.len() / 10]);
+        self.median = sorted[count / 2];
         // Congestion inflates the upper quantiles, so the spread is that of the lower half. In a
         // log-normal distribution it is 1.28 standard deviations, and its cube 3.8.
         let spread = self.median.div_duration_f64(first_decile).min(2.0);

@@ -2,6 +2,7 @@
 
 mod connector;
 mod credentials;
+mod get;
 mod http_connection;
 mod pool;
 mod request_body;
@@ -9,21 +10,17 @@ mod response;
 mod spares;
 mod transport;
 
-use std::ops::Range;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryStreamExt;
 use futures::future::{FutureExt, poll_fn};
 use http::Uri;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
-use object_store::{
-    GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
-};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::block_in_place;
 use tower::BoxError;
@@ -31,13 +28,14 @@ use tower::BoxError;
 use self::connector::create_connector;
 pub use self::credentials::S3Credentials;
 use self::credentials::create_provider;
+use self::get::{GetRequest, ObjectReader};
 use self::pool::ConnectionPool;
 use self::request_body::REQUEST_SINK;
 use self::spares::{SpareSlots, add_spares};
 use self::transport::{Transport, convert_error};
 use super::{
-    BULK_BODY_LENGTH_MIN, Backend, BackendError, BodySink, ETag, ObjectEntry, Operation,
-    PutCondition, Request, Response,
+    BULK_BODY_LENGTH_MIN, Backend, BackendError, ETag, ObjectEntry, Operation, PutCondition,
+    Request, Response,
 };
 use crate::RequestClass;
 
@@ -67,14 +65,21 @@ pub struct S3Config {
 
 /// A [`Backend`] for one S3 bucket.
 pub struct S3Backend {
-    data_client: AmazonS3,
+    reader: ObjectReader,
+    data_client: Client,
     /// The executor that opened a connection reports its events. Lease requests come from the control
     /// thread, so a pool of their own keeps them off the loaded executor.
-    lease_client: AmazonS3,
+    lease_client: Client,
     /// The same for bulk uploads, which come from an executor of low priority.
-    bulk_client: AmazonS3,
+    bulk_client: Client,
     /// Empty, or ends with a slash.
     prefix: String,
+}
+
+/// A pool of connections, and the library's client that uses it.
+struct Client {
+    transport: Transport,
+    store: AmazonS3,
 }
 
 impl S3Backend {
@@ -87,20 +92,25 @@ impl S3Backend {
         let connector = create_connector(&uri, true)?;
         // If a server is slow, even idle nodes reconnect together, and would flood it with SYNs.
         let unhedged_connector = create_connector(&uri, false)?;
+        let credentials = create_provider(config)?;
+        let bucket_url = format!("{}/{}", endpoint.trim_end_matches('/'), config.bucket);
         let builder = AmazonS3Builder::new()
             .with_endpoint(endpoint)
             .with_allow_http(config.allow_http)
             .with_bucket_name(&config.bucket)
             .with_region(&config.region)
-            .with_credentials(create_provider(config)?)
+            .with_credentials(credentials.clone())
             .with_disable_bulk_delete(true)
             // The library would resend a conditional write that may have applied.
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
         let create_client = |(connector, spares)| {
             let pool = ConnectionPool::start(connector, spares, config.max_idle_connections);
-            builder.clone().with_http_connector(Transport(pool)).build()
+            let transport = Transport(pool);
+            let store = builder.clone().with_http_connector(transport.clone()).build();
+            store.map(|store| Client { transport, store })
         };
         Ok(Self {
+            reader: ObjectReader::new(bucket_url, &config.region, credentials),
             data_client: create_client(add_spares(
                 connector.clone(),
                 unhedged_connector.clone(),
@@ -132,7 +142,7 @@ impl S3Backend {
             ..Default::default()
         };
         let prefix = format!("{}{prefix}", self.prefix);
-        let page = self.data_client.list_paginated(Some(&prefix), options).await;
+        let page = self.data_client.store.list_paginated(Some(&prefix), options).await;
         let (page, mut entries) = (page.map_err(convert_error)?, Vec::new());
         for object in &page.result.objects {
             // The library strips the final slash from a directory marker of another tool.
@@ -158,7 +168,7 @@ impl Backend for S3Backend {
 impl S3Backend {
     async fn send_request(&self, request: Request) -> Result<Response, BackendError> {
         let Request { key, operation, class, sink } = request;
-        let client = match &operation {
+        let Client { transport, store: client } = match &operation {
             _ if class == RequestClass::Lease => &self.lease_client,
             _ if operation.is_bulk_upload() => &self.bulk_client,
             _ => &self.data_client,
@@ -168,7 +178,8 @@ impl S3Backend {
         let path = &self.resolve_path(if is_listing { "" } else { &key })?;
         let result = match operation {
             Operation::Get { range, if_none_match } => {
-                get_object(client, path, range, if_none_match, class, sink.as_deref()).await
+                let request = GetRequest { path, range, if_none_match, class };
+                return self.reader.get_object(transport, request, sink.as_deref()).await;
             }
             Operation::Put { body, condition } => put_object(client, path, body, condition).await,
             Operation::List { start_after, page_token, limit } => {
@@ -198,42 +209,6 @@ impl S3Backend {
         };
         result.map_err(convert_error)
     }
-}
-
-async fn get_object(
-    client: &AmazonS3,
-    path: &Path,
-    range: Option<Range<u64>>,
-    if_none_match: Option<ETag>,
-    class: RequestClass,
-    sink: Option<&dyn BodySink>,
-) -> object_store::Result<Response> {
-    let mut options = GetOptions {
-        range: range.map(Into::into),
-        if_none_match: if_none_match.map(|etag| etag.to_string()),
-        ..Default::default()
-    };
-    options.extensions.insert(class);
-    match client.get_opts(path, options).await {
-        Ok(mut result) => {
-            let etag = require_etag(result.meta.e_tag.take())?;
-            let object_length = result.meta.size;
-            Ok(Response::Object { bytes: read_body(result, sink).await?, etag, object_length })
-        }
-        Err(object_store::Error::NotModified { .. }) => Ok(Response::NotModified),
-        Err(error) => Err(error),
-    }
-}
-
-/// Returns the body, or an empty one after streaming it into `sink`.
-async fn read_body(result: GetResult, sink: Option<&dyn BodySink>) -> object_store::Result<Bytes> {
-    let Some(sink) = sink else { return result.bytes().await };
-    sink.start_body(result.range.end - result.range.start, result.meta.size);
-    let mut parts = result.into_stream();
-    while let Some(part) = parts.try_next().await? {
-        sink.write_part(&part);
-    }
-    Ok(Bytes::new())
 }
 
 async fn put_object(

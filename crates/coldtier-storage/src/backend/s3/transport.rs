@@ -72,7 +72,7 @@ fn wrap_error(error: impl Error + Send + Sync + 'static) -> HttpError {
 }
 
 /// Returns the transport's classification of `error`, or else [`BackendError::Unknown`].
-pub(super) fn convert_error(error: object_store::Error) -> BackendError {
+pub(super) fn convert_error(error: impl Error + 'static) -> BackendError {
     let classified = list_causes(&error).find_map(|cause| cause.downcast_ref::<BackendError>());
     classified.cloned().unwrap_or_else(|| BackendError::Unknown(describe_root_cause(&error)))
 }
