@@ -262,6 +262,34 @@ pub(super) fn sum_terms<T: Copy>(
             *sum = _mm256_add_ps(*sum, _mm256_castsi256_ps(load_register(&terms)));
         }
     }
+    sum_registers(sums)
+}
+
+#[target_feature(enable = "avx2,f16c")]
+pub(super) fn multiply_f16(
+    query: &[[f32; LANE_COUNT]],
+    bytes: &[[u8; 2 * LANE_COUNT]],
+) -> [f32; 2] {
+    let [mut products, mut squares] = [[_mm256_setzero_ps(); 8]; 2];
+    // All 16 sums would leave no register for the operands.
+    for indexes in [0..4, 4..8] {
+        for (query, bytes) in query.iter().zip(bytes) {
+            for index in indexes.clone() {
+                let halves = &bytes.as_chunks::<16>().0[index];
+                // SAFETY: `halves` has 16 bytes, and the load needs no alignment.
+                let values = _mm256_cvtph_ps(unsafe { _mm_loadu_si128(halves.as_ptr().cast()) });
+                let query = _mm256_castsi256_ps(load_register(&query.as_chunks::<8>().0[index]));
+                products[index] = _mm256_add_ps(products[index], _mm256_mul_ps(query, values));
+                squares[index] = _mm256_add_ps(squares[index], _mm256_mul_ps(values, values));
+            }
+        }
+    }
+    [sum_registers(products), sum_registers(squares)]
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn sum_registers(mut sums: [__m256; 8]) -> f32 {
     for length in [4, 2, 1] {
         for index in 0..length {
             sums[index] = _mm256_add_ps(sums[index], sums[index + length]);

@@ -237,6 +237,29 @@ pub(super) fn sum_terms<T: Copy>(
             *sum = _mm512_add_ps(*sum, _mm512_castsi512_ps(load_register(&terms)));
         }
     }
+    sum_registers(sums)
+}
+
+#[target_feature(enable = "avx512bw")]
+pub(super) fn multiply_f16(
+    query: &[[f32; LANE_COUNT]],
+    bytes: &[[u8; 2 * LANE_COUNT]],
+) -> [f32; 2] {
+    let [mut products, mut squares] = [[_mm512_setzero_ps(); 4]; 2];
+    for (query, bytes) in query.iter().zip(bytes) {
+        for index in 0..4 {
+            let values = _mm512_cvtph_ps(avx2::load_register(&bytes.as_chunks::<32>().0[index]));
+            let query = _mm512_castsi512_ps(load_register(&query.as_chunks::<16>().0[index]));
+            products[index] = _mm512_add_ps(products[index], _mm512_mul_ps(query, values));
+            squares[index] = _mm512_add_ps(squares[index], _mm512_mul_ps(values, values));
+        }
+    }
+    [sum_registers(products), sum_registers(squares)]
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn sum_registers(sums: [__m512; 4]) -> f32 {
     let sums = _mm512_add_ps(_mm512_add_ps(sums[0], sums[2]), _mm512_add_ps(sums[1], sums[3]));
     let sums = _mm512_add_ps(sums, _mm512_shuffle_f32x4::<0b11_10>(sums, sums));
     avx2::sum_lanes(_mm512_castps512_ps256(sums))

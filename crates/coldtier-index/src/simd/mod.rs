@@ -239,6 +239,27 @@ impl Simd {
         dispatch!(self, decode_f16(bytes, output));
     }
 
+    /// Returns the dot product of `query` and the half-precision elements `bytes`, and their squared norm.
+    /// Both have the bits of [`Self::compute_dot_product`]. It is `None` without a kernel for them.
+    #[inline]
+    pub(crate) fn multiply_f16(self, query: &[f32], bytes: &[u8]) -> Option<[f32; 2]> {
+        let ((query, []), (bytes, [])) = (query.as_chunks(), bytes.as_chunks()) else {
+            return None;
+        };
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `Simd::list_supported` detected the module's target features.
+            InstructionSet::Avx2 => Some(unsafe { avx2::multiply_f16(query, bytes) }),
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: `Simd::list_supported` detected the module's target features.
+            InstructionSet::Avx512 => Some(unsafe { avx512::multiply_f16(query, bytes) }),
+            _ => {
+                let _: (&[[f32; LANE_COUNT]], &[[u8; 2 * LANE_COUNT]]) = (query, bytes);
+                None
+            }
+        }
+    }
+
     /// Computes the sum of `compute_term` over the pairs of elements of two slices of equal length.
     #[inline]
     pub(crate) fn sum_terms<T: Copy>(

@@ -152,3 +152,19 @@ fn nibble_entries_match_the_scalar_reference() {
         assert_eq!(sums, expected, "{simd:?}");
     }
 }
+
+#[test]
+fn fused_f16_products_have_the_bits_of_separate_ones() {
+    let mut random = SmallRng::seed_from_u64(7);
+    for length in [64, 100, 768] {
+        let query = Vec::from_iter((0..length).map(|_| random.random::<f32>() - 0.5));
+        let halves =
+            Vec::from_iter((0..length).map(|_| f16::from_f32(random.random::<f32>() - 0.5)));
+        let bytes = Vec::from_iter(halves.iter().flat_map(|half| half.to_le_bytes()));
+        let values = Vec::from_iter(halves.iter().map(|half| half.to_f32()));
+        for simd in Simd::list_supported() {
+            let expected = [&query, &values].map(|left| simd.compute_dot_product(left, &values));
+            assert_eq!(simd.multiply_f16(&query, &bytes).unwrap_or(expected), expected, "{simd:?}");
+        }
+    }
+}

@@ -50,6 +50,10 @@ fn is_accurate(sum_of_squares: f32) -> bool {
     (ACCURATE_SUM_MIN..=f32::MAX / 2.0).contains(&sum_of_squares)
 }
 
+fn convert_to_cosine_distance(dot_product: f64, squared_norms: [f64; 2]) -> f64 {
+    (1.0 - dot_product / (squared_norms[0] * squared_norms[1]).sqrt()).clamp(0.0, 2.0)
+}
+
 #[cold]
 fn sum_terms_in_f64(left: &[f32], right: &[f32], compute_term: impl Fn(f64, f64) -> f64) -> f64 {
     left.iter().zip(right).map(|(&x, &y)| compute_term(x.into(), y.into())).sum()
@@ -68,7 +72,7 @@ impl<'a> ExactScorer<'a> {
     /// Creates a scorer for `query`, which has `vector_type.dimension_count` elements.
     pub(crate) fn new(vector_type: VectorType, query: &'a [f32]) -> Self {
         let query_squared_norm = compute_squared_norm(query);
-        Self { vector_type, query, query_squared_norm, decoded: vec![0.0; query.len()] }
+        Self { vector_type, query, query_squared_norm, decoded: Vec::new() }
     }
 
     /// Computes the distance to a vector that is stored as little-endian elements.
@@ -80,8 +84,18 @@ impl<'a> ExactScorer<'a> {
                 "stored vector has {length} bytes, expected {expected_length}"
             )));
         }
-        decode_elements(self.vector_type.element_type, stored, &mut self.decoded);
-        Ok(match self.vector_type.metric {
+        let VectorType { element_type, metric, .. } = self.vector_type;
+        if (element_type, metric) == (ElementType::F16, DistanceMetric::CosineDistance)
+            && let Some([product, squared_norm]) = Simd::detect().multiply_f16(self.query, stored)
+            && is_accurate(squared_norm)
+            && is_accurate(self.query_squared_norm as f32)
+        {
+            let squared_norms = [self.query_squared_norm, squared_norm.into()];
+            return Ok(convert_to_cosine_distance(product.into(), squared_norms));
+        }
+        self.decoded.resize(self.query.len(), 0.0);
+        decode_elements(element_type, stored, &mut self.decoded);
+        Ok(match metric {
             DistanceMetric::CosineDistance => self.compute_cosine_distance(),
             DistanceMetric::EuclideanSquared => self.compute_squared_distance(),
         })
@@ -97,7 +111,7 @@ impl<'a> ExactScorer<'a> {
         } else {
             sum_terms_in_f64(self.query, &self.decoded, |x, y| x * y)
         };
-        (1.0 - dot_product / (squared_norms[0] * squared_norms[1]).sqrt()).clamp(0.0, 2.0)
+        convert_to_cosine_distance(dot_product, squared_norms)
     }
 
     fn compute_squared_distance(&self) -> f64 {
