@@ -73,6 +73,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Checking the promises from recorded histories](promise-check.md)
 - [Four fixes narrowed another promise](promises-that-fixes-narrowed.md)
 - [Proxies in front of the nodes](proxies.md)
+- [The CPU time of a warm query](query-cpu.md)
 - [Three query phases](query-phases.md)
 - [The read path: two classes, one loader, one client a bucket](read-path.md)
 - [The read planner](read-planner.md)
