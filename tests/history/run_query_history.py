@@ -40,7 +40,9 @@ sys.path.append(str(Path(__file__).parent.parent / "faults"))
 from harness import send_request
 
 ID_COUNTS = {"base-a": 3000, "base-b": 1200, "base-c": 300, "base-d": 20, "edits-a": 40, "edits-b": 12}
-WRITE_TIMEOUT_SECONDS = 240
+RACING_ID = 1_000_000
+TRANSIENT_STATUSES = (0, 429, 503)
+RETRY_TIMEOUT_SECONDS = 240
 READER_COUNT = 6
 
 
@@ -60,6 +62,7 @@ class Workload:
         self.is_stopping = False
         self.stamps = itertools.count(1)
         self.records: list[Json] = []
+        self.copies: list[Json] = []
         self.tokens: list[tuple[str, list[Any]]] = []
 
     def send_post(self, path: str, body: Json, headers: dict[str, str] | None = None, timeout: float = 8) -> tuple[int, Any]:
@@ -69,7 +72,7 @@ class Workload:
         """Repeats `body` until it succeeds, and records `rows` as its result."""
         sent_at, headers = time.monotonic(), {"Idempotency-Key": f"key-{next(self.stamps)}"}
         while (response := self.send_post(f"/v2/namespaces/{name}", body, headers, 20))[0] != 200:
-            if response[0] not in (0, 429, 503) or time.monotonic() > sent_at + WRITE_TIMEOUT_SECONDS:
+            if response[0] not in TRANSIENT_STATUSES or time.monotonic() > sent_at + RETRY_TIMEOUT_SECONDS:
                 raise RuntimeError(f"a write of {name} with the fields {list(body)} got {response}")
             time.sleep(0.2)
         SNAPSHOTS.setdefault(name, []).append(Snapshot(response[1]["snapshot_version"], sent_at, time.monotonic(), rows))
@@ -93,6 +96,9 @@ class Workload:
             rows, stamp, choice = dict(SNAPSHOTS[name][-1].rows), next(self.stamps), generator.random()
             ids = generator.sample(range(ID_COUNTS[name]), min(generator.choice([2, 5, 12, 200]), ID_COUNTS[name] // 2))
             body: Json = {}
+            if generator.random() < 0.1:
+                pinning = {"pinning": generator.choice([None, {"replicas": 2}, {"replicas": 3}])}
+                send_request(generator.choice(self.ports), "PATCH", f"/v1/namespaces/{name}/metadata", pinning, timeout=8)
             if choice < 0.04:
                 field = generator.choice(["branch_from_namespace", "copy_from_namespace"])
                 body[field] = {"source_namespace": f"template-{name}", "replace": True}
@@ -109,6 +115,35 @@ class Workload:
                 rows.pop(ids[0], None)
                 rows |= {row["id"]: row for row in body["upsert_rows"]}
             self.commit_write(name, body, rows)
+
+    def repeat_request(self, method: str, path: str, body: Json | None = None) -> tuple[int, Any]:
+        """Returns the first response that is not a transient failure."""
+        deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
+        while (response := send_request(random.choice(self.ports), method, path, body, timeout=8))[0] in TRANSIENT_STATUSES:
+            assert time.monotonic() < deadline, f"{method} {path} still gets {response}"
+            time.sleep(0.2)
+        return response
+
+    def run_copier(self) -> None:
+        """Starts asynchronous copies, and races half of them with a write of their destination."""
+        while not self.is_stopping:
+            source, name, start = random.choice(list(ID_COUNTS)), f"copy-{next(self.stamps)}", time.monotonic()
+            status, content = self.send_post(f"/v2/namespaces/{name}/async", {"copy_from_namespace": source})
+            if status not in (200, 202):
+                self.records.append({"status": status, "response": content})
+                time.sleep(0.2)
+                continue
+            if has_write := random.random() < 0.5:
+                time.sleep(random.uniform(0, 0.6))
+                row = generate_row(random.Random(), RACING_ID, 0)
+                self.commit_write(name, {"upsert_rows": [row], "schema": SCHEMA, "distance_metric": "euclidean_squared"}, {})
+            path, deadline = f"/v1/namespaces/{name}/operations/{content['token']}", time.monotonic() + RETRY_TIMEOUT_SECONDS
+            while (poll := self.repeat_request("GET", path)[1]).get("status") == "running" and time.monotonic() < deadline:
+                time.sleep(0.2)
+            query = {"rank_by": ["id", "asc"], "top_k": 10_000, "include_attributes": ["stamp"]}
+            rows = self.repeat_request("POST", f"/v2/namespaces/{name}/query", query)[1].get("rows", [])
+            copy = {"source": source, "name": name, "has_write": has_write, "poll": poll, "start": start, "end": time.monotonic()}
+            self.copies.append(copy | {"stamps": {row["id"]: row["stamp"] for row in rows}})
 
     def run_reader(self, reader_index: int) -> None:
         generator = random.Random(f"{self.seed}-{reader_index}")
@@ -142,7 +177,7 @@ def get_versions(record: Json) -> dict[str, int]:
 
 def find_record_errors(record: Json) -> Iterator[str]:
     if record["status"] != 200:
-        if record["status"] not in (0, 429, 503):
+        if record["status"] not in TRANSIENT_STATUSES:
             yield f"UnexpectedStatus: {record['status']} {record['response']}"
         return
     visible_rows = {}
@@ -173,6 +208,23 @@ def list_record_errors(record: Json) -> list[str]:
     return list(find_record_errors(record))
 
 
+def find_copy_errors(copy: Json) -> Iterator[str]:
+    stamps, result = dict(copy["stamps"]), copy["poll"].get("result", {})
+    if copy["has_write"] and stamps.pop(RACING_ID, None) is None:
+        yield f"LostWrite: {copy['name']} lacks the write that raced with its copy"
+    if "success" not in result:
+        if stamps or not copy["has_write"] or "error" not in result:
+            yield f"Copy: {copy['name']} has {len(stamps)} copied rows, and its poll is {copy['poll']}"
+        return
+    snapshots = SNAPSHOTS[copy["source"]]
+    first_index = max(index for index, snapshot in enumerate(snapshots) if snapshot.acknowledged_at < copy["start"])
+    candidates = [snapshot.rows for snapshot in snapshots[first_index:] if snapshot.sent_at < copy["end"]]
+    if not any(stamps == {row_id: row["stamp"] for row_id, row in rows.items()} for rows in candidates):
+        yield f"Copy: {copy['name']} is no current snapshot of {copy['source']}"
+    if result["success"]["rows_affected"] != len(stamps):
+        yield f"Copy: {copy['name']} has {len(stamps)} copied rows, and its result is {result}"
+
+
 def find_order_errors(records: list[Json]) -> Iterator[tuple[str, Json]]:
     """Yields the queries that show an older version than a query that had ended, and the writes whose version did not rise."""
     answered = [record for record in records if record["status"] == 200]
@@ -191,8 +243,8 @@ def find_order_errors(records: list[Json]) -> Iterator[tuple[str, Json]]:
                 yield f"WriteOrder: {name} has version {later.version} after {earlier.version}", {}
 
 
-def record_queries(arguments: argparse.Namespace) -> tuple[list[Json], int]:
-    """Returns the records of the queries, and the number of faults."""
+def record_queries(arguments: argparse.Namespace) -> tuple[Workload, int]:
+    """Returns the workload with its records, and the number of faults."""
     directory, generator, fault_count = arguments.output_directory, random.Random(arguments.seed), 0
     cluster = Cluster(arguments.binary, directory, arguments.first_port, 4, "brief", ["--store=s3://bucket"], False)
     workload = Workload([node.port for node in cluster.nodes], arguments.seed, arguments.pause)
@@ -202,8 +254,8 @@ def record_queries(arguments: argparse.Namespace) -> tuple[list[Json], int]:
         cluster.start_processes()
         threading.Thread(target=monitor_memory, args=(cluster,), daemon=True).start()
         workload.create_data()
-        with ThreadPoolExecutor(len(ID_COUNTS) + READER_COUNT) as executor:
-            clients = [executor.submit(workload.run_writer, name) for name in ID_COUNTS]
+        with ThreadPoolExecutor(len(ID_COUNTS) + READER_COUNT + 1) as executor:
+            clients = [executor.submit(workload.run_copier), *(executor.submit(workload.run_writer, name) for name in ID_COUNTS)]
             clients += [executor.submit(workload.run_reader, index) for index in range(READER_COUNT)]
             try:
                 deadline = time.monotonic() + arguments.duration
@@ -221,7 +273,7 @@ def record_queries(arguments: argparse.Namespace) -> tuple[list[Json], int]:
         cluster.stop_processes()
         for server in (cluster.store, *cluster.nodes):
             shutil.rmtree(directory / server.name, ignore_errors=True)
-    return workload.records, fault_count
+    return workload, fault_count
 
 
 def main() -> int:
@@ -238,7 +290,8 @@ def main() -> int:
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"COLDTIER_HISTORY_IS_ISOLATED": "1"})
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     arguments.output_directory.mkdir(parents=True)
-    records, fault_count = record_queries(arguments)
+    workload, fault_count = record_queries(arguments)
+    records = workload.records
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     # The forked workers inherit SNAPSHOTS.
     with multiprocessing.Pool(4) as pool:
@@ -248,13 +301,13 @@ def main() -> int:
         assert any(pool.map(list_record_errors, doctored[:50])), "the checker accepts 50 doctored records"
     violations = [(message, record) for messages, record in zip(errors, records, strict=True) for message in messages]
     violations += find_order_errors(records)
+    violations += [(message, copy) for copy in workload.copies for message in find_copy_errors(copy)]
     (arguments.output_directory / "violations.jsonl").write_text("".join(f"{json.dumps(entry)}\n" for entry in violations))
     for message, _ in violations[:10]:
         print(message[:400])
     statuses = dict(Counter(record["status"] for record in records))
-    print(
-        f"queries by status: {statuses}; {sum(map(len, SNAPSHOTS.values()))} writes; {fault_count} faults; {len(violations)} violations"
-    )
+    print(f"queries by status: {statuses}; {sum(map(len, SNAPSHOTS.values()))} writes; {len(workload.copies)} copies")
+    print(f"{fault_count} faults; {len(violations)} violations")
     return int(bool(violations))
 
 
