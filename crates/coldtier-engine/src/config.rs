@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_storage::Backend;
+use serde::{Deserialize, Serialize};
 
 const KIB: u64 = 1024;
 const MIB: u64 = 1024 * KIB;
@@ -50,6 +51,10 @@ pub struct EngineConfig {
     pub compaction_concurrency: usize,
     /// The size from which another node may run a merge.
     pub delegated_merge_bytes_min: u64,
+    /// The body size from which another node may build the upserts of a write.
+    pub delegated_body_bytes_min: usize,
+    /// The writes that a namespace must have in flight for that. A delegated write takes longer.
+    pub delegating_write_count_min: u64,
     /// The time without writes after which a namespace is merged into few objects.
     pub idle_compaction_delay: Duration,
     /// The time for which a replaced segment stays readable: longer than the eventual bound plus
@@ -147,6 +152,8 @@ impl Default for EngineConfig {
             segment_count_max: 12,
             compaction_concurrency: 2,
             delegated_merge_bytes_min: 16 * MIB,
+            delegated_body_bytes_min: 4 << 20,
+            delegating_write_count_min: 3,
             idle_compaction_delay: Duration::from_secs(5),
             garbage_grace_period: Duration::from_secs(120),
             swap_id_count_max: 128,
@@ -162,6 +169,25 @@ impl Default for EngineConfig {
             backup_interval: Duration::from_secs(5),
             version_floor: 0,
         }
+    }
+}
+
+/// The writes during which a merge runs, if they affect its output.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum BuildOccasion {
+    #[default]
+    Ordinary,
+    /// A load with `disable_backpressure`, in which another merge follows. The output may be provisional.
+    UnthrottledLoad,
+    /// A series of saves, each of which uploads the tail.
+    EditingSession,
+}
+
+impl BuildOccasion {
+    /// Returns the size above which the tail is flushed, and an output is not inline. Half of the tail
+    /// needs a PUT for every twelfth save. See `journal/cheap-saves.md`.
+    pub(crate) fn get_tail_bytes(self, config: &EngineConfig) -> u64 {
+        if self == Self::EditingSession { config.tail_bytes / 2 } else { config.tail_bytes }
     }
 }
 

@@ -62,7 +62,9 @@ pub use backup::promotion::{promote_backup, read_backup_status, read_version_flo
 pub use backup::store::SLOT_GROUP_COUNT;
 pub use backup::verification::{VerificationOptions, Verifier};
 pub use build::local::documents::SPLIT_UPSERTS_HINT;
-pub use cluster::builders::{BuildClient, Builder, MergeJob, MergeOutput};
+pub use cluster::builders::{
+    BuildClient, Builder, JobTarget, MergeJob, MergeOutput, UpsertJob, UpsertOutput,
+};
 pub use cluster::ownership::{CommitPermit, Ownership, WriteGuard};
 pub use cluster::peers::{CheckpointReply, CheckpointRequest, ReplicaClient, RetentionClient};
 pub use cluster::units::UnitClient;
@@ -88,3 +90,4 @@ pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use types::*;
 pub use unit::scan::ScanPart;
 pub use unit::{ScatteredHead, Unit, UnitObject, UnitReference, UnitSet, UnknownUnit};
+pub use write::delegation::DelegatedWrite;

@@ -95,7 +95,10 @@ impl MaintenanceScheduler {
             return;
         }
 
-        let idle_inputs = policy::select_idle_inputs(contents, &self.config);
+        // No idle merge takes a full segment, so it need not wait for the build of one.
+        let full_merge_ids = namespace.full_merge_ids.lock().clone();
+        let idle_inputs =
+            policy::select_idle_inputs_except(contents, &full_merge_ids, &self.config);
         if !idle_inputs.is_empty() {
             let idle_compaction_delay = self.config.idle_compaction_delay;
             let merged_bytes = policy::count_live_bytes(&idle_inputs);
@@ -114,7 +117,7 @@ impl MaintenanceScheduler {
                 true => namespace.write_activity.lock().predict_edit_delay(self.runtime.now()),
                 false => Duration::ZERO,
             };
-            if namespace.compacting_ids.lock().is_empty() {
+            if *namespace.compacting_ids.lock() == full_merge_ids {
                 let delay =
                     short_time.unwrap_or_else(|| get_remaining_delay(idle_compaction_delay));
                 match delay.max(edit_delay) {
@@ -129,18 +132,20 @@ impl MaintenanceScheduler {
                 return;
             }
         }
+        let load = namespace.write_activity.lock().describe_load(self.runtime.now());
+        let occasion = policy::select_occasion(contents, load, &self.config);
         loop {
             let inputs = policy::select_active_inputs(
                 contents,
                 &namespace.compacting_ids.lock(),
                 &namespace.delegated_ids.lock(),
-                namespace.write_activity.lock().latest_kind,
+                load,
                 &self.config,
             );
             if inputs.is_empty() {
                 break;
             }
-            self.compactor.start_compaction(namespace, &contents.schema, inputs);
+            self.compactor.start_active_compaction(namespace, &contents.schema, inputs, occasion);
         }
     }
 

@@ -114,7 +114,9 @@ impl Node {
             peers: peers.clone(),
             replicas: replicas.clone(),
             core_count,
-            job_count: 0.into(),
+            merge_count: 0.into(),
+            upsert_job_count: 0.into(),
+            accepted_jobs: Default::default(),
         });
         let engine = Engine::start(
             config.engine,
@@ -234,6 +236,11 @@ impl Node {
     /// Returns the node's namespaces.
     pub fn get_engine(&self) -> &Arc<Engine> {
         &self.routing.engine
+    }
+
+    /// Returns the counter of the bulk writes that this node has accepted for other owners.
+    pub fn get_upsert_job_count(&self) -> &AtomicU64 {
+        &self.routing.builders.upsert_job_count
     }
 
     /// Returns the counters of scattered queries.
@@ -410,7 +417,12 @@ impl NodeMonitor for Monitor {
             create_counter(
                 "remote_merges",
                 "Merges started here for other owners",
-                &self.builders.job_count,
+                &self.builders.merge_count,
+            ),
+            create_counter(
+                "remote_upserts",
+                "Bulk writes accepted here for other owners",
+                &self.builders.upsert_job_count,
             ),
             create_counter("scattered_queries", "Queries sent from here to workers", query_count),
             create_counter("unit_tasks", "Tasks of scattered queries run here", task_count),

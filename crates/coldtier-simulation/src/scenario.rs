@@ -137,6 +137,8 @@ impl Scenario {
         scenario.engine.delegated_merge_bytes_min = random.choose_item(&[0, 0, u64::MAX]);
         scenario.engine.inline_root_bytes_max = random.choose_item(&[0, 0, u64::MAX]);
         scenario.engine.inline_deletion_count_max = random.choose_item(&[0, 1, 32 << 10]);
+        scenario.engine.delegated_body_bytes_min = random.choose_item(&[0, usize::MAX]);
+        scenario.engine.delegating_write_count_min = random.choose_item(&[0, 0, 1]);
         scenario
     }
 

@@ -1,4 +1,4 @@
-//! Moves a merge to a node with spare capacity. See `journal/remote-builds.md`.
+//! Moves a merge or the upserts of a bulk write to a node with spare capacity. See `journal/remote-builds.md`.
 //!
 //! A new output name selects a random first worker, so drawing names until that worker has capacity
 //! also puts the output in the cache of its future reader. Only the owner commits. If it stops
@@ -9,16 +9,21 @@ use std::time::Duration;
 
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::Schema;
+use coldtier_runtime::Instant;
+use coldtier_storage::RequestClass;
 use futures::future::join_all;
+use scopeguard::ScopeGuard;
 
 use super::SegmentWriter;
-use super::job::{BuildOutput, OutputName};
+use super::job::{BuildOccasion, BuildOptions, BuildOutput, OutputName};
+use super::local::output::MEMORY_OUTPUT_BYTES_MAX;
 use super::merge::Merge;
 use super::policy::count_live_bytes;
 use super::segment_writer::NewSegment;
+use crate::context::create_context;
 use crate::head::{HeadSegment, ObjectName};
 use crate::namespace::Namespace;
-use crate::{BuildClient, Builder, MergeJob, MergeOutput};
+use crate::{BuildClient, Builder, MergeJob, MergeOutput, UpsertJob};
 
 /// The nodes that one search for a builder asks.
 const CANDIDATE_COUNT: usize = 3;
@@ -27,9 +32,10 @@ const CANDIDATE_COUNT: usize = 3;
 const JOB_TIMEOUT_MIN: Duration = Duration::from_secs(60);
 
 /// A node that has agreed to build the object `output_name`.
+#[derive(Clone)]
 pub(crate) struct Delegation {
-    builder: Arc<dyn Builder>,
-    output_name: OutputName,
+    pub(crate) builder: Arc<dyn Builder>,
+    pub(crate) output_name: OutputName,
 }
 
 impl SegmentWriter {
@@ -76,46 +82,90 @@ impl SegmentWriter {
     pub(crate) async fn delegate_merge(
         &self,
         namespace: &Namespace,
-        Delegation { builder, output_name }: Delegation,
+        delegation: Delegation,
         schema: &Arc<Schema>,
         inputs: Vec<HeadSegment>,
+        occasion: BuildOccasion,
     ) -> Result<Merge, String> {
         let (name, live_bytes) = (&namespace.name, count_live_bytes(&inputs));
+        let options = self.create_build_options(namespace, live_bytes > MEMORY_OUTPUT_BYTES_MAX);
+        let options = BuildOptions { occasion, ..options };
         let job = MergeJob {
-            name: name.clone(),
-            output_name: output_name.segment,
+            target: delegation.output_name.create_target(schema, options),
             inputs: inputs.iter().map(|input| input.create_descriptor(name)).collect(),
             live_bytes,
-            schema: schema.clone(),
-            inference: schema.inference.clone(),
-            format_version: self.format.get_write_version().get_number(),
-            root_bytes_max: self.get_root_bytes_max(namespace),
         };
-        let cleanup =
-            scopeguard::guard((builder.clone(), output_name), |(builder, output_name)| {
-                // The builder chooses the layout by the output's length.
-                let mut keys = Vec::from(
-                    [0, u64::MAX].map(|length| self.get_output_key(&output_name, length)),
-                );
-                keys.dedup();
-                let OutputName { namespace, segment } = output_name;
-                let cancellation = async move { builder.cancel_merge(&namespace, segment).await };
-                self.cleaner.start_cleanup_after(
-                    name,
-                    keys,
-                    cancellation,
-                    Duration::ZERO,
-                    Arc::new(()),
-                );
-            });
+        let cleanup = self.create_job_cleanup(delegation);
         let deadline = self.runtime.now() + JOB_TIMEOUT_MIN + Duration::from_micros(live_bytes);
-        let reply = self.runtime.run_until(deadline, builder.run_merge(job)).await;
-        let MergeOutput { descriptor, ordinals } =
-            reply.map_err(|_| "the job has timed out".to_owned())??;
-        let output = NewSegment::open(namespace, BuildOutput { descriptor, ordinals });
-        let outputs = vec![output.map_err(|error| error.to_string())?];
-        scopeguard::ScopeGuard::into_inner(cleanup);
+        let reply = self.runtime.run_until(deadline, cleanup.builder.run_merge(job)).await;
+        let output = reply.map_err(|_| "the job has timed out".to_owned())??;
+        let outputs = vec![self.open_job_output(namespace, output, deadline).await?];
+        ScopeGuard::into_inner(cleanup);
         Ok(Merge { inputs, outputs, is_partial: false })
+    }
+
+    /// Reports whether another node may build the upserts of a write whose body has `body_size` bytes.
+    pub(crate) fn may_delegate_upserts(&self, body_size: usize) -> bool {
+        self.build_client.is_some()
+            && body_size >= self.config.delegated_body_bytes_min
+            && self.format.get_write_version() >= FormatVersion::V4
+    }
+
+    /// Returns a node that waits for such a body. An offer reserves memory, so only one is open at a time.
+    pub(crate) async fn find_upsert_builder(
+        &self,
+        namespace: &Namespace,
+        schema: &Arc<Schema>,
+        body_size: usize,
+    ) -> Option<Delegation> {
+        let (client, options) =
+            (self.build_client.as_ref()?, self.create_build_options(namespace, true));
+        for _ in 0..CANDIDATE_COUNT {
+            let output_name = self.create_output_name(namespace);
+            let job = UpsertJob { target: output_name.create_target(schema, options), body_size };
+            if let Some(builder) =
+                client.offer_upserts(&self.get_output_key(&output_name, 0), job).await
+            {
+                return Some(Delegation { builder, output_name });
+            }
+        }
+        None
+    }
+
+    /// Returns a guard whose drop cancels the job of `delegation`, and deletes its output.
+    pub(crate) fn create_job_cleanup(
+        &self,
+        delegation: Delegation,
+    ) -> ScopeGuard<Delegation, impl FnOnce(Delegation)> {
+        scopeguard::guard(delegation, |Delegation { builder, output_name }| {
+            // The builder chooses the layout by the output's length.
+            let mut keys =
+                Vec::from([0, u64::MAX].map(|length| self.get_output_key(&output_name, length)));
+            keys.dedup();
+            let OutputName { namespace, segment } = output_name.clone();
+            let cancellation = async move { builder.cancel_job(&namespace, segment).await };
+            let (name, token) = (&output_name.namespace, Arc::new(()));
+            self.cleaner.start_cleanup_after(name, keys, cancellation, Duration::ZERO, token);
+        })
+    }
+
+    /// Opens the `output` of another node. If `namespace` is taking writes, this caches the ids, which
+    /// their serial commits would otherwise read from storage.
+    pub(crate) async fn open_job_output(
+        &self,
+        namespace: &Namespace,
+        MergeOutput { descriptor, ordinals }: MergeOutput,
+        deadline: Instant,
+    ) -> Result<NewSegment, String> {
+        let output = NewSegment::open(namespace, BuildOutput { descriptor, ordinals });
+        let output = output.map_err(|error| error.to_string())?;
+        if !namespace.write_activity.lock().is_idle() {
+            let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
+            let load = self.segment_reader.load_ids(&namespace.name, &output.segment, &context);
+            // After a failure, the lookups read them.
+            load.await.ok();
+        }
+        Ok(output)
     }
 
     fn get_output_key(&self, name: &OutputName, data_length: u64) -> String {

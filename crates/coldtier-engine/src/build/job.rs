@@ -12,8 +12,9 @@ use coldtier_index::plan::SegmentName;
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestContext;
 
+pub(crate) use crate::config::BuildOccasion;
 use crate::head::SegmentDescriptor;
-use crate::{NamespaceName, Result};
+use crate::{JobTarget, NamespaceName, Result};
 
 /// The build of one segment.
 pub(crate) struct BuildJob {
@@ -44,6 +45,7 @@ pub(crate) struct BuildOptions {
     pub(crate) root_bytes_max: u64,
     /// Whether rows may be staged in scratch files.
     pub(crate) may_spill: bool,
+    pub(crate) occasion: BuildOccasion,
 }
 
 /// Names the output of one attempt of a build. No other attempt may use it.
@@ -59,6 +61,37 @@ pub(crate) struct BuildOutput {
     pub(crate) descriptor: SegmentDescriptor,
     /// The ordinal of each input row.
     pub(crate) ordinals: Vec<u32>,
+}
+
+impl OutputName {
+    /// Describes this output to another node.
+    pub(crate) fn create_target(&self, schema: &Arc<Schema>, options: BuildOptions) -> JobTarget {
+        JobTarget {
+            name: self.namespace.clone(),
+            output_name: self.segment,
+            schema: schema.clone(),
+            inference: schema.inference.clone(),
+            format_version: options.format_version.get_number(),
+            root_bytes_max: options.root_bytes_max,
+            may_spill: options.may_spill,
+            occasion: options.occasion,
+        }
+    }
+}
+
+impl BuildJob {
+    pub(crate) fn from_target(target: &JobTarget, inputs: BuildInputs) -> Result<Self, String> {
+        let options = BuildOptions {
+            format_version: target.get_format_version()?,
+            uncompressed_bytes_max: 0,
+            root_bytes_max: target.root_bytes_max,
+            may_spill: target.may_spill,
+            occasion: target.occasion,
+        };
+        let output_name =
+            OutputName { namespace: target.name.clone(), segment: target.output_name };
+        Ok(Self { inputs, schema: target.create_schema(), options, output_name })
+    }
 }
 
 /// Executes build jobs.

@@ -9,7 +9,7 @@ use coldtier_storage::RequestContext;
 use roaring::RoaringBitmap;
 
 use super::SegmentWriter;
-use super::job::BuildInputs;
+use super::job::{BuildInputs, BuildOccasion, BuildOptions};
 use super::local::output::MEMORY_OUTPUT_BYTES_MAX;
 use super::policy::count_live_bytes;
 use super::segment_writer::NewSegment;
@@ -40,6 +40,7 @@ impl SegmentWriter {
         namespace: &Namespace,
         schema: Arc<Schema>,
         mut inputs: Vec<HeadSegment>,
+        occasion: BuildOccasion,
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<Merge> {
@@ -56,7 +57,7 @@ impl SegmentWriter {
             let descriptors = inputs.iter().map(|input| input.create_descriptor(&namespace.name));
             let (inputs, options) = (
                 BuildInputs::Segments(descriptors.collect()),
-                self.create_build_options(namespace, may_spill),
+                BuildOptions { occasion, ..self.create_build_options(namespace, may_spill) },
             );
             self.build_segment(namespace, inputs, schema.clone(), options, pool, context)
         };

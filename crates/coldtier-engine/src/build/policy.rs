@@ -3,9 +3,11 @@
 //! | Trigger | Action |
 //! |---|---|
 //! | More than 4 segments in the tail | The commit merges the smallest |
-//! | Tail above 512 KiB | A background task flushes it to an object; above 1 MiB the commit does |
+//! | Tail above 512 KiB, or 256 KiB in an editing session of a namespace above 4 MiB | A background task flushes it to an object; above 1 MiB the commit does |
 //! | 4 objects of similar size, or 30% of an object deleted | A background task merges them |
-//! | The latest write added an object | Merges wait for more inputs: 45% of the limit that larger objects leave |
+//! | The latest write added an object | Merges wait for more inputs: 45% of the limit that larger objects leave, or 80% if they are short and at most 2 writes overlap |
+//! | The same, and the objects exceed one segment | The largest merge into a full segment |
+//! | A load with `disable_backpressure` | Its merges are provisional, unless their output is full. Any other write, or none, makes those outdated |
 //! | A merge above 256 MiB | It takes only the largest objects, and the others keep merging |
 //! | The object limit: 12 up to 50,000 rows, 20 at 1M, 31 at 10M; four times that with `disable_backpressure` | Writers that would add one wait, then get 429 |
 //! | 5 s without writes; after a bulk load without pauses, 1 s up to 2 GB | Settle: each object is ten times the smaller ones together, at most one but the largest is under 16 MiB, and at most 8% are deleted |
@@ -17,10 +19,11 @@ use std::collections::BTreeSet;
 
 use coldtier_index::model::Schema;
 
+use super::job::BuildOccasion;
 use super::size_bound::SizeBound;
 use crate::EngineConfig;
 use crate::head::{Contents, Head, HeadSegment};
-use crate::namespace::activity::WriteKind;
+use crate::namespace::activity::{WriteKind, WriteLoad};
 
 /// Each segment of the tail costs a query a few microseconds.
 const TAIL_SEGMENT_COUNT_MAX: usize = 4;
@@ -36,6 +39,11 @@ const GROWTH_FACTOR_MIN: f64 = 2.0;
 /// The rest takes the writes that arrive while it runs.
 const LOADING_FAN_IN_SHARE: f64 = 0.45;
 
+/// Few writes of a load with at most this concurrency arrive during a short merge, which therefore
+/// waits for a larger share. See `journal/ingest-with-routing.md`.
+const SERIAL_LOAD_CONCURRENCY_MAX: u64 = 2;
+const SERIAL_LOAD_FAN_IN_SHARE: f64 = 0.8;
+
 /// Above this row count, the object limit grows with this power of it. A cold query's request
 /// budget grows faster.
 const LIMIT_BASE_ROW_COUNT: f64 = 50_000.0;
@@ -44,7 +52,7 @@ const LIMIT_EXPONENT: f64 = 0.18;
 /// `disable_backpressure` multiplies the object limit by this, which still bounds the head.
 const DISABLED_BACKPRESSURE_FACTOR: usize = 4;
 
-/// A flush absorbs objects up to this multiple of `tail_bytes`, and so stays quick.
+/// A flush absorbs objects up to this multiple of the largest tail, and so stays quick.
 const FLUSH_SIZE_FACTOR_MAX: u64 = 4;
 
 /// A merge above this multiple of `tail_bytes` may take longer than a write can wait for it. See
@@ -102,16 +110,32 @@ pub(crate) fn count_limited_objects(contents: &Contents, config: &EngineConfig) 
     contents.segments.iter().filter(|s| !s.is_inline() && !bound.is_full(s)).count()
 }
 
+/// Returns the occasion of the merges that [`select_active_inputs`] selects. A small namespace keeps its
+/// whole tail, which saves its cold queries a round or much of their requests.
+pub(crate) fn select_occasion(
+    contents: &Contents,
+    load: WriteLoad,
+    config: &EngineConfig,
+) -> BuildOccasion {
+    let is_large =
+        || count_live_bytes(&contents.segments) > 2 * FLUSH_SIZE_FACTOR_MAX * config.tail_bytes;
+    match load.kind {
+        WriteKind::Unthrottled => BuildOccasion::UnthrottledLoad,
+        WriteKind::Edit if load.is_session && is_large() => BuildOccasion::EditingSession,
+        _ => BuildOccasion::Ordinary,
+    }
+}
+
 /// Selects the inputs of a background compaction while the namespace takes writes.
 /// Other nodes merge `delegated_ids`, which are among `compacting_ids`.
 pub(crate) fn select_active_inputs<'a>(
     contents: &'a Contents,
     compacting_ids: &BTreeSet<u128>,
     delegated_ids: &BTreeSet<u128>,
-    write_kind: WriteKind,
+    load: WriteLoad,
     config: &EngineConfig,
 ) -> Segments<'a> {
-    let inputs = select_tier_inputs(contents, compacting_ids, delegated_ids, write_kind, config);
+    let inputs = select_tier_inputs(contents, compacting_ids, delegated_ids, load, config);
     if inputs.is_empty() {
         return select_full_input(
             contents,
@@ -142,6 +166,7 @@ fn select_full_input<'a>(
     }
     Vec::from_iter(full_segments.find(|segment| {
         bound.is_oversized(segment)
+            || segment.live.segment.is_provisional()
             || needs_rewrite(&[segment], &contents.schema, deleted_ratio_max)
     }))
 }
@@ -150,23 +175,32 @@ fn select_tier_inputs<'a>(
     contents: &'a Contents,
     compacting_ids: &BTreeSet<u128>,
     delegated_ids: &BTreeSet<u128>,
-    write_kind: WriteKind,
+    load: WriteLoad,
     config: &EngineConfig,
 ) -> Segments<'a> {
     let (mut tail, mut objects) = partition_available(contents, compacting_ids, config);
-    if count_stored_bytes(&tail) > config.tail_bytes {
-        let bytes_max = FLUSH_SIZE_FACTOR_MAX * config.tail_bytes;
-        tail.extend(objects.first().filter(|object| object.estimate_live_bytes() <= bytes_max));
+    let (write_kind, occasion) = (load.kind, select_occasion(contents, load, config));
+    let tail_bytes_max = occasion.get_tail_bytes(config);
+    let is_absorbed = |object: &HeadSegment| {
+        object.estimate_live_bytes() <= FLUSH_SIZE_FACTOR_MAX * tail_bytes_max
+    };
+    if count_stored_bytes(&tail) > tail_bytes_max {
+        tail.extend(objects.first().filter(|object| is_absorbed(object)));
         return tail;
     }
-    let is_long_merge = |inputs: &[&HeadSegment]| {
-        count_live_bytes(inputs) > LONG_MERGE_SIZE_FACTOR * config.tail_bytes
-    };
+    let short_merge_bytes_max = LONG_MERGE_SIZE_FACTOR * config.tail_bytes;
+    let is_long_merge = |inputs: &[&HeadSegment]| count_live_bytes(inputs) > short_merge_bytes_max;
     let compacting = contents
         .segments
         .iter()
         .filter(|s| compacting_ids.contains(&s.id) && !delegated_ids.contains(&s.id));
     let has_long_merge = is_long_merge(&compacting.collect::<Segments>());
+    if write_kind != WriteKind::Edit
+        && !has_long_merge
+        && SizeBound::new(config).count_outputs(&objects) > 1
+    {
+        return objects;
+    }
     // A second long merge on this node would only queue, with inputs that count against the limit.
     while has_long_merge && is_long_merge(&objects) {
         objects.pop();
@@ -178,7 +212,10 @@ fn select_tier_inputs<'a>(
                 && !SizeBound::new(config).is_full(other)
         };
         let larger_count = contents.segments.iter().filter(is_larger).count();
-        LOADING_FAN_IN_SHARE * object_limit.saturating_sub(larger_count) as f64
+        let room = object_limit.saturating_sub(larger_count) as u64;
+        let is_lazy = load.concurrency <= SERIAL_LOAD_CONCURRENCY_MAX
+            && room * input.estimate_live_bytes() <= short_merge_bytes_max;
+        room as f64 * if is_lazy { SERIAL_LOAD_FAN_IN_SHARE } else { LOADING_FAN_IN_SHARE }
     };
     let count_long_inputs = |fan_in: f64| TIER_SEGMENT_COUNT_MIN.max(fan_in as usize);
     let is_blocked = has_long_merge
@@ -193,7 +230,15 @@ fn select_tier_inputs<'a>(
             object_limit * 3 / 4,
         )
     };
-    let is_outdated = |object| needs_rewrite(&[object], &contents.schema, ACTIVE_DELETED_RATIO_MAX);
+    let is_outdated = |object: &HeadSegment| {
+        // The next flush of a session drops the deleted rows without a further PUT.
+        let awaits_flush = occasion == BuildOccasion::EditingSession
+            && object.id == objects[0].id
+            && is_absorbed(object);
+        let deleted_ratio_max = if awaits_flush { 1.0 } else { ACTIVE_DELETED_RATIO_MAX };
+        needs_rewrite(&[object], &contents.schema, deleted_ratio_max)
+            || object.live.segment.is_provisional() && write_kind != WriteKind::Unthrottled
+    };
     let input_count = if let Some(index) = objects.iter().copied().position(is_outdated) {
         index + 1
     } else if tier_count >= TIER_SEGMENT_COUNT_MIN {
@@ -227,10 +272,19 @@ pub(crate) fn select_idle_inputs<'a>(
     contents: &'a Contents,
     config: &EngineConfig,
 ) -> Segments<'a> {
+    select_idle_inputs_except(contents, &BTreeSet::new(), config)
+}
+
+/// Like [`select_idle_inputs`], without the segments `compacting_ids`.
+pub(crate) fn select_idle_inputs_except<'a>(
+    contents: &'a Contents,
+    compacting_ids: &BTreeSet<u128>,
+    config: &EngineConfig,
+) -> Segments<'a> {
     if is_compaction_deferred(contents, config) {
         return Vec::new();
     }
-    let (mut inputs, objects) = partition_available(contents, &BTreeSet::new(), config);
+    let (mut inputs, objects) = partition_available(contents, compacting_ids, config);
     // A commit rebuilds the tail, unless a merge had reserved it.
     let needs_tail_merge = count_stored_bytes(&inputs) > config.tail_bytes
         || inputs.iter().any(|input| !input.live.segment.is_built_for(&contents.schema));
@@ -239,6 +293,7 @@ pub(crate) fn select_idle_inputs<'a>(
         let smaller_bytes = count_live_bytes(&inputs) + count_live_bytes(&objects[..index]);
         let is_small = !is_largest && object.estimate_live_bytes() < IDLE_TIER_BYTES_MIN;
         needs_rewrite(&[object], &contents.schema, IDLE_DELETED_RATIO_MAX)
+            || object.live.segment.is_provisional()
             || is_small && (index > 0 || needs_tail_merge)
             || index > 0
                 && smaller_bytes as f64
@@ -250,7 +305,7 @@ pub(crate) fn select_idle_inputs<'a>(
         None => {
             return select_full_input(
                 contents,
-                &BTreeSet::new(),
+                compacting_ids,
                 &BTreeSet::new(),
                 IDLE_DELETED_RATIO_MAX,
                 config,

@@ -10,7 +10,7 @@ use coldtier_storage::RequestContext;
 use futures::future::{join_all, join3};
 
 use super::SegmentWriter;
-use super::job::{BuildInputs, BuildJob, BuildOptions, BuildOutput, OutputName};
+use super::job::{BuildInputs, BuildJob, BuildOccasion, BuildOptions, BuildOutput, OutputName};
 use super::local::documents::StagedDocuments;
 use crate::head::HeadSegment;
 use crate::namespace::Namespace;
@@ -85,11 +85,12 @@ impl SegmentWriter {
             uncompressed_bytes_max: self.get_uncompressed_bytes_max(namespace),
             root_bytes_max: self.get_root_bytes_max(namespace),
             may_spill,
+            occasion: BuildOccasion::Ordinary,
         }
     }
 
     /// Only a scattered namespace has so many roots that they would slow its commits.
-    pub(super) fn get_root_bytes_max(&self, namespace: &Namespace) -> u64 {
+    fn get_root_bytes_max(&self, namespace: &Namespace) -> u64 {
         let stored = namespace.get_cached_head().stored;
         let rule = UnitRule::select(&self.config, stored.head.get_segments());
         rule.map_or(u64::MAX, |_| self.config.inline_root_bytes_max)

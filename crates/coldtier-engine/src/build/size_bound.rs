@@ -39,6 +39,12 @@ impl SizeBound {
         !segment.is_inline() && self.weigh_segment(segment) >= self.weight_max / 2
     }
 
+    /// Reports whether the merge of `inputs` is about as large as a full segment.
+    pub(crate) fn has_full_output(self, inputs: &[impl Borrow<HeadSegment>]) -> bool {
+        inputs.iter().map(|input| self.weigh_segment(input.borrow())).sum::<u64>()
+            >= self.weight_max / 2
+    }
+
     /// Reports whether one write, or an earlier release, has made `segment` too large.
     pub(crate) fn is_oversized(self, segment: &HeadSegment) -> bool {
         !segment.is_inline()

@@ -3,6 +3,7 @@
 use coldtier_runtime::BlockingClass;
 
 use super::{CommitScope, Committer};
+use crate::build::job::BuildOccasion;
 use crate::build::policy;
 use crate::error::CommitResult;
 use crate::head::{Head, HeadSegment};
@@ -38,6 +39,7 @@ impl Committer {
                     scope.namespace,
                     schema,
                     inputs,
+                    BuildOccasion::Ordinary,
                     BlockingClass::Foreground,
                     scope.context,
                 )

@@ -1,22 +1,16 @@
-//! Runs the merges of namespaces that other nodes own.
+//! Runs the build jobs of namespaces that other nodes own.
 
-use std::sync::Arc;
-
-use coldtier_index::format::FormatVersion;
-use coldtier_index::model::Schema;
 use coldtier_index::plan::SegmentName;
+use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestClass;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::{Compactor, MERGE_TIMEOUT};
-use crate::build::job::{
-    BuildInputs, BuildJob, BuildOptions, BuildOutput, BuildRunner, OutputName,
-};
-use crate::build::local::output::MEMORY_OUTPUT_BYTES_MAX;
+use crate::build::job::{BuildInputs, BuildJob, BuildOutput, BuildRunner};
 use crate::context::create_context;
-use crate::{MergeJob, MergeOutput, NamespaceName};
+use crate::{JobTarget, MergeJob, MergeOutput, NamespaceName};
 
 /// The jobs that this node runs for other nodes.
 #[derive(Default)]
@@ -39,47 +33,48 @@ impl Compactor {
 
     /// Implements [`crate::Engine::run_merge_job`].
     pub(crate) async fn run_merge_job(&self, job: MergeJob) -> Result<MergeOutput, String> {
-        let MergeJob {
-            name,
-            output_name,
-            inputs,
-            live_bytes,
-            schema,
-            inference,
-            format_version,
-            root_bytes_max,
-        } = job;
-        let ((cancellation, cancelled), (_end_sender, end)) =
-            (oneshot::channel(), oneshot::channel());
-        {
-            let mut jobs = self.running_jobs.0.lock();
-            jobs.retain(|job| !job.cancellation.is_closed());
-            jobs.push(RunningJob { name: name.clone(), output_name, cancellation, end });
-        }
-        let context = create_context(&name, RequestClass::Bulk, self.runtime.now() + MERGE_TIMEOUT);
-        let job = BuildJob {
-            inputs: BuildInputs::Segments(inputs),
-            schema: Arc::new(Schema { inference, ..Arc::unwrap_or_clone(schema) }),
-            options: BuildOptions {
-                format_version: FormatVersion::from_number(format_version)
-                    .ok_or_else(|| format!("format_version {format_version} is unknown"))?,
-                uncompressed_bytes_max: 0,
-                root_bytes_max,
-                may_spill: live_bytes > MEMORY_OUTPUT_BYTES_MAX,
-            },
-            output_name: OutputName { namespace: name, segment: output_name },
-        };
+        let MergeJob { target, inputs, live_bytes } = job;
         let build = async {
+            let job = BuildJob::from_target(&target, BuildInputs::Segments(inputs))?;
             let (_permit, pool) =
                 self.admission.admit_merge(live_bytes, std::future::pending()).await;
-            self.segment_writer.local_runner.run_job(job, pool, &context).await
+            self.build_job_output(job, pool, RequestClass::Bulk).await
         };
-        tokio::select! {
-            biased;
-            _ = cancelled => Err("the merge was cancelled".into()),
-            output = build => {
-                let BuildOutput { descriptor, ordinals } = output.map_err(|error| error.to_string())?;
-                Ok(MergeOutput { descriptor, ordinals })
+        self.register_job(&target, build).await
+    }
+
+    /// Builds and uploads the segment of another node's `job`.
+    pub(crate) async fn build_job_output(
+        &self,
+        job: BuildJob,
+        pool: BlockingClass,
+        class: RequestClass,
+    ) -> Result<MergeOutput, String> {
+        let context =
+            create_context(&job.output_name.namespace, class, self.runtime.now() + MERGE_TIMEOUT);
+        let output = self.segment_writer.local_runner.run_job(job, pool, &context).await;
+        let BuildOutput { descriptor, ordinals } = output.map_err(|error| error.to_string())?;
+        Ok(MergeOutput { descriptor, ordinals })
+    }
+
+    /// Returns `build`, which [`Self::cancel_jobs`] can cancel from this call on.
+    pub(crate) fn register_job<T, F: Future<Output = Result<T, String>>>(
+        &self,
+        target: &JobTarget,
+        build: F,
+    ) -> impl Future<Output = Result<T, String>> + use<T, F> {
+        let ((cancellation, cancelled), (end_sender, end)) =
+            (oneshot::channel(), oneshot::channel());
+        let mut jobs = self.running_jobs.0.lock();
+        jobs.retain(|job| !job.cancellation.is_closed());
+        let (name, output_name) = (target.name.clone(), target.output_name);
+        jobs.push(RunningJob { name, output_name, cancellation, end });
+        async move {
+            let _end_sender = end_sender;
+            tokio::select! {
+                biased;
+                _ = cancelled => Err("the job was cancelled".into()),
+                output = build => output,
             }
         }
     }
@@ -91,11 +86,7 @@ impl Compactor {
 
     /// Cancels the job that builds `output_name`, or else all jobs of namespace `name`, and waits until
     /// they have ended.
-    pub(crate) async fn cancel_merge_jobs(
-        &self,
-        name: &NamespaceName,
-        output_name: Option<SegmentName>,
-    ) {
+    pub(crate) async fn cancel_jobs(&self, name: &NamespaceName, output_name: Option<SegmentName>) {
         let is_selected = |job: &mut RunningJob| {
             job.name == *name && output_name.is_none_or(|output| output == job.output_name)
         };

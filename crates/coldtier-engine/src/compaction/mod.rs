@@ -21,6 +21,7 @@ use self::admission::MergeAdmission;
 use self::builder::RunningJobs;
 use self::task::Compaction;
 use self::upgrade::UpgradeBacklog;
+use crate::build::job::BuildOccasion;
 use crate::build::size_bound::SizeBound;
 use crate::build::{SegmentWriter, policy};
 use crate::commit::Committer;
@@ -115,6 +116,17 @@ impl Compactor {
         drop(self.spawn_compaction(namespace, schema, inputs));
     }
 
+    /// Like [`Self::start_compaction`], on another `occasion` than the ordinary one.
+    pub(crate) fn start_active_compaction(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        schema: &Arc<Schema>,
+        inputs: Vec<&HeadSegment>,
+        occasion: BuildOccasion,
+    ) {
+        drop(self.spawn_merge(namespace, schema, inputs, occasion));
+    }
+
     /// Like [`Self::start_compaction`], and returns the receiver of its result.
     pub(crate) fn spawn_compaction(
         self: &Arc<Self>,
@@ -122,16 +134,30 @@ impl Compactor {
         schema: &Arc<Schema>,
         inputs: Vec<&HeadSegment>,
     ) -> oneshot::Receiver<CommitResult<()>> {
+        self.spawn_merge(namespace, schema, inputs, BuildOccasion::Ordinary)
+    }
+
+    fn spawn_merge(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        schema: &Arc<Schema>,
+        inputs: Vec<&HeadSegment>,
+        occasion: BuildOccasion,
+    ) -> oneshot::Receiver<CommitResult<()>> {
         let (reply, receiver) = oneshot::channel();
         let bound = SizeBound::new(&self.config);
         let inputs = bound.limit_inputs(inputs);
         let first_part = bound.select_first_part(inputs[0]);
         namespace.compacting_ids.lock().extend(inputs.iter().map(|input| input.id));
+        if inputs.len() > 1 && bound.has_full_output(&inputs) {
+            namespace.full_merge_ids.lock().extend(inputs.iter().map(|input| input.id));
+        }
         self.admission.backlog.fetch_add(1, Ordering::Relaxed);
         let mut compaction = Compaction {
             compactor: self.clone(),
             namespace: namespace.clone(),
             schema: schema.clone(),
+            occasion,
             is_partial: first_part.is_some(),
             inputs: first_part
                 .map_or_else(|| inputs.into_iter().cloned().collect(), |part| vec![part]),

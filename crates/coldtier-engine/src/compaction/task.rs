@@ -13,6 +13,7 @@ use futures::future::join;
 
 use super::{Compactor, MERGE_TIMEOUT, admission};
 use crate::build::delegation::Delegation;
+use crate::build::job::BuildOccasion;
 use crate::build::merge::Merge;
 use crate::build::policy;
 use crate::build::policy::count_live_bytes;
@@ -49,6 +50,7 @@ pub(super) struct Compaction {
     pub(super) inputs: Vec<HeadSegment>,
     /// See [`Merge::is_partial`].
     pub(super) is_partial: bool,
+    pub(super) occasion: BuildOccasion,
 }
 
 /// Where a merge runs.
@@ -114,10 +116,16 @@ impl Compaction {
         let (schema, inputs) = (self.schema.clone(), self.inputs.clone());
         tokio::select! {
             biased;
-            merge = compactor.segment_writer.merge_segments(namespace, schema, inputs, pool, &context) => Ok(merge?),
+            merge = compactor.segment_writer.merge_segments(namespace, schema, inputs, self.get_occasion(), pool, &context) => Ok(merge?),
             error = self.wait_until_obsolete() => Err(error),
             error = self.wait_for_outage() => Err(error.into()),
         }
+    }
+
+    fn get_occasion(&self) -> BuildOccasion {
+        let is_full = SizeBound::new(&self.compactor.config).has_full_output(&self.inputs);
+        // No later merge of a load replaces a full segment.
+        if is_full { BuildOccasion::Ordinary } else { self.occasion }
     }
 
     async fn place_merge<'a>(&self, compactor: &'a Compactor, may_delegate: bool) -> Placement<'a> {
@@ -155,7 +163,7 @@ impl Compaction {
         compactor.maintenance.send_event(MaintenanceEvent::WorkPending(&namespace.name));
         tokio::select! {
             biased;
-            merge = compactor.segment_writer.delegate_merge(namespace, delegation, schema, inputs.clone()) => Ok(merge),
+            merge = compactor.segment_writer.delegate_merge(namespace, delegation, schema, inputs.clone(), self.get_occasion()) => Ok(merge),
             error = self.wait_until_obsolete() => Err(error),
         }
     }
@@ -220,6 +228,7 @@ impl Compaction {
         let mut compacting_ids = self.namespace.compacting_ids.lock();
         for input in self.inputs.drain(..) {
             compacting_ids.remove(&input.id);
+            self.namespace.full_merge_ids.lock().remove(&input.id);
         }
     }
 
@@ -251,13 +260,13 @@ impl Compaction {
     /// saves their rows a merge.
     fn extend_inputs(&mut self) {
         let Ok(_commit_guard) = self.namespace.commit_lock.try_lock() else { return };
-        let write_kind = self.namespace.write_activity.lock().latest_kind;
+        let load = self.namespace.write_activity.lock().describe_load(self.compactor.runtime.now());
         let stored = self.namespace.get_cached_head().stored;
         let contents = stored
             .head
             .contents
             .as_ref()
-            .filter(|_| write_kind != WriteKind::Edit && !self.is_partial);
+            .filter(|_| load.kind != WriteKind::Edit && !self.is_partial);
         let Some(contents) = contents.filter(|contents| contents.schema == self.schema) else {
             return;
         };
@@ -268,7 +277,7 @@ impl Compaction {
             contents,
             &other_ids,
             &self.namespace.delegated_ids.lock(),
-            write_kind,
+            load,
             &self.compactor.config,
         );
         let input_ids = BTreeSet::from_iter(inputs.iter().map(|input| input.id));

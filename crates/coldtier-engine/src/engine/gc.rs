@@ -29,7 +29,7 @@ impl Engine {
     ) -> std::io::Result<()> {
         self.unit_worker.remove_units(Some(name));
         self.query_service.remove_shadow_values(Some(name));
-        self.compactor.cancel_merge_jobs(name, None).await;
+        self.compactor.cancel_jobs(name, None).await;
         self.collector.erase_cached_objects(name, stored_keys).await
     }
 

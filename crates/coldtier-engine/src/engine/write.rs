@@ -1,11 +1,12 @@
 //! Writes rows, and mutates whole namespaces.
 
+use bytes::Bytes;
 use coldtier_index::model::WriteRequest;
 
 use crate::lifecycle::clone::DestinationRule;
 use crate::{
-    CloneMode, CopyOperation, CopyState, Engine, EngineError, MetadataChange, NamespaceName,
-    Preparation, Result, WriteOptions, WriteOutcome,
+    CloneMode, CopyOperation, CopyState, DelegatedWrite, Engine, EngineError, MetadataChange,
+    NamespaceName, Preparation, Result, WriteOptions, WriteOutcome,
 };
 
 impl Engine {
@@ -32,6 +33,18 @@ impl Engine {
         reservation: impl Send + 'static,
     ) -> Result<Option<WriteOutcome>> {
         self.writer.attempt_write(name, request, options, preparation, reservation).await
+    }
+
+    /// Lets another node parse the `body` of a bulk write and build its upserts, if that relieves this
+    /// one, and commits the result. It calls `on_accepted` once a node has accepted that job.
+    pub async fn attempt_delegated_write(
+        &self,
+        name: &NamespaceName,
+        body: &Bytes,
+        options: &WriteOptions,
+        on_accepted: impl FnOnce(),
+    ) -> Result<DelegatedWrite> {
+        self.writer.attempt_delegated_write(name, body, options, on_accepted).await
     }
 
     /// Waits until the unknown write set of the write with `options` blocks a later write, and then

@@ -41,12 +41,26 @@ pub(crate) enum WriteKind {
     Unthrottled,
 }
 
+/// What the merge policy knows about the writes of a namespace.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteLoad {
+    /// That of the latest write.
+    pub(crate) kind: WriteKind,
+    /// The most writes that were in flight at once.
+    pub(crate) concurrency: u64,
+    /// Whether the next save of an editing session is expected.
+    pub(crate) is_session: bool,
+}
+
 /// The writes to a namespace since it was last idle for the idle compaction delay.
 #[derive(Default)]
 pub(crate) struct WriteActivity {
     pub(crate) latest_kind: WriteKind,
     write_count: u64,
-    in_flight_count: u64,
+    pub(crate) in_flight_count: u64,
+    /// No write is delegated before this time.
+    pub(crate) delegation_paused_until: Instant,
+    in_flight_count_max: u64,
     has_paused: bool,
     last_ended_at: Option<Instant>,
     /// The times without a write in flight that preceded the latest writes of the session.
@@ -64,6 +78,11 @@ pub(crate) struct ActiveWrite<'a> {
 impl WriteActivity {
     pub(crate) fn is_idle(&self) -> bool {
         self.in_flight_count == 0
+    }
+
+    pub(crate) fn describe_load(&self, now: Instant) -> WriteLoad {
+        let is_session = !self.predict_edit_delay(now).is_zero();
+        WriteLoad { kind: self.latest_kind, concurrency: self.in_flight_count_max, is_session }
     }
 
     /// Returns the time for which the next write of an editing session is still expected. It is zero
@@ -119,10 +138,11 @@ impl<'a> ActiveWrite<'a> {
         }
         state.has_paused |= idle_time >= idle_compaction_delay / PAUSE_DIVISOR;
         if idle_time >= idle_compaction_delay {
-            (state.write_count, state.has_paused) = (0, false);
+            (state.write_count, state.in_flight_count_max, state.has_paused) = (0, 0, false);
         }
         state.write_count += 1;
         state.in_flight_count += 1;
+        state.in_flight_count_max = state.in_flight_count_max.max(state.in_flight_count);
         Self { activity, runtime }
     }
 }

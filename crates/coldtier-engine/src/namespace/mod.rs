@@ -64,6 +64,8 @@ pub(crate) struct Namespace {
     pub(crate) compacting_ids: Mutex<BTreeSet<u128>>,
     /// Those of them that other nodes are merging.
     pub(crate) delegated_ids: Mutex<BTreeSet<u128>>,
+    /// Those of them that are merged into full segments.
+    pub(crate) full_merge_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
     /// Held while the checkpoint pages are replaced.
     pub(crate) checkpoint_page_lock: Arc<tokio::sync::Mutex<()>>,
@@ -151,6 +153,7 @@ impl Namespace {
             commit_lock: tokio::sync::Mutex::default(),
             compacting_ids: Mutex::default(),
             delegated_ids: Mutex::default(),
+            full_merge_ids: Mutex::default(),
             write_activity: Mutex::default(),
             checkpoint_page_lock: Arc::default(),
             marker_progress: Mutex::default(),

@@ -55,6 +55,8 @@ pub(super) struct WriteContext {
     pub(super) changed: Arc<Notify>,
     /// Notified when a later write waits because its write set is unknown.
     pub(super) write_set_requested: Arc<Notify>,
+    /// Another node is computing its write set.
+    pub(super) is_delegated: bool,
 }
 
 /// The position of a write among those of its namespace.
@@ -147,6 +149,14 @@ impl WritePosition {
             if state.get_write_set(key).is_none() {
                 state.set_write_set(key, write_set);
             }
+        });
+    }
+
+    /// While it is set, later bulk writes wait for the write set instead of requesting it.
+    pub(crate) fn set_delegated(&self, is_delegated: bool) {
+        self.access_context(|context| {
+            context.is_delegated = is_delegated;
+            context.changed.notify_waiters();
         });
     }
 

@@ -23,12 +23,13 @@ const COMMIT_RESERVE_MAX: Duration = Duration::from_secs(2);
 
 impl WritePosition {
     /// Completes when every earlier write that may overlap this one is in the commit queue.
-    async fn wait_until_unblocked(&self) {
+    async fn wait_until_unblocked(&self, is_small: bool) {
         let find_notification = || {
             let locked = self.order.locked.lock();
             let key = locked.state.find_predecessor(self.key, WriteStage::Queued)?;
             let predecessor = &locked.contexts[&key];
-            if locked.state.get_write_set(key).is_none() {
+            if locked.state.get_write_set(key).is_none() && (is_small || !predecessor.is_delegated)
+            {
                 predecessor.write_set_requested.notify_one();
             }
             Some(predecessor.changed.clone().notified_owned())
@@ -74,7 +75,8 @@ impl WriteOrder {
         let Some(position) = &options.position else { return Ok(()) };
         let now = self.runtime.now();
         position.check_backlog(options.deadline - now)?;
-        if options.attempt.is_none_or(|attempt| attempt.body_size <= SMALL_BODY_BYTES) {
+        let is_small = options.attempt.is_none_or(|attempt| attempt.body_size <= SMALL_BODY_BYTES);
+        if is_small {
             position.relax_wait_policy(WaitPolicy::PossibleOverlap, now);
         }
         let timeout = (options.deadline - now).mul_f64(WAIT_SHARE);
@@ -83,7 +85,11 @@ impl WriteOrder {
             (timeout, WaitPolicy::Never),
         ];
         for (timeout, next_policy) in steps {
-            if self.runtime.run_until(now + timeout, position.wait_until_unblocked()).await.is_ok()
+            if self
+                .runtime
+                .run_until(now + timeout, position.wait_until_unblocked(is_small))
+                .await
+                .is_ok()
             {
                 return Ok(());
             }

@@ -9,6 +9,8 @@ use coldtier_index::model::{
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 
+use crate::cluster::builders::UpsertHashes;
+
 /// The prefix of a string that its hash covers.
 const HASHED_BYTES_MAX: usize = 256;
 
@@ -36,6 +38,12 @@ pub(crate) struct WriteSet {
     matches: Mutex<FilterMatches>,
 }
 
+impl From<UpsertHashes> for WriteSet {
+    fn from(UpsertHashes { keys, values }: UpsertHashes) -> Self {
+        Self { keys, values, ..Self::default() }
+    }
+}
+
 /// The rows that the filters of a write matched when a group last applied it.
 #[derive(Default)]
 enum FilterMatches {
@@ -49,6 +57,13 @@ enum FilterMatches {
 impl WriteSet {
     pub(crate) fn create_global() -> Self {
         Self { is_global: true, ..Self::default() }
+    }
+
+    /// Returns `None` if the write has an effect that its hashes do not describe.
+    pub(crate) fn into_upsert_hashes(self) -> Option<UpsertHashes> {
+        let has_other_effect =
+            self.is_global || self.changes_schema || self.reads_rows || self.has_filter();
+        (!has_other_effect).then_some(UpsertHashes { keys: self.keys, values: self.values })
     }
 
     #[cfg(test)]

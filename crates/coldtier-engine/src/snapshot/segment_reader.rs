@@ -16,7 +16,7 @@ use crate::cluster::units::Workers;
 use crate::head::{HeadSegment, SegmentObjects, StoredHead};
 use crate::namespace::Namespace;
 use crate::unit::{Unit, UnitRule};
-use crate::{NamespaceName, ScatteredHead, UnitClient, UnitObject};
+use crate::{NamespaceName, Result, ScatteredHead, UnitClient, UnitObject};
 
 /// Below this many queries a second, a commit does not wait for workers.
 const STAGED_QUERY_RATE_MIN: f64 = 0.1;
@@ -163,6 +163,22 @@ impl SegmentReader {
             }
         };
         join_all(segments.iter().map(load_segment)).await;
+    }
+
+    /// Reads the root and the id field of `segment` into the cache.
+    pub(crate) async fn load_ids(
+        &self,
+        name: &NamespaceName,
+        segment: &HeadSegment,
+        context: &RequestContext,
+    ) -> Result<()> {
+        let mut executor = self.create_executor(name, std::slice::from_ref(segment), context, None);
+        executor.run_plan(|_| std::future::ready(Ok(()))).await?;
+        for object in executor.objects.0.values() {
+            let ranges = segment.live.segment.list_lookup_ranges(&BTreeSet::new());
+            object.fetch_ranges(&ranges, context).await?;
+        }
+        Ok(())
     }
 
     /// Tells the cache's loader that `executor` is about to use the local ones of a head's `segments`.

@@ -3,6 +3,7 @@
 
 mod ambiguous_retry;
 mod apply;
+pub(crate) mod delegation;
 mod dropped_vectors;
 mod early_lookup;
 mod prebuild;
@@ -131,14 +132,21 @@ impl Writer {
     ) -> Result<Option<WriteOutcome>> {
         let outcome = self.submit_write(name, request, options, preparation, reservation).await?;
         if outcome.is_none() {
-            // The serial attempt must not wait, since an earlier write may need its reservation.
-            let mut options = options.clone();
-            options.refresh_deadline();
-            self.committer
-                .run_until_moved(name, &options, self.write_order.wait_for_turn(&options))
-                .await??;
+            self.wait_for_serial_attempt(name, options.clone()).await?;
         }
         Ok(outcome)
+    }
+
+    /// A serial attempt must not wait, since an earlier write may need its reservation.
+    async fn wait_for_serial_attempt(
+        &self,
+        name: &NamespaceName,
+        mut options: WriteOptions,
+    ) -> Result<()> {
+        options.refresh_deadline();
+        self.committer
+            .run_until_moved(name, &options, self.write_order.wait_for_turn(&options))
+            .await?
     }
 
     async fn submit_write(

@@ -103,7 +103,9 @@ async fn disabled_backpressure_raises_the_object_limit() {
 
 #[tokio::test(start_paused = true)]
 async fn rows_deleted_during_a_compaction_stay_deleted() {
-    let node = TestNode::start_owner().await;
+    // The sixth object then starts a merge.
+    let config = EngineConfig { segment_count_max: 7, ..create_config() };
+    let node = TestNode::start_owner().await.start_peer(config).activate().await;
     node.write_rows(create_upsert(0..300)).await.unwrap();
     node.write_rows(create_delete(0..10)).await.unwrap();
     for start in (300..1800).step_by(300) {

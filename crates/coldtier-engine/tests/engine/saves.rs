@@ -122,7 +122,7 @@ async fn editing_session_needs_few_puts_and_settles_afterwards() {
         let node = TestNode::start_owner().await.start_peer(Default::default()).activate().await;
         let (put_count, amplification) = measure_session(&node, file_count, pause_ms).await;
         println!("{file_count} files: {put_count:.3} PUTs, {amplification:.1} times the bytes");
-        assert!(put_count <= 1.1 && amplification <= 20.0, "{put_count}, {amplification}");
+        assert!(put_count <= 1.1 && amplification <= 13.0, "{put_count}, {amplification}");
         sleep_seconds(130).await;
         let metadata = node.get_metadata().await;
         assert_eq!((metadata.row_count, metadata.unsettled_row_count), (20_000, 0));

@@ -78,6 +78,7 @@ pub struct SegmentBuilder {
     version: FormatVersion,
     scratch_directory: Option<PathBuf>,
     root_bytes_max: u64,
+    may_be_provisional: bool,
     /// For each attribute of the schema.
     value_totals: BTreeMap<AttributeId, ValueTotals>,
     /// For each `glob` or `regex` attribute.
@@ -121,6 +122,7 @@ impl SegmentBuilder {
             version: version.get_segment_version(),
             scratch_directory,
             root_bytes_max: u64::MAX,
+            may_be_provisional: false,
         }
     }
 
@@ -141,6 +143,12 @@ impl SegmentBuilder {
     /// format version 4, and costs a cold read one more round.
     pub fn limit_root_size(&mut self, byte_count: u64) {
         self.root_bytes_max = byte_count;
+    }
+
+    /// Lets a large vector column omit the slowest half of its build, at the cost of searches that scan
+    /// all codes. That takes format version 4. See [`crate::segment::Segment::is_provisional`].
+    pub fn allow_provisional_output(&mut self, is_allowed: bool) {
+        self.may_be_provisional = is_allowed && self.version >= FormatVersion::V4;
     }
 
     /// Adds a document, without the attributes that the schema lacks.
@@ -230,8 +238,9 @@ impl SegmentBuilder {
     fn write_data(&self, mut output: DataWriter) -> Result<BuiltSegment> {
         let first_column = self.vector_columns.iter().find(|column| !column.is_empty());
         let clustered = first_column
-            .map(|column| column.cluster_vectors(&self.rows, self.version))
+            .map(|column| column.cluster_vectors(&self.rows, self.version, self.may_be_provisional))
             .transpose()?;
+        let is_provisional = clustered.as_ref().is_some_and(ClusteredColumn::is_provisional);
         let order = match &clustered {
             Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
             None => (0..self.rows.get_row_count()).collect(),
@@ -246,6 +255,7 @@ impl SegmentBuilder {
             _ => rayon::join(write_rows, write_indexes),
         };
         let mut root = root?;
+        root.is_provisional = is_provisional;
         root.record_integer_types(&self.schema);
         for (attribute_id, mut section) in sections? {
             section.start += output.get_offset();
@@ -269,15 +279,15 @@ impl SegmentBuilder {
         mut first_clustered: Option<ClusteredColumn>,
         ordinals: &[u32],
     ) -> Result<Vec<(AttributeId, VectorSection)>> {
+        let is_provisional = first_clustered.as_ref().is_some_and(ClusteredColumn::is_provisional);
         let write_index = |column: &VectorColumn| {
-            let section = match first_clustered.take() {
-                Some(clustered) => clustered.write(output, None, &self.schema)?,
-                None => column.cluster_vectors(&self.rows, self.version)?.write(
-                    output,
-                    Some(ordinals),
-                    &self.schema,
-                )?,
-            };
+            let section =
+                match first_clustered.take() {
+                    Some(clustered) => clustered.write(output, None, &self.schema)?,
+                    None => column
+                        .cluster_vectors(&self.rows, self.version, is_provisional)?
+                        .write(output, Some(ordinals), &self.schema)?,
+                };
             Ok((column.attribute_id, section))
         };
         self.vector_columns.iter().filter(|column| !column.is_empty()).map(write_index).collect()
@@ -335,6 +345,7 @@ impl SegmentBuilder {
             RowWriter::new(&self.rows, order, &fields)?.write(output, &mut spill)?;
         let mut root = Root {
             version: self.version,
+            is_provisional: false,
             data_length: 0,
             rows,
             id_type: self.id_type.unwrap_or(ScalarType::Uint),

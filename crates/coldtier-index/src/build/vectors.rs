@@ -79,10 +79,11 @@ impl VectorColumn {
         &'a self,
         rows: &'a StagedRows,
         version: FormatVersion,
+        may_be_provisional: bool,
     ) -> Result<ClusteredColumn<'a>> {
         let source = StagedVectors { column: self, rows };
         Ok(ClusteredColumn {
-            layout: VectorLayout::compute(self.vector_type, &source, version)?,
+            layout: VectorLayout::compute(self.vector_type, &source, version, may_be_provisional)?,
             source,
         })
     }
@@ -129,6 +130,10 @@ pub(super) struct ClusteredColumn<'a> {
 }
 
 impl ClusteredColumn<'_> {
+    pub(super) fn is_provisional(&self) -> bool {
+        self.layout.is_provisional()
+    }
+
     /// Returns all staged row indexes: those with a vector in cluster order, then the others.
     pub(super) fn compute_row_order(&self, row_count: u32) -> Vec<u32> {
         let row_indexes = &self.source.column.row_indexes;

@@ -227,6 +227,12 @@ impl Segment {
         })
     }
 
+    /// Reports whether the segment was built for a later merge. Its answers are as good as any, but its
+    /// vector searches scan all codes.
+    pub fn is_provisional(&self) -> bool {
+        self.root.is_provisional
+    }
+
     /// Reports whether vector searches would scan fewer codes after a rebuild in `version`.
     pub fn gains_routing(&self, version: FormatVersion) -> bool {
         let is_large = |index: &VectorIndex| {

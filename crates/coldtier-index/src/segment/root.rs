@@ -7,6 +7,7 @@
 //! | any | `Root`, in postcard encoding |
 //! | any | from version 2, the `AttributeExtensions` of each attribute that `Root` lists |
 //! | any | from version 2, the id and type of each attribute whose value field has integer keys. The schema's type may since have widened |
+//! | 0 or 1 | from version 4, a zero if the segment is provisional |
 //!
 //! It holds the row block offsets, the string symbol table, the root part of each vector index, and
 //! for each field its block index, column location, row count and token count. It lists only the
@@ -36,6 +37,8 @@ use crate::model::{Attribute, AttributeId, FullTextOptions, Result, ScalarType, 
 pub(crate) struct Root {
     #[serde(skip)]
     pub(crate) version: FormatVersion,
+    #[serde(skip)]
+    pub(crate) is_provisional: bool,
     pub(crate) data_length: u64,
     pub(crate) rows: RowLayout,
     pub(crate) id_type: ScalarType,
@@ -141,6 +144,7 @@ impl Root {
                 body = postcard::to_extend(&entry, body)?;
             }
         }
+        body.extend(self.is_provisional.then_some(0));
         Ok(body)
     }
 
@@ -174,6 +178,10 @@ impl Root {
                 (attribute.extensions, remaining) = postcard::take_from_bytes(remaining)?;
             }
             while !remaining.is_empty() {
+                if version >= FormatVersion::V4 && remaining == [0] {
+                    root.is_provisional = true;
+                    break;
+                }
                 let (id, integer_type);
                 ((id, integer_type), remaining) = postcard::take_from_bytes(remaining)?;
                 root.attributes.entry(id).or_default().integer_type = Some(integer_type);

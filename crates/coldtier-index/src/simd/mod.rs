@@ -3,6 +3,7 @@
 //! Every instruction set performs the same operations in the same order, without fused
 //! multiply-add, so segments and distances do not depend on the processor.
 
+mod amx;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
@@ -14,6 +15,8 @@ mod portable;
 mod tests;
 
 use std::sync::LazyLock;
+
+pub(crate) use self::amx::{TILE_BATCH_LENGTH, TileUnit};
 
 /// The number of rows whose codes are interleaved and scanned together.
 pub(crate) const BLOCK_ROW_COUNT: usize = 16;

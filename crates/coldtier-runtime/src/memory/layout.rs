@@ -78,6 +78,8 @@ pub enum Budget {
     Bodies(BodyStage, BodyClass),
     /// The received parts of bodies that have stalled.
     StalledBodies,
+    /// The bodies of bulk writes that one node builds for another, on both of them. Nothing waits for it.
+    DelegatedBodies,
     /// Unsent responses that never wait for a download.
     SmallResponses,
     /// The other unsent responses.
@@ -124,6 +126,7 @@ impl Budget {
             Self::MediumWrites,
             Self::LargeWrites,
             Self::StalledBodies,
+            Self::DelegatedBodies,
             Self::SmallResponses,
             Self::LargeResponses,
             Self::SmallMerges,
@@ -160,6 +163,8 @@ impl Budget {
             Self::Bodies(BodyStage::Parsed, LargeWrite) => (BODIES, 0, 48, 48),
             Self::Bodies(_, LargeRead | LargeWrite) => (BODIES, 0, 96, 96),
             Self::StalledBodies => (BODIES, 0, 32, 40),
+            // The least share is 55,000 such rows, each held for about 0.7 s.
+            Self::DelegatedBodies => (BODIES, 0, large_mib, large_mib),
             Self::SmallResponses => ("response memory", 12, 24, 48),
             Self::LargeResponses => ("response memory", 0, 96, 208),
             Self::SmallMerges => ("merge memory", 18, 32, 32),

@@ -7,6 +7,7 @@
 mod audit;
 mod auth;
 mod body;
+mod delegated_body;
 mod early_refusal;
 mod error;
 mod handlers;
@@ -36,6 +37,7 @@ pub use body::BODY_BYTES_MAX;
 pub(crate) use body::{
     SMALL_BODY_BYTES, get_current_request_kind, is_clone_request, reserve_peer_response,
 };
+pub(crate) use delegated_body::{AcceptedBody, BodyReservation};
 pub(crate) use error::{ApiError, ErrorKind, forbid_retry, is_retry_forbidden};
 pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;

@@ -18,12 +18,12 @@ use super::body::{BufferedBody, is_large_body};
 use super::error::{ApiError, ErrorKind, Result, forbid_retry};
 use super::token::check_token_route;
 use super::usage::RequestSample;
-use super::{Api, ApiState, NamespaceOperation, REQUEST_ID_HEADER, Route};
+use super::{Api, ApiState, BodyReservation, NamespaceOperation, REQUEST_ID_HEADER, Route};
 
 const REQUEST_ID_BYTES_MAX: usize = 64;
 
 /// A read ends with an error before the SDKs' timeout of 60 s.
-const READ_TIMEOUT: Duration = Duration::from_secs(55);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(55);
 
 /// The request extension that marks a request from an authenticated peer.
 #[derive(Clone, Copy, Debug)]
@@ -79,7 +79,13 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
             if let Some(permit) = body._reservation.as_ref().filter(|_| !is_read) {
                 parts.extensions.insert(BodyBudget(permit.get_queue().clone()));
             }
-            let bytes = Bytes::from_owner(body);
+            let bytes = if is_read {
+                Bytes::from_owner(body)
+            } else {
+                let (reservation, bytes) = BodyReservation::from_body(body);
+                parts.extensions.insert(reservation);
+                bytes
+            };
             let _reservation = bytes.clone();
             let ticket = parts.extensions.get::<Arc<Ticket>>();
             let _decompression_permit = (ticket.filter(|_| !is_read && !is_forwarded))

@@ -35,7 +35,7 @@ use http::{Method, header};
 use tower::Service;
 
 use crate::api::{self, ApiError, ApiState, ErrorKind, Forwarded, Route};
-use crate::builders::Builders;
+use crate::builders::{Builders, UPSERTS_PATH};
 use crate::handover::Handover;
 use crate::metering::Metering;
 use crate::net::listener::{LoadShedder, RequestService};
@@ -50,7 +50,7 @@ use authentication::{
 use forward::ForwardHeader;
 use guard::ArrivalState;
 pub(crate) use ownership::ClusterOwnership;
-use peer::handle_peer_message;
+use peer::{handle_peer_message, handle_upsert_body};
 pub(crate) use read::create_resumed_read_queue;
 use write::{OperationTable, Pipelines, RoutedWrites};
 
@@ -101,7 +101,7 @@ impl Service<Request> for NodeService {
 
     fn call(&mut self, request: Request) -> Self::Future {
         let routing = self.0.clone();
-        let is_internal = [CONTROL_PATH, PEER_PATH].contains(&request.uri().path());
+        let is_internal = [CONTROL_PATH, PEER_PATH, UPSERTS_PATH].contains(&request.uri().path());
         if !is_internal && !has_peer_header(request.headers()) {
             return box_handler(receive_request(routing, request, None));
         }
@@ -109,6 +109,7 @@ impl Service<Request> for NodeService {
             match request.uri().path() {
                 CONTROL_PATH => handle_message(routing.cluster.clone(), request, peer).boxed(),
                 PEER_PATH => handle_peer_message(routing, request, peer).boxed(),
+                UPSERTS_PATH => handle_upsert_body(routing, request, peer).boxed(),
                 _ => receive_request(routing, request, Some(peer)).boxed(),
             }
         }))

@@ -9,8 +9,8 @@ use coldtier_cluster::{PeerRequest, decode_message, encode_message};
 use coldtier_engine::ActiveNamespace;
 
 use super::Routing;
-use super::authentication::{create_rejection, receive_message};
-use crate::api::ApiError;
+use super::authentication::{create_rejection, receive_message, reject_or_relay_request};
+use crate::api::{ApiError, ErrorKind};
 use crate::rpc::PeerMessage;
 
 pub(super) async fn handle_peer_message(
@@ -22,6 +22,26 @@ pub(super) async fn handle_peer_message(
         answer_message(&routing, &peer, request)
     })
     .await
+}
+
+/// Receives the body of an accepted [`PeerMessage::OfferUpserts`], and replies with the job's result.
+pub(super) async fn handle_upsert_body(
+    routing: Arc<Routing>,
+    request: Request,
+    peer: Arc<PeerRequest>,
+) -> Response {
+    let (parts, body) = request.into_parts();
+    let create_error = |message| ApiError::new(ErrorKind::Unavailable, message).into_response();
+    let Some((accepted, job)) = routing.builders.take_accepted_job(&parts.uri) else {
+        return create_error("this node has not accepted the job");
+    };
+    let Some(body) = accepted.receive_body(body).await else {
+        return create_error("the body of the job is incomplete");
+    };
+    if let Some(response) = reject_or_relay_request(&routing.cluster, &peer, &parts, &body).await {
+        return response;
+    }
+    encode_message(&job.finish_job(body).await).into_response()
 }
 
 async fn answer_message(
@@ -103,12 +123,16 @@ async fn answer_message(
         PeerMessage::OfferMerge { live_bytes } => {
             encode_message(&routing.builders.answer_offer(&routing.engine, live_bytes))
         }
-        PeerMessage::RunMerge { owner, job } => {
-            encode_message(&Box::pin(routing.builders.run_job(&routing.engine, owner, *job)).await)
-        }
-        PeerMessage::CancelMerge { name, output_name } => {
-            routing.engine.cancel_merge_job(&name, output_name).await;
+        PeerMessage::RunMerge { owner, job } => encode_message(
+            &Box::pin(routing.builders.run_merge_job(&routing.engine, owner, *job)).await,
+        ),
+        PeerMessage::CancelJob { name, output_name } => {
+            routing.engine.cancel_job(&name, output_name).await;
             encode_message(&())
+        }
+        PeerMessage::OfferUpserts { owner, core_share, job } => {
+            let Routing { builders, engine, api_state, .. } = &**routing;
+            encode_message(&builders.accept_upserts(engine, api_state, owner, core_share, *job))
         }
         PeerMessage::Metering(message) => Box::pin(routing.metering.answer_message(message)).await,
         PeerMessage::GetLoad => encode_message(&routing.replicator.estimate_node_load()),

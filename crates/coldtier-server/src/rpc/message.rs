@@ -6,6 +6,7 @@ use std::time::Duration;
 use coldtier_cluster::Incarnation;
 use coldtier_engine::{
     ActiveNamespace, CheckpointRequest, HeadVersion, MergeJob, NamespaceName, UnitReference,
+    UpsertJob,
 };
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -68,12 +69,15 @@ pub(crate) enum PeerMessage {
     /// reply is a `Vec<SlotLoad>`. Since format version 4.
     ReserveSlots { count: usize },
     /// Asks whether the receiver could start a merge at once. The reply is a `bool`. Since format
-    /// version 4, like the next two.
+    /// version 4, like the next three.
     OfferMerge { live_bytes: u64 },
     /// Runs a merge for `owner`. The reply is a `Result<MergeOutput, String>`.
     RunMerge { owner: Incarnation, job: Box<MergeJob> },
-    /// Cancels a merge. The reply is `()`, and is sent when the merge uploads nothing more.
-    CancelMerge { name: NamespaceName, output_name: SegmentName },
+    /// Cancels a build job. The reply is `()`, and is sent when the job uploads nothing more.
+    CancelJob { name: NamespaceName, output_name: SegmentName },
+    /// Offers a job of `owner`, which uses `core_share` of its cores. The reply is `true` if the
+    /// receiver now waits for the body.
+    OfferUpserts { owner: Incarnation, core_share: f64, job: Box<UpsertJob> },
     /// Concerns the sessions of a query of several namespaces. Since format version 4.
     Session(SessionMessage),
     /// Concerns usage or a rate limit. Since format version 4.

@@ -64,6 +64,7 @@ impl RunningNode {
             ("hedged tasks", &metrics.hedge_count),
             ("retried tasks", &metrics.retry_count),
             ("described units", &metrics.description_count),
+            ("delegated writes", self.node.get_upsert_job_count()),
         ] {
             *world.event_counts.lock().entry(name).or_default() += counter.load(Ordering::Relaxed);
         }

@@ -46,6 +46,7 @@ fn quick_seeds_keep_every_guarantee() {
         "maps with busy slots",
         "scattered queries",
         "described units",
+        "delegated writes",
         "retried tasks",
         "head swaps with several stripes",
         "head swaps with checkpoint pages",

@@ -15,7 +15,7 @@ use super::LocalBuildRunner;
 use super::memory::check_build_size;
 use super::output::FinishedSegment;
 use crate::Result;
-use crate::build::job::{BuildOptions, BuildOutput, MemoryReservation, OutputName};
+use crate::build::job::{BuildOccasion, BuildOptions, BuildOutput, MemoryReservation, OutputName};
 
 /// Larger upserts are staged in scratch files, since a build in memory takes up to five times as much.
 const MEMORY_UPSERT_BYTES_MAX: usize = 96 << 20;
@@ -73,7 +73,9 @@ impl LocalBuildRunner {
         context: &RequestContext,
     ) -> Result<BuildOutput> {
         match staged {
-            StagedDocuments::Finished(segment) => self.store_segment(name, segment, context).await,
+            StagedDocuments::Finished(segment) => {
+                self.store_segment(name, segment, BuildOccasion::Ordinary, context).await
+            }
             StagedDocuments::Spilled(builder) => {
                 let build = self.stream_segment(name, *builder, BlockingClass::Bulk, true, context);
                 self.runtime.run_until(context.deadline, build).await?

@@ -7,7 +7,7 @@ use coldtier_storage::RequestContext;
 
 use super::LocalBuildRunner;
 use crate::Result;
-use crate::build::job::{BuildOutput, OutputName};
+use crate::build::job::{BuildOccasion, BuildOutput, OutputName};
 
 /// No larger build would end within a write's deadline.
 const STREAMED_BUILD_BYTES_MAX: u64 = 1 << 30;
@@ -74,7 +74,8 @@ impl LocalBuildRunner {
             self.stream_segment(name, builder, pool, length <= MEMORY_BUILD_BYTES_MAX, context)
                 .await
         } else {
-            self.build_segment_in_memory(name, builder, pool, context).await
+            self.build_segment_in_memory(name, builder, BuildOccasion::Ordinary, pool, context)
+                .await
         }
     }
 }

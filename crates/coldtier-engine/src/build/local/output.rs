@@ -13,7 +13,7 @@ use coldtier_storage::{RequestContext, StorageError, UploadSource, create_upload
 use super::LocalBuildRunner;
 use super::cancellation::{CancellableWriter, run_cancellable};
 use crate::Result;
-use crate::build::job::{BuildOutput, OutputName};
+use crate::build::job::{BuildOccasion, BuildOutput, OutputName};
 use crate::head::{ObjectName, SegmentDescriptor};
 
 /// A larger merge or patch stages its rows in scratch files, and uploads its output while it builds.
@@ -57,13 +57,14 @@ impl LocalBuildRunner {
         &self,
         name: OutputName,
         builder: SegmentBuilder,
+        occasion: BuildOccasion,
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<BuildOutput> {
         let output =
             run_cancellable(&self.runtime, pool, |caller| FinishedSegment::finish(builder, caller))
                 .await?;
-        self.store_segment(name, output, context).await
+        self.store_segment(name, output, occasion, context).await
     }
 
     /// Gives `output` a location.
@@ -71,9 +72,10 @@ impl LocalBuildRunner {
         &self,
         name: OutputName,
         FinishedSegment { built, data }: FinishedSegment,
+        occasion: BuildOccasion,
         context: &RequestContext,
     ) -> Result<BuildOutput> {
-        if built.root.len() as u64 + built.data_length <= self.config.tail_bytes {
+        if built.root.len() as u64 + built.data_length <= occasion.get_tail_bytes(&self.config) {
             // The copy has no spare capacity, which the head cache would not count.
             return Ok(BuildOutput::new(name, built, Some(Bytes::copy_from_slice(&data))));
         }

@@ -12,7 +12,7 @@ use futures::future;
 
 use super::LocalBuildRunner;
 use crate::Result;
-use crate::build::job::{BuildOptions, BuildOutput, OutputName};
+use crate::build::job::{BuildOccasion, BuildOptions, BuildOutput, OutputName};
 use crate::head::{HeadSegment, SegmentDescriptor};
 use crate::snapshot::executor::Executor;
 
@@ -44,6 +44,7 @@ impl LocalBuildRunner {
         let mut builder = create_builder();
         builder.skip_compression_up_to(options.uncompressed_bytes_max);
         builder.limit_root_size(options.root_bytes_max);
+        builder.allow_provisional_output(options.occasion == BuildOccasion::UnthrottledLoad);
 
         let executor = self.segment_reader.create_executor(&namespace, inputs, context, Some(pool));
         let batches = split_batches(inputs);
@@ -78,7 +79,7 @@ impl LocalBuildRunner {
         let output = if is_streamed {
             self.stream_segment(name, builder, pool, false, context).await?
         } else {
-            self.build_segment_in_memory(name, builder, pool, context).await?
+            self.build_segment_in_memory(name, builder, options.occasion, pool, context).await?
         };
         tracing::debug!(
             %namespace,

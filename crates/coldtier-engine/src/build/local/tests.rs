@@ -47,6 +47,7 @@ async fn run_job(
         inputs,
         schema: schema.clone(),
         options: BuildOptions {
+            occasion: Default::default(),
             format_version: FormatVersion::LATEST,
             uncompressed_bytes_max: 0,
             root_bytes_max: u64::MAX,

@@ -46,6 +46,7 @@ pub(super) fn cluster_vectors(
     loader: &VectorLoader<'_>,
     indexes: Vec<u32>,
     is_routed: bool,
+    is_provisional: bool,
 ) -> Result<Vec<Vec<u32>>> {
     if indexes.len() <= SINGLE_CLUSTER_SIZE_MAX {
         return Ok(Vec::from_iter((!indexes.is_empty()).then_some(indexes)));
@@ -59,7 +60,9 @@ pub(super) fn cluster_vectors(
     let cluster_size = cluster_size.min(CLUSTER_SIZE_MAX);
     let center = &loader.compute_center(&indexes)?;
     let mut clustering = Splitter { loader, center, cluster_size }.split_vectors(&indexes, 0)?;
-    clustering.refine_across_partitions()?;
+    if !is_provisional {
+        clustering.refine_across_partitions()?;
+    }
     let order = order_clusters(&clustering.centroids.points);
     let mut clusters = clustering.clusters;
     Ok(order.into_iter().map(|label| std::mem::take(&mut clusters[label as usize])).collect())

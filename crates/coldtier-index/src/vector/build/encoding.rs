@@ -35,9 +35,11 @@ impl Encoder {
         loader: &VectorLoader<'_>,
         indexes: &[u32],
         center: &[f32],
+        may_shape: bool,
     ) -> Result<Self> {
         let dimension_count = loader.bit_count;
-        let is_shaped = indexes.len() >= resolve_threshold(SHAPED_VECTOR_COUNT_MIN)
+        let is_shaped = may_shape
+            && indexes.len() >= resolve_threshold(SHAPED_VECTOR_COUNT_MIN)
             && dimension_count <= SHAPED_DIMENSION_COUNT_MAX;
         let shaper = is_shaped.then(|| NoiseShaper::train(loader, indexes, center)).transpose()?;
         Ok(Self { shaper, dimension_count })

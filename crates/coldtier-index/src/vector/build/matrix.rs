@@ -1,7 +1,9 @@
 //! Points that are packed for products with many other points.
 
 use super::points::{Point, Points};
-use crate::simd::{PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, Simd};
+use crate::simd::{
+    PANEL_WIDTH, PRODUCT_BATCH_LENGTH, PanelGroup, Simd, TILE_BATCH_LENGTH, TileUnit,
+};
 
 /// A matrix whose columns are points.
 pub(super) struct PointMatrix {
@@ -42,9 +44,16 @@ impl PointMatrix {
         mut visit: impl FnMut(Point<'_>, &[i32]),
     ) {
         let (simd, panel_count) = (Simd::detect(), self.steps.len().div_ceil(PANEL_WIDTH));
-        let mut products = vec![[0; PANEL_WIDTH]; PRODUCT_BATCH_LENGTH * panel_count];
-        for batch in indexes.chunks(PRODUCT_BATCH_LENGTH) {
-            simd.multiply_panels(gather_elements(points, batch), &self.panels, &mut products);
+        let (tile_unit, mut buffer) = (TileUnit::detect(), Vec::new());
+        let batch_length = tile_unit.map_or(PRODUCT_BATCH_LENGTH, |_| TILE_BATCH_LENGTH);
+        let mut products = vec![[0; PANEL_WIDTH]; batch_length * panel_count];
+        for batch in indexes.chunks(batch_length) {
+            if let Some(tile_unit) = tile_unit {
+                let rows = batch.iter().map(|&index| points.get_point(index).elements);
+                tile_unit.multiply_panels(rows, &self.panels, &mut buffer, &mut products);
+            } else {
+                simd.multiply_panels(gather_elements(points, batch), &self.panels, &mut products);
+            }
             for (row_index, &index) in batch.iter().enumerate() {
                 let row = &products[row_index * panel_count..].as_flattened()[..self.steps.len()];
                 simd.vectorize(
@@ -131,4 +140,38 @@ pub(super) fn find_minimum(values: impl Iterator<Item = f32>) -> usize {
 /// Returns the elements of the points at `indexes`. The last point fills the remaining lanes.
 fn gather_elements<'a, const N: usize>(points: &'a Points, indexes: &[u32]) -> [&'a [[i8; 64]]; N] {
     std::array::from_fn(|lane| points.get_point(indexes[lane.min(indexes.len() - 1)]).elements)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn products_of_any_shape_match_the_scalar_reference() {
+        let mut random = SmallRng::seed_from_u64(0);
+        for (dimension_count, row_count, column_count) in [(64, 1, 1), (768, 33, 47), (192, 81, 64)]
+        {
+            let [rows, columns] = [row_count, column_count].map(|count| {
+                let elements = (0..count * dimension_count).map(|_| random.random_range(-1.0..1.0));
+                Points::from_vectors(&Vec::from_iter(elements), dimension_count)
+            });
+            let multiply = |row: Point<'_>, column: Point<'_>| -> i32 {
+                let pairs = row.elements.as_flattened().iter().zip(column.elements.as_flattened());
+                pairs.map(|(&x, &y)| i32::from(x) * i32::from(y)).sum()
+            };
+            let (matrix, mut visit_count) =
+                (PointMatrix::new(&columns, &columns.list_indexes()), 0);
+            matrix.visit_products(&rows, &rows.list_indexes(), |row, products| {
+                assert_eq!(
+                    products,
+                    Vec::from_iter(columns.iterate_points().map(|c| multiply(row, c)))
+                );
+                visit_count += 1;
+            });
+            assert_eq!(visit_count, row_count);
+        }
+    }
 }

@@ -92,6 +92,8 @@ pub(crate) struct VectorLayout {
     version: FormatVersion,
     /// Whether the index gets [routing](super::routing).
     is_routed: bool,
+    /// Whether it omits the routing and the noise shaping, because a merge will replace it.
+    is_provisional: bool,
 }
 
 impl VectorLayout {
@@ -100,6 +102,7 @@ impl VectorLayout {
         vector_type: VectorType,
         source: &dyn VectorSource,
         version: FormatVersion,
+        may_be_provisional: bool,
     ) -> Result<Self> {
         let loader = VectorLoader::new(vector_type, source);
         let select_class = |selected| -> Vec<u32> {
@@ -114,13 +117,16 @@ impl VectorLayout {
         {
             unclustered.append(&mut clustered);
         }
+        let is_provisional = may_be_provisional && needs_routing(vector_type, clustered.len());
         // Sparse neighbors share single coordinates, which no centroid or radius predicts.
         let is_routed = version >= FormatVersion::V4
+            && !is_provisional
             && needs_routing(vector_type, clustered.len())
             && !loader.is_sparse(&clustered)?;
-        let clusters = clustering::cluster_vectors(&loader, clustered, is_routed)?;
+        let clusters = clustering::cluster_vectors(&loader, clustered, is_routed, is_provisional)?;
         Ok(Self {
             version,
+            is_provisional,
             is_routed: is_routed && clusters.len() > 1,
             vector_type,
             cluster_sizes: clusters.iter().map(|cluster| cluster.len() as u32).collect(),
@@ -133,6 +139,10 @@ impl VectorLayout {
     /// Returns the source index of the vector at each position.
     pub(crate) fn get_order(&self) -> &[u32] {
         &self.order
+    }
+
+    pub(crate) fn is_provisional(&self) -> bool {
+        self.is_provisional
     }
 
     /// Reports whether the column may have ordered copies.
@@ -155,7 +165,7 @@ impl VectorLayout {
             (VectorLoader::new(self.vector_type, source), output.get_offset());
         let clustered = &self.order[..self.cluster_sizes.iter().sum::<u32>() as usize];
         let center = loader.compute_center(clustered)?;
-        let encoder = Encoder::train(&loader, clustered, &center)?;
+        let encoder = Encoder::train(&loader, clustered, &center, !self.is_provisional)?;
         let encoder = ClusterEncoder { loader: &loader, center: &center, encoder: &encoder };
         let (mut header, mut directory, clusters) = self.write_clusters(&encoder, output)?;
         let mut residual_order = Vec::new();

@@ -94,6 +94,18 @@ impl Points {
         self.steps_and_squared_norms.extend_from_slice(&other.steps_and_squared_norms);
     }
 
+    /// Keeps the points whose index `is_retained` accepts, in their order.
+    pub(super) fn retain_points(&mut self, is_retained: impl Fn(usize) -> bool) {
+        let (length, mut count) = (self.chunks_per_point, 0);
+        for index in (0..self.steps_and_squared_norms.len()).filter(|&index| is_retained(index)) {
+            self.elements.copy_within(index * length..(index + 1) * length, count * length);
+            self.steps_and_squared_norms[count] = self.steps_and_squared_norms[index];
+            count += 1;
+        }
+        self.elements.truncate(count * length);
+        self.steps_and_squared_norms.truncate(count);
+    }
+
     pub(super) fn get_dimension_count(&self) -> usize {
         self.chunks_per_point * 64
     }

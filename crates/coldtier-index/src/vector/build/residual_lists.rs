@@ -44,6 +44,10 @@ const WHITENED_DIMENSION_COUNT_MAX: usize = 1536;
 /// so that diffuse clusters supply fewer seeds.
 const OVERALL_LENGTH_WEIGHT: f32 = 0.1;
 
+/// The clusters from which that overall mean is estimated, and those that are measured at once.
+const LENGTH_SAMPLE_COUNT: usize = 32;
+const MEASURED_BATCH_LENGTH: usize = 64;
+
 /// The rows and clusters from which the deviation of the cosines is estimated.
 const DEVIATION_SAMPLE_COUNT: usize = 64;
 
@@ -183,9 +187,9 @@ impl ResidualLoader<'_> {
         let list_count = (LIST_COUNT_FACTOR * (row_count as f32).sqrt()) as usize;
         let list_count = list_count.min(POINTS_LENGTH_MAX / 4 / size).min(u16::MAX.into());
         let metric = self.train_metric(row_count)?;
-        let (lengths, scales) = self.measure_residuals(&metric)?;
         let training_count = (TRAINING_POINTS_PER_LIST * list_count).min(POINTS_LENGTH_MAX / size);
-        let (points, weights) = self.load_longest(&lengths, &scales, training_count)?;
+        let (LongestResiduals { points, weights, .. }, scales) =
+            self.load_longest(&metric, training_count)?;
         let mut centroids = select_seeds(&points, &weights, &metric, list_count);
         for _ in 0..ITERATION_COUNT {
             centroids = move_centroids(&points, &weights, &centroids, &metric, parallelism);
@@ -246,52 +250,69 @@ impl ResidualLoader<'_> {
         Ok(Metric { diagonal, off_diagonal: Some(PointMatrix::new(&rows, &rows.list_indexes())) })
     }
 
-    /// Returns the whitened lengths of each cluster's residuals, and the factor of each cluster.
-    fn measure_residuals(&self, metric: &Metric) -> Result<(Vec<Vec<f32>>, Vec<f32>)> {
-        let lengths = self.map_clusters(&self.list_clusters(), |_, residuals| {
-            let mut lengths = Vec::new();
-            metric.visit_products(&residuals, &residuals.list_indexes(), |point, _, length| {
-                lengths.push(point.step * length);
-            });
-            lengths
-        })?;
-        let compute_mean = |values: &Vec<f32>| values.iter().sum::<f32>() / values.len() as f32;
-        let means = Vec::from_iter(lengths.iter().map(compute_mean));
+    /// Returns up to `count` of the longest scaled residuals, and the scale of each cluster.
+    fn load_longest(&self, metric: &Metric, count: usize) -> Result<(LongestResiduals, Vec<f32>)> {
+        let (size, clusters) = (self.loader.bit_count, self.list_clusters());
+        let compute_mean = |values: &[f32]| values.iter().sum::<f32>() / values.len() as f32;
+        let measure_mean = |_, residuals| compute_mean(&metric.measure_lengths(&residuals));
+        let means =
+            self.map_clusters(&select_sample(&clusters, LENGTH_SAMPLE_COUNT), measure_mean)?;
         let floor = (OVERALL_LENGTH_WEIGHT * compute_mean(&means)).max(f32::MIN_POSITIVE);
-        Ok((lengths, means.iter().map(|mean| (mean + floor).sqrt().recip()).collect()))
-    }
 
-    /// Returns up to `count` of the longest scaled residuals, and the weight of each one's elements.
-    fn load_longest(
-        &self,
-        lengths: &[Vec<f32>],
-        scales: &[f32],
-        count: usize,
-    ) -> Result<(Points, Vec<Weight>)> {
-        let scale_lengths = |index: usize| lengths[index].iter().map(move |x| x * scales[index]);
-        let mut sorted = Vec::from_iter((0..lengths.len()).flat_map(scale_lengths));
-        sorted.sort_unstable_by(|a, b| b.total_cmp(a));
-        let (length_min, length_max) = (sorted.get(count).copied().unwrap_or(0.0), sorted[0]);
-        let size = self.loader.bit_count;
-        let (mut points, mut weights) = (Points::with_capacity(size, count), Vec::new());
-        // Batches bound the memory that is held twice.
-        for batch in self.list_clusters().chunks(256) {
-            let select_longest = |index: usize, residuals: Points| {
-                let (mut points, mut weights) = (Points::with_capacity(size, 0), Vec::new());
-                let rows =
-                    residuals.iterate_points().zip(scale_lengths(index)).zip(&lengths[index]);
-                for ((point, scaled), length) in rows.filter(|row| row.0.1 > length_min) {
-                    points.add_point(Point { step: point.step / length, ..point });
-                    weights.push(scaled / length_max);
+        let (mut longest, mut scales) =
+            (LongestResiduals::with_capacity(size, count + count / 4), Vec::new());
+        for batch in clusters.chunks(MEASURED_BATCH_LENGTH) {
+            let select_longest = |_, residuals: Points| {
+                let lengths = metric.measure_lengths(&residuals);
+                let scale = (compute_mean(&lengths) + floor).sqrt().recip();
+                let mut selected = LongestResiduals::with_capacity(size, 0);
+                for (point, length) in residuals.iterate_points().zip(lengths) {
+                    if scale * length > longest.rejected_weight {
+                        selected.points.add_point(Point { step: point.step / length, ..point });
+                        selected.weights.push(scale * length);
+                    }
                 }
-                (points, weights)
+                (selected, scale)
             };
-            for (cluster_points, cluster_weights) in self.map_clusters(batch, select_longest)? {
-                points.append_points(&cluster_points);
-                weights.extend(cluster_weights);
+            for (selected, scale) in self.map_clusters(batch, select_longest)? {
+                if longest.weights.len() + selected.weights.len() > count + count / 4 {
+                    longest.retain_longest(count);
+                }
+                longest.points.append_points(&selected.points);
+                longest.weights.extend(selected.weights);
+                scales.push(scale);
             }
         }
-        Ok((points, weights))
+        longest.retain_longest(count);
+        let weight_max = longest.weights.iter().copied().fold(0.0, f32::max);
+        longest.weights.iter_mut().for_each(|weight| *weight /= weight_max);
+        Ok((longest, scales))
+    }
+}
+
+/// Residuals, each with a whitened length of 1.
+struct LongestResiduals {
+    points: Points,
+    weights: Vec<Weight>,
+    /// The greatest weight of a residual that was removed.
+    rejected_weight: f32,
+}
+
+impl LongestResiduals {
+    fn with_capacity(dimension_count: usize, count: usize) -> Self {
+        let points = Points::with_capacity(dimension_count, count);
+        Self { points, weights: Vec::with_capacity(count), rejected_weight: 0.0 }
+    }
+
+    /// Removes those that are not longer than all but `count`.
+    fn retain_longest(&mut self, count: usize) {
+        if self.weights.len() > count {
+            let mut weights = self.weights.clone();
+            let weight = *weights.select_nth_unstable_by(count, |a, b| b.total_cmp(a)).1;
+            self.rejected_weight = self.rejected_weight.max(weight);
+        }
+        self.points.retain_points(|index| self.weights[index] > self.rejected_weight);
+        self.weights.retain(|&weight| weight > self.rejected_weight);
     }
 }
 
@@ -340,6 +361,15 @@ impl Metric {
                 indexes.iter().for_each(|&index| visit_point(points.get_point(index), &[], &[]))
             }
         }
+    }
+
+    /// Returns the whitened length of each of `points`.
+    fn measure_lengths(&self, points: &Points) -> Vec<f32> {
+        let mut lengths = Vec::new();
+        self.visit_products(points, &points.list_indexes(), |point, _, length| {
+            lengths.push(point.step * length)
+        });
+        lengths
     }
 
     /// Returns the consecutive centroids of the directions of the points at `indexes`. That of a zero

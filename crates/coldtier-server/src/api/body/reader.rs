@@ -171,10 +171,7 @@ impl BodyReader {
                     Some(UploadProgress::new(self.runtime.now(), buffer.len(), expected_size));
             }
             buffer.extend_from_slice(&bytes);
-            if size > next_pause_size {
-                next_pause_size = size + PACED_BYTES_MIN;
-                self.yield_to_reads().await;
-            }
+            self.pace_body(size, &mut next_pause_size).await;
         }
         let mut reservation = match reservation {
             Some(reservation) => reservation,
@@ -182,6 +179,25 @@ impl BodyReader {
         };
         reservation.shrink_to(buffer.len() as u64);
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
+    }
+
+    /// Receives a peer's body whose `size` bytes are reserved. Returns `None` if it has another size.
+    pub(in crate::api) async fn receive_reserved_body(
+        &self,
+        mut body: Body,
+        size: usize,
+    ) -> Option<Bytes> {
+        let receive = async {
+            let mut buffer = self.allocate_buffer(Vec::new(), size).await;
+            let mut next_pause_size = SMALL_BODY_BYTES;
+            while let Some(frame) = body.frame().await {
+                let Ok(bytes) = frame.ok()?.into_data() else { continue };
+                (buffer.len() + bytes.len() <= size).then(|| buffer.extend_from_slice(&bytes))?;
+                self.pace_body(buffer.len(), &mut next_pause_size).await;
+            }
+            (buffer.len() == size).then(|| buffer.into())
+        };
+        self.runtime.run_until(self.runtime.now() + PEER_RECEIVE_TIMEOUT, receive).await.ok()?
     }
 
     /// Makes room in `buffer` for `size` bytes in all. The page faults of a large one take up to
@@ -203,7 +219,11 @@ impl BodyReader {
 
     /// Pauses between the frames of a large body while the node serves reads. A request thread that
     /// drains megabytes at once exhausts its time slice, and reads then wait for a build's.
-    async fn yield_to_reads(&self) {
+    async fn pace_body(&self, received_size: usize, next_pause_size: &mut usize) {
+        if received_size <= *next_pause_size {
+            return;
+        }
+        *next_pause_size = received_size + PACED_BYTES_MIN;
         let now = self.runtime.now();
         if self.has_new_read.swap(false, Ordering::Relaxed) {
             *self.paced_until.lock() = now + PACING_PERIOD;

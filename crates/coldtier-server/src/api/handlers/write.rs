@@ -1,8 +1,8 @@
 //! The routes that commit.
 
 use coldtier_engine::{
-    CloneMode, EngineError, Idempotency, MetadataChange, NamespaceMetadata, NamespaceName,
-    Preparation, RequestAttempt, WriteOptions, WriteOutcome,
+    CloneMode, DelegatedWrite, EngineError, Idempotency, MetadataChange, NamespaceMetadata,
+    NamespaceName, Preparation, RequestAttempt, WriteOptions, WriteOutcome,
 };
 use coldtier_index::model::WriteRequest;
 use coldtier_runtime::BodyStage;
@@ -11,23 +11,34 @@ use serde_json::json;
 use super::tenant::find_quota_error;
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
-use crate::api::body::run_body_work;
+use crate::api::body::{SMALL_BODY_BYTES, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::{estimate_operation_start, parse_retry_count};
 use crate::api::wire::{
     ParsedWrite, WriteSummary, encode_write_response, parse_metadata_update, parse_schema_update,
     parse_write,
 };
-use crate::api::{AuditEntry, IDEMPOTENCY_KEY_HEADER};
+use crate::api::{AuditEntry, BodyReservation, IDEMPOTENCY_KEY_HEADER};
 use crate::rpc::Usage;
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
+
+/// A number of one digit and its comma have 8 logical bytes.
+const LOGICAL_BYTES_PER_BODY_BYTE_MAX: u64 = 4;
 
 pub(super) async fn write_namespace(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let (outcome, summary) = commit_body(scope, name, parse_write).await?;
+    let options = identify_write(scope, name).await?;
+    let (outcome, summary) = match Box::pin(delegate_write(scope, name, &options)).await? {
+        DelegatedWrite::Committed(outcome, logical_bytes) => {
+            (outcome, WriteSummary::from_upserts(logical_bytes))
+        }
+        DelegatedWrite::NotApplied(preparation) => {
+            commit_body(scope, name, options, preparation, parse_write).await?
+        }
+    };
     let written_bytes = summary.compute_written_bytes(outcome.row_counts) as f64;
     scope
         .api
@@ -37,15 +48,41 @@ pub(super) async fn write_namespace(
     encode_write_response(&outcome, summary, total_time).map_err(report_internal_error)
 }
 
+async fn identify_write(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<WriteOptions> {
+    let options = get_extension(scope.parts)?;
+    scope.api.engine.run_until_moved(name, options, build_write_options(scope)).await?
+}
+
+/// Lets another node build a bulk write, unless its rows could exceed the key's quota.
+async fn delegate_write(
+    scope: &RequestScope<'_>,
+    name: &NamespaceName,
+    options: &WriteOptions,
+) -> Result<DelegatedWrite> {
+    let RequestScope { api, body, ticket, .. } = scope;
+    let logical_bytes_max = LOGICAL_BYTES_PER_BODY_BYTE_MAX * body.len() as u64;
+    if scope.get_grant()?.max_stored_bytes.is_some()
+        && (body.len() <= SMALL_BODY_BYTES
+            || find_quota_error(scope, logical_bytes_max, None).await?.is_some())
+    {
+        return Ok(DelegatedWrite::NotApplied(Preparation::Concurrent));
+    }
+    let move_reservation = || {
+        if let Some(reservation) = scope.parts.extensions.get::<BodyReservation>() {
+            reservation.move_to_delegated_bodies(api, ticket, body.len());
+        }
+    };
+    Ok(api.engine.attempt_delegated_write(name, body, options, move_reservation).await?)
+}
+
 async fn commit_body(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
+    mut options: WriteOptions,
+    mut preparation: Preparation,
     parse_write: fn(&[u8]) -> Result<ParsedWrite>,
 ) -> Result<(WriteOutcome, WriteSummary)> {
     let engine = &scope.api.engine;
-    let options = get_extension(scope.parts)?;
-    let mut options = engine.run_until_moved(name, options, build_write_options(scope)).await??;
-    let mut preparation = Preparation::Concurrent;
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
         options.refresh_deadline();
@@ -158,7 +195,8 @@ pub(super) async fn update_schema(
     let parse = |body: &[u8]| {
         Ok(ParsedWrite::Rows(Box::new(parse_schema_update(body)?), WriteSummary::default()))
     };
-    let (outcome, _) = commit_body(scope, name, parse).await?;
+    let options = identify_write(scope, name).await?;
+    let (outcome, _) = commit_body(scope, name, options, Preparation::Concurrent, parse).await?;
     scope.encode_schema(&outcome.schema, outcome.snapshot_version)
 }
 

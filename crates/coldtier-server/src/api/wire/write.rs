@@ -22,7 +22,7 @@ pub(in crate::api) enum ParsedWrite {
 }
 
 /// What the response to a write needs from its request.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(in crate::api) struct WriteSummary {
     pub(super) has_upserts: bool,
     pub(super) has_patches: bool,
@@ -45,6 +45,14 @@ impl WriteSummary {
     pub(in crate::api) fn compute_written_bytes(&self, counts: RowCounts) -> u64 {
         let filtered_count = counts.patched.saturating_sub(self.patched_id_count);
         self.logical_bytes + filtered_count * (self.patch_bytes + 8) + counts.deleted * 8
+    }
+
+    pub(in crate::api) fn from_upserts(logical_bytes: u64) -> Self {
+        Self { has_upserts: true, logical_bytes, ..Self::default() }
+    }
+
+    pub(in crate::api) fn has_only_upserts(&self) -> bool {
+        *self == Self::from_upserts(self.logical_bytes)
     }
 }
 

@@ -10,6 +10,7 @@ use coldtier_bench::model::{Query, Write};
 use coldtier_bench::oracle::Oracle;
 use coldtier_bench::queries::{PathCatalog, QueryArgs, QueryClass, Search};
 use coldtier_bench::random::Random;
+use coldtier_engine::NamespaceName;
 use http::{Request, StatusCode};
 use serde_json::Value;
 
@@ -49,7 +50,7 @@ async fn mix_on_10_000_rows_is_within_its_budget() {
         scanned_codes: 6900.0,
         warm_storage_requests: 0.0,
         save_puts: 1.2,
-        save_put_megabytes: 0.7,
+        save_put_megabytes: 0.58,
     };
     check_cost(&measure_cost(10_000).await, &budget);
 }
@@ -63,7 +64,7 @@ async fn mix_on_50_000_rows_is_within_its_budget() {
         scanned_codes: 5700.0,
         warm_storage_requests: 0.0,
         save_puts: 1.2,
-        save_put_megabytes: 0.85,
+        save_put_megabytes: 0.69,
     };
     check_cost(&measure_cost(50_000).await, &budget);
 }
@@ -74,6 +75,40 @@ async fn mix_on_50_000_rows_is_within_its_budget() {
 async fn save_on_50_000_rows_puts_no_more_than_without_routing() {
     let megabytes = measure_cost(50_000).await.save_put_megabytes;
     assert!(megabytes <= 0.65, "a save puts over 0.65 MB: {megabytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn provisional_segment_answers_correctly_and_is_routed_after_its_load() {
+    const ROW_COUNT: usize = 17_500;
+    let source = Arc::new(SyntheticSource::new(1, ROW_COUNT));
+    // The seventh write then starts a merge of all rows.
+    let cluster =
+        TestCluster::start_configured(1, |config| config.engine.segment_count_max = 2).await;
+    let client = cluster.create_client(0, NAMESPACE);
+    let documents = source.generate_documents(0..ROW_COUNT);
+    for batch in documents.chunks(ROW_COUNT / 7) {
+        let write = Write { upserts: batch.to_vec(), ..Write::default() };
+        let body = encode_write(&write).unwrap();
+        let body = [br#"{"disable_backpressure": true, "#, &body[1..]].concat();
+        post_body(&client, "", body.into()).await;
+    }
+    let (oracle, queries) = (Oracle::new(documents), generate_queries(source, &[Search::Vector]));
+    for (duration, is_routed) in [(Duration::from_secs(3), false), (IDLE_DURATION, true)] {
+        cluster.run_for(duration).await;
+        let name = NamespaceName::parse(NAMESPACE).unwrap();
+        let metadata = cluster.get_node(0).get_engine().get_metadata(&name).await.unwrap();
+        assert_eq!((metadata.segments.len(), metadata.unsettled_row_count == 0), (1, is_routed));
+        let (mut recall, mut code_count) = (0.0, 0);
+        for query in &queries {
+            let response = send_query(&client, query).await;
+            recall += oracle
+                .verify_response(query, &decode_rows(response.to_string().as_bytes()).unwrap())
+                .unwrap();
+            code_count += response["performance"]["scanned_code_count"].as_u64().unwrap() as usize;
+        }
+        assert!(recall >= RECALL_MIN * queries.len() as f64, "recall sum is {recall}");
+        assert_eq!(code_count < queries.len() * ROW_COUNT * 3 / 4, is_routed, "{code_count} codes");
+    }
 }
 
 fn check_cost(cost: &Cost, budget: &Cost) {
@@ -107,7 +142,8 @@ async fn measure_cost(row_count: usize) -> Cost {
     }
     cluster.run_for(IDLE_DURATION).await;
 
-    let (oracle, queries) = (Oracle::new(documents), generate_mix(source.clone()));
+    let (oracle, queries) =
+        (Oracle::new(documents), generate_queries(source.clone(), &Search::MIX));
     let (mut cost, mut recall, weight) = (Cost::default(), 0.0, 1.0 / queries.len() as f64);
     for query in &queries {
         cluster.get_node(0).get_engine().drop_caches().await;
@@ -154,10 +190,10 @@ async fn measure_cost(row_count: usize) -> Cost {
     cost
 }
 
-fn generate_mix(source: Arc<dyn Source>) -> Vec<Query> {
+fn generate_queries(source: Arc<dyn Source>, searches: &[Search]) -> Vec<Query> {
     let (catalog, mut random) = (PathCatalog::new(source), Random::new(0, 1));
     let arguments = QueryArgs { top_k: 10, ids_only: false, traffic_seed: 0 };
-    let classes = QueryClass::list_classes(&Search::MIX).repeat(SAMPLES_PER_CLASS);
+    let classes = QueryClass::list_classes(searches).repeat(SAMPLES_PER_CLASS);
     classes
         .into_iter()
         .map(|class| arguments.generate_query(class, &catalog, &mut random))

@@ -19,6 +19,7 @@ mod overload;
 mod peer_bugs;
 mod placement;
 mod remote_merges;
+mod remote_upserts;
 mod replacement;
 mod replay;
 mod replicas;

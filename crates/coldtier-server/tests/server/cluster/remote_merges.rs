@@ -37,7 +37,7 @@ async fn upsert_batches(client: &Client, ids: Range<u64>) {
     }
 }
 
-async fn count_rows(client: &Client) -> Value {
+pub(super) async fn count_rows(client: &Client) -> Value {
     let response = client.send_query(json!({"aggregate_by": {"count": ["Count"]}})).await;
     response.unwrap()["aggregations"]["count"].take()
 }
@@ -59,7 +59,7 @@ async fn start_stalled_merge(cluster: &TestCluster, client: &Client) -> usize {
     list_job_counts(cluster, 0..NODE_COUNT).await.iter().position(|&count| count == 1).unwrap()
 }
 
-fn count_segment_objects(cluster: &TestCluster, name: &str) -> usize {
+pub(super) fn count_segment_objects(cluster: &TestCluster, name: &str) -> usize {
     let is_segment =
         |key: &&String| key.contains(name) && key.rsplit('/').next().unwrap().len() > 32;
     cluster.list_data_keys().iter().filter(is_segment).count()
@@ -68,11 +68,11 @@ fn count_segment_objects(cluster: &TestCluster, name: &str) -> usize {
 #[tokio::test(start_paused = true)]
 async fn merges_of_a_load_run_on_several_nodes() {
     let (cluster, _, client) = start_cluster().await;
-    upsert_batches(&client, 0..6000).await;
+    upsert_batches(&client, 0..12_000).await;
     sleep(Duration::from_secs(30)).await;
     let job_counts = list_job_counts(&cluster, PEERS).await;
     assert!(job_counts.iter().filter(|&&count| count > 0).count() >= 3, "{job_counts:?}");
-    assert_eq!(count_rows(&client).await, 6000);
+    assert_eq!(count_rows(&client).await, 12_000);
 }
 
 #[tokio::test(start_paused = true)]

@@ -21,9 +21,9 @@ use super::table::{OperationEvent, OperationKey, OperationResult, Waiter};
 use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
 use crate::api::{
-    ApiError, BodyBudget, ErrorKind, FORWARDED_REQUEST_HEADERS, OPERATION_AGE_HEADER,
-    RETRY_COUNT_HEADER, Route, WriteAttempt, estimate_operation_start, forbid_retry,
-    is_retry_forbidden,
+    ApiError, BodyBudget, BodyReservation, ErrorKind, FORWARDED_REQUEST_HEADERS,
+    OPERATION_AGE_HEADER, RETRY_COUNT_HEADER, Route, WriteAttempt, estimate_operation_start,
+    forbid_retry, is_retry_forbidden,
 };
 use crate::routing::forward::ResponseFormat;
 use crate::routing::write::owner_requests::{Challenge, ChallengeSender};
@@ -387,5 +387,8 @@ fn copy_request(request: &NamespaceRequest) -> NamespaceRequest {
         .extensions
         .get::<BodyBudget>()
         .map(|budget| parts.extensions.insert(budget.clone()));
+    if let Some(reservation) = request.parts.extensions.get::<BodyReservation>() {
+        parts.extensions.insert(reservation.clone());
+    }
     NamespaceRequest { parts, body: request.body.clone(), name: request.name.clone(), ..*request }
 }

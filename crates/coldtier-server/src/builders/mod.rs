@@ -1,14 +1,21 @@
-//! Sends merges to other nodes, and runs theirs.
+//! Sends merges and bulk upserts to other nodes, and runs theirs.
+
+mod upserts;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use coldtier_cluster::{Cluster, Incarnation, Member, RoutingMap};
-use coldtier_engine::{BuildClient, Builder, Engine, MergeJob, MergeOutput, NamespaceName};
+use coldtier_engine::{
+    BuildClient, Builder, Engine, MergeJob, MergeOutput, NamespaceName, UpsertJob, UpsertOutput,
+};
 use coldtier_index::plan::SegmentName;
 
+use self::upserts::AcceptedJobs;
+pub(crate) use self::upserts::UPSERTS_PATH;
 use crate::replication::Replicas;
 use crate::rpc::{PeerClient, PeerMessage};
 
@@ -20,13 +27,15 @@ const CANCELLATION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// After this, the output of an unreachable member is left to the sweep. No purge succeeds meanwhile.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Both sides of remote merges.
+/// Both sides of remote builds.
 pub(crate) struct Builders {
     pub(crate) peers: PeerClient,
     pub(crate) replicas: Arc<Replicas>,
     pub(crate) core_count: usize,
     /// The jobs that this node has started for others.
-    pub(crate) job_count: AtomicU64,
+    pub(crate) merge_count: AtomicU64,
+    pub(crate) upsert_job_count: AtomicU64,
+    pub(crate) accepted_jobs: AcceptedJobs,
 }
 
 impl Builders {
@@ -35,16 +44,25 @@ impl Builders {
         !self.is_busy() && engine.has_merge_capacity(live_bytes)
     }
 
-    /// Runs `job` while `owner` owns its namespace and this node stays in the cluster. So a job
-    /// delays no drain, and none of a former owner outlives a purge.
-    pub(crate) async fn run_job(
+    pub(crate) async fn run_merge_job(
         &self,
         engine: &Engine,
         owner: Incarnation,
         job: MergeJob,
     ) -> Result<MergeOutput, String> {
-        self.job_count.fetch_add(1, Ordering::Relaxed);
-        let (cluster, slot) = (&self.peers.cluster, job.get_name().compute_slot());
+        self.merge_count.fetch_add(1, Ordering::Relaxed);
+        self.run_job(owner, job.target.name.compute_slot(), engine.run_merge_job(job)).await
+    }
+
+    /// Runs `job` while `owner` owns `slot` and this node stays in the cluster. So a job delays no
+    /// drain, and none of a former owner outlives a purge.
+    async fn run_job<T>(
+        &self,
+        owner: Incarnation,
+        slot: u16,
+        job: impl Future<Output = Result<T, String>>,
+    ) -> Result<T, String> {
+        let cluster = &self.peers.cluster;
         let is_obsolete = |map: &RoutingMap| {
             map.get_slot(slot).owner != Some(owner)
                 || map.find_member(cluster.get_incarnation()).is_none_or(|own| own.is_draining)
@@ -52,27 +70,42 @@ impl Builders {
         tokio::select! {
             biased;
             () = wait_for_map(cluster, is_obsolete) => Err("the owner or the builder has changed".into()),
-            output = engine.run_merge_job(job) => output,
+            output = job => output,
         }
+    }
+
+    /// Returns the share of its cores that this node uses.
+    fn get_core_share(&self) -> f64 {
+        self.replicas.get_process_load() / self.core_count as f64
+    }
+
+    /// Returns the first worker of the object `key`, if that is another node and accepts `offer`.
+    async fn send_offer(&self, key: &str, offer: PeerMessage) -> Option<Arc<dyn Builder>> {
+        let PeerClient { runtime, cluster } = &self.peers;
+        let member = cluster.get_map().select_workers(key, 1).into_iter().next()?.clone();
+        if member.incarnation == cluster.get_incarnation() {
+            return None;
+        }
+        let deadline = runtime.now() + OFFER_TIMEOUT;
+        let is_accepted: bool = self.peers.send_message(&member, &offer, deadline).await?;
+        is_accepted.then(|| Arc::new(RemoteBuilder { peers: self.peers.clone(), member }) as _)
     }
 }
 
 #[async_trait]
 impl BuildClient for Builders {
     fn is_busy(&self) -> bool {
-        self.replicas.get_process_load() > BUSY_CORE_SHARE * self.core_count as f64
+        self.get_core_share() > BUSY_CORE_SHARE
     }
 
     async fn find_builder(&self, key: &str, live_bytes: u64) -> Option<Arc<dyn Builder>> {
-        let PeerClient { runtime, cluster } = &self.peers;
-        let member = cluster.get_map().select_workers(key, 1).into_iter().next()?.clone();
-        if member.incarnation == cluster.get_incarnation() {
-            return None;
-        }
-        let (offer, deadline) =
-            (PeerMessage::OfferMerge { live_bytes }, runtime.now() + OFFER_TIMEOUT);
-        let is_accepted: bool = self.peers.send_message(&member, &offer, deadline).await?;
-        is_accepted.then(|| Arc::new(RemoteBuilder { peers: self.peers.clone(), member }) as _)
+        self.send_offer(key, PeerMessage::OfferMerge { live_bytes }).await
+    }
+
+    async fn offer_upserts(&self, key: &str, job: UpsertJob) -> Option<Arc<dyn Builder>> {
+        let (owner, core_share) = (self.peers.cluster.get_incarnation(), self.get_core_share());
+        self.send_offer(key, PeerMessage::OfferUpserts { owner, core_share, job: Box::new(job) })
+            .await
     }
 }
 
@@ -102,9 +135,18 @@ impl Builder for RemoteBuilder {
         reply.unwrap_or_else(|| Err(format!("{} does not answer", self.member.address)))
     }
 
-    async fn cancel_merge(&self, name: &NamespaceName, output_name: SegmentName) {
+    async fn run_upserts(
+        &self,
+        output_name: SegmentName,
+        body: Bytes,
+    ) -> Result<UpsertOutput, String> {
+        let reply = upserts::send_body(&self.peers, &self.member, output_name, body).await;
+        reply.unwrap_or_else(|| Err(format!("{} does not answer", self.member.address)))
+    }
+
+    async fn cancel_job(&self, name: &NamespaceName, output_name: SegmentName) {
         let (message, runtime) =
-            (PeerMessage::CancelMerge { name: name.clone(), output_name }, &self.peers.runtime);
+            (PeerMessage::CancelJob { name: name.clone(), output_name }, &self.peers.runtime);
         let deadline = runtime.now() + CANCELLATION_TIMEOUT;
         let cancel = async {
             while self.peers.send_message::<()>(&self.member, &message, deadline).await.is_none()

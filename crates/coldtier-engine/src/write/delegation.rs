@@ -1,0 +1,216 @@
+//! Both sides of a bulk write whose upserts another node builds. See `journal/remote-builds.md`.
+//!
+//! The owner keeps the write's position and body, and commits the builder's segment like one of its own.
+//! After any failure of the job it prepares the write itself, so only the owner refuses a request.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use coldtier_index::model::bind::bind_write_and_free_upserts;
+use coldtier_index::model::{BoundWrite, Document, Schema, WriteRequest};
+use coldtier_runtime::BlockingClass;
+use coldtier_storage::{RequestClass, RequestContext};
+use parking_lot::Mutex;
+use scopeguard::ScopeGuard;
+
+use super::resolve::operations::RowOperations;
+use super::{PreparedWrite, Writer};
+use crate::build::delegation::Delegation;
+use crate::build::job::{BuildInputs, BuildJob, MemoryReservation};
+use crate::context::create_context;
+use crate::namespace::Namespace;
+use crate::namespace::activity::ActiveWrite;
+use crate::ordering::WriteSet;
+use crate::{
+    JobTarget, NamespaceName, Preparation, Result, UpsertOutput, WriteOptions, WriteOutcome,
+};
+
+/// A job may take the remaining time of its write divided by this.
+const JOB_TIMEOUT_DIVISOR: u32 = 4;
+
+/// The time after a failed job in which a namespace delegates no write. Most failures are those of a
+/// client whose writes all have a condition or a filter.
+const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+
+/// The result of [`crate::Engine::attempt_delegated_write`].
+pub enum DelegatedWrite {
+    /// The outcome, and [`UpsertOutput::logical_bytes`].
+    Committed(WriteOutcome, u64),
+    /// The write was not applied, and must be attempted with this preparation.
+    NotApplied(Preparation),
+}
+
+impl Writer {
+    /// Implements [`crate::Engine::attempt_delegated_write`].
+    pub(crate) async fn attempt_delegated_write(
+        self: &Arc<Self>,
+        name: &NamespaceName,
+        body: &Bytes,
+        options: &WriteOptions,
+        on_accepted: impl FnOnce(),
+    ) -> Result<DelegatedWrite> {
+        const NOT_DELEGATED: Result<DelegatedWrite> =
+            Ok(DelegatedWrite::NotApplied(Preparation::Concurrent));
+        if !self.segment_writer.may_delegate_upserts(body.len()) {
+            return NOT_DELEGATED;
+        }
+        let namespace = &self.registry.open_namespace(name);
+        // The commit verifies the schema and the incarnation, so any head serves.
+        let (schema, incarnation) = match &namespace.get_cached_head().stored.head {
+            head if !self.should_delegate(namespace) || head.check_writable(name).is_err() => {
+                return NOT_DELEGATED;
+            }
+            head => match &head.contents {
+                Some(contents) => (contents.schema.clone(), head.log.incarnation),
+                None => return NOT_DELEGATED,
+            },
+        };
+        let delay = self.config.idle_compaction_delay;
+        let _active_write = ActiveWrite::start(&namespace.write_activity, &self.runtime, delay);
+        let search = self.segment_writer.find_upsert_builder(namespace, &schema, body.len());
+        let Some(delegation) = self.committer.run_until_moved(name, options, search).await? else {
+            return NOT_DELEGATED;
+        };
+        let cleanup = self.segment_writer.create_job_cleanup(delegation);
+        on_accepted();
+        let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        let job = self.prepare_delegated_write(
+            namespace,
+            &cleanup,
+            body,
+            (schema, incarnation),
+            options,
+            context,
+        );
+        let (write, logical_bytes) = match self
+            .committer
+            .run_until_moved(name, options, job)
+            .await?
+        {
+            Ok(prepared) => prepared,
+            Err(cause) => {
+                tracing::debug!(namespace = %name, cause, "a delegated write failed, building it here");
+                namespace.write_activity.lock().delegation_paused_until =
+                    self.runtime.now() + FAILURE_PAUSE;
+                return NOT_DELEGATED;
+            }
+        };
+        // From here on, a commit that fails definitely discards the segment.
+        let prepare = |_| {
+            ScopeGuard::into_inner(cleanup);
+            std::future::ready(Ok(write))
+        };
+        match self.committer.attempt_mutation(namespace, options, context, prepare).await {
+            Ok(Some(outcome)) => Ok(DelegatedWrite::Committed(outcome, logical_bytes)),
+            Err(error) if !error.is_refusal() => Err(error),
+            _ => {
+                self.wait_for_serial_attempt(name, options.clone()).await?;
+                Ok(DelegatedWrite::NotApplied(Preparation::Serial))
+            }
+        }
+    }
+
+    fn should_delegate(&self, namespace: &Namespace) -> bool {
+        let activity = namespace.write_activity.lock();
+        activity.in_flight_count >= self.config.delegating_write_count_min
+            && self.runtime.now() >= activity.delegation_paused_until
+    }
+
+    /// Returns the write and the logical size of its upserts, or the cause of the job's failure.
+    async fn prepare_delegated_write(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        Delegation { builder, output_name }: &Delegation,
+        body: &Bytes,
+        (schema, incarnation): (Arc<Schema>, u64),
+        WriteOptions { position, .. }: &WriteOptions,
+        context: &RequestContext,
+    ) -> Result<(PreparedWrite, u64), String> {
+        position.iter().for_each(|position| position.set_delegated(true));
+        scopeguard::defer!(position.iter().for_each(|position| position.set_delegated(false)));
+        let now = self.runtime.now();
+        let deadline = now + (context.deadline - now) / JOB_TIMEOUT_DIVISOR;
+        let reply = self
+            .runtime
+            .run_until(deadline, builder.run_upserts(output_name.segment, body.clone()));
+        let UpsertOutput {
+            segment,
+            ids,
+            hashes,
+            return_affected_ids,
+            disable_backpressure,
+            logical_bytes,
+        } = reply.await.map_err(|_| "the job has timed out".to_owned())??;
+        if let Some(position) = position {
+            position.set_write_set(hashes.into());
+        }
+        let upserts = self.segment_writer.open_job_output(namespace, segment, deadline).await?;
+        let documents =
+            Vec::from_iter(ids.into_iter().map(|id| Document { id, attributes: Vec::new() }));
+        let request =
+            WriteRequest { return_affected_ids, disable_backpressure, ..WriteRequest::default() };
+        let write = PreparedWrite {
+            writer: self.clone(),
+            operations: Arc::new(RowOperations::new(
+                BoundWrite::default(),
+                &documents,
+                &request,
+                &schema,
+            )),
+            base_schema: Some(schema.clone()),
+            schema,
+            upserts: Some(upserts),
+            // Without the namespace, the write is stale.
+            may_create: true,
+            has_condition: false,
+            incarnation,
+            prebuild: Mutex::default(),
+            lookups: OnceLock::new(),
+        };
+        Ok((write, logical_bytes))
+    }
+
+    /// Builds `request` for the owner of `target`. Fails unless it has only unconditional upserts, and
+    /// keeps the schema.
+    pub(crate) async fn build_foreign_upserts(
+        &self,
+        target: JobTarget,
+        mut request: WriteRequest,
+        reservation: MemoryReservation,
+    ) -> Result<UpsertOutput, String> {
+        let WriteRequest { return_affected_ids, disable_backpressure, .. } = request;
+        let (base_schema, version) = (target.create_schema(), target.get_format_version()?);
+        let bind = move || {
+            let (schema, mut bound) =
+                bind_write_and_free_upserts(Some(&base_schema), &mut request, version).ok()?;
+            let hashes = WriteSet::new(&request, &bound, Some(&base_schema), &schema)
+                .into_upsert_hashes()?;
+            let documents = std::mem::take(&mut bound.upserts);
+            let ids = Vec::from_iter(documents.iter().map(|document| document.id.clone()));
+            (bound == BoundWrite::default() && !ids.is_empty()).then_some((
+                BuildInputs::Documents(documents, reservation),
+                ids,
+                hashes,
+            ))
+        };
+        // The message of a binding error may quote a tenant's data.
+        let (inputs, ids, hashes) = (self.runtime.run_blocking(BlockingClass::Bulk, bind).await)
+            .ok_or(
+                "the write is invalid, changes the schema, or has operations other than upserts",
+            )?;
+        let job = BuildJob::from_target(&target, inputs)?;
+        let segment = self
+            .compactor
+            .build_job_output(job, BlockingClass::Bulk, RequestClass::Foreground)
+            .await?;
+        Ok(UpsertOutput {
+            segment,
+            ids,
+            hashes,
+            return_affected_ids,
+            disable_backpressure,
+            logical_bytes: 0,
+        })
+    }
+}
