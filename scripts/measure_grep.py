@@ -41,7 +41,7 @@ def send_request(url: str, body: Json | None = None, key: str = "local", method:
     start = time.perf_counter()
     with OPENER.open(request, timeout=60) as response:
         content = response.read()
-    return dict(json.loads(content or "{}"), ms=(time.perf_counter() - start) * 1000)
+    return dict(json.loads(content) or {}, ms=(time.perf_counter() - start) * 1000)
 
 
 @contextlib.contextmanager
@@ -136,7 +136,9 @@ def measure_cold(urls: list[str], path: str, create_query: Callable[[], Json], k
     return f"{median['ms']:.0f} {rounds} {size / 1e6:.0f}"
 
 
-def measure_namespace(store_url: str, urls: list[str], path: str, samples: list[Json]) -> None:
+def measure_namespace(
+    store_url: str, urls: list[str], path: str, samples: list[Json], pattern: str
+) -> None:
     def issue_token(team_count: int) -> str:
         body = {"namespaces": ["*"], "filters": ["team", "Lt", team_count]}
         return str(send_request(f"{urls[0]}/v1/tokens", body)["token"])
@@ -144,6 +146,7 @@ def measure_namespace(store_url: str, urls: list[str], path: str, samples: list[
     classes = list_classes(samples)
     cases = [(name, create_query, "local") for name, create_query in classes.items()]
     cases += [(f"token {share}%", classes["bm25"], issue_token(share)) for share in (1, 50, 99)]
+    cases = [case for case in cases if re.search(pattern, case[0])]
     send_request(f"{store_url}/_admin/settings", {"profile": "brief"}, method="PUT")
     cold = [measure_cold(urls, path, create_query, key) for _, create_query, key in cases]
     send_request(f"{store_url}/_admin/settings", {"profile": "instant"}, method="PUT")
@@ -162,6 +165,7 @@ def main() -> None:
     parser.add_argument("--sources", type=Path, required=True)
     parser.add_argument("--rows", type=int, nargs="+", default=[50_000])
     parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--classes", default="", help="a regular expression of their names")
     parser.add_argument("--load-only", action="store_true")
     options = parser.parse_args()
     with start_cluster(options) as (store_url, *urls):
@@ -177,7 +181,8 @@ def main() -> None:
             if not options.load_only:
                 random.seed()
                 print(f"{row_count} rows")
-                measure_namespace(store_url, urls, path, json.loads(sample_file.read_text()))
+                samples = json.loads(sample_file.read_text())
+                measure_namespace(store_url, urls, path, samples, options.classes)
 
 
 if __name__ == "__main__":

@@ -56,7 +56,7 @@ impl ApiState {
                 headers.insert(name, HeaderValue::from_bytes(field.value).ok()?);
             }
         }
-        let grant = api.api_keys.authenticate_request(&headers).ok()?;
+        let grant = api.authenticate_request(&headers).ok()?;
         grant.check_permission(route.get_required_permission()?, Some(name)).ok()?;
         let holder = Holder { tenant: name.compute_tenant(), api_key: compute_key_id(&grant) };
         api.admission.check_client_read(holder).err()?;
