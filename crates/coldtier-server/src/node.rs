@@ -13,7 +13,7 @@ use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Admission, LoadConfig, MemoryBudgets, Runtime, TaskClass};
 use coldtier_storage::keys::SLOT_COUNT;
 use coldtier_storage::{Backend, BlockCache, CacheConfig, Storage, StorageConfig};
-use futures::future::{FutureExt, RemoteHandle};
+use futures::future::{BoxFuture, FutureExt, RemoteHandle};
 use serde_json::json;
 
 use crate::api::{ApiConfig, ApiError, ApiKeys, ApiState, ErrorKind, Metric, NodeMonitor};
@@ -23,7 +23,9 @@ use crate::health_checks::HealthChecks;
 use crate::memory_governor::read_resident_bytes;
 use crate::metering::{Metering, UsageArgs};
 use crate::replication::{PinningStatus, Replicas, Replicator};
-use crate::routing::{self, ClusterOwnership, NodeService, Routing, RoutingMetrics};
+use crate::routing::{
+    self, ClusterOwnership, FIRST_MAP_TIMEOUT, NodeService, Routing, RoutingMetrics,
+};
 use crate::rpc::PeerClient;
 use crate::scatter::{Scatter, ScatterMetrics};
 use crate::union::Sessions;
@@ -291,15 +293,23 @@ struct Monitor {
     replicator: Arc<Replicator>,
 }
 
+fn report_missing_map() -> ApiError {
+    ApiError::new(ErrorKind::Unavailable, "this node has not read the routing map yet")
+}
+
 impl NodeMonitor for Monitor {
     fn sign_token(&self, claims: &[u8]) -> Result<[u8; 32], ApiError> {
-        let message = "this node has not read the routing map yet";
-        let tag = self.cluster.sign_client_token(claims);
-        tag.ok_or_else(|| ApiError::new(ErrorKind::Unavailable, message))
+        self.cluster.sign_client_token(claims).ok_or_else(report_missing_map)
     }
 
-    fn get_format_version(&self) -> u8 {
-        self.cluster.get_map().get_format_version()
+    fn read_format_version(&self) -> BoxFuture<'_, Result<u8, ApiError>> {
+        async {
+            let has_map = self.cluster.refresh_map(1, self.runtime.now() + FIRST_MAP_TIMEOUT).await;
+            has_map
+                .then(|| self.cluster.get_map().get_format_version())
+                .ok_or_else(report_missing_map)
+        }
+        .boxed()
     }
 
     fn maintain_pinning(&self, name: &NamespaceName) -> Option<PinningStatus> {

@@ -117,11 +117,18 @@ impl<T: Number> ValueColumn<T> {
         self.remainders_by_element.as_ref().map(|c| self.convert_values(c, ordinals)).transpose()
     }
 
-    fn convert_values<U: Number>(
-        &self,
-        cache: &OnceLock<Vec<U>>,
-        ordinals: &[u32],
-    ) -> Result<Vec<U>> {
+    /// Returns the number of distinct values, the missing one included.
+    pub(super) fn count_elements(&self) -> usize {
+        self.dictionary.get_term_count() as usize + 1
+    }
+
+    /// Returns the value of each element: the missing value, then the others in ascending order.
+    pub(super) fn list_values(&self) -> Result<&[T]> {
+        self.decode_dictionary(&self.values_by_element)
+    }
+
+    /// Returns the index in [`Self::list_values`] of each of `ordinals`.
+    pub(super) fn gather_elements(&self, ordinals: &[u32]) -> Result<Vec<u32>> {
         let mut elements = vec![0; ordinals.len()];
         self.ranks.gather_elements(ordinals, &mut elements);
         let term_count = self.dictionary.get_term_count();
@@ -129,6 +136,16 @@ impl<T: Number> ValueColumn<T> {
             let message = format!("column rank {} exceeds {term_count} terms", element - 1);
             return Err(IndexError::Corrupt(message));
         }
+        Ok(elements)
+    }
+
+    fn convert_values<U: Number>(
+        &self,
+        cache: &OnceLock<Vec<U>>,
+        ordinals: &[u32],
+    ) -> Result<Vec<U>> {
+        let (elements, term_count) =
+            (self.gather_elements(ordinals)?, self.dictionary.get_term_count());
         let earlier_count = self.lookup_count.fetch_add(ordinals.len(), Ordering::Relaxed);
         if ordinals.len() < SCAN_BATCH_ROW_COUNT_MIN
             && cache.get().is_none()

@@ -25,8 +25,10 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use coldtier_cluster::ReadinessError;
 use coldtier_engine::{Engine, NamespaceName};
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Admission, Runtime};
 use coldtier_storage::{BlockCache, Storage};
+use futures::future::BoxFuture;
 use http::{HeaderMap, HeaderName, header};
 
 use crate::metering::Metering;
@@ -80,8 +82,8 @@ pub(crate) trait NodeMonitor: Send + Sync {
     fn maintain_pinning(&self, name: &NamespaceName) -> Option<PinningStatus>;
     /// Returns the tag of a token's `claims`, which is the same on every node.
     fn sign_token(&self, claims: &[u8]) -> Result<[u8; 32], ApiError>;
-    /// Returns the format version that the cluster writes.
-    fn get_format_version(&self) -> u8;
+    /// Returns the format version that the cluster writes. A starting node first waits for its map.
+    fn read_format_version(&self) -> BoxFuture<'_, Result<u8, ApiError>>;
     /// Returns the `node` field of `GET /admin/status`.
     fn get_status(&self) -> serde_json::Value;
     /// Returns further samples for `GET /metrics`.
@@ -167,4 +169,23 @@ struct Api {
     metrics: metrics::RequestMetrics,
     usage: usage::UsageTracker,
     slow_query_log: handlers::SlowQueryLog,
+}
+
+impl Api {
+    /// Refuses `feature` while a member of the cluster may lack it.
+    async fn require_version(
+        &self,
+        required: FormatVersion,
+        feature: &str,
+    ) -> Result<(), ApiError> {
+        match self.node.read_format_version().await? {
+            version if version < required.get_number() => {
+                Err(ApiError::reject_value(format_args!(
+                    "{feature} require format version {required}, and the cluster writes version \
+                 {version}; finish its upgrade"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
 }

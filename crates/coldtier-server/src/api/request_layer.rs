@@ -201,7 +201,14 @@ async fn admit_request(
         // A request without a key must not take memory from the budgets.
         None => &mut Body::empty(),
         Some(permission) => {
-            let grant: Arc<Grant> = api.authenticate_request(&parts.headers)?;
+            let grant: Arc<Grant> = match api.authenticate_request(&parts.headers) {
+                // A token needs the secret in the routing map.
+                Err(error) if error.get_kind() == ErrorKind::Unavailable => {
+                    api.node.read_format_version().await?;
+                    api.authenticate_request(&parts.headers)?
+                }
+                result => result?,
+            };
             if grant.token.is_some() {
                 check_token_route(&route, parts.uri.query())?;
             }

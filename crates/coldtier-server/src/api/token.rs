@@ -9,8 +9,8 @@ use std::sync::Arc;
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use coldtier_engine::NamespaceName;
-use coldtier_index::format::FormatVersion;
 use coldtier_index::model::Filter;
+use coldtier_index::model::bind::check_token_filter;
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -84,13 +84,6 @@ impl Api {
 
     /// Returns a token for `body` within the permissions of `grant`, and the time of its expiry.
     pub(super) fn issue_token(&self, grant: &Grant, body: &[u8]) -> Result<(String, i64)> {
-        let (version, required) = (self.node.get_format_version(), FormatVersion::V4.get_number());
-        if version < required {
-            let message = format_args!(
-                "tokens require format version {required}, but the cluster writes version {version}"
-            );
-            return Err(ApiError::reject_value(message));
-        }
         let reject_size = |size| {
             ApiError::reject_value(format_args!(
                 "the token needs over {size} bytes, expected at most {TOKEN_BYTES_MAX}; filter by a \
@@ -119,7 +112,10 @@ impl Api {
         }
         let expires_at_ms = self.runtime.get_unix_time_ms() + i64::from(lifetime) * 1000;
         let claims = Claims { key: grant.get_key_id(), expires_at_ms, namespaces, filters };
-        claims.parse_filter()?;
+        if let Some(filter) = claims.parse_filter()? {
+            check_token_filter(&filter)
+                .map_err(|e| ApiError::reject_value(e).add_context("filters"))?;
+        }
         let payload =
             URL_SAFE_NO_PAD.encode(serde_json::to_vec(&claims).map_err(ApiError::reject_value)?);
         let tag = URL_SAFE_NO_PAD.encode(self.compute_tag(grant, &payload)?);

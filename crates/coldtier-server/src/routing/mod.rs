@@ -54,6 +54,9 @@ use peer::{handle_peer_message, handle_upsert_body};
 pub(crate) use read::create_resumed_read_queue;
 use write::{OperationTable, Pipelines, RoutedWrites};
 
+/// The wait of a starting node for its first map, which has the format version and the secret.
+pub(crate) const FIRST_MAP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// The counters of the routing layer.
 #[derive(Default)]
 pub(crate) struct RoutingMetrics {

@@ -7,7 +7,6 @@ use axum::body::to_bytes;
 use bytes::Bytes;
 use coldtier_cluster::{Incarnation, encode_message};
 use coldtier_engine::{Consistency, NamespaceName};
-use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Ticket;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -29,14 +28,6 @@ impl UnionService for Routing {
         self: Arc<Self>,
         query: &UnionQuery<'_>,
     ) -> Result<UnionOutcome, ApiError> {
-        let (version, required) = (self.cluster.get_map().get_format_version(), FormatVersion::V4);
-        if version < required.get_number() {
-            let message = format!(
-                "namespaces and overlay require format version {required}, and the cluster writes \
-                 version {version}; finish its upgrade"
-            );
-            return Err(ApiError::new(ErrorKind::InvalidRequest, message));
-        }
         Coordinator { sessions: &self.sessions, router: &self, query }.execute_query().await
     }
 

@@ -33,6 +33,7 @@ pub use expression::ExpressionSize;
 pub(crate) use expression::bind_comparison;
 pub use number::find_inexact_integer;
 pub use query::{bind_filter, bind_query};
+pub use vacuous_filter::check_token_filter;
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::{bind_write, bind_write_and_free_upserts, check_patched_document};
 

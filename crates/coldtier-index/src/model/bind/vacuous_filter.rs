@@ -1,4 +1,4 @@
-//! Refuses a filter of a write that is true without reading a row.
+//! Refuses a filter of a write or a token that is true without reading a row.
 //!
 //! Such a filter is what a program sends when the list or the variable from which it builds the filter
 //! is empty. Each operator whose operand selects no value or every value is replaced by that constant,
@@ -21,6 +21,23 @@ pub(super) fn check_not_vacuous(filter: &Filter) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Checks the mandatory filter of a client's token, which no schema is known for. Only a schema tells
+/// whether a full-text operand has no token, and so matches every row.
+pub fn check_token_filter(filter: &Filter) -> Result<()> {
+    if has_text_operator(filter) {
+        reject!("a token cannot have a full-text operator; use Eq, In, ContainsAny or Glob");
+    }
+    check_not_vacuous(filter)
+}
+
+fn has_text_operator(filter: &Filter) -> bool {
+    match filter {
+        Filter::And(operands) | Filter::Or(operands) => operands.iter().any(has_text_operator),
+        Filter::Not(operand) => has_text_operator(operand),
+        Filter::Attribute(_, predicate) => predicate.get_text_query().is_some(),
+    }
 }
 
 /// Returns `None` if the result depends on the row.

@@ -42,9 +42,11 @@ impl Histogram {
         Self(Box::new(DDSketch::new(config)))
     }
 
-    /// Ignores NaN.
-    pub(super) fn add_values(&mut self, values: &[f64]) {
-        values.iter().filter(|value| !value.is_nan()).for_each(|&value| self.0.add(value));
+    /// Adds each of `values` as often as the corresponding element of `counts`. Ignores NaN.
+    pub(super) fn add_values(&mut self, values: Vec<f64>, counts: impl Iterator<Item = u32>) {
+        for (value, count) in values.into_iter().zip(counts).filter(|(value, _)| !value.is_nan()) {
+            self.0.add_with_count(value, count.into());
+        }
     }
 
     pub(super) fn get_size(&self) -> usize {

@@ -237,11 +237,14 @@ impl<'a> SegmentColumns<'a> {
         for input in &mut self.inputs {
             match input {
                 AggregateInput::Ranks(column, _) => column.compute_keys(context, &rows).await?,
-                // An error must not depend on the groups that this segment omits.
-                AggregateInput::Numbers(e) if e.is_fallible() && !self.keys.is_empty() => {
-                    e.for_each_batch(reader, &rows, drop)?;
+                AggregateInput::Numbers(evaluator) => {
+                    evaluator.tabulate_values(reader, rows.len())?;
+                    // An error must not depend on the groups that this segment omits.
+                    if evaluator.is_fallible() && !self.keys.is_empty() {
+                        evaluator.for_each_batch(reader, &rows, drop)?;
+                    }
                 }
-                _ => {}
+                AggregateInput::RowCount => {}
             }
         }
         self.transpose_arrays(context).await?;

@@ -30,10 +30,7 @@ impl AggregateInput<'_> {
         Ok(match (self, aggregate) {
             (Self::RowCount, _) => Accumulator::Total(Total::from_count(rows.len())),
             (Self::Numbers(evaluator), Aggregate::Percentile(..)) => {
-                let mut histogram = Histogram::new();
-                evaluator
-                    .for_each_batch(reader, rows, |b| histogram.add_values(&b.into_floats()))?;
-                Accumulator::Histogram(histogram)
+                Accumulator::Histogram(build_histogram(reader, evaluator, rows)?)
             }
             (Self::Numbers(evaluator), _) => {
                 let mut total = Total::default();
@@ -107,6 +104,24 @@ impl AggregateInput<'_> {
         }
         Ok(accumulators)
     }
+}
+
+/// Each addition computes a logarithm, so repeated values are first counted.
+fn build_histogram(reader: &Reader, evaluator: &Evaluator<'_>, rows: &[u32]) -> Result<Histogram> {
+    if let Some(column) = evaluator.find_small_column(rows.len() / 2) {
+        let (mut counts, mut histogram) = (vec![0; column.count_elements()], Histogram::new());
+        column.gather_elements(rows)?.into_iter().for_each(|element| counts[element as usize] += 1);
+        let mut counts = counts.into_iter();
+        let add_batch = |batch: Batch| histogram.add_values(batch.into_floats(), &mut counts);
+        if evaluator.visit_elements(reader, column, add_batch)? {
+            return Ok(histogram);
+        }
+    }
+    let mut histogram = Histogram::new();
+    evaluator.for_each_batch(reader, rows, |b| {
+        histogram.add_values(b.into_floats(), std::iter::repeat(1))
+    })?;
+    Ok(histogram)
 }
 
 /// Sorts `ranks` and removes duplicates, by a bitmap if they are dense.

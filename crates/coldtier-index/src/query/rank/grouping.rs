@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use rustc_hash::FxHashMap;
 
-use super::row_expression::Evaluator;
+use super::row_expression::{Batch, Evaluator};
 use crate::model::{Result, ValueType};
 use crate::query::context::{AttributeRef, Context};
 use crate::query::row_set::RowSet;
@@ -126,25 +126,39 @@ impl<'a> KeyColumn<'a> {
         let Keys::Computed(evaluator, keys) = &mut self.keys else { return Ok(()) };
         let row_count = rows.last().map_or(0, |&row| row as usize + 1);
         context.reserve_memory(row_count * size_of::<u32>()).await?;
-        // A row's element first numbers its value in the order of appearance.
-        let (mut elements, mut numbers) = (vec![0; row_count], FxHashMap::default());
-        let mut rows_left = rows.iter();
-        evaluator.for_each_batch(context.reader, rows, |batch| {
-            for (key, &row) in
-                batch.encode_keys(evaluator.scalar_type).into_iter().zip(&mut rows_left)
-            {
-                let next_number = numbers.len() as u32 + 1;
-                elements[row as usize] =
-                    key.map_or(0, |k| *numbers.entry(k).or_insert(next_number));
-            }
-        })?;
-        let mut entries = Vec::from_iter(numbers);
+        // The values of the attribute's elements, or else of the rows, are numbered as they appear.
+        let (mut numbers, mut numbers_by_key, mut previous) =
+            (Vec::new(), FxHashMap::default(), (None, 0));
+        let mut add_batch = |numbers: &mut Vec<u32>, batch: Batch| {
+            numbers.extend(batch.encode_keys(evaluator.scalar_type).into_iter().map(|key| {
+                if key != previous.0 {
+                    let next_number = numbers_by_key.len() as u32 + 1;
+                    previous =
+                        (key, key.map_or(0, |k| *numbers_by_key.entry(k).or_insert(next_number)));
+                }
+                previous.1
+            }));
+        };
+        if let Some(column) = evaluator.find_small_column(rows.len() + 1)
+            && evaluator.visit_elements(context.reader, column, |b| add_batch(&mut numbers, b))?
+        {
+            let mut elements = column.gather_elements(rows)?;
+            elements.iter_mut().for_each(|element| *element = numbers[*element as usize]);
+            numbers = elements;
+        } else {
+            numbers.clear();
+            evaluator.for_each_batch(context.reader, rows, |b| add_batch(&mut numbers, b))?;
+        }
+        let mut entries = Vec::from_iter(numbers_by_key);
         entries.sort_unstable();
         let mut elements_by_number = vec![0; entries.len() + 1];
         (1..)
             .zip(&entries)
             .for_each(|(element, entry)| elements_by_number[entry.1 as usize] = element);
-        elements.iter_mut().for_each(|element| *element = elements_by_number[*element as usize]);
+        let mut elements = vec![0; row_count];
+        for (&row, number) in rows.iter().zip(numbers) {
+            elements[row as usize] = elements_by_number[number as usize];
+        }
         *keys = entries.iter().map(|entry| entry.0).collect();
         self.elements = KeyElements::Computed(elements);
         context.reserve_memory(size_of_val(keys.as_slice())).await

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 
 use chrono::{DateTime, Datelike};
@@ -48,6 +49,17 @@ pub(super) enum Batch {
 }
 
 impl Batch {
+    fn select_values(&self, indexes: &[u32]) -> Self {
+        match self {
+            Self::Integers(values) => {
+                Self::Integers(indexes.iter().map(|&i| values[i as usize]).collect())
+            }
+            Self::Floats(values) => {
+                Self::Floats(indexes.iter().map(|&i| values[i as usize]).collect())
+            }
+        }
+    }
+
     /// Returns the order-preserving key of each value, which has `scalar_type`.
     pub(super) fn encode_keys(&self, scalar_type: ScalarType) -> Vec<Option<u64>> {
         let encode_integer = |integer: &Integer| match scalar_type {
@@ -70,9 +82,47 @@ impl Batch {
     }
 }
 
-enum NumberColumn {
+pub(super) enum NumberColumn {
     Integer(ValueColumn<Integer>),
     Float(ValueColumn<f64>),
+}
+
+impl NumberColumn {
+    pub(super) fn count_elements(&self) -> usize {
+        match self {
+            Self::Integer(column) => column.count_elements(),
+            Self::Float(column) => column.count_elements(),
+        }
+    }
+
+    pub(super) fn gather_elements(&self, rows: &[u32]) -> Result<Vec<u32>> {
+        match self {
+            Self::Integer(column) => column.gather_elements(rows),
+            Self::Float(column) => column.gather_elements(rows),
+        }
+    }
+}
+
+/// What an expression is evaluated on: some rows, or some distinct values of its only attribute.
+enum Input<'a> {
+    Rows(&'a [u32]),
+    Elements(Range<usize>),
+}
+
+impl Input<'_> {
+    fn count_values(&self) -> usize {
+        match self {
+            Self::Rows(rows) => rows.len(),
+            Self::Elements(elements) => elements.len(),
+        }
+    }
+
+    fn read_values<T: Number>(&self, column: &ValueColumn<T>) -> Result<Vec<T>> {
+        match self {
+            Self::Rows(rows) => column.get_values(rows),
+            Self::Elements(elements) => Ok(column.list_values()?[elements.clone()].to_vec()),
+        }
+    }
 }
 
 /// The attributes of some expressions in one segment. Each is read and decoded once.
@@ -109,6 +159,7 @@ impl<'a> NumberColumns<'a> {
         let operands = expression.get_operands().iter();
         Ok(Evaluator {
             expression,
+            table: None,
             scalar_type: find_expression_type(schema, expression)?,
             operands: operands.map(|o| self.create_evaluator(schema, o)).collect::<Result<_>>()?,
             column: match expression {
@@ -125,13 +176,62 @@ pub(super) struct Evaluator<'a> {
     pub(super) scalar_type: ScalarType,
     operands: Vec<Self>,
     column: Option<Arc<NumberColumn>>,
+    /// The value for each element of the only attribute.
+    table: Option<Batch>,
 }
 
 impl Evaluator<'_> {
     /// Reports whether some values can make the evaluation fail.
     pub(super) fn is_fallible(&self) -> bool {
-        matches!(self.expression, RowExpression::Binary(..) | RowExpression::Cast(..))
-            || self.operands.iter().any(Self::is_fallible)
+        self.table.is_none()
+            && (matches!(self.expression, RowExpression::Binary(..) | RowExpression::Cast(..))
+                || self.operands.iter().any(Self::is_fallible))
+    }
+
+    /// Returns the column of an expression of one attribute, if that has at most `count_max` elements.
+    pub(super) fn find_small_column(&self, count_max: usize) -> Option<&NumberColumn> {
+        let names = self.expression.list_attributes();
+        let has_one_attribute = names.iter().all(|name| *name == names[0]);
+        self.find_column()
+            .filter(|column| has_one_attribute && column.count_elements() <= count_max)
+    }
+
+    fn find_column(&self) -> Option<&NumberColumn> {
+        self.column.as_deref().or_else(|| self.operands.iter().find_map(Self::find_column))
+    }
+
+    /// Calls `visit` with the value for each element of `column`, the only attribute. Returns false if
+    /// one is invalid, which may be of a row that the query excludes.
+    pub(super) fn visit_elements(
+        &self,
+        reader: &Reader,
+        column: &NumberColumn,
+        mut visit: impl FnMut(Batch),
+    ) -> Result<bool> {
+        for start in (0..column.count_elements()).step_by(BATCH_ROW_COUNT) {
+            reader.check_cancellation()?;
+            let elements = start..column.count_elements().min(start + BATCH_ROW_COUNT);
+            match self.evaluate_batch(&Input::Elements(elements)) {
+                Err(IndexError::InvalidRequest(_)) => return Ok(false),
+                batch => visit(batch?),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Computes each distinct value once, if `row_count` rows repeat the values of the only attribute.
+    pub(super) fn tabulate_values(&mut self, reader: &Reader, row_count: usize) -> Result<()> {
+        let column = self.find_small_column(row_count / 2).filter(|_| !self.operands.is_empty());
+        let Some(column) = column else { return Ok(()) };
+        let (mut integers, mut floats) = (Vec::new(), Vec::new());
+        let is_valid = self.visit_elements(reader, column, |batch| match batch {
+            Batch::Integers(values) => integers.extend(values),
+            Batch::Floats(values) => floats.extend(values),
+        })?;
+        let table =
+            if floats.is_empty() { Batch::Integers(integers) } else { Batch::Floats(floats) };
+        self.table = is_valid.then_some(table);
+        Ok(())
     }
 
     /// Calls `visit` with the values of `rows`, in their order.
@@ -143,23 +243,27 @@ impl Evaluator<'_> {
     ) -> Result<()> {
         rows.chunks(BATCH_ROW_COUNT).try_for_each(|rows| {
             reader.check_cancellation()?;
-            self.evaluate_batch(rows).map(&mut visit)
+            visit(match self.table.as_ref().zip(self.find_column()) {
+                Some((table, column)) => table.select_values(&column.gather_elements(rows)?),
+                None => self.evaluate_batch(&Input::Rows(rows))?,
+            });
+            Ok(())
         })
     }
 
-    fn evaluate_batch(&self, rows: &[u32]) -> Result<Batch> {
-        let evaluate_operand = |index: usize| self.operands[index].evaluate_batch(rows);
+    fn evaluate_batch(&self, input: &Input<'_>) -> Result<Batch> {
+        let evaluate_operand = |index: usize| self.operands[index].evaluate_batch(input);
         match (self.expression, self.column.as_deref()) {
             (_, Some(NumberColumn::Integer(column))) => {
-                column.get_values(rows).map(Batch::Integers)
+                input.read_values(column).map(Batch::Integers)
             }
-            (_, Some(NumberColumn::Float(column))) => column.get_values(rows).map(Batch::Floats),
+            (_, Some(NumberColumn::Float(column))) => input.read_values(column).map(Batch::Floats),
             (RowExpression::Attribute(_), None) => unreachable!("its column was read"),
             (RowExpression::Literal(Value::Float(value)), _) => {
-                Ok(Batch::Floats(vec![*value; rows.len()]))
+                Ok(Batch::Floats(vec![*value; input.count_values()]))
             }
             (RowExpression::Literal(value), _) => {
-                Ok(Batch::Integers(vec![Integer::from_value(value); rows.len()]))
+                Ok(Batch::Integers(vec![Integer::from_value(value); input.count_values()]))
             }
             (RowExpression::DateTrunc(unit, _), _) => {
                 self.map_integers(evaluate_operand(0)?, |time| Some(truncate_time(*unit, time)))

@@ -111,7 +111,7 @@ async fn execute_request(
         Route::GetBackup => recovery::get_backup(&scope),
         Route::RequestBackup => recovery::request_backup(api).boxed().await,
         Route::ListStoredNamespaces => recovery::list_stored_namespaces(&scope).boxed().await,
-        Route::CreateToken => tenant::create_token(&scope),
+        Route::CreateToken => tenant::create_token(&scope).boxed().await,
         Route::GetUsage => tenant::get_usage(&scope).boxed().await,
         Route::ListNamespaces => namespace::list_namespaces(&scope).boxed().await,
         Route::QueryNamespaces => {

@@ -1,6 +1,7 @@
 //! The routes for tokens and usage, and the check of a storage quota.
 
 use coldtier_engine::{EngineError, NamespaceName};
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::format_datetime;
 use serde::Deserialize;
 use serde_json::json;
@@ -15,7 +16,8 @@ struct UsageParameters {
     prefix: String,
 }
 
-pub(super) fn create_token(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
+pub(super) async fn create_token(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
+    scope.api.require_version(FormatVersion::V4, "tokens").await?;
     let (token, expires_at_ms) = scope.api.issue_token(scope.get_grant()?, &scope.body)?;
     encode_json(&json!({"token": token, "expires_at": format_datetime(expires_at_ms)}))
 }

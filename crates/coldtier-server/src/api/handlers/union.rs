@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use coldtier_engine::{Consistency, NamespaceName};
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::QueryRequest;
 
 use super::RequestScope;
@@ -54,6 +55,7 @@ pub(super) async fn execute_union(
     }
     let grant = scope.get_grant()?;
     query.list_names().try_for_each(|name| grant.check_permission(Permission::Read, Some(name)))?;
+    scope.api.require_version(FormatVersion::V4, "namespaces and overlay").await?;
     get_service(scope)?.execute_union(&query).await
 }
 

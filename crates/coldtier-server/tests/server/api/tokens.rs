@@ -76,6 +76,13 @@ async fn token_has_only_the_namespaces_of_both_its_claims_and_its_key() {
         (json!({"namespaces": []}), 400, "namespaces is empty"),
         (json!({"namespaces": ["*"], "filters": null}), 422, "filters"),
         (json!({"namespaces": ["*"], "filters": ["a", "Like", 1]}), 422, "Like"),
+        (json!({"namespaces": ["*"], "filters": ["And", []]}), 400, "matches every row"),
+        (json!({"namespaces": ["*"], "filters": ["a", "NotIn", []]}), 400, "matches every row"),
+        (
+            json!({"namespaces": ["*"], "filters": ["Not", ["a", "ContainsAnyToken", "b"]]}),
+            400,
+            "full-text",
+        ),
         (json!({"namespaces": ["*"], "filter": ["a", "Eq", 1]}), 400, "filter"),
         (json!({"namespaces": ["*"], "filters": ["a", "Eq", "a".repeat(6000)]}), 400, "8000"),
         (json!({"namespaces": ["*"], "expires_in_seconds": 86_401}), 400, "86400"),

@@ -33,13 +33,12 @@ use crate::api::{ApiError, ErrorKind, NamespaceOperation, WriteAttempt};
 use crate::routing::forward::{
     ForwardHeader, ForwardOutcome, OperationRole, ResponseFormat, create_refusal,
 };
-use crate::routing::{NamespaceRequest, Routing};
+use crate::routing::{FIRST_MAP_TIMEOUT, NamespaceRequest, Routing};
 
 /// The longest wait for a second holder of a body, plus a tenth of its staging time.
 const BACKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The waits of a starting node for its first map, and of a poll for the map of its token.
-const FIRST_MAP_TIMEOUT: Duration = Duration::from_secs(5);
+/// The wait of a poll for the map of its token.
 const MAP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Routing {
