@@ -24,3 +24,24 @@ Candidates come from the trigram index. The operand is cut into `distance + 1` p
 Tests compare it with Sellers' dynamic program.
 
 `fuzzy` is a second bit in the stored byte of `regex`. So the head, the descriptions of units and merge jobs all carry it, without a new record in each.
+
+## Measurements
+
+`scripts/measure_grep.py`: 8 nodes on one otherwise idle 32-core machine, the 80 ms store, one query at a time, three runs alternating with the dictionary variant.
+Rows are chunks of Rust crates, repeated to reach 1M, with synthetic symbols and no vectors. Each cell has the range of the runs' medians, of 30 warm or 3 cold queries, in ms.
+
+| Ten rows, unless counted | 50,000 warm | cold | 1M warm | slowest warm | cold |
+|---|--:|--:|--:|--:|--:|
+| `Regex`, an identifier | 1.5-3.1 | 251-258 | 17-38 | 69 | 549-556 |
+| The same with lines | 1.6-2.8 | 250-256 | 18-34 | 50 | 550-561 |
+| `fn \w+_mut\(` with lines | 2.7-4.1 | 251-260 | 33-53 | 84 | 565-624 |
+| `Fuzzy` symbol, distance 1 | 1.5-2.3 | 255-428 | 5.5-7.3 | 41 | 353-471 |
+| Distance 2 | 1.7-3.3 | 254-346 | 5.6-8.1 | 35 | 437-463 |
+| Distance 2, counted | 2.2-3.1 | 261-266 | 9.2-16 | 84 | 293-313 |
+| Distance 2 of a path, from its dictionary | 2.1-4.2 | 250-257 | 11-15 | 33 | 276-357 |
+| Symbols from the dictionary, all three queries | 4.7-9.0 | 181-268 | 66-96 | 125 | 265-449 |
+
+Short strings had only a dictionary, whose scan misses the warm limit of 50 ms at 1M distinct symbols. Giving a `fuzzy` attribute trigrams from 8 distinct bytes for each row
+is 4 to 17 times faster warm. It costs a cold query one or two more rounds, when the first candidates fail. Repeated paths keep their dictionary.
+
+Lines cost nothing measurable. At 1M rows the filter itself misses the limits in some runs: it reads 89 MB cold, with or without lines.

@@ -40,3 +40,30 @@ A quota's refusal passes through the commit queue. Otherwise the repeat of an ap
 A share for each node starves a client with one connection. Shares by reported demand lag behind a shift. Instead one node has the bucket, and the others take
 batches that double while they last under 50 ms. In virtual time, 1,000 requests a second against a limit of 100 are admitted within 5% through one, three or four nodes.
 While that node does not answer, each other one admits its equal share, and one request a second waits 100 ms.
+
+## The cost of a token
+
+Same set-up as in [Matching lines and Fuzzy](grep-lines-and-fuzzy.md#measurements); BM25 of five words, in ms.
+
+| Visible rows | 50,000 warm | cold | 1M warm | cold |
+|---|--:|--:|--:|--:|
+| No token | 1.2-2.8 | 250-254 | 2.4-4.9 | 265-270 |
+| 99% | 1.7-2.4 | 250-263 | 4.0-6.7 | 269-288 |
+| 50% | 2.0-3.3 | 253-255 | 12-19 | 277-290 |
+| 1% | 1.8-3.3 | 250-254 | 9.5-15 | 272-292 |
+
+The bitmap of hidden rows is cached, but each query derives the live rows, the field lengths and the document frequencies from it again. Caching the masked segment would remove that.
+
+## What the independent test found
+
+- A token with `["And", []]` read every row. Always-true filters are now refused, as in writes. Full-text operators are refused too, since only a schema tells whether their operand is empty.
+- A node that had not read the routing map took its placeholder for format version 3, and answered with a 400. Version checks and tokens now wait for the first map.
+
+## Not built: a key for each tenant
+
+`customer-managed` encryption is still a 400. Pages can be encrypted in `PageCodec`, but these parts must change together, or plaintext remains:
+
+- A 16-byte tag replaces the 8-byte checksum, so `compute_encoded_length`, stripes and copies need the object's page layout. `PageCodec::for_store` sees only the key, so the segment's name must mark it.
+- The disk cache encodes decoded pages again, and scratch files hold rows. A random key for each process covers both, but then the disk cache does not survive a restart.
+- The head has the schema, the roots and the tail; restore points and backups copy it. Collection and backups must work without the key.
+- Workers and remote merges need the object keys in their messages. Unwrapping follows the head's read, so a cold query waits for the key service unless the key is cached.
