@@ -93,6 +93,7 @@ FIXED_SCRIPTS = [
     "recall_is_low_through_ordered_copy.py",
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",
+    "starting_node_refuses_valid_requests.py",
     "rolled_back_namespace_replaces_its_backup.py",
     "recall_route_exceeds_memory_bound.py",
     "recall_route_exceeds_memory_bound.py --long-list",
