@@ -20,6 +20,7 @@ pub(super) struct WorkerHealth(Mutex<BTreeMap<Incarnation, WorkerState>>);
 struct WorkerState {
     /// The units of running queries that prefer this worker.
     assigned_count: usize,
+    replied_at: Instant,
     late_until: Instant,
     failed_until: Instant,
 }
@@ -53,6 +54,17 @@ impl WorkerHealth {
 
     pub(super) fn has_failed(&self, worker: Incarnation, now: Instant) -> bool {
         self.0.lock().get(&worker).is_some_and(|state| now < state.failed_until)
+    }
+
+    /// Returns when `worker` last answered a task, if a query still prefers it.
+    pub(super) fn get_reply_time(&self, worker: Incarnation) -> Instant {
+        self.0.lock().get(&worker).map_or_else(Instant::default, |state| state.replied_at)
+    }
+
+    pub(super) fn record_reply(&self, worker: Incarnation, now: Instant) {
+        if let Some(state) = self.0.lock().get_mut(&worker) {
+            state.replied_at = now;
+        }
     }
 
     pub(super) fn record_lateness(&self, worker: Incarnation, now: Instant) {

@@ -10,6 +10,9 @@ use parking_lot::Mutex;
 /// A task is late after this long, plus twice the time of the slowest comparable one.
 pub(super) const HEDGE_DELAY_MIN: Duration = Duration::from_millis(2);
 
+/// A worker that has answered other tasks since a late one began is hedged after this long without a reply.
+pub(super) const SILENCE_DURATION_MAX: Duration = Duration::from_millis(30);
+
 /// The share of tasks that may be hedged, and the hedges that may be saved up.
 const HEDGES_PER_TASK: f64 = 0.05;
 const SAVED_HEDGE_COUNT_MAX: f64 = 64.0;

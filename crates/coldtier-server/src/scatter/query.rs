@@ -2,7 +2,7 @@
 //!
 //! | A worker that | Is followed by |
 //! |---|---|
-//! | is late | another warm one. The first output counts |
+//! | is late, and answers no other task | another warm one. The first output counts |
 //! | answers no probe, or fails | the next candidate, and at last this node, whose error is the query's |
 //! | is overloaded | another warm one, or else a 429: a cold node would add to the load |
 //! | refuses the request, or lacks an object | nothing, since every node would |
@@ -28,7 +28,7 @@ use super::Scatter;
 use super::accounting::{OutputMemory, TaskReads, get_unreserved_bytes};
 use super::assignment::Candidate;
 use super::health::AssignedUnit;
-use super::hedging::{HEDGE_DELAY_MIN, Phase, PhaseTimes};
+use super::hedging::{HEDGE_DELAY_MIN, Phase, PhaseTimes, SILENCE_DURATION_MAX};
 use super::placement::UnitRoute;
 use super::worker::{create_reply, estimate_request_bytes, get_worker_tenant};
 use crate::rpc::{
@@ -249,6 +249,7 @@ impl RoutedUnit<'_> {
             let may_hedge = !has_hedged && candidates.get(1).is_some_and(Candidate::is_warm);
             let wait_for_hedge = async {
                 self.wait_until_late(phase, started_at).await;
+                self.wait_until_silent(latest, started_at).await;
                 find_untried(&Candidate::is_warm).filter(|_| hedge_budget.take_hedge())
             };
             let (index, attempt) = tokio::select! {
@@ -301,6 +302,19 @@ impl RoutedUnit<'_> {
         }
     }
 
+    /// Completes at once unless `worker` has answered another task since `started_at`. The late one is
+    /// then probably just long, and a hedge would double the work of the costliest tasks.
+    async fn wait_until_silent(&self, worker: &Member, started_at: Instant) {
+        let Scatter { runtime, health, .. } = self.query.scatter;
+        loop {
+            let replied_at = health.get_reply_time(worker.incarnation);
+            if replied_at <= started_at || runtime.now() >= replied_at + SILENCE_DURATION_MAX {
+                return;
+            }
+            runtime.sleep_until(replied_at + SILENCE_DURATION_MAX).await;
+        }
+    }
+
     /// Completes when `worker` has failed a probe. Its attempt may still succeed.
     async fn wait_for_stall(&self, worker: &Member) {
         let Scatter { runtime, peers, health, .. } = self.query.scatter;
@@ -344,6 +358,7 @@ impl RoutedUnit<'_> {
                 return Attempt::Failed(None);
             };
             query.state.lock().reads.add_reads(statistics);
+            health.record_reply(worker.incarnation, runtime.now());
             round_count += statistics.storage_round_trips;
             let error = match result {
                 Ok(output) => return Attempt::Finished(Ok(output), round_count),
