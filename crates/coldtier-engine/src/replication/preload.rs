@@ -16,8 +16,9 @@ const PREFETCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The query rate of a namespace 15 minutes after its only query.
 const ACTIVE_QUERY_RATE_MIN: f64 = 1.0 / 6000.0;
 
-/// A namespace that was queried recently, or awaits a merge. Earlier writes do not count, since a
-/// bulk load touches many namespaces that nobody reads.
+/// A namespace that is queried and cached, or awaits a merge. Earlier writes do not count, since a
+/// bulk load touches many namespaces that nobody reads. Nor do cold queries: a node can answer
+/// those of many more namespaces than its successors can cache.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ActiveNamespace {
     /// The name of the namespace.
@@ -34,7 +35,11 @@ impl Replicator {
             .filter_map(|namespace| {
                 let query_rate = namespace.query_rate.lock().get_rate(now);
                 let head = &namespace.get_cached_head().stored.head;
-                let is_listed = query_rate >= ACTIVE_QUERY_RATE_MIN && head.contents.is_some()
+                let is_cached = || {
+                    let objects = self.open_local_objects(&namespace.name, head.get_segments());
+                    head.contents.is_some() && CachedObject::is_mostly_resident(&objects)
+                };
+                let is_listed = query_rate >= ACTIVE_QUERY_RATE_MIN && is_cached()
                     || policy::needs_idle_compaction(head, &self.config);
                 is_listed.then(|| ActiveNamespace { name: namespace.name.clone(), query_rate })
             })
@@ -69,10 +74,18 @@ impl Replicator {
         }
     }
 
-    async fn preload_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
-        let objects: Vec<_> = (self.segment_reader.list_local_segments(segments))
+    fn open_local_objects(
+        &self,
+        name: &NamespaceName,
+        segments: &[HeadSegment],
+    ) -> Vec<CachedObject> {
+        (self.segment_reader.list_local_segments(segments))
             .filter_map(|segment| Some(self.segment_reader.open_object(name, segment)?.1))
-            .collect();
+            .collect()
+    }
+
+    async fn preload_segments(&self, name: &NamespaceName, segments: &[HeadSegment]) {
+        let objects = self.open_local_objects(name, segments);
         self.segment_reader.prefetch_segments(name, segments);
         while objects.iter().any(CachedObject::is_prefetching) {
             self.runtime.sleep(PREFETCH_POLL_INTERVAL).await;

@@ -21,6 +21,15 @@ const LOAD_BYTES_PER_SECOND_MIN: f64 = 25e6;
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 impl CachedObject {
+    /// Returns whether the loader keeps at least half of the bytes of `objects` cached.
+    pub fn is_mostly_resident(objects: &[CachedObject]) -> bool {
+        let count_bytes = |is_resident| -> u64 {
+            let selected = objects.iter().filter(|other| other.is_resident() == is_resident);
+            selected.map(|other| other.object.get_length()).sum()
+        };
+        count_bytes(true) >= count_bytes(false)
+    }
+
     /// Gives this new object the demand of `predecessors`. If most of their bytes are resident, it
     /// becomes resident too, and this call waits for a bounded time until `ranges` are cached.
     pub async fn inherit_demand(&self, ranges: &[Range<u64>], predecessors: &[CachedObject]) {
@@ -29,11 +38,7 @@ impl CachedObject {
         let count_uses = |other: &Self| other.object.demand.lock().count_uses(now);
         let use_count = predecessors.iter().map(count_uses).fold(0.0, f64::max);
         self.object.demand.lock().inherit_uses(ranges.clone(), use_count, now);
-        let count_bytes = |is_resident| -> u64 {
-            let selected = predecessors.iter().filter(|other| other.is_resident() == is_resident);
-            selected.map(|other| other.object.get_length()).sum()
-        };
-        if use_count == 0.0 || count_bytes(true) < count_bytes(false) {
+        if use_count == 0.0 || !Self::is_mostly_resident(predecessors) {
             return;
         }
         self.try_make_resident(now);
