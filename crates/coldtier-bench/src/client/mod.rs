@@ -283,8 +283,11 @@ impl Client {
         namespace: &str,
         source: &str,
     ) -> Result<(), RequestError> {
-        self.delete_namespace(namespace).await?;
         let body = serde_json::json!({"copy_from_namespace": source}).to_string();
+        if self.send_write(self.choose_node(), namespace, body.clone().into()).await.is_ok() {
+            return Ok(());
+        }
+        self.delete_namespace(namespace).await?;
         self.send_write(self.choose_node(), namespace, body.into()).await.map(drop)
     }
 

@@ -20,6 +20,8 @@ use crate::target::Target;
 
 /// A deletion and a copy take about 7 round trips, so each node makes about 100 copies a second.
 const COPY_CONCURRENCY_PER_NODE: usize = 64;
+/// Fits the connections of a process with 20,000 file descriptors.
+const COPY_CONCURRENCY_MAX: usize = 4800;
 /// Between one pair of buckets.
 const SOURCE_COPY_CONCURRENCY: usize = 3;
 /// Every source whose index is 1 modulo this has an edit history.
@@ -77,7 +79,7 @@ pub(crate) async fn copy_namespaces(
             get_source_name(corpus, corpus.get_source_index(index), bucket_index, bucket_count);
         Ok(retry_request(|| client.replace_with_copy(&name, &source_name)).await?)
     };
-    let concurrency = COPY_CONCURRENCY_PER_NODE * client.get_node_count();
+    let concurrency = COPY_CONCURRENCY_MAX.min(COPY_CONCURRENCY_PER_NODE * client.get_node_count());
     run_concurrently("copying namespaces", namespace_indexes, concurrency, copy_namespace).await
 }
 

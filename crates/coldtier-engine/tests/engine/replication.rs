@@ -166,3 +166,22 @@ async fn working_set_that_follows_a_cache_loss_counts_no_dropped_block_as_loaded
     assert_eq!(replica.query_ids(EVENTUAL).await.unwrap().len(), 2000);
     assert_eq!(owner.store.take_requests().len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn namespaces_with_only_cold_queries_are_not_handed_over() {
+    let owner = TestNode::start_owner().await;
+    let nodes = Vec::from_iter((0..20).map(|index| owner.select_namespace(&format!("n{index}"))));
+    for node in &nodes {
+        node.write_rows(create_upsert(0..500)).await.unwrap();
+    }
+    sleep_seconds(300).await;
+    owner.engine.drop_caches().await;
+    // A busy node loads nothing after a single query.
+    futures::future::join_all(nodes.iter().map(|node| node.assert_ids(0..500))).await;
+    sleep_seconds(5).await;
+    assert_eq!(owner.engine.list_active_namespaces().len(), 0);
+    nodes[3].assert_ids(0..500).await;
+    sleep_seconds(5).await;
+    let names = owner.engine.list_active_namespaces().into_iter().map(|active| active.name);
+    assert_eq!(Vec::from_iter(names), [nodes[3].name.clone()]);
+}
