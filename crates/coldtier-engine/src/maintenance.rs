@@ -9,6 +9,7 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime, catch_panic};
 use coldtier_storage::RequestClass;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::build::policy;
 use crate::compaction::Compactor;
@@ -28,6 +29,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(600);
 /// A collection also renews pinned objects, so its backoff stays far below the grace period.
 const COLLECTION_RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
+/// After a cache loss, every recently written namespace reads its head again. Without this bound,
+/// their retries keep an overloaded store overloaded. See `journal/store-congestion.md`.
+const HEAD_READ_COUNT_MAX: usize = 8;
+
 /// Returns the mean delay before the retry that follows `retry_count` others.
 fn compute_retry_delay(retry_count: u32) -> Duration {
     RETRY_DELAY.saturating_mul(2u32.saturating_pow(retry_count)).min(RETRY_DELAY_MAX)
@@ -47,6 +52,8 @@ pub(crate) struct MaintenanceScheduler {
     due_times: Mutex<BTreeMap<NamespaceName, Instant>>,
     /// The namespaces whose garbage collection is running, or waits for its retry.
     collecting_names: Mutex<BTreeSet<NamespaceName>>,
+    /// For the heads that are not cached, so of namespaces that no request is using.
+    head_read_permits: Semaphore,
 }
 
 impl MaintenanceScheduler {
@@ -68,6 +75,7 @@ impl MaintenanceScheduler {
             collector: collector.clone(),
             due_times: Mutex::default(),
             collecting_names: Mutex::default(),
+            head_read_permits: Semaphore::new(HEAD_READ_COUNT_MAX),
         })
     }
 
@@ -248,6 +256,8 @@ impl MaintenanceScheduler {
         &self,
         name: &NamespaceName,
     ) -> CommitResult<(Arc<Namespace>, Arc<StoredHead>)> {
+        let is_cached = self.registry.open_namespace(name).get_cached_head().confirmed_at.is_some();
+        let _permit = if is_cached { None } else { self.head_read_permits.acquire().await.ok() };
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
         let namespace = self.registry.open_namespace(name);
