@@ -15,6 +15,7 @@ import urllib.request
 from pathlib import Path
 
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+TCP_COUNTERS = ["ActiveOpens", "PassiveOpens", "OutSegs", "RetransSegs"]
 METRICS = {
     "process_cpu_seconds_total": "node_cpu_seconds",
     'query_duration_seconds_count{cache_temperature="cold"}': "cold_query_count",
@@ -23,6 +24,9 @@ METRICS = {
     'query_duration_seconds_sum{cache_temperature="cold"}': "cold_query_seconds",
     'storage_class_bytes_total{class="foreground"}': "foreground_bytes",
     'storage_class_bytes_total{class="bulk"}': "bulk_bytes",
+    "storage_hedges_total": "hedge_count",
+    "storage_retries_total": "retry_count",
+    'storage_requests_total{operation="get"}': "get_count",
     "disk_cache_bytes": "disk_cache_bytes",
 }
 
@@ -37,7 +41,7 @@ def read_machine_counters(interface: str) -> dict[str, float]:
     counters["disk_busy_ms"] = max(float(disk.read_text().split()[9]) for disk in disks)
     lines = Path("/proc/net/snmp").read_text().splitlines()
     tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
-    return counters | {name: float(tcp[name]) for name in ["OutSegs", "RetransSegs"]}
+    return counters | {name: float(tcp[name]) for name in TCP_COUNTERS}
 
 
 def read_node_counters(url: str) -> dict[str, float]:

@@ -257,13 +257,17 @@ impl MaintenanceScheduler {
         name: &NamespaceName,
     ) -> CommitResult<(Arc<Namespace>, Arc<StoredHead>)> {
         let is_cached = self.registry.open_namespace(name).get_cached_head().confirmed_at.is_some();
-        let _permit = if is_cached { None } else { self.head_read_permits.acquire().await.ok() };
+        let permit = if is_cached { None } else { self.head_read_permits.acquire().await.ok() };
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, deadline);
-        let stored = self.head_cache.load_current_head(&namespace, &context).await?;
-        Ok((namespace, stored))
+        let result = self.head_cache.load_current_head(&namespace, &context).await;
+        if permit.is_some() && result.as_ref().is_err_and(EngineError::is_transient) {
+            // A store that fails at once would otherwise get as many reads as without the bound.
+            self.runtime.sleep(RETRY_DELAY).await;
+        }
+        Ok((namespace, result?))
     }
 
     async fn maintain_namespace(self: &Arc<Self>, name: &NamespaceName) -> CommitResult<()> {

@@ -183,3 +183,24 @@ async fn rows_deleted_during_a_merge_of_many_batches_stay_deleted() {
     assert_eq!(count_objects(&node.get_metadata().await), 1);
     node.fail_over().await.assert_ids((0..4).chain(17..36)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn maintenance_of_uncached_namespaces_does_not_flood_a_failing_store() {
+    let owner = TestNode::start_owner().await;
+    let nodes = Vec::from_iter((0..400).map(|index| owner.select_namespace(&format!("n{index}"))));
+    for _ in 0..2 {
+        let writes = nodes.iter().map(|node| node.write_rows(create_upsert(0..2)));
+        futures::future::try_join_all(writes).await.unwrap();
+    }
+    owner.engine.drop_caches().await;
+    *owner.store.is_unreachable.lock() = true;
+    sleep_seconds(700).await;
+    owner.store.take_requests();
+    sleep_seconds(10).await;
+    let request_count = owner.store.take_requests().len();
+    assert!((1..=400).contains(&request_count), "{request_count} requests in 10 s");
+
+    *owner.store.is_unreachable.lock() = false;
+    sleep_seconds(60).await;
+    assert!(owner.store.take_put_count() >= nodes.len());
+}

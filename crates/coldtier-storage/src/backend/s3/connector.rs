@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use coldtier_runtime::hedge_connect;
@@ -19,6 +20,7 @@ use rand::seq::SliceRandom;
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{self, ClientConfig};
 use tower::timeout::Timeout;
@@ -31,6 +33,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Bounds the hedged TCP handshakes, and so the SYNs, to a bucket that does not answer them.
 const PENDING_CONNECT_COUNT_MAX: usize = 3;
+/// A connect that took longer had three slow SYNs. That is congestion, which hedges would multiply.
+const CONGESTED_DURATION: Duration = Duration::from_millis(100);
 /// The kernel would otherwise buffer megabytes of an upload, and hide its progress on a slow link.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
@@ -72,13 +76,28 @@ pub(super) fn create_connector(
     Ok(Connector::new(Timeout::new(HttpsConnector::from((tcp, tls)), CONNECT_TIMEOUT)))
 }
 
+/// A connect keeps its permit when its caller leaves. In a queue of callers that time out, each
+/// would otherwise get a permit at its last moment, and send a SYN.
 fn add_hedging<C: Send + 'static>(connector: Connector<C>) -> Connector<C> {
     let permits = Arc::new(Semaphore::new(PENDING_CONNECT_COUNT_MAX));
+    let is_congested = Arc::new(AtomicBool::new(false));
     Connector::new(service_fn(move |uri: Uri| {
-        let (connector, permits) = (connector.clone(), permits.clone());
+        let (connector, permits, is_congested) =
+            (connector.clone(), permits.clone(), is_congested.clone());
+        let connect = move || connector.clone().oneshot(uri.clone()).boxed();
         async move {
-            let _permit = permits.acquire().await;
-            hedge_connect(move || connector.clone().oneshot(uri.clone()).boxed()).await
+            let permit = permits.acquire_owned().await;
+            let task = tokio::spawn(async move {
+                let (_permit, started_at) = (permit, Instant::now());
+                let attempts = match is_congested.load(Ordering::Relaxed) {
+                    true => connect(),
+                    false => hedge_connect(connect).boxed(),
+                };
+                let result = timeout(CONNECT_TIMEOUT, attempts).await;
+                is_congested.store(started_at.elapsed() > CONGESTED_DURATION, Ordering::Relaxed);
+                result?
+            });
+            task.await?
         }
     }))
 }
@@ -105,8 +124,15 @@ mod tests {
             *counter.lock() += 1;
             pending()
         })));
-        let connects = join_all((0..20).map(|_| connector.clone().oneshot(Uri::default())));
-        assert!(connects.now_or_never().is_none());
-        assert_eq!(*attempt_count.lock(), PENDING_CONNECT_COUNT_MAX);
+        // 100 callers a second for 20 s, each of which leaves after 1 s.
+        let connect = async |index| {
+            tokio::time::sleep(Duration::from_millis(10) * index).await;
+            timeout(Duration::from_secs(1), connector.clone().oneshot(Uri::default())).await
+        };
+        let mut connects = Box::pin(join_all((0..2000).map(connect)));
+        assert!(timeout(Duration::from_secs(5), &mut connects).await.is_err());
+        *attempt_count.lock() = 0;
+        assert!(timeout(5 * CONNECT_TIMEOUT, connects).await.is_err());
+        assert_eq!(*attempt_count.lock(), 5 * PENDING_CONNECT_COUNT_MAX);
     }
 }

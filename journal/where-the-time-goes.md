@@ -1,0 +1,62 @@
+# Where the time of the main job goes
+
+## Question for many machines
+
+One machine holds three nodes' share of the fleet. With 300 nodes, one Zipf distribution covers 800,000 namespaces: the busiest gets 1,400 queries a second, and more of the others are cold.
+Which machines and queries are last there, and what do they wait for?
+
+## Method
+
+Each response states the node's waits in `performance.times`, and `cache-loss` sums them by latency. `scripts/sample_machine.py` reads each machine's counters every second, and `scripts/report_time.py` prints the tables.
+
+**The limit** of a query is 80 ms for each round, at most three, plus its own bytes at 200 MB/s. The limit for loading 1 GB is what the link leaves beside the foreground reads.
+
+```sh
+coldtier serve --threads 4 --memory-cache-size 2GiB --disk-cache-size 4GiB --store 's3://shard0?endpoint=http://STORE0:9000,...'
+coldtier bench load --corpus fleet --skip-delete
+coldtier bench run scenario --corpus fleet --skip-load --warmup 5s --check-count 4 --phases-file PHASES --run-id ID --shard INDEX/24
+```
+
+Nodes have 4 cores and links capped at 200 MB/s. Stores have 8 cores. All are virtual machines whose network is tunnelled in software, on hosts with other tenants.
+The 300 nodes ran with [a patch](../experiments/read-path/unverified-fleet-copies.patch) that skips the verification of the load's copies, which would have read 24 TB.
+**A mistake in all three runs below:** the binary was built with `lto = "off"`, which also stops inlining between code units. Queries then take 1.4 to 2.5 times the CPU, and index builds ten times.
+
+## The first table
+
+Commit `b729033b`, one run each. Each column is the first loss. No checked answer was wrong.
+
+| | 3 nodes on one loaded machine | 12 nodes, 4 stores | **Full size:** 300 nodes, 64 stores |
+|---|--:|--:|--:|
+| Namespaces; queries a second | 8,001; 200 | 32,004; 800 | 800,100; 20,100 |
+| Failed queries | 0 | 2 of 48,146 | **91%**, and 98% in a second loss |
+| First queries: p50; p99, ms | 288; 449 | 353; 1,050 | failed; failed |
+| **Typical answered first query** (middle 10%), ms | 289 | 353 | 887 |
+| Its limit | 251 | 251 | 250 |
+| Waiting for the head; for two rounds | 91; 191 | 102; 214 | 141; 404 |
+| Computing; queues in the node; disk | 1.7; 0.1; 0 | 1.8; 0.1; 0 | 2.9; 7.7; 0 |
+| Client, entry node and forwarding | 4 | 36 | 331 |
+| **Slowest 1% of those**, ms | 489 | 1,614 | 29,496 |
+| Their limit | 268 | 259 | 248 |
+| Waiting for the head; for two rounds | 118; 358 | 433; 1,053 | 5,490; 18,365 |
+| Computing; queues in the node; disk | 5.6; 1.1; 0 | 7.3; 2.3; 0 | 4.9; 119; 0 |
+| Client, entry node and forwarding | 6 | 119 | 5,516 |
+| Their MB; requests | 5.6; 21 | 3.8; 24 | 1.6; 29 |
+| **Seconds until half; 90%; all nodes** had loaded 1 GB (limit: 7.5) | | 28; 32; 45 | None did |
+| ... answered a quarter of their queries warm | | 14; 26; 39 | Under half did |
+| **The fastest 90% of the nodes:** CPU busy; stolen; idle, % | | 41; 16; 42 | 69; 12; 19 |
+| Their link: foreground; bulk, MB/s. Disk busy, % | 64; 66 | 67; 48. 2 | 15; 0.3. 0.1 |
+| **The slowest 10%:** CPU busy; stolen; idle, % | | 27; **56**; 17 | 44; **41**; 15 |
+| Stores: CPU busy; stolen, %. MB/s sent | | 20; 10. 332 | 34; 23. **96**, of about 560 needed |
+
+One of the 24 generators' reports at full size was lost. The others have 1,140,430 queries.
+
+## Why the last ones were last
+
+- **On one machine: waiting for others.** The slowest 1% need 28 ms of the link, and share it with 68 MB of other queries. Computing is 1% of their time, so only fewer bytes help.
+- **On 12 machines: slower machines.** The slowest nodes lost over half of their CPU time to their hosts, with no more work than the others. Their tunnels then delay every packet.
+  One was demoted, and its successors began to load 625 namespaces each, of which it had cached 30. They still read 240 MB/s four minutes after the traffic had ended.
+  [A handover now lists only cached namespaces](store-congestion.md#handovers).
+- **At full size: a fault, which the product made worse.** The stores' network carried 290 MB/s each in the first seconds, half of the demand. Half of the queries could have been answered.
+  Instead 58 of 64 stores fell below 100 MB/s within 30 s and stayed there, with their CPU as busy as before and mostly small packets. See [store congestion](store-congestion.md).
+
+A plain HTTP client's floor was measured only on the 12 machines, while those loads ran, so it is not usable: p50 345 to 591 ms, p99 638 to 1,771 ms.
