@@ -187,14 +187,14 @@ async fn rows_deleted_during_a_merge_of_many_batches_stay_deleted() {
 #[tokio::test(start_paused = true)]
 async fn maintenance_of_uncached_namespaces_does_not_flood_a_failing_store() {
     let owner = TestNode::start_owner().await;
-    let nodes = Vec::from_iter((0..400).map(|index| owner.select_namespace(&format!("n{index}"))));
-    for _ in 0..2 {
-        let writes = nodes.iter().map(|node| node.write_rows(create_upsert(0..2)));
+    let nodes = Vec::from_iter((0..200).map(|index| owner.select_namespace(&format!("n{index}"))));
+    for request in [create_upsert(0..200), create_delete(0..40)] {
+        let writes = nodes.iter().map(|node| node.write_rows(request.clone()));
         futures::future::try_join_all(writes).await.unwrap();
     }
     owner.engine.drop_caches().await;
     *owner.store.is_unreachable.lock() = true;
-    sleep_seconds(700).await;
+    sleep_seconds(200).await;
     owner.store.take_requests();
     sleep_seconds(10).await;
     let request_count = owner.store.take_requests().len();

@@ -18,7 +18,7 @@
 //! every 5 s. An upload times out only while it sends nothing. A node keeps 20
 //! `--spare-connections` open to each bucket. It opens them one at a time, and backs off for up to
 //! 16 s after failures. A TCP connect that a data request waits for is repeated after 20 ms, and at
-//! most three are pending for a bucket.
+//! most three are pending for a bucket. After a slow connect, the next is not repeated.
 //!
 //! A read that receives nothing for longer than its bucket's usual latency allows, at least 100 ms,
 //! is *hedged*: a second request asks for the remaining bytes. About 15% of reads can be. A read

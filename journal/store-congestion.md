@@ -1,0 +1,50 @@
+# A store that is congested without a 503
+
+## Problem
+
+[At full size](where-the-time-goes.md) the stores' network carried half of the demand, and 91% to 98% of the queries failed. 58 of 64 stores sent under 100 MB/s instead of 290, mostly in small packets.
+
+## Reproduction
+
+96 node processes on 12 machines of 8 cores, and 4 stores of 4 cores. The fleet has 50,000 namespaces and 1,250 queries a second, so each store has the demand and the namespaces of one at full size.
+Each row is one cache loss of 60 s, and then 25 s at half the rate. The runs were in this order, with one binary.
+
+| Nodes | Failed queries | At half the rate | MB/s of a store | Its retransmissions a second |
+|---|--:|--:|--:|--:|
+| Before, directly after the load | 99.0% | 91% | 54 to 64 | 13,000 to 16,000 |
+| **With the two changes below**, restarted | **15.2%** | 1.7% | 423 to 550 | 900 to 1,700 |
+| Before, restarted | 98.7% (one of two generators) | | | |
+
+The third row shows that the collapse needs no backlog of maintenance, so the gain is that of the connects. Their two rules were not measured separately.
+A fourth run, with the changes and a backlog, was abandoned while it reloaded its namespaces. So the bound on maintenance has only a count in virtual time.
+
+## Connects
+
+A bucket had at most three pending connects, but a caller that timed out cancelled its own. In a queue of such callers, each got a permit at its last moment and sent a SYN.
+So the limit did not bound their rate, and hardly any connect completed. A connect now runs to its end and keeps its permit.
+
+Each connect was also repeated after 20, 60 and 140 ms, which multiplies the SYNs exactly when the round trip is long. After a connect of over 100 ms, the next is not repeated.
+
+**Wrong guess:** that the limit of three, which ended [an earlier flood](thousand-nodes.md#syn-floods), was a limit on the rate. Its test had no caller that left.
+
+## Maintenance
+
+A timer of a written namespace reads its head, and retried that every 2 s. After a cache loss no such head is cached, and after the load each of the 300 nodes had up to 2,667 timers.
+At most 8 of those reads now run at once, and one that fails holds its permit for 2 s. A namespace with a cached head is not affected, so no writer waits for a permit.
+
+## Handovers
+
+A node that gave up its slots listed every namespace that had been queried in 15 minutes, and its successors loaded all of them: about 70 GB for caches of 4 GiB.
+It now lists those that it has cached, and those that await a merge. The gain was not measured on real nodes.
+
+| Rejected on paper | Reason |
+|---|---|
+| The loader drops queued loads beyond the cache's size | Each successor would still read a cache's worth of namespaces that were used once |
+| The successor's loader takes over the query rates | They decay at another rate than its own counts, and would displace its busy namespaces |
+
+## What stands in the way
+
+- **The excess is not shed early.** With the changes, answered first queries still had a median of 1.3 s, and the others failed after their timeouts. Only a 503 narrows the foreground windows.
+  Timeouts should too, but at 300 nodes and 64 buckets a node has about one query in flight for each bucket, so a window is too coarse. It needs a probability of refusal for each bucket.
+- **Loads keep the store full.** At half the rate the stores sent more, 550 MB/s, because each node may always have 4 MiB of bulk reads in flight for each bucket.
+- **The test network.** A store machine carries 290 to 550 MB/s, so the fleet on 300 nodes needs about 130 of them. With the nodes, that exceeds the 2,048 cores that were available.
