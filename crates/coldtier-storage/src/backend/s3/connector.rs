@@ -28,7 +28,9 @@ use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt, service_fn};
 
 /// Shorter than a swap's attempt timeout, so that an unreachable store is a definite failure.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Also covers the wait for a permit. A connect that got one at its last moment would waste a SYN.
+const QUEUED_CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Below the time after which a NAT gateway (350 s on AWS) or a tunnel (30 s) forgets a silent peer.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Bounds the hedged TCP handshakes, and so the SYNs, to a bucket that does not answer them.
@@ -60,9 +62,10 @@ pub(super) fn create_connector(
     if is_hedged {
         tcp = add_hedging(tcp);
     }
+    let total_timeout = if is_hedged { QUEUED_CONNECT_TIMEOUT } else { CONNECT_TIMEOUT };
     if endpoint.scheme() == Some(&Scheme::HTTP) {
         let plaintext = tcp.map_response(MaybeHttpsStream::Http);
-        return Ok(Connector::new(Timeout::new(plaintext, CONNECT_TIMEOUT)));
+        return Ok(Connector::new(Timeout::new(plaintext, total_timeout)));
     }
     if let Some(proxy) = Matcher::from_env().intercept(endpoint) {
         let tunnel = Tunnel::new(proxy.uri().clone(), tcp);
@@ -73,11 +76,9 @@ pub(super) fn create_connector(
         .with_safe_default_protocol_versions()?
         .with_platform_verifier()?
         .with_no_client_auth();
-    Ok(Connector::new(Timeout::new(HttpsConnector::from((tcp, tls)), CONNECT_TIMEOUT)))
+    Ok(Connector::new(Timeout::new(HttpsConnector::from((tcp, tls)), total_timeout)))
 }
 
-/// A connect keeps its permit when its caller leaves. In a queue of callers that time out, each
-/// would otherwise get a permit at its last moment, and send a SYN.
 fn add_hedging<C: Send + 'static>(connector: Connector<C>) -> Connector<C> {
     let permits = Arc::new(Semaphore::new(PENDING_CONNECT_COUNT_MAX));
     let is_congested = Arc::new(AtomicBool::new(false));
@@ -86,18 +87,14 @@ fn add_hedging<C: Send + 'static>(connector: Connector<C>) -> Connector<C> {
             (connector.clone(), permits.clone(), is_congested.clone());
         let connect = move || connector.clone().oneshot(uri.clone()).boxed();
         async move {
-            let permit = permits.acquire_owned().await;
-            let task = tokio::spawn(async move {
-                let (_permit, started_at) = (permit, Instant::now());
-                let attempts = match is_congested.load(Ordering::Relaxed) {
-                    true => connect(),
-                    false => hedge_connect(connect).boxed(),
-                };
-                let result = timeout(CONNECT_TIMEOUT, attempts).await;
-                is_congested.store(started_at.elapsed() > CONGESTED_DURATION, Ordering::Relaxed);
-                result?
-            });
-            task.await?
+            let (_permit, started_at) = (permits.acquire().await, Instant::now());
+            let attempts = match is_congested.load(Ordering::Relaxed) {
+                true => connect(),
+                false => hedge_connect(connect).boxed(),
+            };
+            let result = timeout(CONNECT_TIMEOUT, attempts).await;
+            is_congested.store(started_at.elapsed() > CONGESTED_DURATION, Ordering::Relaxed);
+            result?
         }
     }))
 }
@@ -124,13 +121,13 @@ mod tests {
             *counter.lock() += 1;
             pending()
         })));
-        // 100 callers a second for 20 s, each of which leaves after 1 s.
-        let connect = async |index| {
-            tokio::time::sleep(Duration::from_millis(10) * index).await;
-            timeout(Duration::from_secs(1), connector.clone().oneshot(Uri::default())).await
-        };
-        let mut connects = Box::pin(join_all((0..2000).map(connect)));
-        assert!(timeout(Duration::from_secs(5), &mut connects).await.is_err());
+        let connects = join_all((0..30).map(|_| connector.clone().oneshot(Uri::default())));
+        let mut connects = Box::pin(connects);
+        assert!((&mut connects).now_or_never().is_none());
+        assert_eq!(*attempt_count.lock(), PENDING_CONNECT_COUNT_MAX);
+
+        // After the first have timed out, none is hedged.
+        assert!(timeout(CONNECT_TIMEOUT * 3 / 2, &mut connects).await.is_err());
         *attempt_count.lock() = 0;
         assert!(timeout(5 * CONNECT_TIMEOUT, connects).await.is_err());
         assert_eq!(*attempt_count.lock(), 5 * PENDING_CONNECT_COUNT_MAX);

@@ -11,18 +11,16 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{Either, select};
 use http::{HeaderValue, Uri, header};
 use hyper::body::{Body, Frame, Incoming};
 use object_store::client::HttpRequest;
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tower::{BoxError, ServiceExt};
 
-use super::connector::Connector;
+use super::connector::{CONNECT_TIMEOUT, Connector};
 use super::http_connection::HttpConnection;
 use super::request_body::ProgressBody;
 use super::spares::SpareSlots;
@@ -36,6 +34,14 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 const UNANSWERED_DURATION_MIN: Duration = Duration::from_millis(900);
 /// Bounds the handshakes with a store that is merely slow.
 const DISCARD_INTERVAL_MIN: Duration = Duration::from_secs(5);
+/// The connects of a pool, with their TLS handshakes. The connector has a lower limit for TCP.
+const CONNECT_COUNT_MAX: usize = 32;
+/// Once a request has waited this long, the newest gets the next connection. The oldest would time
+/// out before its response, which closes the connection. See `journal/store-congestion.md`.
+const BACKLOG_DURATION_MIN: Duration = Duration::from_millis(250);
+
+/// A connection, and whether it has been used before.
+type Acquisition = Result<(HttpConnection, bool), BoxError>;
 
 pub(super) enum SendError {
     /// No byte of the request was written.
@@ -54,8 +60,9 @@ pub(super) struct ConnectionPool {
 struct State {
     /// With the time of their release, the most recent last.
     idle: VecDeque<(HttpConnection, Instant)>,
-    /// The requests that are connecting, and would take a released connection instead.
-    waiters: VecDeque<oneshot::Sender<HttpConnection>>,
+    /// The requests without a connection, with the time of their arrival.
+    waiters: VecDeque<(oneshot::Sender<Acquisition>, Instant)>,
+    connect_count: usize,
     discarded_at: Option<Instant>,
 }
 
@@ -124,17 +131,13 @@ impl ConnectionPool {
         }
     }
 
-    /// Returns a connection, and whether it comes from the pool.
-    async fn acquire_connection(
-        self: &Arc<Self>,
-        endpoint: &Uri,
-    ) -> Result<(HttpConnection, bool), BoxError> {
-        let released = loop {
+    async fn acquire_connection(self: &Arc<Self>, endpoint: &Uri) -> Acquisition {
+        let receiver = loop {
             let mut state = self.state.lock();
             let Some((mut connection, _)) = state.idle.pop_back() else {
                 let (sender, receiver) = oneshot::channel();
-                while state.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
-                state.waiters.push_back(sender);
+                state.waiters.push_back((sender, Instant::now()));
+                self.start_connect(&mut state, endpoint);
                 break receiver;
             };
             drop(state);
@@ -142,20 +145,28 @@ impl ConnectionPool {
                 return Ok((connection, true));
             }
         };
-        let (stream, started_at) =
-            (self.connector.clone().oneshot(endpoint.clone()), Instant::now());
-        let connect = async move { Ok::<_, BoxError>(HttpConnection::open(stream.await?).await?) };
-        match select(connect.boxed(), released).await {
-            Either::Left((connection, _)) => Ok((connection?, false)),
-            Either::Right((Err(_), connect)) => Ok((connect.await?, false)),
-            Either::Right((Ok(connection), connect)) => {
-                let pool = self.clone();
-                tokio::spawn(async move {
-                    connect.await.map(|connection| pool.release_connection(connection, started_at))
-                });
-                Ok((connection, true))
-            }
+        timeout(CONNECT_TIMEOUT, receiver).await??
+    }
+
+    /// Starts a connect if a waiter has none. It outlives the waiter, and serves whichever is next.
+    fn start_connect(self: &Arc<Self>, state: &mut State, endpoint: &Uri) {
+        state.waiters.retain(|(waiter, _)| !waiter.is_closed());
+        if state.connect_count >= state.waiters.len().min(CONNECT_COUNT_MAX) {
+            return;
         }
+        state.connect_count += 1;
+        let (pool, endpoint) = (self.clone(), endpoint.clone());
+        tokio::spawn(async move {
+            let connect = async {
+                let stream = pool.connector.clone().oneshot(endpoint.clone()).await?;
+                Ok((HttpConnection::open(stream).await?, false))
+            };
+            let result = connect.await;
+            let mut state = pool.state.lock();
+            state.connect_count -= 1;
+            pool.deliver_result(&mut state, result);
+            pool.start_connect(&mut state, &endpoint);
+        });
     }
 
     /// Keeps `connection`, unless the pool was discarded after `acquired_at`.
@@ -164,14 +175,25 @@ impl ConnectionPool {
             return;
         }
         let mut state = self.state.lock();
-        if state.discarded_at.is_some_and(|time| time > acquired_at) {
-            return;
+        if state.discarded_at.is_none_or(|time| time <= acquired_at) {
+            self.deliver_result(&mut state, Ok((connection, true)));
         }
-        while let Some(waiter) = state.waiters.pop_front() {
-            let Err(returned) = waiter.send(connection) else { return };
-            connection = returned;
+    }
+
+    /// Gives `result` to a waiter, or keeps its connection.
+    fn deliver_result(&self, state: &mut State, mut result: Acquisition) {
+        while let Some((_, queued_at)) = state.waiters.front() {
+            let waiter = match result.is_ok() && queued_at.elapsed() > BACKLOG_DURATION_MIN {
+                true => state.waiters.pop_back(),
+                false => state.waiters.pop_front(),
+            };
+            let Some((waiter, _)) = waiter else { break };
+            let Err(returned) = waiter.send(result) else { return };
+            result = returned;
         }
-        if state.idle.len() < self.max_idle_connections {
+        if let Ok((connection, _)) = result
+            && state.idle.len() < self.max_idle_connections
+        {
             state.idle.push_back((connection, Instant::now()));
         }
     }
@@ -235,5 +257,52 @@ impl Body for PooledBody {
             self.release_connection();
         }
         frame
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use futures::future::join_all;
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::sleep;
+    use tower::service_fn;
+
+    use super::super::connector::Connection;
+    use super::*;
+
+    #[tokio::test]
+    async fn slow_connects_outlive_their_requests_and_serve_the_newest_ones() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut streams = Vec::new();
+        for _ in 0..4 * CONNECT_COUNT_MAX {
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            streams.push((stream, listener.accept().await.unwrap()));
+        }
+        let (streams, _accepted): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
+        let (streams, connect_count) =
+            (Arc::new(Mutex::new(streams)), Arc::<AtomicUsize>::default());
+        let counter = connect_count.clone();
+        let connector = Connector::new(service_fn(move |_| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            let stream = streams.lock().pop().unwrap();
+            async move {
+                sleep(Duration::from_millis(1500)).await;
+                Ok(Connection::Http(hyper_util::rt::TokioIo::new(stream)))
+            }
+        }));
+        tokio::time::pause();
+        let pool = ConnectionPool::start(connector, SpareSlots::default(), 0);
+        // For 4 s, 200 requests a second wait up to 1 s each.
+        let acquire = async |index| {
+            sleep(Duration::from_millis(5) * index).await;
+            let (started_at, endpoint) = (Instant::now(), Uri::default());
+            let result = timeout(Duration::from_secs(1), pool.acquire_connection(&endpoint)).await;
+            result.is_ok() && started_at.elapsed() < BACKLOG_DURATION_MIN
+        };
+        let prompt_count = join_all((0..800).map(acquire)).await.iter().filter(|&&x| x).count();
+        assert_eq!(prompt_count, 2 * CONNECT_COUNT_MAX);
+        assert_eq!(connect_count.load(Ordering::Relaxed), 4 * CONNECT_COUNT_MAX);
     }
 }
