@@ -101,6 +101,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Zones, and warm caches after their loss](standbys.md)
 - [Connections and credentials of the S3 client](storage-client.md)
 - [Storage outages and failing cache disks](storage-outage.md)
+- [A store that is congested without a 503](store-congestion.md)
 - [Striping large segments](striping.md)
 - [The outcome of a swap](swap-outcomes.md)
 - [The synthetic corpus](synthetic-corpus.md)
@@ -120,6 +121,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Warm queries](warm-queries.md)
 - [A cached namespace stays cached](warm-stays-warm.md)
 - [The mix with writes on three nodes](warm-throughput.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Parsing requests](wire-parsing.md)
 - [The order of abandoned writes](write-ordering.md)
 - [Retried writes](write-retries.md)

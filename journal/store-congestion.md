@@ -25,6 +25,9 @@ So the limit did not bound their rate, and hardly any connect completed. A conne
 
 Each connect was also repeated after 20, 60 and 140 ms, which multiplies the SYNs exactly when the round trip is long. After a connect of over 100 ms, the next is not repeated.
 
+The pool also gave each free connection to its oldest waiter, whose timeout was about to close it again: the stores had 3,000 to 5,000 orphaned sockets.
+The pool now owns its connects, and after a wait of 250 ms serves the newest request first. That came after the runs above.
+
 **Wrong guess:** that the limit of three, which ended [an earlier flood](thousand-nodes.md#syn-floods), was a limit on the rate. Its test had no caller that left.
 
 ## Maintenance
