@@ -56,11 +56,17 @@ impl Corpus {
         }
         let norms: Vec<_> =
             vectors.iter().map(|row| compute_dot_product(row, row).sqrt()).collect();
-        let compute_distances = |query: &Vec<f32>| {
-            let rows = vectors.iter().zip(&norms);
-            rows.map(|(row, norm)| 1.0 - compute_dot_product(query, row) / norm).collect()
+        // The queries of a batch share one pass over the rows.
+        let compute_distances = |batch: &[Vec<f32>]| {
+            let mut distances = vec![Vec::with_capacity(vectors.len()); batch.len()];
+            for (row, norm) in vectors.iter().zip(&norms) {
+                for (distances, query) in distances.iter_mut().zip(batch) {
+                    distances.push(1.0 - compute_dot_product(query, row) / norm);
+                }
+            }
+            distances
         };
-        let distances = queries.par_iter().map(compute_distances).collect();
+        let distances = queries.par_chunks(32).flat_map_iter(compute_distances).collect();
         let mut sorted_paths = paths.clone();
         sorted_paths.sort_unstable();
         Ok(Self { vectors, paths, sorted_paths, texts, queries, kinds, distances })
