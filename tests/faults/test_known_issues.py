@@ -23,7 +23,6 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
-    "recall_is_low_for_mixtures_of_few_features.py --noise --delete-neighbors",
     "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
     "patch_survives_hanging_scratch_disk.py",
@@ -78,6 +77,7 @@ FIXED_SCRIPTS = [
     "column_names_exceed_memory_bound.py",
     "pipelined_writes_overtake_each_other.py",
     "recall_is_low_for_mixtures_of_few_features.py --noise",
+    "recall_is_low_for_mixtures_of_few_features.py --noise --delete-neighbors",
     "backlog_of_recreations_reaches_deadline.py",
     "waiting_uploads_exceed_memory_bound.py",
     "mixed_overload_exceeds_memory_bound.py",

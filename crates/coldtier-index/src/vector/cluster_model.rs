@@ -10,11 +10,8 @@ use super::prepared::PreparedQuery;
 use super::routing::{RADIUS_COUNT, Routing};
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
-/// The scale of the logistic distribution is this up to the typical deviation of the cosine, which is that
-/// of embeddings. Beyond it, the scale grows by this share of the deviation.
-const TYPICAL_TEMPERATURE: f32 = 0.046;
-pub(crate) const TYPICAL_COSINE_DEVIATION: f32 = 0.13;
-const TEMPERATURE_SLOPE: f32 = 0.6;
+/// A probe is planned for the distance at which the total mass is this for each neighbor.
+pub(crate) const MASS_PER_NEIGHBOR: f32 = 3.0;
 
 /// The scale that a normal error adds, relative to its deviation.
 const ERROR_WEIGHT: f32 = 0.5;
@@ -35,9 +32,8 @@ pub(crate) struct ClusterModel {
 }
 
 impl ClusterModel {
-    pub(crate) fn new(query: &PreparedQuery<'_>, routing: &Routing<'_>) -> Self {
-        let excess = (routing.header.cosine_deviation - TYPICAL_COSINE_DEVIATION).max(0.0);
-        let temperature = TYPICAL_TEMPERATURE + TEMPERATURE_SLOPE * excess;
+    /// `temperature` is the scale of the logistic distribution.
+    pub(crate) fn new(query: &PreparedQuery<'_>, routing: &Routing<'_>, temperature: f32) -> Self {
         let unit_error = ERROR_WEIGHT * query.compute_unit_score_error();
         let directory = query.get_directory();
         let mut blocks = Vec::with_capacity(query.cluster_scores.len().div_ceil(BLOCK_ROW_COUNT));

@@ -210,6 +210,12 @@ impl<'a> Directory<'a> {
         self.boundaries.iter().map(|[position, _]| u32::from_le_bytes(*position))
     }
 
+    /// Returns the positions of a cluster. Unlike [`Self::get_positions`], it checks only their order.
+    pub(crate) fn get_unchecked_positions(&self, cluster_index: u32) -> Range<u32> {
+        let [start, end] = [0, 1].map(|offset| self.get_boundary(cluster_index + offset)[0]);
+        start..end.max(start)
+    }
+
     /// Writes the number of rows of each cluster to `counts`.
     #[inline(always)]
     pub(crate) fn count_cluster_rows(&self, counts: &mut [f32]) {
@@ -272,7 +278,7 @@ pub(crate) fn pack_key(score: f32, index: u32) -> u64 {
 
 /// Returns the index and the score of a result of [`pack_key`].
 #[inline(always)]
-fn unpack_key(key: u64) -> (u32, f32) {
+pub(crate) fn unpack_key(key: u64) -> (u32, f32) {
     let ordered_bits = (key >> 32) as u32;
     let bits = if ordered_bits >> 31 == 0 { !ordered_bits } else { ordered_bits ^ 1 << 31 };
     (key as u32, f32::from_bits(bits))

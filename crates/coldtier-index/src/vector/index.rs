@@ -47,6 +47,7 @@ use serde::{Deserialize, Serialize};
 use super::codes::ErrorSample;
 use super::digests::DigestTables;
 use super::directory::{Directory, get_clusters_length, get_directory_length};
+use super::extents::REQUEST_COST;
 use super::ordered_copy::{CopyLayout, get_copy_block_length};
 use super::rotation::rotate_vector;
 use super::routing::{Routing, RoutingHeader};
@@ -56,6 +57,11 @@ use crate::format::FormatVersion;
 use crate::model::{AttributeId, IndexError, Result, VectorType};
 use crate::plan::SegmentReader;
 use crate::simd::BLOCK_ROW_COUNT;
+
+/// Beyond this length of the codes, the cost of a request grows in proportion, as the storage
+/// planner raises it for a round of many requests.
+const FIXED_COST_CODES_LENGTH_MAX: f32 = 40e6;
+const COST_FACTOR_MAX: f32 = 8.0;
 
 /// The description of an index. Positions are in the order clustered, unclustered, zero.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +163,16 @@ impl VectorIndex {
         Ok(index)
     }
 
+    /// Returns the index of `header` that is being built, and has no stored bytes.
+    pub(crate) fn from_header(header: Header) -> Self {
+        Self {
+            header,
+            data_offset: 0,
+            root_directory: Bytes::new(),
+            offset_range: Default::default(),
+        }
+    }
+
     fn validate_header(&self) -> Result<(), String> {
         let Header { clustered_count, unclustered_count, zero_count, cluster_count, .. } =
             self.header;
@@ -237,6 +253,12 @@ impl VectorIndex {
             0,
             self.get_code_size(),
         )
+    }
+
+    /// Returns the unneeded bytes that cost as much as one more request.
+    pub(crate) fn get_request_cost(&self) -> f32 {
+        let ratio = self.get_codes_length() as f32 / FIXED_COST_CODES_LENGTH_MAX;
+        REQUEST_COST * ratio.clamp(1.0, COST_FACTOR_MAX)
     }
 
     pub(crate) fn get_clusters_length(&self) -> u64 {

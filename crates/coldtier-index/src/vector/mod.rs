@@ -5,12 +5,15 @@
 //! column stores the ordinal of each position. The exact vectors are in the rows, not in the index.
 
 mod build;
+pub(crate) mod calibration;
 pub(crate) mod chance;
 pub(crate) mod cluster_model;
+pub(crate) mod cluster_selection;
 pub(crate) mod codes;
 pub(crate) mod digests;
 pub(crate) mod directory;
 pub(crate) mod distance;
+pub(crate) mod extents;
 pub(crate) mod index;
 pub(crate) mod key_filter;
 pub(crate) mod ordered_copy;

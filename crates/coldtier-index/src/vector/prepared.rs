@@ -9,7 +9,7 @@ use super::routing::Routing;
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
 pub(crate) struct PreparedQuery<'a> {
-    index: &'a VectorIndex,
+    pub(super) index: &'a VectorIndex,
     directory: Bytes,
     /// The query minus the center, rotated.
     pub(crate) rotated: Vec<f32>,

@@ -21,8 +21,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::calibration::Calibration;
+use super::chance::compute_exponential;
 use super::codes::{LookupTables, get_block_length, score_blocks};
-use crate::simd::BLOCK_ROW_COUNT;
+use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
 pub(crate) const RADIUS_COUNT: usize = 4;
 
@@ -30,13 +32,16 @@ pub(crate) const RADIUS_COUNT: usize = 4;
 type ProfileRow = [[u8; 2]; BLOCK_ROW_COUNT];
 type ProfileBlock = [ProfileRow; 1 + RADIUS_COUNT];
 
+/// A residual list is worth one request where its score is this many standard deviations, relative to
+/// the expected greatest of random scores. Its value doubles with each such step.
+const RESIDUAL_SCORE_OFFSET: f32 = 0.7;
+const RESIDUAL_SCORE_STEP: f32 = 0.2;
+const RESIDUAL_LIST_COUNT_MAX: usize = 32;
+
 /// What version 4 adds to the header of a large column.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RoutingHeader {
-    /// The standard deviation of the cosine between a row's residual and another row's offset from
-    /// the same centroid, or the origin's if that is greater: where norms vary, a short query prefers the
-    /// short rows of every cluster.
-    pub(crate) cosine_deviation: f32,
+    pub(crate) calibration: Calibration,
     pub(crate) residual_list_count: u32,
     /// The rows of all residual lists.
     pub(crate) residual_row_count: u32,
@@ -139,11 +144,28 @@ impl<'a> Routing<'a> {
         self.profiles[cluster_index / BLOCK_ROW_COUNT][0][cluster_index % BLOCK_ROW_COUNT][1] >= 128
     }
 
-    /// Returns -2 times the product of the query of `tables` and each residual centroid.
-    pub(crate) fn score_residual_lists(&self, tables: &LookupTables) -> Vec<f32> {
+    /// Returns the ascending residual lists whose direction is that of the query of `tables` beyond chance,
+    /// and the requests that each is worth.
+    pub(crate) fn list_promising_lists(&self, tables: &LookupTables) -> Vec<(usize, f32)> {
+        // Each is -2 times the product of the query and a centroid.
         let mut scores = score_blocks(self.residual_centroid_blocks, self.bit_count, tables);
         scores.truncate(self.header.residual_list_count as usize);
-        scores
+        let count = scores.len() as f32;
+        let deviation = (Simd::detect().compute_dot_product(&scores, &scores) / count).sqrt();
+        // The greatest of `count` normal variables is about this.
+        let chance_max = 1.0 + 0.22 * (scores.len().max(1).ilog2() as f32);
+        let (origin, step) = (chance_max + RESIDUAL_SCORE_OFFSET, RESIDUAL_SCORE_STEP);
+        let score_max = -deviation * (origin - 5.0 * step);
+        let mut lists =
+            Vec::from_iter(scores.into_iter().enumerate().filter(|list| list.1 < score_max));
+        lists.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
+        lists.truncate(RESIDUAL_LIST_COUNT_MAX);
+        lists.sort_unstable_by_key(|list| list.0);
+        for (_, score) in &mut lists {
+            *score =
+                compute_exponential((-*score / deviation - origin) / step * std::f32::consts::LN_2);
+        }
+        lists
     }
 
     /// Returns the rows of a residual list among those of all lists.

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 
 use super::copy_plan::CopyPlan;
-use super::extents::REQUEST_COST;
 use super::mask::BitMask;
 use super::{Neighbor, VectorSearch};
 use crate::format::FormatVersion;
@@ -31,11 +30,6 @@ const SELECTIVE_COPY_REQUEST_COUNT_MAX: f32 = 8.0;
 
 /// Behind such a filter, or in a larger segment, up to this many matches are scored without their codes.
 const DIRECT_MATCH_COUNT_MAX: usize = 128;
-
-/// Beyond this length of the codes, the cost of a request grows in proportion, as the storage
-/// planner raises it for a round of many requests.
-const FIXED_COST_CODES_LENGTH_MAX: f32 = 40e6;
-const COST_FACTOR_MAX: f32 = 8.0;
 
 /// The nanoseconds to select and score one row. Its bytes alone understate them for a short vector.
 const SCORED_ROW_COST: usize = 2000;
@@ -162,18 +156,12 @@ impl<'a> Column<'a> {
 
     /// Returns the unneeded bytes that cost as much as one more request.
     pub(super) fn get_request_cost(&self) -> f32 {
-        let ratio = self.index.get_codes_length() as f32 / FIXED_COST_CODES_LENGTH_MAX;
-        REQUEST_COST * ratio.clamp(1.0, COST_FACTOR_MAX)
+        self.index.get_request_cost()
     }
 
     /// Returns the live positions of a column that awaits no ordinals, unless that is all of them.
     pub(super) fn get_live_mask(&self) -> Option<BitMask> {
         self.live.get_live_rows().map(BitMask::from_bit_set)
-    }
-
-    /// Reports whether over a tenth of the rows are deleted.
-    pub(super) fn has_many_deletions(&self) -> bool {
-        10 * self.live.deleted.len() > u64::from(self.live.segment.get_row_count())
     }
 
     /// Returns about the bytes of the row at `position`. Those of a further column are all apart.
@@ -229,6 +217,11 @@ pub(super) struct MatchingRows<'a> {
 }
 
 impl MatchingRows<'_> {
+    /// Returns all positions of the same column.
+    pub(super) fn remove_mask(&self) -> Self {
+        Self { column: self.column, mask: None, ordinals: None }
+    }
+
     /// Returns the position of the first zero vector.
     pub(super) fn get_zero_start(&self) -> u32 {
         self.column.index.get_vector_count() - self.column.zero_count

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::extents::compute_read_cost;
+use crate::vector::extents::compute_read_cost;
 use crate::vector::index::VectorIndex;
 use crate::vector::key_filter::KeyFilter;
 use crate::vector::ordered_copy::MatchBounds;

@@ -16,7 +16,6 @@ mod compat;
 mod copy_plan;
 mod copy_scan;
 mod equal_vectors;
-mod extents;
 mod mask;
 mod match_counts;
 mod outlier_queries;

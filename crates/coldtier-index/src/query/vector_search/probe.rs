@@ -5,15 +5,15 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
+use roaring::RoaringBitmap;
 
-use super::candidates::CandidateCollector;
+use super::candidates::{Candidate, CandidateCollector, CollectorLimits};
 use super::cluster_scan::{ProbedCluster, ScanHistory, scan_clusters};
 use super::column::{Column, MatchingRows};
 use super::copy_scan::{CopyExtent, scan_copy};
-use super::extents::compute_read_cost;
 use super::match_counts::MatchCounts;
 use super::selection::{
-    Goal, ModeledColumn, Selection, select_first_clusters, select_further_clusters,
+    Goal, ModeledColumn, NearCounts, ScanOutcome, select_first_clusters, select_further_clusters,
     select_residual_rows,
 };
 use crate::format::size_threshold::resolve_threshold;
@@ -21,11 +21,16 @@ use crate::model::{Result, SearchDepth};
 use crate::plan::try_join_all;
 use crate::simd::BLOCK_ROW_COUNT;
 use crate::vector::cluster_model::{ClusterModel, Lanes};
+use crate::vector::cluster_selection::Selection;
 use crate::vector::directory::{ClusterRanking, pack_key};
+use crate::vector::extents::compute_read_cost;
 use crate::vector::prepared::PreparedQuery;
 
 /// A search holds up to this many bytes of a segment's codes at once.
 const BATCH_LENGTH_MAX: usize = 128_000_000;
+
+/// The clusters that are scanned again without the mask, to notice that it removes the nearest rows.
+const COUNTED_CLUSTER_COUNT_MAX: usize = 12;
 
 pub(super) fn get_batch_length_max() -> u64 {
     resolve_threshold(BATCH_LENGTH_MAX) as u64
@@ -81,7 +86,10 @@ pub(super) async fn read_probes<'a>(
         let is_modeled = !(prefers_copy(column) || column.are_clusters_free())
             && goal.depth < SearchDepth::WHOLE_SCAN;
         let scope = match query.get_routing().filter(|_| is_modeled) {
-            Some(routing) => Scope::Modeled(ClusterModel::new(&query, &routing), Vec::new()),
+            Some(routing) => {
+                let temperature = routing.header.calibration.temperature;
+                Scope::Modeled(ClusterModel::new(&query, &routing, temperature), Vec::new())
+            }
             None => Scope::Copy,
         };
         let (clusters, history, extents) = Default::default();
@@ -135,9 +143,13 @@ pub(super) fn select_modeled_clusters(
     distance: f32,
     is_strict: bool,
 ) -> Option<Vec<Selection>> {
+    let mut near_counts = NearCounts::default();
     for (probe, rows) in probes.iter_mut().zip(rows) {
-        probe.iter_mut().for_each(|probe| probe.count_matches(rows));
+        let Some(probe) = probe else { continue };
+        probe.count_matches(rows);
+        probe.count_near_rows(rows, distance, &mut near_counts);
     }
+    let outcome = ScanOutcome { distance, near_counts, is_strict };
     let columns = Vec::from_iter(probes.iter().zip(rows).filter_map(|(probe, rows)| {
         let probe @ Probe { query, probed, .. } = probe.as_ref()?;
         let (column, (model, counts)) = (rows.column, probe.get_model()?);
@@ -150,7 +162,7 @@ pub(super) fn select_modeled_clusters(
             possible_counts: counts,
         })
     }));
-    select_further_clusters(&columns, goal, distance, is_strict)
+    select_further_clusters(&columns, goal, outcome)
 }
 
 /// Returns the clusters of each of `probes` that are needed for the matches within the squared `distance`.
@@ -191,6 +203,24 @@ impl Probe<'_> {
             && counts.is_empty()
         {
             *counts = MatchCounts::Exact(rows).count_clusters(&self.query).0;
+        }
+    }
+
+    /// Adds the rows within the squared `distance` to `sums`, if the probe has a model and a mask.
+    fn count_near_rows(&self, rows: &MatchingRows<'_>, distance: f32, sums: &mut NearCounts) {
+        let Some((_, counts)) = self.get_model().filter(|_| rows.mask.is_some()) else { return };
+        let (limits, scored) = (CollectorLimits::create_unlimited(0.0), [RoaringBitmap::new()]);
+        let mut collector = CandidateCollector::new(1, limits, distance, &scored);
+        let clusters = &self.clusters[..self.clusters.len().min(COUNTED_CLUSTER_COUNT_MAX)];
+        let history = &mut ScanHistory::default();
+        scan_clusters(&self.query, clusters, history, &rows.remove_mask(), 0, &mut collector);
+        let directory = self.query.get_directory();
+        for Candidate { position, .. } in collector.into_candidates().0 {
+            let index = directory.find_cluster(position);
+            let row_count = directory.get_unchecked_positions(index as u32).len();
+            sums.rows += 1.0;
+            sums.predicted_matches += counts.as_flattened()[index] / row_count as f32;
+            sums.matches += f32::from(rows.is_clustered_match(position));
         }
     }
 

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::candidates::Candidate;
 use super::column::MatchingRows;
-use super::extents::{Prices, WeightedRange, select_ranges};
 use super::selection::Goal;
 use crate::vector::chance::{EXPONENT_MAX, NORMAL_SLOPE, compute_logistic, find_distance};
+use crate::vector::extents::{Prices, WeightedRange, select_ranges};
 
 /// A row is worth a request of its own at this probability of being a neighbor.
 const REQUEST_CHANCE: f32 = 0.15;

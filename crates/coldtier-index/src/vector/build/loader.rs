@@ -74,7 +74,7 @@ impl<'a> VectorLoader<'a> {
     }
 
     /// Calls `visit` with each vector of `indexes`, normalized, minus `center`, and padded.
-    fn visit_vectors(
+    pub(super) fn visit_vectors(
         &self,
         indexes: &[u32],
         center: &[f32],

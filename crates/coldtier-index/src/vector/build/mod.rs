@@ -1,5 +1,6 @@
 //! Builds the index of one column in bounded memory. The output depends only on the input.
 
+mod calibration;
 mod cluster_order;
 mod clustering;
 mod covariance;
@@ -16,16 +17,20 @@ mod shaping;
 use std::io::Write;
 use std::ops::Range;
 
+use bytes::Bytes;
+
+use self::calibration::Calibrator;
 use self::encoding::{ClusterEncoder, Encoder};
 use self::loader::VectorLoader;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use self::ordered_copy::{CopyOrder, write_copy};
 use self::residual_lists::{ResidualLists, ResidualLoader};
+use super::calibration::Calibration;
 use super::codes::{BlockWriter, ErrorSample, get_block_length};
 use super::digests::DigestTables;
 use super::directory::{DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
-use super::index::{Header, HeaderExtensions, ProbeModel};
+use super::index::{Header, HeaderExtensions, ProbeModel, VectorIndex};
 use super::routing::{ClusterProfile, RoutingHeader, encode_profiles};
 use super::space::{VectorClass, get_padded_dimension_count};
 use crate::format::FormatVersion;
@@ -168,11 +173,26 @@ impl VectorLayout {
         let encoder = Encoder::train(&loader, clustered, &center, !self.is_provisional)?;
         let encoder = ClusterEncoder { loader: &loader, center: &center, encoder: &encoder };
         let (mut header, mut directory, clusters) = self.write_clusters(&encoder, output)?;
-        let mut residual_order = Vec::new();
+        let mut residual_rows = Vec::new();
         if self.is_routed {
             let (routing, bytes, order) = self.build_routing(&encoder, source, &clusters)?;
-            (header.routing, residual_order) = (Some(routing), order);
+            header.routing = Some(routing);
             directory.extend(bytes);
+            residual_rows = vec![u32::MAX; clustered.len()];
+            order
+                .iter()
+                .zip(0..)
+                .for_each(|(&position, row)| residual_rows[position as usize] = row);
+            let (index, directory) =
+                (VectorIndex::from_header(header.clone()), Bytes::from(directory.clone()));
+            let calibrator = Calibrator {
+                loader: &loader,
+                index: &index,
+                directory: &directory,
+                clustered,
+                residual_rows: &residual_rows,
+            };
+            header.routing = calibrator.calibrate_routing()?;
         }
         header.is_directory_in_root =
             directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX);
@@ -193,12 +213,8 @@ impl VectorLayout {
         }
         if let Some(routing) = &mut header.routing {
             routing.residual_start = output.get_offset() - data_offset;
-            let mut indexes = vec![u32::MAX; clustered.len()];
-            residual_order
-                .iter()
-                .zip(0..)
-                .for_each(|(&position, index)| indexes[position as usize] = index);
-            write_copy(&clusters, &indexes, residual_order.len(), loader.bit_count, output)?;
+            let row_count = routing.residual_row_count as usize;
+            write_copy(&clusters, &residual_rows, row_count, loader.bit_count, output)?;
         }
         let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
         header.digest_tables = DigestTables::write(digests, data_offset, output)?;
@@ -249,9 +265,8 @@ impl VectorLayout {
         };
         let batches = Vec::from_iter(centroids.chunks(BLOCK_ROW_COUNT * size));
         bytes.extend(loader.parallelism.map_items(&batches, encode_block).concat());
-        let clustered = get_members(0..self.cluster_sizes.iter().sum());
         let header = RoutingHeader {
-            cosine_deviation: residuals.measure_cosine_deviation(clustered)?,
+            calibration: Calibration::default(),
             residual_list_count: lists.len() as u32,
             residual_row_count: order.len() as u32,
             residual_start: 0,

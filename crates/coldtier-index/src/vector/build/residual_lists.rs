@@ -12,7 +12,6 @@ use super::points::{Point, Points, sum_points};
 use crate::model::Result;
 use crate::simd::Simd;
 use crate::vector::directory::pack_key;
-use crate::vector::rotation::rotate_vector;
 use crate::vector::space::add_scaled;
 
 /// The number of lists is this multiple of the square root of the number of rows.
@@ -47,27 +46,6 @@ const OVERALL_LENGTH_WEIGHT: f32 = 0.1;
 /// The clusters from which that overall mean is estimated, and those that are measured at once.
 const LENGTH_SAMPLE_COUNT: usize = 32;
 const MEASURED_BATCH_LENGTH: usize = 64;
-
-/// The rows and clusters from which the deviation of the cosines is estimated.
-const DEVIATION_SAMPLE_COUNT: usize = 64;
-
-/// The ratio of the 99th to the 84th percentile of the cosines is 2.2 to 2.9 in embeddings, and about 3.9 in
-/// mixtures of a few features each.
-const TAIL_RATIO_MAX: f32 = 2.9;
-
-/// The clusters from which that ratio is estimated. With 64, it missed some such mixtures.
-const TAIL_SAMPLE_COUNT: usize = 512;
-
-/// Returns the factor, at least 1, by which a long tail of the `cosines` widens their deviation. Rows that
-/// share one rare feature are neighbors there, whatever their clusters.
-fn measure_tail_factor(mut cosines: Vec<f32>) -> f32 {
-    cosines.retain(|cosine| cosine.is_finite());
-    cosines.sort_unstable_by(f32::total_cmp);
-    let [body, tail] =
-        [84, 99].map(|percent| cosines.get(cosines.len() * percent / 100).copied().unwrap_or(0.0));
-    let excess = (tail / body.max(f32::MIN_POSITIVE) / TAIL_RATIO_MAX).clamp(1.0, 2.0);
-    (0..5).map(|_| excess).product()
-}
 
 /// The second partition of a column.
 pub(super) struct ResidualLists {
@@ -119,66 +97,6 @@ impl ResidualLoader<'_> {
 
     fn list_clusters(&self) -> Vec<u32> {
         (0..self.clusters.len() as u32).collect()
-    }
-
-    /// Returns the [`RoutingHeader::cosine_deviation`](crate::vector::routing::RoutingHeader).
-    pub(super) fn measure_cosine_deviation(&self, clustered: &[u32]) -> Result<f32> {
-        let (simd, size) = (Simd::detect(), self.loader.bit_count);
-        let sample = select_sample(clustered, DEVIATION_SAMPLE_COUNT);
-        let others = self.loader.load_rotated(&sample, self.center)?;
-        let mut origin = vec![0.0; size];
-        add_scaled(&mut origin, -1.0, self.center);
-        rotate_vector(&mut origin, &mut vec![0.0; size]);
-        let compute_norm = |vector: &[f32]| simd.compute_dot_product(vector, vector).sqrt();
-        let (mut cosines, mut radial_cosines) = (Vec::new(), Vec::new());
-        for index in select_sample(&self.list_clusters(), DEVIATION_SAMPLE_COUNT) {
-            let (mean, residuals) = self.load_residuals(self.clusters[index as usize])?;
-            let mut norms = Vec::new();
-            for (residual, other) in residuals.chunks(size).zip(others.chunks(size)) {
-                let mut offset = other.to_vec();
-                add_scaled(&mut offset, -1.0, &mean);
-                let product = simd.compute_dot_product(residual, &offset);
-                cosines.push(product / compute_norm(residual) / compute_norm(&offset));
-                let mut row = mean.clone();
-                add_scaled(&mut row, 1.0, residual);
-                add_scaled(&mut row, -1.0, &origin);
-                norms.push([&row, residual].map(compute_norm));
-            }
-            let [row_norm, residual_norm] = [0, 1].map(|index| {
-                norms.iter().map(|pair| pair[index]).sum::<f32>() / norms.len() as f32
-            });
-            radial_cosines.extend(norms.iter().map(|[norm, _]| (norm - row_norm) / residual_norm));
-        }
-        let compute_deviation = |mut cosines: Vec<f32>| {
-            cosines.retain(|cosine| cosine.is_finite());
-            let sum: f32 = cosines.iter().map(|cosine| (cosine * cosine).min(1.0)).sum();
-            (sum / cosines.len().max(1) as f32).sqrt()
-        };
-        let tail_factor = measure_tail_factor(self.sample_tail_cosines(clustered)?);
-        let deviation = (tail_factor * compute_deviation(cosines)).min(1.0);
-        Ok(deviation.max(compute_deviation(radial_cosines)))
-    }
-
-    /// Returns the same cosines for a sample that is large enough for their 99th percentile.
-    fn sample_tail_cosines(&self, clustered: &[u32]) -> Result<Vec<f32>> {
-        let (simd, size) = (Simd::detect(), self.loader.bit_count);
-        let others = self
-            .loader
-            .load_rotated(&select_sample(clustered, 2 * TAIL_SAMPLE_COUNT + 1), self.center)?;
-        let (mut others, mut cosines) = (others.chunks(size).cycle(), Vec::new());
-        for index in select_sample(&self.list_clusters(), TAIL_SAMPLE_COUNT) {
-            let (mean, residuals) = self.load_residuals(self.clusters[index as usize])?;
-            for (residual, other) in residuals.chunks(size).zip(&mut others) {
-                let mut offset = other.to_vec();
-                add_scaled(&mut offset, -1.0, &mean);
-                let [residual_norm, offset_norm] =
-                    [residual, &offset].map(|v| simd.compute_dot_product(v, v).sqrt());
-                cosines.push(
-                    simd.compute_dot_product(residual, &offset) / residual_norm / offset_norm,
-                );
-            }
-        }
-        Ok(cosines)
     }
 
     pub(super) fn build_lists(&self) -> Result<ResidualLists> {

@@ -6,25 +6,25 @@
 use std::ops::Range;
 
 /// The unneeded bytes that cost as much as one more request, as in the storage planner.
-pub(super) const REQUEST_COST: f32 = 100e3;
+pub(crate) const REQUEST_COST: f32 = 100e3;
 
 /// A range that may be read.
 #[derive(Clone)]
-pub(super) struct WeightedRange {
-    pub(super) bytes: Range<u64>,
+pub(crate) struct WeightedRange {
+    pub(crate) bytes: Range<u64>,
     /// Proportional to its expected neighbors, or infinite if it may not be dropped.
-    pub(super) weight: f32,
+    pub(crate) weight: f32,
 }
 
 /// The terms of a choice, in bytes.
 #[derive(Clone, Copy)]
-pub(super) struct Prices {
-    pub(super) request_cost: f32,
-    pub(super) bytes_per_weight: f32,
+pub(crate) struct Prices {
+    pub(crate) request_cost: f32,
+    pub(crate) bytes_per_weight: f32,
 }
 
 /// Returns the cost in bytes of reading the ascending `ranges`.
-pub(super) fn compute_read_cost<'a>(
+pub(crate) fn compute_read_cost<'a>(
     ranges: impl IntoIterator<Item = &'a Range<u64>>,
     request_cost: f32,
 ) -> f32 {
@@ -51,7 +51,7 @@ fn select_lesser(left: f32, right: f32) -> f32 {
 
 /// Reports for each of the ascending `ranges` whether to read it. That minimizes the sum of the bytes,
 /// the requests and the dropped weight.
-pub(super) fn select_ranges(ranges: &[WeightedRange], prices: Prices) -> Vec<bool> {
+pub(crate) fn select_ranges(ranges: &[WeightedRange], prices: Prices) -> Vec<bool> {
     let Prices { request_cost, bytes_per_weight } = prices;
     // The least cost so far if the last range is read, minus that if it is dropped.
     let (mut surplus, mut previous_end) = (f32::INFINITY, 0);

@@ -1,0 +1,56 @@
+# Calibrating the probe when a segment is built
+
+## Problem
+
+The [routed search](vector-routing.md) chose clusters by one model, with a correction for each distribution that had broken it: the cosines' deviation, its radial part,
+a tail ratio to the fifth power, a formula of the neighbors' rarity, and a rule for a tenth of deleted rows. Mixtures of few features still had a recall of 0.845 for one seed of eight,
+once each query's nearest rows were deleted. The statistics were proxies for what matters: which neighbors a probe misses.
+
+## Design
+
+The build measures that (`vector/build/calibration.rs`). It makes 80 queries of each class: a row, the mean of two rows, a random vector with the rows' covariance, an isotropic one and, under the Euclidean distance, a short row.
+One pass of byte products finds their ten neighbors among all rows, every 12th and every 144th. The sparser samples stand for filters and a greater `top_k`. The root stores seven numbers:
+
+| Number | Measurement | Use |
+|---|---|---|
+| Temperature | The most likely one for the neighbors' clusters, times 1.19 | The model |
+| Value, for each sample | The price at which the search's own selection, with the residual lists, misses 3% in the worst class but the isotropic one | The price of a probe |
+| Miss ratio, for each sample | The unread share of the mass at which 7% are missed | A bound for each query at any cost, and the second probe |
+
+A search interpolates by the rank of its last neighbor among all rows. The factors belong to a segment, so the masses of several still add up.
+
+The samples' masks are independent of the query. Two tests notice one that is not: near rows match less often than others by the clusters' counts,
+or a second scan of the nearest clusters finds fewer near matches than their counts predict. In 12 dimensions neither notices a filter that starts at rank 400 (recall 0.925), so masks also get a margin
+from a temperature of 0.07 on. These three rules are tuned, not calibrated.
+Sparse columns remain unrouted.
+
+## Options
+
+A NumPy model of clusters alone gave the unread share at which 7% of the neighbors are missed, at a temperature of 0.046. It varies a hundredfold between corpora, and far less between one corpus's classes.
+
+| Corpus | Rows as queries | Means of two | Real queries | Most likely temperature |
+|---|--:|--:|---|--:|
+| Python, MiniLM | 0.107 | 0.139 | prose 0.172, code 0.113, word 0.193 | 0.046 |
+| Gaussian | 0.344 | 0.346 | 0.376; isotropic 0.235 | 0.033 |
+| Mixtures of few features | 0.003 | 0.007 | 0.003 | 0.065 |
+| Uniform in 12 dimensions | 0.001 | 0.001 | 0.001 | 0.092 |
+
+The variants below ran in `vector_benchmark`. Cells are recall@10 and MB without the head, for 400 synthetic prose queries; one build each.
+
+| Variant | 50,000 rows | 278,000 rows | Its p99 MB |
+|---|---|---|--:|
+| Before | 0.986, 2.04 | 0.978, 7.78 | 16.5 |
+| The share at 2.5% for every query; a sample ignores its rows' clusters and lists | 0.991, 3.60 | 0.986, 14.43 | 34.6 |
+| The share at 4%; a sample ignores only its rows | 0.976, 1.35 | 0.975, 8.32 | 25.0 |
+| The share at 7% as a bound, and a fixed price | 0.985, 1.92 | 0.976, 7.61 | 19.2 |
+| **The same bound, a calibrated price and the wider temperature** | 0.982, 1.69 | 0.976, 7.43 | 15.6 |
+
+## What failed
+
+- **Holding out a sample's cluster and list**, as a substitute for removing its nearest rows. Only hard neighbors remain, so a target of 7% gave the synthetic corpus a recall of 0.983 and uniform data 0.91.
+- **One share for every query.** Diffuse queries then pay the most for the least, and set the tail. One price is optimal for the mean.
+- **A fixed price** left 12-dimensional data at its bound, 0.94, where the tests require 0.95.
+- **Counting excluded rows inside the scan** would have slowed the hottest loop.
+- **A higher price, or a larger predicted distance, for opposing masks** did not help in 12 dimensions: the model sees an opposition of only 1.25 there.
+- **Only classes made of rows** failed on groups of 20 near copies: the residual lists find their neighbors, but not those of an isotropic query behind a filter (0.846). An independent test found that.
+- **Routing sparse vectors** left one class of isotropic queries 0.9425 at every depth that was tried.
