@@ -26,16 +26,19 @@ use super::ties::SURPLUS_TIE_COUNT_MAX;
 use super::{Neighbor, VectorSearch, retain_nearest, score_positions};
 use crate::model::{DistanceMetric, Result, SearchDepth};
 use crate::plan::try_join_all;
+use crate::vector::chance::compute_logarithm;
 use crate::vector::space::convert_to_squared_distance;
 
 /// A search for fewer neighbors is planned as one for this many, since each miss then costs more.
 const PLANNED_NEIGHBOR_COUNT_MIN: usize = 10;
 
 /// A further round follows if the unscored estimates are expected to hold this share of the neighbors.
-/// The true share is far less, since more rows are beyond a given estimate than within it.
 const UNSCORED_SHARE_MAX: f32 = 0.2;
 
-/// That does not hold where more than this share of all matches are candidates, as the estimates may
+/// With more unscored candidates for each neighbor, their number need not grow exponentially.
+const SHIFTED_CANDIDATE_RATIO_MAX: f32 = 16.0;
+
+/// Probabilities do not hold where more than this share of all matches are candidates, as the estimates may
 /// then be mere noise. No candidate is dropped, and a further round follows for an unscored estimate
 /// within this many standard errors of the median neighbor's distance, or of the last neighbor's. Rows at
 /// just those distances are scored with probabilities of 97% and 84%.
@@ -94,6 +97,20 @@ pub(super) fn compute_dense_error_count(candidate_count: usize, neighbor_count: 
     DENSE_EXTRA_ERROR_COUNT * (2 * density).checked_ilog2().unwrap_or(0) as f32
 }
 
+/// Returns the standard errors by which the distance of a row is expected to exceed its estimate, since
+/// more rows are beyond an estimate than within it.
+///
+/// If the rows within a distance grow by `exp(shift)` with each standard error, that is `shift`, and the
+/// candidates within `z` errors of the last neighbor are `exp(z * shift + shift^2 / 2)` for each neighbor.
+fn compute_error_shift(unscored_count: usize, neighbor_count: usize) -> f32 {
+    let (ratio, z) =
+        (unscored_count as f32 / neighbor_count as f32, CollectorLimits::FURTHER.lower_error_count);
+    match ratio < SHIFTED_CANDIDATE_RATIO_MAX {
+        true => (z * z + 2.0 * compute_logarithm(1.0 + ratio)).sqrt() - z,
+        false => 0.0,
+    }
+}
+
 /// Reports whether many of the `neighbor_count` least `distances` are equal.
 pub(super) fn has_many_ties(mut distances: Vec<f32>, neighbor_count: usize) -> bool {
     distances.sort_unstable_by(f32::total_cmp);
@@ -110,6 +127,8 @@ pub(super) struct UnscoredTest {
     pub(super) error_factor: f32,
     pub(super) extra_error_count: f32,
     pub(super) trusts_estimates: bool,
+    /// Otherwise the errors may differ too widely for one [shift](compute_error_shift).
+    pub(super) has_equal_norms: bool,
 }
 
 impl UnscoredTest {
@@ -117,7 +136,13 @@ impl UnscoredTest {
     pub(super) fn are_negligible(&self, unscored: &[Candidate]) -> bool {
         let Self { goal, last_distance, error_factor, .. } = *self;
         let has_small_share = || {
-            let chances = unscored.iter().map(|c| compute_chance(c, last_distance, error_factor));
+            let shift = match self.has_equal_norms {
+                true => compute_error_shift(unscored.len(), goal.neighbor_count),
+                false => 0.0,
+            };
+            let chances = unscored
+                .iter()
+                .map(|c| compute_chance(c, last_distance - shift * c.error, error_factor));
             chances.sum::<f32>() * goal.depth.0 <= UNSCORED_SHARE_MAX * goal.neighbor_count as f32
         };
         self.are_excluded(unscored)
@@ -470,6 +495,7 @@ impl<'a> ApproximateSearch<'a> {
             error_factor: progress.error_factor,
             extra_error_count: progress.get_extra_error_count(),
             trusts_estimates: progress.trusts_estimates(),
+            has_equal_norms: self.search.metric == DistanceMetric::CosineDistance,
         };
         test.are_excluded(unscored)
             || test.are_negligible(&[unscored, &progress.foreign_candidates].concat())

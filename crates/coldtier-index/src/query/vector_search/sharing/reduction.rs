@@ -154,6 +154,7 @@ impl Reduction {
             error_factor: 1.0,
             extra_error_count: 0.0,
             trusts_estimates: reports.clone().all(|(_, report)| report.trusts_estimates),
+            has_equal_norms: false,
         };
         let list_unscored = |skipped_index| {
             let others = reports.clone().filter(|(index, _)| Some(*index) != skipped_index);

@@ -220,9 +220,7 @@ pub(super) fn assert_two_rounds(fixture: &Fixture, queries: &[Vec<f32>]) {
     }
 }
 
-/// A known issue: the verification can find an unscored estimate near the last neighbor.
 #[test]
-#[should_panic(expected = "a search takes a further round")]
 fn verification_adds_no_round() {
     let fixture = Fixture::build(CosineDistance, generate_anisotropic(1, 20_000));
     assert_two_rounds(&fixture, &generate_anisotropic(2, 1000));
