@@ -79,6 +79,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The read planner](read-planner.md)
 - [Real clients, real files and a first user](real-clients.md)
 - [The recall audit](recall-audit.md)
+- [Calibrating the probe when a segment is built](recall-calibration.md)
 - [Merges on other nodes](remote-builds.md)
 - [Read replicas and warm standbys](replicas.md)
 - [Replicas, shorter codes and better clusters](replicated-codes.md)

@@ -91,6 +91,7 @@ FIXED_SCRIPTS = [
     "purge_skips_cache_of_evicted_node.py --audit",
     "recall_is_low_for_query_with_rare_and_common_topic.py",
     "recall_is_low_through_ordered_copy.py",
+    "recall_is_low_for_differences_of_similar_rows.py",
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",
     "starting_node_refuses_valid_requests.py",
