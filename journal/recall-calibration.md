@@ -45,6 +45,33 @@ The variants below ran in `vector_benchmark`. Cells are recall@10 and MB without
 | The share at 7% as a bound, and a fixed price | 0.985, 1.92 | 0.976, 7.61 | 19.2 |
 | **The same bound, a calibrated price and the wider temperature** | 0.982, 1.69 | 0.976, 7.43 | 15.6 |
 
+## Further rounds
+
+Of 4,000 queries on 278,000 rows, 1.2% to 7.8% of each class took a further round, and only one of them for a second probe. The others failed the verification of the unscored candidates.
+It took a row to be equally likely on either side of its estimate, but rows grow exponentially in number with the distance. The expected shift follows from the number of candidates.
+Cells are recall@10, the percentage with a further round, and GETs, for 300 prose queries on 278,000 rows.
+
+| Variant | Unfiltered | One language |
+|---|---|---|
+| No shift | 0.975, 2.0, 25.3 | 0.974, 6.7, 33.7 |
+| No shift, more candidates in the first round | 0.977, 1.0, 28.4 | 0.976, 1.0, 37.8 |
+| Half the shift | 0.975, 1.0, 25.0 | 0.971, 1.7, 32.0 |
+| **The shift** | 0.974, 0.0, 24.8 | 0.970, 0.3, 31.4 |
+| The shift, and slightly more candidates | 0.975, 0.0, 26.0 | 0.973, 0.0, 32.3 |
+| The shift, without the margins for dense candidates | 0.974, 0.0, 23.8 | 0.970, 0.3, 28.7 |
+
+Under the Euclidean distance the shift left test classes at 0.93 to 0.9475, most of them with unequal norms, so only the cosine distance has it. The coordinator of a scattered search does not use it.
+The last variant raised the further rounds of e5 prose from 6% to 9%.
+
+## What stands in the way of fewer bytes
+
+A prose query on 278,000 synthetic rows reads 7.4 MB, of which 6.9 are codes: a quarter of the column. Bytes and recall trade at 5.4 MB for 0.962, 7.4 for 0.976 and 10.9 for 0.984.
+The factor that gives 0.962 there leaves real prose 0.951 to 0.958, so prices have no slack. These would cut the bytes instead; none is built:
+
+- **Half-length codes for marginal clusters.** Shaping a prefix of each code to represent the whole residual needs no matrix at query time. It costs build time and row requests.
+- **Replicas**, which saved [a third](replicated-codes.md) before, and cost build time.
+- **A smaller root.** Of its 927 KB, a calculated 370 are the directory and 285 the residual centroids. Clusters of twice the size were [nearly free](cold-tail.md) at 1M rows.
+
 ## What failed
 
 - **Holding out a sample's cluster and list**, as a substitute for removing its nearest rows. Only hard neighbors remain, so a target of 7% gave the synthetic corpus a recall of 0.983 and uniform data 0.91.

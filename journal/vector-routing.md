@@ -54,7 +54,7 @@ cut their requests from 3.9 to 1.6.
 - **Reading the unrouted segments while opening the others** cost every query of two segments a round. The fleet's benchmark found it; a benchmark of one segment cannot.
 - **The first model missed three cases** that an independent test found: short queries among rows of unequal norms (0.785), sparse vectors (0.81), and the deletion of each query's 100 nearest rows (0.91).
   The deviation now includes the radial direction, sparse columns are not routed, and a probe deepens where near rows match less often than others.
-  A calibration on sample rows at build time would cover this kind in general, and is not built.
+  A [calibration at build time](recall-calibration.md) has since replaced most of these rules.
 - **One tolerance for all queries** left three synthetic classes at 0.90 to 0.93 once a test routed every distribution: duplicates and distant dense groups. Results with many ties, outliers, and segments with over a tenth deleted now take a second probe sooner.
 - **Counting zeros** did not identify mixtures of few features: rotated or with noise, they had 0.82 to 0.85. Their cosines have a long tail: the 99th percentile is 3.9 times the 84th, against 2.2 to 2.9 in six corpora of embeddings. That ratio now widens the deviation. Estimated from 64 clusters, it missed such data in two of six runs (0.81); from 512, all six have at least 0.98. After the deletion of each query's 100 nearest rows, one of eight seeds still has 0.845. The kurtosis does not separate them (6.2, and 6.9 with e5).
 - **A dearer request for small filtered probes** changed no count. Dropping a third more candidates behind a filter brought the cold test of 20,000 rows from 21 requests within its 20.
