@@ -59,9 +59,9 @@ async fn mix_on_10_000_rows_is_within_its_budget() {
 async fn mix_on_50_000_rows_is_within_its_budget() {
     let budget = Cost {
         cold_round_trips: 3.05,
-        cold_gets: 16.0,
-        cold_megabytes: 1.7,
-        scanned_codes: 5700.0,
+        cold_gets: 15.5,
+        cold_megabytes: 1.55,
+        scanned_codes: 4800.0,
         warm_storage_requests: 0.0,
         save_puts: 1.2,
         save_put_megabytes: 0.69,
