@@ -19,6 +19,28 @@ new rows are unindexed (`exhaustive_search_count`) and that a query takes over 0
 
 `tests/index/query/aggregates.rs` compares 3,000 random queries with a linear scan, in random layouts and partitions.
 
+### Speed
+
+The first version, measured like [Fuzzy](grep-lines-and-fuzzy.md#measurements), over all rows, in ms:
+
+| Query | 50,000 warm | cold | 1M warm | cold |
+|---|--:|--:|--:|--:|
+| `Avg` and `Max` | 1.9-3.1 | 173-174 | 12-18 | 197-209 |
+| `CountDistinct` of paths | 1.3-2.7 | 169-171 | 10-12 | 186-196 |
+| `ApproxPercentile` | 3.3-5.3 | 171-175 | 43-59 | 229-242 |
+| `Sum` of a `Div`, by `DateTrunc` to days | 5.5-8.6 | 176-183 | 79-136 | 285-345 |
+
+The last two missed the warm limit of 50 ms. These CPU times at 1M rows are of the development profile on a busy machine, in three alternating runs of 15 queries:
+
+| Change | Percentile | By day |
+|---|--:|--:|
+| None | 55-56 | 139-142 |
+| An expression of one attribute is evaluated once for each distinct value; a histogram takes counts | 16-18 | 86-89 |
+| `DateTrunc` finds its boundaries by binary search, instead of decoding 1M distinct times | 16-17 | 56-59 |
+
+The grouping still misses the limit in that build, and was not timed again in a release build. It partitions the rows by group and then gathers each group's values,
+which are scattered. One pass that adds each row to its group's accumulator would avoid both.
+
 ## Asynchronous copies
 
 A record in the store would need a lease, a takeover and a collector. A task on the entry node would need an idempotency key that outlives
@@ -27,6 +49,8 @@ its 10 minutes, or a late poll would recreate a deleted namespace. Neither was b
 Instead the token holds the whole operation: an id, the source, and the destination's `snapshot_version` at the start. The commit requires that version,
 and stores the id in the head. So any owner can answer a poll: the head has the id, or has another version, or the copy can safely start again.
 A paused former owner cannot apply it a second time. The cost: after the owner's failure, nothing resumes the copy until a poll.
+
+A merge with the commit that replaces a namespace once dropped that id, so finished copies were reported as failed; the tests of failover found it.
 
 Progress counts whole objects, since the store's copy reports nothing in between.
 

@@ -157,7 +157,7 @@ impl<T: Number> ValueColumn<T> {
         Ok(elements.into_iter().map(|element| values[element as usize]).collect())
     }
 
-    fn find_value<U: Number>(&self, element: u32) -> Result<U> {
+    pub(super) fn find_value<U: Number>(&self, element: u32) -> Result<U> {
         match element.checked_sub(1) {
             Some(rank) => self.convert_key(&self.dictionary.get_key(rank)?),
             None => Ok(U::from_value(&Value::Null)),

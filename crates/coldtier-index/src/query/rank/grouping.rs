@@ -139,9 +139,22 @@ impl<'a> KeyColumn<'a> {
                 previous.1
             }));
         };
-        if let Some(column) = evaluator.find_small_column(rows.len() + 1)
-            && evaluator.visit_elements(context.reader, column, |b| add_batch(&mut numbers, b))?
-        {
+        let column =
+            match (evaluator.find_truncated_runs()?, evaluator.find_small_column(rows.len() + 1)) {
+                (Some((column, results, lengths)), _) => {
+                    add_batch(&mut numbers, results);
+                    let runs = std::mem::take(&mut numbers).into_iter().zip(lengths);
+                    runs.for_each(|(number, length)| {
+                        numbers.resize(numbers.len() + length as usize, number)
+                    });
+                    Some(column)
+                }
+                (None, Some(column)) => evaluator
+                    .visit_elements(context.reader, column, |b| add_batch(&mut numbers, b))?
+                    .then_some(column),
+                (None, None) => None,
+            };
+        if let Some(column) = column {
             let mut elements = column.gather_elements(rows)?;
             elements.iter_mut().for_each(|element| *element = numbers[*element as usize]);
             numbers = elements;

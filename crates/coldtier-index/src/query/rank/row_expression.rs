@@ -19,6 +19,9 @@ use crate::segment::{Segment, encode_word_key};
 /// The number of rows whose values are computed at once.
 const BATCH_ROW_COUNT: usize = 4096;
 
+/// A binary search in a dictionary costs about as much as decoding this many keys in sequence.
+const RUN_LENGTH_MIN: u32 = 256;
+
 /// An int, a uint or a datetime.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Integer(i128);
@@ -194,6 +197,38 @@ impl Evaluator<'_> {
         let has_one_attribute = names.iter().all(|name| *name == names[0]);
         self.find_column()
             .filter(|column| has_one_attribute && column.count_elements() <= count_max)
+    }
+
+    /// For `DateTrunc` of an attribute with many values in each unit, returns the column, the results
+    /// in ascending order, and the number of consecutive elements with each. It decodes few of them.
+    pub(super) fn find_truncated_runs(&self) -> Result<Option<(&NumberColumn, Batch, Vec<u32>)>> {
+        let RowExpression::DateTrunc(unit, _) = *self.expression else { return Ok(None) };
+        let Some(column @ NumberColumn::Integer(times)) = self.operands[0].column.as_deref() else {
+            return Ok(None);
+        };
+        let element_count = column.count_elements() as u32;
+        let truncate =
+            |element| times.find_value::<Integer>(element).map(|time| truncate_time(unit, time.0));
+        if element_count <= RUN_LENGTH_MIN
+            || (truncate(element_count - 1)? - truncate(1)?) / i128::from(get_unit_ms(unit))
+                > (element_count / RUN_LENGTH_MIN).into()
+        {
+            return Ok(None);
+        }
+        let (mut results, mut lengths, mut start) = (vec![Integer::NULL], vec![1], 1);
+        while start < element_count {
+            let (result, mut end, mut upper_bound) = (truncate(start)?, start + 1, element_count);
+            while end < upper_bound {
+                let middle = end.midpoint(upper_bound);
+                match truncate(middle)? == result {
+                    true => end = middle + 1,
+                    false => upper_bound = middle,
+                }
+            }
+            results.push(Integer(result));
+            lengths.push(end - std::mem::replace(&mut start, end));
+        }
+        Ok(Some((column, Batch::Integers(results), lengths)))
     }
 
     fn find_column(&self) -> Option<&NumberColumn> {

@@ -295,3 +295,39 @@ fn all_aggregates_share_one_round() {
     ];
     assert_eq!((results, rounds.len()), (Ok(vec![QueryResult::Groups(vec![expected])]), 1));
 }
+
+#[test]
+fn truncation_of_many_distinct_times_equals_a_linear_scan() {
+    let (schema, random) = (create_schema(ScalarType::Uint), &mut StdRng::seed_from_u64(0));
+    let documents = Vec::from_iter((0..20_000).map(|number| {
+        let time_ms = random.random_range(-40_000_000..40_000_000);
+        let time = [Value::Null, Value::Datetime(time_ms / 3_600_000 * 3_600_000)]
+            .get(number % 50)
+            .cloned();
+        create_document(
+            &schema,
+            Id::Uint(number as u64),
+            vec![("modified", time.unwrap_or(Value::Datetime(time_ms)))],
+        )
+    }));
+    let mut namespace = Namespace::new(schema);
+    namespace.add_segment(&documents[100..], &documents[..100], false);
+    let reference = Reference { schema: &namespace.snapshot.schema, documents: &documents[100..] };
+    for unit in UNITS {
+        let expression = RowExpression::DateTrunc(unit, Box::new("modified".into()));
+        let query = AggregateQuery {
+            aggregates: vec![("ids".into(), Aggregate::CountDistinct("id".into()))],
+            filter: None,
+            group_by: vec![GroupKey { label: "time".into(), expression, for_each_unique: false }],
+            limit: 2000,
+        };
+        let expected = compute_groups(&reference, &query).unwrap().into_iter();
+        let expected = expected
+            .map(|group| group.into_iter().map(|(label, (value, _))| (label, value)).collect());
+        let request = QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None };
+        assert_eq!(
+            namespace.run_request(&request).0,
+            Ok(vec![QueryResult::Groups(expected.collect())])
+        );
+    }
+}
