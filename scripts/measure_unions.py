@@ -36,6 +36,8 @@ CLASSES = ["vector", "vector", "keyword", "filtered", "hybrid"]
 # Further namespaces are copies of these.
 SOURCE_COUNT_MAX = 25
 SAVE_INTERVAL_SECONDS = 0.2
+# A cold query has read its heads by then, and fills the links.
+NEIGHBOR_DELAY_SECONDS = 0.1
 SCHEMA = {
     "vector": {"type": "[768]f16", "ann": True},
     "text": {"type": "string", "full_text_search": {"tokenizer": "code"}},
@@ -192,7 +194,8 @@ def print_summary(label: str, samples: list[tuple[str, Json]], has_classes: bool
 def measure_namespaces(cluster: Cluster, options: argparse.Namespace) -> None:
     sources = load_corpus(cluster, options, min(options.count, SOURCE_COUNT_MAX))
     copies = [f"copy-{options.rows}-{index}" for index in range(len(sources), options.count)]
-    for name, source in zip(copies, itertools.cycle(sources)):
+    neighbor = f"neighbor-{options.rows}"
+    for name, source in zip([*copies, neighbor], itertools.cycle(sources)):
         copy = {"copy_from_namespace": {"source_namespace": source, "replace": True}}
         marker = options.directory / name
         if not marker.exists():
@@ -204,13 +207,21 @@ def measure_namespaces(cluster: Cluster, options: argparse.Namespace) -> None:
         query_class, body = next(queries)
         return query_class, cluster.post("/v2/query", body | {"namespaces": names})
 
+    def query_neighbor(query_class: str, body: Json) -> tuple[str, Json]:
+        time.sleep(NEIGHBOR_DELAY_SECONDS)
+        return query_class, cluster.post(f"/v2/namespaces/{neighbor}/query", body)
+
     cluster.set_profile("brief")
-    samples = []
-    for _ in range(options.cold_count):
-        cluster.call_nodes("POST", "/admin/drop-caches")
-        samples.append(send_query())
+    samples, neighbor_samples, neighbor_queries = [], [], iter_queries(options)
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(options.cold_count):
+            cluster.call_nodes("POST", "/admin/drop-caches")
+            neighbor_sample = pool.submit(query_neighbor, *next(neighbor_queries))
+            samples.append(send_query())
+            neighbor_samples.append(neighbor_sample.result())
     if samples:
         print_summary("cold", samples, options.classes)
+        print_summary("a cold neighbor meanwhile", neighbor_samples)
     if not options.warm_count:
         return
     cluster.warm_caches(names)

@@ -91,9 +91,11 @@ async fn run_branch_client(world: Arc<World>) {
         send(source_index, Write::Rows(RowWrite::generate_upsert(&world.random, id, value))).await;
         let index =
             (source_index + world.random.sample_range(1..namespace_count)) % namespace_count;
-        send(index, Write::DeleteNamespace).await;
-        if send(index, Write::CopyNamespace { source_index, field: "branch_from_namespace" }).await
-        {
+        let (field, replaces_rows) = ("branch_from_namespace", value.is_multiple_of(3));
+        if !replaces_rows {
+            send(index, Write::DeleteNamespace).await;
+        }
+        if send(index, Write::CopyNamespace { source_index, field, replaces_rows }).await {
             source_index = index;
         }
     }

@@ -12,7 +12,7 @@
 //! striped segments.
 //!
 //! Clients send upserts, patches, deletes, conditional and by-filter writes, changes of an index,
-//! namespace deletions, copies and branches through random nodes. They time out, with or without
+//! namespace deletions, copies, branches and replacements through random nodes. They time out, with or without
 //! closing the connection, and retry with or without an `Idempotency-Key`. Queries are scans,
 //! filters, BM25 and vector searches: strong, eventual and with `min_snapshot_version`.
 //!

@@ -17,7 +17,6 @@ use super::QueryService;
 use super::audit::apply_depth_level;
 use super::hidden_rows::bind_hidden_rows;
 use crate::head::{Contents, StoredHead};
-use crate::namespace::Namespace;
 use crate::namespace::observer::MaintenanceEvent;
 use crate::{
     Consistency, EngineError, NamespaceName, ReadMode, ReadStatistics, Result, ScatteredHead,
@@ -27,9 +26,10 @@ const VALUE_LIFETIME: Duration = Duration::from_secs(300);
 const VALUE_CAPACITY_BYTES: u64 = 32 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 4 << 10;
 
-/// A snapshot that stays in memory.
+/// A snapshot that stays in memory. The head cache may still evict it, so that the heads of one query
+/// of many namespaces displace each other, and not those of busy ones.
 pub struct HeldSnapshot {
-    namespace: Arc<Namespace>,
+    name: NamespaceName,
     stored: Arc<StoredHead>,
     visibility_delay: Duration,
 }
@@ -123,7 +123,7 @@ impl QueryService {
         self.segment_reader.record_segment_use(segments, &executor, is_owner && expects_reuse);
         let statistics = ReadStatistics::new(round_trip_count, &context.counters);
         let visibility_delay = visible_at.max(self.runtime.now()) - self.runtime.now();
-        Ok((HeldSnapshot { namespace, stored, visibility_delay }, statistics))
+        Ok((HeldSnapshot { name: name.clone(), stored, visibility_delay }, statistics))
     }
 
     /// Implements [`crate::Engine::bind_held_query`].
@@ -134,30 +134,31 @@ impl QueryService {
     ) -> Result<(ScatteredHead, BoundRequest)> {
         let request = Arc::new(request);
         let request = apply_depth_level(&request, held.get_contents().search_depth_level);
-        self.prepare_units(&held.namespace.name, &held.stored, &request).await
+        self.prepare_units(&held.name, &held.stored, &request).await
     }
 
     /// Implements [`crate::Engine::recover_held_query`].
     pub(crate) async fn recover_held_query(
         &self,
-        HeldSnapshot { namespace, stored, .. }: &HeldSnapshot,
+        HeldSnapshot { name, stored, .. }: &HeldSnapshot,
         error: &EngineError,
     ) -> Result<bool> {
         if matches!(error, EngineError::Index(IndexError::IndexNotReady { .. })) {
-            self.maintenance.send_event(MaintenanceEvent::WorkPending(&namespace.name));
+            self.maintenance.send_event(MaintenanceEvent::WorkPending(name));
         }
-        let context = self.head_cache.create_query_context(&namespace.name);
-        self.head_cache.reload_if_collected(namespace, stored, error, &context).await
+        let (namespace, context) =
+            (self.registry.open_namespace(name), self.head_cache.create_query_context(name));
+        self.head_cache.reload_if_collected(&namespace, stored, error, &context).await
     }
 
     /// Implements [`crate::Engine::read_shadow_values`].
     pub(crate) async fn read_shadow_values(
         &self,
-        HeldSnapshot { namespace, stored, .. }: &HeldSnapshot,
+        HeldSnapshot { name, stored, .. }: &HeldSnapshot,
         (attribute, filter): (&str, Option<&Filter>),
         statistics: &mut ReadStatistics,
     ) -> Result<Arc<[Value]>> {
-        let (name, cache) = (&namespace.name, &self.shadow_values.0);
+        let cache = &self.shadow_values.0;
         let key = (
             name.clone(),
             postcard::to_stdvec(&(attribute, filter)).expect("a Vec accepts any filter"),

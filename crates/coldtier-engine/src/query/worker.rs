@@ -16,6 +16,7 @@ use super::hidden_rows::HiddenRowCache;
 use crate::environment::Environment;
 use crate::head::HeadSegment;
 use crate::snapshot::HeadCache;
+use crate::snapshot::executor::ReadWindow;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::unit::{KnownUnits, Unit};
 use crate::{
@@ -29,6 +30,12 @@ const SESSION_LIFETIME: Duration = Duration::from_secs(1);
 /// Sessions hold no reservation, so no task waits for one. Their bytes are mostly the cache's own.
 const SESSION_CAPACITY_BYTES: u64 = 32 << 20;
 const SESSION_OVERHEAD_BYTES: u64 = 64 << 10;
+
+/// The reads in flight for a tenant's queries of many namespaces. They fill a link of 200 MB/s, and
+/// delay the reads of others by half a round trip.
+const READ_WINDOW_BYTES: u32 = 24 << 20;
+const READ_WINDOW_LIFETIME: Duration = Duration::from_secs(10);
+const READ_WINDOW_COUNT_MAX: u64 = 1024;
 
 /// One task of one query.
 #[derive(Clone)]
@@ -61,6 +68,8 @@ pub enum WorkerRole {
     /// Likewise, and it fails with [`EngineError::NotCached`](crate::EngineError) instead of reading
     /// storage.
     OptionalHelper,
+    /// Like a helper, for one of the many namespaces of a query. Those share a tenant's read window.
+    UnionPart,
 }
 
 /// The query, the first segment of the unit, the part and the subquery.
@@ -73,6 +82,8 @@ pub struct UnitWorker {
     segment_reader: Arc<SegmentReader>,
     known_units: KnownUnits,
     hidden_rows: HiddenRowCache,
+    /// By tenant.
+    read_windows: ExpiringMap<u64, ReadWindow>,
     sessions: ExpiringMap<SessionKey, UnitSession>,
 }
 
@@ -89,6 +100,7 @@ impl UnitWorker {
             segment_reader: segment_reader.clone(),
             known_units: KnownUnits::new(runtime, config.head_cache_bytes),
             hidden_rows: HiddenRowCache::new(runtime),
+            read_windows: ExpiringMap::new(runtime, READ_WINDOW_LIFETIME, READ_WINDOW_COUNT_MAX),
             sessions: ExpiringMap::new(runtime, SESSION_LIFETIME, SESSION_CAPACITY_BYTES),
         })
     }
@@ -130,6 +142,10 @@ impl UnitWorker {
         }
         executor.set_mode(mode);
         executor.is_cache_only |= role == WorkerRole::OptionalHelper;
+        executor.read_window = (role == WorkerRole::UnionPart).then(|| {
+            let create_window = || ReadWindow::new(READ_WINDOW_BYTES);
+            self.read_windows.visit_or_insert(&context.tenant, 1, create_window, |w| w.clone())
+        });
         let result = match session {
             Some(session) => {
                 let plan = Plan::resume(session.get_reader().clone(), session.run_task(task));

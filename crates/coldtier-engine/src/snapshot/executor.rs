@@ -12,12 +12,32 @@ use coldtier_index::segment::{RootLocation, Segment};
 use coldtier_runtime::{BlockingClass, Instant, Runtime, Ticket};
 use coldtier_storage::{Activity, RequestContext};
 use futures::future::{BoxFuture, poll_immediate, try_join_all};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::head::SegmentObjects;
 use crate::{EngineError, ReadMode, Result};
 
 /// A plan and the result of its latest computation.
 type PlanStep<T> = (Progress<Result<T, IndexError>>, Plan<'static, Result<T, IndexError>>);
+
+/// Bounds the bytes of the rounds that several executors have in flight.
+#[derive(Clone)]
+pub(crate) struct ReadWindow {
+    free_bytes: Arc<Semaphore>,
+    capacity_bytes: u32,
+}
+
+impl ReadWindow {
+    pub(crate) fn new(capacity_bytes: u32) -> Self {
+        Self { free_bytes: Arc::new(Semaphore::new(capacity_bytes as usize)), capacity_bytes }
+    }
+
+    /// A larger round takes the whole window.
+    async fn acquire_bytes(self, byte_count: u64) -> Option<OwnedSemaphorePermit> {
+        let byte_count = byte_count.min(self.capacity_bytes.into()) as u32;
+        self.free_bytes.acquire_many_owned(byte_count).await.ok()
+    }
+}
 
 /// Runs plans on one set of segments.
 #[derive(Clone)]
@@ -31,6 +51,7 @@ pub(crate) struct Executor {
     ticket: Option<Arc<Ticket>>,
     /// Fails a plan that needs object storage.
     pub(crate) is_cache_only: bool,
+    pub(crate) read_window: Option<ReadWindow>,
     /// Reads the vector directories of a segment in the round of its root.
     prefetches_directories: bool,
     /// The rounds that waited for object storage.
@@ -51,6 +72,7 @@ impl Executor {
             pool,
             ticket: Ticket::get_current(),
             is_cache_only: false,
+            read_window: None,
             prefetches_directories: false,
             round_trip_count: 0,
         }
@@ -245,7 +267,12 @@ impl Executor {
                 self.shrink_memory(count_memory(round_bytes).max(held_bytes));
             }
             supplied_bytes = add_round(round_bytes);
+            let window_permit = match self.read_window.clone() {
+                Some(window) => Box::pin(window.acquire_bytes(round_bytes)).await,
+                None => None,
+            };
             plan = self.fetch_round(&round, plan).await?;
+            drop(window_permit);
             (progress, plan) = self.run_computation(|| (plan.advance_to_round(), plan)).await;
         }
     }

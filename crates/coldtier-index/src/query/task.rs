@@ -23,6 +23,12 @@ pub trait QueryUnit: Sync {
         0
     }
 
+    /// Reports whether the unit has so few rows that it gains nothing from the bounds of others, nor
+    /// they from its own. That must follow from the request and the snapshots.
+    fn is_small(&self) -> bool {
+        false
+    }
+
     /// Reports whether a task of this query has waited for object storage in this unit, and its
     /// rounds are separate from those of the other units.
     fn has_missed_cache(&self) -> bool {

@@ -66,8 +66,8 @@ pub(crate) type SessionReply = Result<(Vec<TaskOutput>, ReadStatistics), Session
 pub(crate) enum SessionFailure {
     /// The session or its snapshot is gone, and a new one may succeed.
     Lost,
-    /// The tasks must be sent again with this `output_bytes_max`.
-    LargeOutput(u64),
+    /// The tasks must be sent again with this `output_bytes_max`. It also has their reads.
+    LargeOutput(u64, ReadStatistics),
     /// The error of the query.
     Failed { status: u16, message: String },
 }

@@ -33,18 +33,20 @@ pub(crate) struct UnitGroup {
 }
 
 impl UnitGroup {
+    /// `role` applies if the snapshot is one unit.
     pub(crate) async fn new(
         scatter: &Scatter,
         head: &ScatteredHead,
         request: &BoundRequest,
         Holder { tenant, api_key }: Holder,
+        role: WorkerRole,
     ) -> Self {
         let mode = ReadMode::Foreground;
         let routes = if head.is_single_unit() {
             // The engine has told the cache's loader about this use.
             let local =
                 Candidate::new(&scatter.peers.cluster.get_identity(), ObjectReport::default());
-            let local = Candidate { is_serving: true, role: WorkerRole::Helper, ..local };
+            let local = Candidate { is_serving: true, role, ..local };
             let unit = Arc::new(head.create_single_unit());
             vec![UnitRoute { unit, part: None, candidates: [local].into() }]
         } else {

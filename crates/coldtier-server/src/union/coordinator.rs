@@ -54,6 +54,8 @@ pub(super) struct Attempt<'a> {
     pub(super) coordinator: &'a Coordinator<'a>,
     pub(super) request: &'a SessionRequest,
     pub(super) open_sessions: Arc<OpenSessions>,
+    /// The memory of the request and its copies.
+    request_bytes: u64,
     failed_servers: &'a [Incarnation],
 }
 
@@ -86,8 +88,9 @@ impl Coordinator<'_> {
                 ),
             ));
         }
+        let request_bytes = ticket.get_held_bytes() + 2 * copy_bytes;
         if !request.expects_reuse {
-            ticket.reserve_miss_memory(ticket.get_held_bytes() + 2 * copy_bytes).await?;
+            ticket.reserve_miss_memory(request_bytes).await?;
         }
         let attempts = async {
             let (mut attempt_count, mut failed_servers) = (0, Vec::new());
@@ -97,6 +100,7 @@ impl Coordinator<'_> {
                 let attempt = Attempt {
                     coordinator: self,
                     request: &request,
+                    request_bytes,
                     open_sessions: Arc::new(OpenSessions { sessions, by_server }),
                     failed_servers: &failed_servers,
                 };
@@ -128,6 +132,11 @@ impl Attempt<'_> {
         for (target_statistics, target_participants) in try_join_all(opens).await? {
             statistics.add_concurrent_statistics(target_statistics);
             participants.extend(target_participants);
+        }
+        if !self.request.expects_reuse {
+            // No cache bounds the heads that sessions hold. Every node coordinates, so this does on average.
+            let ticket = query.ticket;
+            ticket.reserve_miss_memory(self.request_bytes + statistics.storage_bytes).await?;
         }
         let (request, schema) = self.bind_request(&participants).await?;
         let (response, phase_statistics) = self.run_phases(&request, &participants).await;
@@ -189,8 +198,9 @@ impl Attempt<'_> {
             receiver.await.unwrap_or_else(|_| Err(EngineError::QueryTimedOut.into()))
         };
         let session = result.map_err(|error| error.add_namespace(name))?;
+        let is_overlay = request.shadow_attribute.is_some();
         let visible_at = sessions.peers.runtime.now() + session.summary.visibility_delay;
-        Ok(Participant { name: name.clone(), namespace_index, session, visible_at })
+        Ok(Participant { name: name.clone(), namespace_index, is_overlay, session, visible_at })
     }
 
     /// Binds the request to the schema of the first of `participants`, with which all must agree.

@@ -47,6 +47,7 @@ pub(super) struct Participant {
     pub(super) name: NamespaceName,
     /// Orders tied rows. An overlay has the index of its base.
     pub(super) namespace_index: usize,
+    pub(super) is_overlay: bool,
     pub(super) session: OpenedSession,
     /// A client may see the snapshot from this time on.
     pub(super) visible_at: Instant,
@@ -185,7 +186,8 @@ impl<'a> Dispatcher<'a> {
                         self.has_missed_cache.fetch_or(round_count > 0, Ordering::Relaxed);
                         outputs.push((index, task_outputs.into_iter().map(Some).collect()));
                     }
-                    Err(SessionFailure::LargeOutput(size)) => {
+                    Err(SessionFailure::LargeOutput(size, statistics)) => {
+                        self.state.lock().reads.add_reads(statistics);
                         self.output_memory.reserve_output(size).await?;
                         pending.push((key, SessionTasks { output_bytes_max: size, ..tasks }));
                     }
@@ -240,6 +242,10 @@ impl QueryUnit for SessionUnit<'_> {
 
     fn get_namespace_index(&self) -> usize {
         self.dispatcher.participants[self.participant_index].namespace_index
+    }
+
+    fn is_small(&self) -> bool {
+        self.dispatcher.participants[self.participant_index].is_overlay
     }
 
     fn has_missed_cache(&self) -> bool {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_cluster::encode_message;
-use coldtier_engine::{Consistency, Engine, EngineError, HeldSnapshot, NamespaceName, Result};
+use coldtier_engine::{
+    Consistency, Engine, EngineError, HeldSnapshot, NamespaceName, Result, WorkerRole,
+};
 use coldtier_index::model::{Filter, QueryRequest};
 use coldtier_runtime::{
     Admission, ExpiringMap, FairQueue, Holder, Instant, Permit, RequestKind, Ticket, catch_panic,
@@ -25,7 +27,7 @@ const SESSION_LIFETIME: Duration = Duration::from_secs(60);
 /// The copies of the request in the sessions of one query have at most this many bytes.
 pub(super) const REQUEST_COPY_BYTES_MAX: u64 = 16 << 20;
 
-/// The memory of all sessions, and of those of one tenant. Their heads count in the head cache.
+/// The memory of all sessions, and of those of one tenant. A coordinator reserves that of their heads.
 const CAPACITY_BYTES: u64 = 48 << 20;
 const TENANT_SHARE_BYTES: u64 = 32 << 20;
 const SESSION_OVERHEAD_BYTES: u64 = 8 << 10;
@@ -105,7 +107,8 @@ impl Sessions {
             .map(|filter| snapshot.bind_hidden_rows(&filter))
             .transpose()?;
         let holder = Holder { tenant: request.tenant, ..ticket.get_holder() };
-        let units = UnitGroup::new(&self.scatter, &head, &bound, holder).await;
+        let role = if request.expects_reuse { WorkerRole::Helper } else { WorkerRole::UnionPart };
+        let units = UnitGroup::new(&self.scatter, &head, &bound, holder, role).await;
         let (unit_count, summary) = (units.count_units(), snapshot.create_summary());
         let id = self
             .insert_session(snapshot.into(), (units, invisible_rows), holder, ticket.get_deadline())
@@ -178,7 +181,9 @@ impl Sessions {
         let run = units.run_tasks(&self.scatter, tasks, *deadline);
         match ticket.run_delegated_work(Box::pin(run)).await {
             Ok((outputs, statistics)) => match measure_output(&outputs) {
-                size if size > output_bytes_max => Err(SessionFailure::LargeOutput(size)),
+                size if size > output_bytes_max => {
+                    Err(SessionFailure::LargeOutput(size, statistics))
+                }
                 _ => Ok((outputs, statistics)),
             },
             Err(error) => match Box::pin(self.engine.recover_held_query(snapshot, &error)).await? {

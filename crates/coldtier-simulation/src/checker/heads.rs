@@ -159,8 +159,8 @@ impl Checker {
                 .map(|(rows, _)| Some(rows))
                 .collect(),
             Write::DeleteNamespace if contents.is_some() => vec![None],
-            Write::CopyNamespace { source_index, .. }
-                if contents.as_ref().is_none_or(|rows| rows.is_empty()) =>
+            Write::CopyNamespace { source_index, replaces_rows, .. }
+                if *replaces_rows || contents.as_ref().is_none_or(|rows| rows.is_empty()) =>
             {
                 let source = &self.namespaces[*source_index];
                 (source.get_snapshots_since(record.get_first_send_time()).iter())

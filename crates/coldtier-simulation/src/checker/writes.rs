@@ -234,7 +234,10 @@ impl Checker {
         let sent_at = record.attempts[id.attempt_index].sent_at;
         let was_absent = |index: usize| self.was_absent_since(index, sent_at);
         let is_justified = match (error.code.as_str(), &record.write) {
-            ("invalid_request", Write::Invalid(_) | Write::CopyNamespace { .. }) => true,
+            ("invalid_request", Write::Invalid(_)) => true,
+            ("invalid_request", Write::CopyNamespace { source_index, replaces_rows, .. }) => {
+                !replaces_rows || *source_index == record.namespace_index
+            }
             ("not_found", Write::CopyNamespace { source_index, .. }) => was_absent(*source_index),
             ("invalid_request", Write::Restore { source_index, .. }) => {
                 *source_index != record.namespace_index

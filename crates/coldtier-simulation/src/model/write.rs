@@ -19,6 +19,7 @@ pub(crate) enum Write {
         source_index: usize,
         /// `copy_from_namespace` or `branch_from_namespace`.
         field: &'static str,
+        replaces_rows: bool,
     },
     /// A restore in place, or else a branch of the source's restore point.
     Restore {
@@ -71,7 +72,7 @@ impl Write {
             let source_index = random.sample_range(0..scenario.namespaces.len());
             let is_copy = random.sample_bool(0.25);
             let field = if is_copy { "copy_from_namespace" } else { "branch_from_namespace" };
-            Self::CopyNamespace { source_index, field }
+            Self::CopyNamespace { source_index, field, replaces_rows: value.is_multiple_of(3) }
         } else if random.sample_bool(0.02) {
             Self::Invalid(RowWrite::generate(random, scenario, value))
         } else {
@@ -88,8 +89,10 @@ impl Write {
                 encode_body(write.encode(Some(json!({"id": 1000, "vector": [1.0]}))))
             }
             Self::DeleteNamespace => Request::delete(&path).body(Bytes::new()),
-            Self::CopyNamespace { source_index, field } => {
-                encode_body(json!({*field: namespaces[*source_index].as_str()}))
+            Self::CopyNamespace { source_index, field, replaces_rows } => {
+                let name = namespaces[*source_index].as_str();
+                let replacement = json!({"source_namespace": name, "replace": true});
+                encode_body(json!({*field: if *replaces_rows { replacement } else { name.into() }}))
             }
             Self::Restore { source_index, version } if *source_index == index => {
                 let body = json!({"as_of": version}).to_string();

@@ -308,7 +308,8 @@ impl Queues {
             return;
         };
         self.release_bytes(&extent);
-        if std::mem::take(extent.value.is_referenced.get_mut()) {
+        let is_scanned = is_probation_full && entry.object.is_used_once.load(Ordering::Relaxed);
+        if std::mem::take(extent.value.is_referenced.get_mut()) && !is_scanned {
             let length = extent.value.block.bytes.len() as u64;
             extents
                 .insert(extent.range, MemoryEntry { queue: QueueKind::Protected, ..extent.value });

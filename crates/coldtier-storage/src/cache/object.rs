@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -32,6 +32,8 @@ pub(super) struct Object {
     /// Acquired before `extents`, `demand` and the disk's index.
     pub(super) pending_reads: Mutex<PendingReads>,
     pub(super) demand: Mutex<Demand>,
+    /// Its only recent use expects no other, so the hits of that query's later phases promote no block.
+    pub(super) is_used_once: AtomicBool,
     generation: AtomicU64,
 }
 
@@ -122,6 +124,7 @@ impl ObjectRegistry {
             extents: RwLock::default(),
             pending_reads: Mutex::default(),
             demand: Mutex::default(),
+            is_used_once: AtomicBool::new(false),
             generation: AtomicU64::new(0),
         });
         objects.insert(id, Arc::downgrade(&object));

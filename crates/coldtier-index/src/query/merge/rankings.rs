@@ -33,8 +33,9 @@ impl Coordinator<'_> {
         query_index: usize,
         query: &RowQuery,
     ) -> Result<Vec<UnitRow>> {
+        let shares_bounds = || self.units.iter().filter(|unit| !unit.is_small()).count() > 1;
         let mut rows = match (&query.ranking, &query.limit_per_key) {
-            (Ranking::ApproximateNearest(vector), None) if self.units.len() > 1 => {
+            (Ranking::ApproximateNearest(vector), None) if shares_bounds() => {
                 Box::pin(self.search_neighbors(query_index, query, vector)).await?
             }
             _ => self.rank_rows(query_index, query).await?,

@@ -4,7 +4,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
+use http::Request;
+use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -209,6 +212,19 @@ async fn random_queries_have_the_answers_of_one_merged_namespace() {
             let clients = (random.random_range(0..NODE_COUNT), &reference);
             fixture.assert_equal_answer(clients, &targets, generate_query(random)).await;
         }
+        // In four dimensions, an approximate search finds every neighbor.
+        let vector = [(); 4].map(|()| random.random_range(0.0..4.0));
+        let [approximate, exact] = ["ANN", "kNN"].map(|operator| {
+            json!({"rank_by": ["vector", operator, vector], "filters": ["id", "Gte", 0], "top_k": 10})
+        });
+        let list_distances = |response: Value| {
+            Vec::from_iter(
+                response["rows"].as_array().unwrap().iter().map(|row| row["$dist"].clone()),
+            )
+        };
+        let response = extract_merged_answer(fixture.send_query(0, &targets, approximate).await);
+        let expected = reference.send_query(exact).await.unwrap();
+        assert_eq!(list_distances(response), list_distances(expected), "{targets:?}");
     }
     sleep(Duration::from_millis(100)).await;
     assert!((0..NODE_COUNT).all(|index| fixture.cluster.get_node(index).count_sessions() == 0));
@@ -300,6 +316,40 @@ async fn cold_query_takes_the_rounds_of_one_namespace_and_an_overlay_one_more() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn cold_queries_succeed_while_a_purge_deletes_their_segments() {
+    let (mut fixture, random) = (Fixture::start().await, &mut StdRng::seed_from_u64(6));
+    let targets = [(1, true), (2, false)];
+    fixture.edit_rows(random, 1, true).await;
+    fixture.edit_rows(random, 1, false).await;
+    let reference = fixture.create_reference(&targets).await;
+    let client = fixture.cluster.create_client(0, "base-1");
+    let purge = || Request::post("/v2/namespaces/base-1/purge").body(Bytes::new()).unwrap();
+    fixture.drop_caches().await;
+    let queries = (0..40).map(async |index| {
+        sleep(Duration::from_millis(25 * index)).await;
+        fixture.drop_caches().await;
+        fixture
+            .assert_equal_answer(
+                (1, &reference),
+                &targets,
+                json!({"rank_by": ["text", "BM25", "w1"], "top_k": 9}),
+            )
+            .await
+    });
+    assert_eq!(futures::join!(join_all(queries), client.send_request(purge())).1.0, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_of_format_version_3_refuses_the_query() {
+    let cluster =
+        TestCluster::start_configured(1, |config| config.cluster.format_version_max = 3).await;
+    let client = cluster.create_client(0, "a");
+    client.write_value(1).await.unwrap();
+    let query = json!({"namespaces": ["a"], "rank_by": ["id", "asc"], "top_k": 1});
+    assert_eq!(client.send_union_query(query).await, Err("invalid_request".into()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn warm_query_reads_no_storage() {
     let (mut fixture, random) = (Fixture::start().await, &mut StdRng::seed_from_u64(4));
     fixture.edit_rows(random, 0, true).await;
@@ -335,4 +385,49 @@ async fn largest_query_has_every_namespace_and_a_large_result() {
     let query = json!({"namespaces": names, "aggregate_by": {"n": ["Count"]}, "group_by": ["key"]});
     let response = client.send_union_query(query).await.unwrap();
     assert_eq!(response["aggregation_groups"].as_array().unwrap().len(), 512);
+}
+
+/// The namespaces have three times the bytes of the block cache, and of the head cache.
+#[tokio::test(start_paused = true)]
+async fn query_of_cold_namespaces_loads_none_and_displaces_no_busy_one() {
+    let cluster = TestCluster::start_configured(1, |config| {
+        config.cache.memory_capacity = 8 << 20;
+        config.engine.head_cache_bytes = 2 << 20;
+        config.engine.tail_bytes = 200 << 10;
+    })
+    .await;
+    let names = Vec::from_iter((0..64).map(|index| format!("repository-{index}")));
+    let mut random = StdRng::seed_from_u64(5);
+    for name in names.iter().map(String::as_str).chain(["busy"]) {
+        for (id, length) in [(0, 500_000), (1, 120_000)] {
+            let padding = Alphanumeric.sample_string(&mut random, length);
+            let schema = json!({"padding": {"type": "string", "filterable": false}});
+            let body = json!({"upsert_rows": [{"id": id, "padding": padding}], "schema": schema});
+            cluster.create_client(0, name).send_write(body).await.unwrap();
+        }
+    }
+    cluster.get_node(0).get_engine().drop_caches().await;
+    let client = cluster.create_client(0, "busy");
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 2, "include_attributes": true});
+    let count_read_bytes = async |query_count| {
+        let mut byte_count = 0;
+        for _ in 0..query_count {
+            let response = client.send_query(query.clone()).await.unwrap();
+            byte_count += response["performance"]["storage_bytes"].as_u64().unwrap();
+            sleep(Duration::from_millis(20)).await;
+        }
+        byte_count
+    };
+    count_read_bytes(50).await;
+    cluster.take_requested_keys();
+    let loaded_bytes = cluster.get_counter(0, "prefetch_bytes").await;
+    let mut union_query = query.clone();
+    union_query["namespaces"] = json!(names);
+    let (byte_count, response) =
+        futures::join!(count_read_bytes(100), client.send_union_query(union_query));
+    assert_eq!(byte_count, 0);
+    let mut keys = cluster.take_requested_keys();
+    keys.retain(|key| key.contains("repository-"));
+    assert_eq!(cluster.get_counter(0, "prefetch_bytes").await, loaded_bytes);
+    assert_eq!(response.unwrap()["performance"]["storage_requests"], keys.len());
 }

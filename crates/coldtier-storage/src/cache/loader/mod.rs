@@ -115,7 +115,10 @@ impl CachedObject {
     /// `ranges` are loaded in order when `policy` allows, up to the capacity for resident objects.
     pub fn record_use(&self, ranges: &[Range<u64>], policy: LoadPolicy) {
         let mut demand = self.object.demand.lock();
-        let is_counted = demand.record_use(self.tiers.storage.get_runtime().now());
+        let now = self.tiers.storage.get_runtime().now();
+        let is_counted = demand.record_use(now);
+        let is_used_once = policy == LoadPolicy::OnReuse && demand.count_uses(now).round() <= 1.0;
+        self.object.is_used_once.store(is_used_once, Ordering::Relaxed);
         if !is_counted && policy != LoadPolicy::Unconditional {
             return;
         }
