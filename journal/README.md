@@ -67,6 +67,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Bounding a node's memory](memory.md)
 - [Rows without a vector, and namespaces without a segment](missing-vectors-and-segments.md)
 - [The slowest operators](operators.md)
+- [Overlays](overlays.md)
 - [Past figures](past-figures.md)
 - [Regular expressions, globs and substrings](pattern-search.md)
 - [Channels between peers](peer-channels.md)
@@ -81,6 +82,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The recall audit](recall-audit.md)
 - [Calibrating the probe when a segment is built](recall-calibration.md)
 - [Merges on other nodes](remote-builds.md)
+- [Replacing a namespace](replacement.md)
 - [Read replicas and warm standbys](replicas.md)
 - [Replicas, shorter codes and better clusters](replicated-codes.md)
 - [Throttling: stripes in one bucket, a remembered limit and a price by bandwidth](request-limit.md)
@@ -112,6 +114,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Throttling: when to trade bytes for requests](throttling.md)
 - [Token sequences of common words](token-pairs.md)
 - [Two rounds instead of three at 50,000 rows](two-rounds.md)
+- [One query of many namespaces](union-queries.md)
 - [Upgrading a running cluster to format version 2](upgrade.md)
 - [Usage by namespace and key](usage-accounting.md)
 - [Write filters that are true for no reason](vacuous-write-filters.md)
