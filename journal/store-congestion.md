@@ -13,10 +13,21 @@ Each row is one cache loss of 60 s, and then 25 s at half the rate. The runs wer
 |---|--:|--:|--:|--:|
 | Before, directly after the load | 99.0% | 91% | 54 to 64 | 13,000 to 16,000 |
 | **With the two changes below**, restarted | **15.2%** | 1.7% | 423 to 550 | 900 to 1,700 |
-| Before, restarted | 98.7% (one of two generators) | | | |
+| Before, restarted | 98.7% (one of two generators) | | 55 to 62 | 14,000 to 16,000 |
 
 The third row shows that the collapse needs no backlog of maintenance, so the gain is that of the connects. Their two rules were not measured separately.
-A fourth run, with the changes and a backlog, was abandoned while it reloaded its namespaces. So the bound on maintenance has only a count in virtual time.
+A fourth run was abandoned: **with the changes, reloading the namespaces (4,800 concurrent deletions and copies) also left a store at 12 MB/s**, with connects that timed out. That led to the change of the pool below.
+
+On a second set of machines, with a later commit:
+
+| Nodes | Failed queries | At half the rate | First queries' p50, ms |
+|---|--:|--:|--:|
+| With the pool's change, directly after the load | 12.9% | 0.1% | 530 |
+| Without it, restarted; the stores began to answer writes with 500 | 12.1% | 0.4% | 910 |
+| With it, restarted; the stores answered every write with 500 | 33% | 6.9% | 2,040 |
+
+The stores' disks were probably full; their logs were not kept. So no run collapsed, but **these do not show a gain of the pool's change**, and the reload was not repeated.
+The bound on maintenance was not measured by itself either. Both have counts in virtual time. The run at full size has not been repeated.
 
 ## Connects
 
@@ -26,7 +37,7 @@ So the limit did not bound their rate, and hardly any connect completed. A conne
 Each connect was also repeated after 20, 60 and 140 ms, which multiplies the SYNs exactly when the round trip is long. After a connect of over 100 ms, the next is not repeated.
 
 The pool also gave each free connection to its oldest waiter, whose timeout was about to close it again: the stores had 3,000 to 5,000 orphaned sockets.
-The pool now owns its connects, and after a wait of 250 ms serves the newest request first. That came after the runs above.
+The pool now owns its connects, and after a wait of 250 ms serves the newest request first.
 
 **Wrong guess:** that the limit of three, which ended [an earlier flood](thousand-nodes.md#syn-floods), was a limit on the rate. Its test had no caller that left.
 
