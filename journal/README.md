@@ -95,7 +95,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [TLS, tenant isolation, limits and fuzzing](security.md)
 - [Segment layout](segment-layout.md)
 - [Reading clusters and rows by their worth](selection-by-value.md)
-- [Bounds that the units of a vector search share](shared-bounds.md)
+- [Bounds that the units of a query share](shared-bounds.md)
 - [The simulated store](simulated-store.md)
 - [Deterministic simulation](simulation.md)
 - [Slow nodes](slow-nodes.md)

@@ -23,7 +23,7 @@ Only the chosen options were built.
 | Pages of an approximate search | Global stages: a network round for each | A merge of the units' own sequences, whose prefixes are stable |
 | Float sums | In the order of segment ids: a branch gives its segments new ids, so its sums could differ from its source's | Each segment's total is sent, and they are added in the order of their bits |
 
-An approximate search shares its distance bound only within a unit. Its result therefore depends on which segments share a unit,
+An approximate search has since gained [shared bounds](shared-bounds.md) and global stages. Its result depends on which segments share a unit,
 though not on the node. Whoever forms units must derive them from the snapshot alone. The limit on a result's values is global;
 those on its structure and on working memory apply to each unit.
 

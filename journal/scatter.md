@@ -65,10 +65,9 @@ on one virtual disk, and the workers' 22 GB of loads may have waited for it. Tha
 wrong. The killed node had the only copy of the largest segment. The owner should have had the spare, but its writes had loaded that object's id and path indexes, and the loader took the object for
 resident. An object whose ranges grow now loses that state. The run was not repeated, and the 429s before the kill are unexplained beyond the lack of CPU.
 
-## Open
+## Since then
 
-Each unit still runs its approximate search alone, so bytes, requests and CPU time grow with the number of units. The bytes above are far beyond the budget of 48 MB, which
-eight links cannot make up for. The statistics phase can carry a shared bound, as it does for keyword scores.
+[Shared bounds](shared-bounds.md) has the later figures, and the cause of the timeouts at 10M rows.
 
 ## Wrong guesses
 

@@ -80,5 +80,4 @@ On Django, 25 filters from 0.01% to 99%, including opposing ones, have at least 
 
 - At 1M rows, prose exceeds the budget of 36 GETs and 12 MB. Half of its GETs are rows, as with e5: codes of 384 bits leave hundreds of candidates. Longer codes should close that.
 - A filter on an attribute without an ordered copy still reads all 6 MB of codes, to save a round.
-- The units of a scattered query do not share a distance, so its cost is linear in their number.
 - The root grew from 203 to 375 KB at 50,000 rows, and a save puts 0.79 MB instead of at most 0.65.
