@@ -33,4 +33,27 @@ So a GET costs about 0.4 ms and a megabyte 1 ms. That is far above the roofline 
 | **A waiting load remembers its next chunk.** Each pass searched all tiers for every queued load, 100 times a second, under the lock that queries take to record a use | 0.56 of 9.9 ms were in that pass once the queue was long |
 | A separate pool with buffers of 400 KiB for loads | None: 8.3 ms against 7.5 without, in single runs of which the first was profiled. Not kept |
 
-Not built: signing with a cached key and building ranged GETs without `object_store` would save about 0.5 ms, and vectored disk writes 0.1.
+## A second profile
+
+One node with 2,667 namespaces from six sources, at `31cb561b`, for 30 s after a cache loss. It shared four busy cores with the store, so it read 1.5 MB in 9.8 requests for each query.
+
+| Part | Microseconds a query | Limit, estimated |
+|---|--:|--:|
+| Plans and their rounds | 1,420 | 400 |
+| `object_store`: building, signing and decoding GETs | 440 | 30 |
+| Sending them, and receiving the responses | 740 | 300 |
+| Verifying pages and copying them to blocks, of which page faults 250 | 640 | 350 |
+| Disk cache writes | 340 | 200 |
+| Reading and decoding heads | 320 | 60 |
+| The scheduler and the loader | 300 | 30 |
+| The benchmark's own requests for metrics, once a second; samples of the slots' loads | 135; 90 | 0 |
+| Requests, fences, writes, builds and parked threads | 1,490 | 300 |
+| Total | 5,910 | 1,700 |
+
+| Change | Its part of that profile |
+|---|---|
+| GETs are built and signed directly, with a key for each second. A test compares the signatures with the library's | 440 microseconds, of which two hashes and the headers remain |
+| The loads of the slots are updated in place | 90 |
+| The latency baseline keeps its samples sorted | 30 |
+
+These three were not timed alone; [query-cpu.md](query-cpu.md#results) has the whole. Not built: vectored disk writes (55), heads whose roots are not copied twice (100), and one checksum for the store and the disk (60).

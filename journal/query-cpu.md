@@ -17,3 +17,62 @@ Profiles are `perf record -g` of builds with frame pointers and without link-tim
 coldtier bench generate --namespaces 1 --output corpus
 cargo run --release -p coldtier-index --example mix_benchmark -- corpus/*
 ```
+
+## Where the time goes
+
+Microseconds a query, over all threads of three saturated nodes of one core, with four namespaces. A namespace then has 3 to 8 objects and up to 4 segments in its head.
+The first column is one cluster by itself. The other two are a pair, before the last change below; their background work differs by chance.
+
+| Cause | `31cb561b` alone | In the pair | After | Limit | How the limit was counted |
+|---|--:|--:|--:|--:|---|
+| Scan of the codes | 251 | 199 | 155 | 100 | 12,700 codes and their centroids are 1.5 MB. A standalone loop takes 50, 73 and 115 for each MB in L2, L3 and memory |
+| Preparing the query, choosing clusters and rows, finding copies | 299 | 283 | 240 | 40 | 0.35 MB of directories, and 2 for each further segment |
+| Exact distances | 44 | 45 | 39 | 12 | 90 rows of 1.5 KB |
+| Filters | 28 | 25 | 24 | 3 | One packed column |
+| Term lookups and live counts | 120 | 115 | 107 | 15 | 94 lookups of three overlapping cache misses |
+| Keyword scoring | 187 | 167 | 114 | 25 | 4,000 postings at 2 ns, and 0.15 MB of dense ones |
+| Result rows, and the rest of the plan | 82 | 90 | 81 | 5 | 10 rows |
+| JSON of queries and responses | 52 | 61 | 55 | 12 | 15 KB at 1.2 GB/s |
+| Sockets in the kernel | 98 | 96 | 95 | 35 | About 7 system calls of 5 |
+| HTTP, routing, admission, signatures and task switches | 306 | 367 | 356 | 20 | An estimate: 1.5 exchanges of 30,000 instructions |
+| Builds and merges | 264 | 173 | 190 | 60 | 1.5 rows, each built once |
+| Parsing and routing writes | 94 | 84 | 93 | 10 | 7 KB, and 0.05 requests |
+| Commits | 77 | 96 | 98 | 10 | Hashing and sending 4 KB, instead of a share of the whole head |
+| Replicas and the disk cache | 92 | 129 | 100 | 10 | Two copies of those bytes |
+| Leases, heartbeats and confirmations | 38 | 86 | 67 | 10 | Mostly a fixed cost of each second |
+| The audit of recall | 1 | 1 | 1 | | |
+| Total | 2,032 | 2,017 | 1,816 | 370 | |
+
+Only the scan's limit is measured; the others are estimates. The nodes computed all the time, and a query's latency was its wait for the core.
+
+## Changes, each by itself
+
+| Change | Gain |
+|---|---|
+| A busy segment derives a **hash table** of a dictionary of up to 32,000 terms | Term lookups of a keyword plan: 153 to 67 microseconds, in two profiles. Half of the rest is the large segment's dictionary |
+| It derives **4 bits for each row** of a term that is in a 32nd of the rows, and a list of up to 10 postings is decoded without a cursor | Lookups of candidates: 205 to 69, in the same profiles. With the table, keyword plans: 754 and 777 to 530 and 545, on separate cores |
+| The scan of that form uses intrinsics | Keyword plans: 14% in a pair. The compiler had split its loop into single lanes, which took 135 microseconds instead of 40 |
+| A **further pass over the clusters** skips the blocks that the first one found to be far | A quarter fewer codes: 24,000 to 18,300 for a vector plan, and 13,000 to 10,100 with one segment |
+| The errors of copy blocks are computed in a function of their own | Two thirds of the time of a filtered plan's copy scan were in a loop with scalar square roots. Not timed alone |
+| The matches of each cluster come from prefix sums of the mask | 20 to 6 microseconds of the mix |
+| Codes are prefetched into L2 eight blocks ahead, and into L1 two ahead | In the standalone loop, 15% from memory. From L3, between 7% faster and 7% slower |
+| Only the nearest rows get a digest, and empty digest tables are not searched | Not timed alone |
+| The last five together | Vector plans: 15% in a pair, or 9% with one segment. Filtered plans: 12% |
+| One pass computes the product and the norm of a half-precision row | 1% of a vector plan, which is within the noise |
+
+The derived structures take about 100 bytes a row. They are blocks of the memory cache, so they are counted and evicted like the data, and only a segment's fifth query can start one.
+A query converts at most one term of a segment, once it and its predecessors have used 12 times as many unconverted postings. That bounds the waste if the cache keeps none.
+Storing them would help cold and rare namespaces too, but the bytes of a cold query are the tighter budget.
+
+## What gained nothing
+
+| Option | Result |
+|---|---|
+| Non-temporal prefetches of the codes, so that the request's own code stays in L2 | Two pairs without writes: the scan took 282 and 307 microseconds instead of 147 and 139, and the rest did not fall |
+| Huge pages for the program's text | 495 against 509 queries per CPU second, in one pair |
+| Scoring half of each code first | Not built. In the standalone loop, 14 of a block's 26 lines cost two thirds of all. With the second halves of a quarter of the blocks, about 20% of the scan remains as the gain, for an estimated 0.002 of recall |
+| Merging the small segments sooner | Not built. They about double a plan, but by calculation the merges cost more than they save: a row takes 60 microseconds, and a segment 30 for each query |
+
+**Wrong guess:** that the scan read each code once. A quarter of its work was a second pass, for dense estimates or for the verification.
+
+**Wrong guess:** that a closure inside `Simd::vectorize` is vectorized. Two hot loops were not, and only their disassembly showed it.
