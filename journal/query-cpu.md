@@ -76,3 +76,52 @@ Storing them would help cold and rare namespaces too, but the bytes of a cold qu
 **Wrong guess:** that the scan read each code once. A quarter of its work was a second pass, for dense estimates or for the verification.
 
 **Wrong guess:** that a closure inside `Simd::vectorize` is vectorized. Two hot loops were not, and only their disassembly showed it.
+
+## Results
+
+**All five targets are missed.** On the Xeon, `31cb561b` was compared with these changes and little else:
+
+| Measurement | Method | Before | After |
+|---|---|---|---|
+| Plans of the mix on real data (Python, all-mpnet-base-v2), microseconds | Alternating, by the wall clock before and by CPU time after | 1,489, 1,282, 1,346 | 862, 880, 869 |
+| The mix with writes, queries per CPU second | One pair | 496 | 551 |
+| Vector queries per CPU second | Three pairs | 1,329, 1,280, 1,312 | 1,509, 1,438, 1,482 |
+| One node's fleet after a cache loss, CPU ms a query | Alternating | 7.4, 7.3, 7.7 | 6.5, 6.7, 7.0 |
+
+Release builds then alternated on an idle AMD EPYC with 32 cores. `8c6fe595` also has tokens, billing and cheaper saves, and not yet the calibrated probes.
+The five workloads ran at the same time on separate cores, for 12 to 30 s, so they shared the memory bus. No checked answer was wrong; those at 1M rows were not compared with the oracle.
+
+| Measurement | `31cb561b` | `8c6fe595` | Target |
+|---|---|---|---|
+| The mix with writes, queries a second and core | 592, 549, 543 | 611, 549, 508 | 2,000 |
+| Vector queries a second and core | 2,244, 2,268, 2,254 | 2,478, 2,174, 2,187 | 5,000 |
+| The mix at 1M rows and 200 queries a second, without writes: CPU ms a query | 4.0, 4.5, 4.7 | 3.4, 3.6, 3.9 | 2 |
+| Its p99, ms | 15.1, 16.2, 18.7 | 11.7, 12.8, 14.0 | |
+| Its p99 with saves and one branch switch, ms | 20.6, 24.1, 27.2 | 18.3, 22.3, 22.4 | 12 |
+| One node's fleet of six sources after a cache loss, CPU ms a query | 10.2, 6.0, 6.4 | 5.6, 6.2, 6.4 | 5 |
+
+**Only the gain at 1M rows appeared there, and the reason is not known.** That machine was not profiled. Two suspects are untested: the prefetch into L2, which lost up to 17% on an earlier EPYC,
+and the work that the other changes add to each request. Alternating `mix_benchmark` with one and two levels of prefetch on an EPYC would decide the first.
+
+On the saturated cores, branch switches took up to 19 s in both builds. One of 48 failed before, with a 429, and two of 44 after, with a 503.
+
+### Against faiss
+
+`scripts/compare_faiss.py` with faiss 1.16.1 on the same real data, on the busy Xeon. Two of its five indexes were left out.
+
+| Index | Recall@10, prose / code | Microseconds |
+|---|---|---|
+| coldtier, row numbers only | 0.961 / 0.966 | 291, 287, 304 |
+| `IVF512,PQ192x4fs,Refine(SQfp16)` | 0.956 / 0.990 | 402, 389, 382 |
+| `HNSW32,SQ8` | 0.947 / 0.992 | 424, 397, 410 |
+| `HNSW32,SQ8`, tuned to a mean of 0.95 | 0.915 / 0.987 | 292, 282, 301 |
+
+That is **1.3 to 1.4 times** the best index with at least coldtier's mean recall, against a target of 4. The earlier 1.7 to 2.0 was on Django and another processor.
+
+## What stands in the way
+
+- **The scan alone is most of a vector query's budget.** With one segment it takes 148 of the plan's 370 microseconds for 10,100 codes, and the standalone loop 85 from L3. The probe is chosen for cold requests, and a warm query must repeat it.
+  Only fewer codes help, or a warm search that may return other rows than a cold one.
+- **Writes cost more than the whole target.** They take 480 microseconds for each query, and their small segments about double a plan. Merges that reuse postings and codes, and a commit that does not send the whole head, would remove most of that.
+- **The rest is flat.** Outside the plans, no function but SHA-256 has over 1.2%, and trivial steps are slow: binding a query takes 9 microseconds. Cache misses in the code are the likely cause, which this machine cannot count.
+  Profile-guided optimization is the one remedy that has not had a valid trial.
