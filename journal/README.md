@@ -54,6 +54,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Handover: a deploy without cold queries](handover.md)
 - [How `import` chooses types](import-types.md)
 - [Types that the first write cannot determine](inferred-types.md)
+- [Ingest with the routed vector index](ingest-with-routing.md)
 - [What delays a light tenant](isolation.md)
 - [Rows and postings in format version 2](keyword-layout.md)
 - [Pruning keyword queries in large namespaces](keyword-pruning.md)
@@ -81,7 +82,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Real clients, real files and a first user](real-clients.md)
 - [The recall audit](recall-audit.md)
 - [Calibrating the probe when a segment is built](recall-calibration.md)
-- [Merges on other nodes](remote-builds.md)
+- [Merges and bulk writes on other nodes](remote-builds.md)
 - [Replacing a namespace](replacement.md)
 - [Read replicas and warm standbys](replicas.md)
 - [Replicas, shorter codes and better clusters](replicated-codes.md)

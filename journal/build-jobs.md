@@ -23,7 +23,4 @@ stored format is unchanged.
 
 A bulk upsert now waits for a thread twice: to bind, and to build.
 
-## What a remote runner still needs
-
-`BuildJob` itself is not serializable: documents, the schema's inference state and the format version have no wire
-form. A purge waits only for this node's cleanups.
+[Remote jobs](remote-builds.md) send segment descriptors or a write's body, so documents need no wire form.

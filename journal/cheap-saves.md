@@ -70,10 +70,13 @@ The cost is that a namespace keeps the tiers of the active policy, and up to 30%
 ## The byte target is missed
 
 With a tail of T bytes and saves of s bytes, a save uploads T / 2s of tail, and causes s / T flushes. Merges add about five times its bytes.
-So 1.1 PUTs need T of at least 256 KiB, and then the bytes are at least 11 times. No tail size meets both targets. Stores charge for PUTs and not for their bytes, so the tail stays at 512 KiB.
+So 1.1 PUTs need T of at least 256 KiB, and then the bytes are at least 11 times. No tail size meets both targets.
 
-The roots of a namespace that is not scattered come on top, in every swap. Only a second object at a fixed key, read beside the head, could remove them without a fourth round.
-That was not built. It costs every cold query a GET, which is the tighter budget, and doubles the requests of a tiny namespace. It would save about 1 ms of a save for each 100 KB of roots.
+The tail first stayed at 512 KiB, because 256 KiB needed 1.133 PUTs for saves in 30 files. Those came from rewrites of a small object for its deleted rows, which the next flush absorbs anyway.
+In an editing session such an object now waits for that flush, and a namespace above 4 MiB flushes at 256 KiB. The three columns above become 1.080; 12.7, then 1.090; 11.6, and 1.072; 9.8.
+In `main_job_cost.rs`, a save at 50,000 rows puts 0.67 MB instead of 0.79.
+
+The roots of a namespace that is not scattered come on top, in every swap: 376 KB of that. [Roots outside the head](small-head.md) says why they stay.
 
 ## Deletion bitmaps
 
@@ -90,11 +93,3 @@ Above 192 KiB of bitmaps, which takes over 1.5M rows, a commit writes all of the
 A head in memory has all deletions, so only the code that reads a stored head knows the object. 120 s after the last write, a swap returns the bitmaps to the head.
 An idle namespace thus reads the same bytes without the round. A cold query of a namespace that is being written takes five rounds instead of four.
 The commit that writes an object takes one PUT longer.
-
-## Bulk upserts stay on the owner
-
-In one load of 2M rows into four nodes, the owner used 411 of the nodes' 743 CPU seconds, and each row was written 4.2 times. The machine was too loaded for a rate.
-
-Sending bound documents to a builder was rejected without a prototype. The owner holds each body until its commit, within a budget of 96 MiB, or 20,000 rows.
-At an estimated 0.6 s for each write, that allows 33,000 rows a second wherever the segment is built. To reach 100,000, the node that receives a body must bind and build it,
-and send the owner only the descriptor and the ids.

@@ -38,8 +38,10 @@ async fn wait_until_collected(cluster: &LocalCluster, namespace: &Namespace) {
 
 /// Returns the stored ratio after each number of edits. An edit replaces 3% of the rows.
 async fn measure_churn(source: Arc<dyn Source>, row_count: usize, edit_counts: &[u32]) -> Vec<f64> {
-    let config = create_config(1, &["--garbage-grace-period=1s", "--restore-point-retention=0s"]);
-    let cluster = LocalCluster::start(config).await.unwrap();
+    // The listing of a namespace omits the members of a striped segment.
+    let arguments =
+        ["--garbage-grace-period=1s", "--restore-point-retention=0s", "--stripe-size=0"];
+    let cluster = LocalCluster::start(create_config(1, &arguments)).await.unwrap();
     let client = create_client(&cluster);
     let measure = async |edit_count: &u32| {
         let name = format!("edits-{edit_count}");
