@@ -41,6 +41,9 @@ The standard mix, one query at a time, one run each. This is the first version, 
 | 25 (500 warm, 30 cold queries) | 8.5; 13.0 ms | 41 ms | 411; 510 ms | 3.4 | 650 | 103 | 1.00 |
 | 256 (50 and 5) | 26; 42 ms | 430 ms | 1,320; 1,775 ms | 3.8 | 7,633 | 1,304 | 0.99 |
 
+With the shared bounds and the window, 20 cold queries of 25 namespaces all took 3 rounds, with 299 GETs and 84 MB. That was a development build whose eight nodes shared two cores of a loaded machine, so
+its times (median 456 ms, slowest 566) are upper bounds. Neither it nor the warm figures were repeated on an idle machine, and the shared bounds add two messages to a warm vector search.
+
 **The limit.** Three rounds take 240 ms. The busiest of 8 owners has about 6 of 25 namespaces, whose 25 MB take its link 125 ms, so a query with four rounds cannot meet 450 ms. Keyword queries, with
 3 rounds and 31 MB, took at most 337 ms. At 256 namespaces the links alone need 815 ms. Each namespace reads the codes for its own ten neighbors, although most have none of the result. A bound from
 the centroids in the heads, before any code is read, would remove most of those bytes and the second probes. It is not built.
