@@ -108,3 +108,9 @@ every difference that removes an assertion or a number. The verdicts come from r
 | `tests/faults`, `tests/python/test_retries.py` | As listed above. `branch_shows_write_before_its_source.py` is unchanged without its new option. `rolled_back_namespace_replaces_its_backup.py` must now pass |
 | simulation `checker/`, `clients.rs`, `world/` | Stricter in the three checks above, and for restores from the backup. A bucket's fault now selects requests by their routing key |
 | `tests/history` | Equally strict. Only a restore with `replace` may find rows, and only an overlay's query may omit rows: exactly those that the overlay's checked rows shadow |
+| `tests/history/unions.py`, after that review | Its reviewer changed the workload, not the checker: a namespace of 12,000 ids is no longer an overlay by `id`, which is a documented 400 |
+| server `remote_merges.rs` | **Weaker** workload: `merges_of_a_load_run_on_several_nodes` needs 12,000 rows instead of 6,000, since a serial load now merges later. It injects no fault |
+| engine `compaction.rs`, `saves.rs` | Equally strict: a lower `segment_count_max` keeps the merge that the test races with. The limit of the write amplification fell from 20 to 13 |
+| `slow_queries_refuse_other_namespaces.py` | Stricter: its original load must now pass, with busy processes added. The expected failure is a new, harder case |
+| `recall_is_low_for_mixtures_of_few_features.py`, `verification_adds_no_round` | Stricter: both expected failures must pass, the first for eight seeds that include the original one |
+| simulation `scenario.rs` | Equally strict. Its new random choices give every seed another schedule |
