@@ -21,6 +21,13 @@ pub(crate) const CALIBRATED_STRIDES: [usize; 3] = [1, 12, 144];
 const TYPICAL_VALUE: f32 = 10e6;
 const REFERENCE_CODES_LENGTH: f32 = 6e6;
 
+/// The weight of the isotropic miss ratio rises from 0 to 1 between these error factors. That of prose is
+/// about 0.6, and that of a random direction 1.2.
+const ISOTROPIC_ERROR_FACTORS: [f32; 2] = [0.5, 1.0];
+
+/// Any query gets this weight, since a great ratio shows rows that the other samples seldom reach.
+const ISOTROPIC_WEIGHT_MIN: f32 = 0.5;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Calibration {
     /// The scale of the model's distribution.
@@ -37,6 +44,19 @@ pub(crate) struct MassFactors {
     pub(crate) value: f32,
     /// The missed share of the neighbors for each unread share of the mass, at [`MISSED_SHARE_MAX`].
     pub(crate) miss_ratio: f32,
+    /// The same for isotropic queries.
+    pub(crate) isotropic_miss_ratio: f32,
+}
+
+impl MassFactors {
+    /// Returns the factors of a query with the `error_factor` of shaped codes, which grows with its isotropy.
+    pub(crate) fn adapt_to_query(self, error_factor: Option<f32>) -> Self {
+        let weight = error_factor.map_or(1.0, |factor| {
+            let [low, high] = ISOTROPIC_ERROR_FACTORS;
+            ((factor - low) / (high - low)).clamp(ISOTROPIC_WEIGHT_MIN, 1.0)
+        });
+        Self { miss_ratio: self.miss_ratio.max(weight * self.isotropic_miss_ratio), ..self }
+    }
 }
 
 impl Calibration {
@@ -57,6 +77,7 @@ impl Calibration {
         MassFactors {
             value: interpolate(self.factors.map(|factors| factors.value)),
             miss_ratio: interpolate(self.factors.map(|factors| factors.miss_ratio)),
+            isotropic_miss_ratio: interpolate(self.factors.map(|f| f.isotropic_miss_ratio)),
         }
     }
 }

@@ -218,7 +218,8 @@ impl ColumnMasses {
     fn compute_factors(&self, modeled: &ModeledColumn<'_>, rank: f32) -> MassFactors {
         let calibration = modeled.column.index.header.routing.map(|routing| routing.calibration);
         let calibration = calibration.unwrap_or_default();
-        let mut factors = calibration.interpolate_factors(rank);
+        let mut factors =
+            calibration.interpolate_factors(rank).adapt_to_query(modeled.query.error_factor);
         if self.match_share < 1.0 {
             let ratio = (calibration.temperature / EMBEDDING_TEMPERATURE_MAX).max(1.0);
             factors.miss_ratio *= ratio * ratio * ratio;

@@ -136,7 +136,10 @@ impl Calibrator<'_> {
                 let requirements = queries.flat_map(|query| &query[stride_index]).copied();
                 let factors = compute_factors(requirements.collect(), typical_value);
                 match class_index {
-                    ISOTROPIC_CLASS_INDEX => MassFactors { value: 0.0, ..factors },
+                    ISOTROPIC_CLASS_INDEX => MassFactors {
+                        isotropic_miss_ratio: factors.miss_ratio,
+                        ..MassFactors::default()
+                    },
                     _ => factors,
                 }
             };
@@ -144,6 +147,7 @@ impl Calibrator<'_> {
                 MassFactors {
                     value: a.value.max(b.value),
                     miss_ratio: a.miss_ratio.max(b.miss_ratio),
+                    isotropic_miss_ratio: a.isotropic_miss_ratio.max(b.isotropic_miss_ratio),
                 }
             })
         });
@@ -354,7 +358,8 @@ fn compute_factors(mut requirements: Vec<Requirement>, typical_value: f32) -> Ma
         value *= 1.0 + (VALUE_STEP - 1.0) * part.clamp(0.0, 1.0);
     }
     let [share_min, share_max] = UNREAD_SHARE_RANGE;
-    MassFactors { value, miss_ratio: MISSED_SHARE_MAX / share.max(share_min).min(share_max) }
+    let miss_ratio = MISSED_SHARE_MAX / share.max(share_min).min(share_max);
+    MassFactors { value, miss_ratio, isotropic_miss_ratio: 0.0 }
 }
 
 fn get_temperature(index: usize) -> f32 {
