@@ -9,13 +9,14 @@ once each query's nearest rows were deleted. The statistics were proxies for wha
 ## Design
 
 The build measures that (`vector/build/calibration.rs`). It makes 80 queries of each class: a row, the mean of two rows, a random vector with the rows' covariance, an isotropic one and, under the Euclidean distance, a short row.
-One pass of byte products finds their ten neighbors among all rows, every 12th and every 144th. The sparser samples stand for filters and a greater `top_k`. The root stores seven numbers:
+One pass of byte products finds their ten neighbors among all rows, every 12th and every 144th. The sparser samples stand for filters and a greater `top_k`. The root stores ten numbers:
 
 | Number | Measurement | Use |
 |---|---|---|
 | Temperature | The most likely one for the neighbors' clusters, times 1.19 | The model |
 | Value, for each sample | The price at which the search's own selection, with the residual lists, misses 3% in the worst class but the isotropic one | The price of a probe |
 | Miss ratio, for each sample | The unread share of the mass at which 7% are missed | A bound for each query at any cost, and the second probe |
+| Isotropic miss ratio, for each sample | The same for the isotropic class | The same, at half its weight unless the codes' error shows an isotropic query |
 
 A search interpolates by the rank of its last neighbor among all rows. The factors belong to a segment, so the masses of several still add up.
 
@@ -44,6 +45,26 @@ The variants below ran in `vector_benchmark`. Cells are recall@10 and MB without
 | The share at 4%; a sample ignores only its rows | 0.976, 1.35 | 0.975, 8.32 | 25.0 |
 | The share at 7% as a bound, and a fixed price | 0.985, 1.92 | 0.976, 7.61 | 19.2 |
 | **The same bound, a calibrated price and the wider temperature** | 0.982, 1.69 | 0.976, 7.43 | 15.6 |
+
+## Results
+
+One build each, and 40 to 400 queries of each kind, so differences of 0.01 are noise. Cells are recall@10, the percentage with a further round, and MB without the head, for prose.
+They include the shift of the next section, and a build that was changed meanwhile. The Go corpus was measured only at the end.
+
+| Corpus | Before | After | Lowest recall of any kind, before; after |
+|---|---|---|---|
+| Synthetic, 50,000 rows | 0.986, 0.2, 2.04 | 0.982, 0.0, 1.72 | 0.986; 0.982 |
+| Synthetic, 278,000 rows | 0.978, 2.0, 7.78 | 0.976, 0.0, 7.64 | 0.978; 0.976 |
+| Python, MiniLM | 0.976, 1.5, 2.53 | 0.972, 0.5, 2.41 | 0.976; 0.972 |
+| Python, mpnet | 0.961, 1.5, **1.75** | 0.976, 0.0, **2.76** | 0.946; 0.968 |
+| Go, multi-qa | 0.979, 1.0, 2.34 | 0.985, 0.0, 2.71 | 0.978; 0.985 |
+| Crates, e5 | | 0.995, 6.5, 8.30 | 0.990 after |
+| Linux, MiniLM, 250,000 rows | | 0.969, 1.5, 10.98 | 0.964 after |
+
+The mixtures have 0.9825 to 0.9925 for eight seeds after the deletion. Differences of similar rows, a class that an independent test found, rose from 0.87 to between 0.93 and 0.97.
+
+The calibration buys recall with bytes on two real corpora. It is also noisy: another sample gave mpnet 0.971 for 2.36 MB, since the greatest of three quantiles of 800 correlated neighbors decides.
+More queries would narrow that. Before the isotropic class, 240 queries took 0.15 to 0.28 s for 50,000 rows and 0.68 s for 278,000, in the least disturbed runs on four threads of a loaded machine. Their CPU time was not measured.
 
 ## Further rounds
 
@@ -80,4 +101,5 @@ The factor that gives 0.962 there leaves real prose 0.951 to 0.958, so prices ha
 - **Counting excluded rows inside the scan** would have slowed the hottest loop.
 - **A higher price, or a larger predicted distance, for opposing masks** did not help in 12 dimensions: the model sees an opposition of only 1.25 there.
 - **Only classes made of rows** failed on groups of 20 near copies: the residual lists find their neighbors, but not those of an isotropic query behind a filter (0.846). An independent test found that.
+- **The isotropic miss ratio for every query** took prose on 278,000 rows from 7.6 to 9.7 MB, and its p99 from 16 to 24.
 - **Routing sparse vectors** left one class of isotropic queries 0.9425 at every depth that was tried.
