@@ -23,6 +23,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
+    "recall_is_low_for_near_copies_under_correlated_filter.py",
     "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
     "patch_survives_hanging_scratch_disk.py",

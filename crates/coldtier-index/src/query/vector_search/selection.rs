@@ -41,6 +41,11 @@ const OPPOSITION_MAX: f32 = 3.0;
 /// rise with the cube of the temperature's ratio to this.
 const EMBEDDING_TEMPERATURE_MAX: f32 = 0.07;
 
+/// From this error factor, a query is isotropic, and only its bound on the misses sets its depth. A mask that
+/// keeps whole groups of near copies has doubled them, so behind any mask they get this margin.
+const ISOTROPIC_ERROR_FACTOR_MIN: f32 = 0.95;
+const MASKED_ISOTROPIC_MARGIN: f32 = 4.0;
+
 /// The nearest rows are removed if the counts of their clusters predict this many times the matches that
 /// they have, plus a number that allows for chance.
 const REMOVAL_RATIO_MIN: f32 = 2.0;
@@ -223,6 +228,9 @@ impl ColumnMasses {
         if self.match_share < 1.0 {
             let ratio = (calibration.temperature / EMBEDDING_TEMPERATURE_MAX).max(1.0);
             factors.miss_ratio *= ratio * ratio * ratio;
+            if modeled.query.error_factor > Some(ISOTROPIC_ERROR_FACTOR_MIN) {
+                factors.miss_ratio *= MASKED_ISOTROPIC_MARGIN;
+            }
         }
         let opposition = self.match_share * self.all_rows / self.matches.max(f32::MIN_POSITIVE);
         factors.miss_ratio *= opposition.clamp(1.0, OPPOSITION_MAX);
