@@ -73,6 +73,7 @@ FIXED_SCRIPTS = [
     "restarted_majority_stays_locked_out.py",
     "refused_new_connections_block_writes.py",
     "keyless_tls_connections_block_clients.py",
+    "early_refusals_match_other_refusals.py",
     "slow_queries_refuse_other_namespaces.py --contended",
     "put_fault_in_second_bucket_blocks_writes.py",
     "column_names_exceed_memory_bound.py",

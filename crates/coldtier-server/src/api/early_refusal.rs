@@ -12,6 +12,7 @@ use http_body_util::BodyExt;
 
 use super::error::{ApiError, forbid_retry};
 use super::request_layer::{assign_request_id, compute_key_id};
+use super::token::check_token_route;
 use super::usage::RequestSample;
 use super::{ApiState, NamespaceOperation, REQUEST_ID_HEADER, Route};
 
@@ -46,7 +47,8 @@ impl ApiState {
         body_bytes: usize,
     ) -> Option<Vec<u8>> {
         let (api, method) = (&self.0, Method::from_bytes(head.method?.as_bytes()).ok()?);
-        let route = Route::parse(&method, head.path?.split('?').next()?).ok()?;
+        let mut target = head.path?.splitn(2, '?');
+        let route = Route::parse(&method, target.next()?).ok()?;
         let Route::Namespace(name, NamespaceOperation::Query) = &route else { return None };
         let mut headers = HeaderMap::new();
         for name in [header::AUTHORIZATION, REQUEST_ID_HEADER] {
@@ -57,6 +59,9 @@ impl ApiState {
             }
         }
         let grant = api.authenticate_request(&headers).ok()?;
+        if grant.token.is_some() {
+            check_token_route(&route, target.next()).ok()?;
+        }
         grant.check_permission(route.get_required_permission()?, Some(name)).ok()?;
         let holder = Holder { tenant: name.compute_tenant(), api_key: compute_key_id(&grant) };
         api.admission.check_client_read(holder).err()?;

@@ -31,7 +31,7 @@ const YIELD_INTERVAL_BYTES: usize = 256 << 10;
 /// Above this many connections, each reads at most [`SHORT_READ_BYTES`] at once. The HTTP library
 /// enlarges its buffer of 8 KiB whenever a read fills it, and no budget counts those buffers.
 const LONG_READ_CONNECTION_COUNT_MAX: usize = 2048;
-const SHORT_READ_BYTES: usize = 4 << 10;
+pub(super) const SHORT_READ_BYTES: usize = 4 << 10;
 
 /// A request extension that reports whether the sender still waits for the response.
 ///

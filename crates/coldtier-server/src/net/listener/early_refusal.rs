@@ -1,5 +1,5 @@
-//! Refuses the excess queries of an overloaded node before the HTTP library sees them, which halves
-//! the cost of a refusal. See `journal/early-refusals.md`.
+//! Refuses the excess queries of an overloaded node before the HTTP library sees them, whose buffers
+//! and futures cost more than the refusal itself. See `journal/early-refusals.md`.
 //!
 //! The stream follows the requests of its connection by their `Content-Length`. After any other
 //! framing it only passes bytes on, so it never disagrees with the library about a request's start.
@@ -15,11 +15,14 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use crate::net::socket::SHORT_READ_BYTES;
+
 /// A request with more headers ends the early refusals of its connection.
 const HEADER_COUNT_MAX: usize = 48;
 
-/// A longer request is not refused early. This holds a hybrid query with 1,536 dimensions as JSON.
-const REQUEST_BYTES_MAX: usize = 48 << 10;
+/// A longer request is not refused early, since no budget counts what a connection has read ahead.
+/// This holds a hybrid query with 768 dimensions as JSON.
+const REQUEST_BYTES_MAX: usize = 24 << 10;
 
 thread_local! {
     /// Unlike the buffer of one of thousands of connections, this one stays in the processor's cache.
@@ -66,6 +69,8 @@ pub(super) struct RefusingStream<S, L> {
     flushed_response_count: u64,
     /// What was received for a refusal, and must be passed on instead.
     unread_bytes: Bytes,
+    /// The most of those that one read returns, so that the short reads of `stream` stay short.
+    read_bytes_max: usize,
     /// The rest of a refusal, until it is flushed.
     unsent_refusal: Option<Bytes>,
 }
@@ -88,6 +93,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, L: LoadShedder> RefusingStream<S, L> {
             buffered_responses,
             flushed_response_count: 0,
             unread_bytes: Bytes::new(),
+            read_bytes_max: 0,
             unsent_refusal: None,
         }
     }
@@ -119,6 +125,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, L: LoadShedder> RefusingStream<S, L> {
     ) -> Poll<io::Result<Inspection>> {
         let mut received = ReadBuf::new(buffer);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut received))?;
+        self.read_bytes_max = received.filled().len().max(SHORT_READ_BYTES);
         loop {
             let (bytes, capacity) = (received.filled(), received.capacity());
             let inspect = |head: &httparse::Request, framing: Framing| {
@@ -173,7 +180,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, L: LoadShedder + Unpin> AsyncRead for Re
         if self.unread_bytes.is_empty() {
             ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         } else {
-            let length = self.unread_bytes.len().min(buffer.remaining());
+            let length = self.unread_bytes.len().min(buffer.remaining()).min(self.read_bytes_max);
             // Unlike an empty slice, the replacement keeps no allocation.
             let mut bytes = std::mem::take(&mut self.unread_bytes);
             buffer.put_slice(&bytes[..length]);
