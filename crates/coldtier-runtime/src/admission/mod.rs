@@ -21,6 +21,7 @@
 //!   answer in the last minute pass those that have yet to show whether they are slow.
 //! - A query that misses the cache waits up to 3 s for memory while none has been refused, so that
 //!   a cache loss fails no query. It keeps none for what other queries have cached meanwhile.
+//! - For 5 s after a read has left a failed owner, every read waits as long for a thread.
 //! - A write waits as long for the memory of its head, and then up to 7 s for that of its rows.
 //!   Once a patch of over 8 MiB of rows has that, it waits for more until its deadline.
 //! - A body above 512 KiB waits up to 45 s, which paces a bulk load by its decompressed size. Its
@@ -152,7 +153,11 @@ impl Admission {
         if self.is_slow_tenant(kind, holder.tenant) {
             holder.api_key ^= SLOW_TENANT_KEY_MASK;
         }
-        Ticket::new(self.clone(), number, holder, kind, now + timeout)
+        let ticket = Ticket::new(self.clone(), number, holder, kind, now + timeout);
+        if kind == RequestKind::Read && self.is_in_failover(now) {
+            ticket.allow_burst();
+        }
+        ticket
     }
 
     /// Returns the node's memory budgets.

@@ -30,10 +30,14 @@ const REFUSAL_BUCKET_COUNT: usize = 4096;
 /// It spans the time in which a queue tries the long timeout again.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
+/// A failover ends within this time, together with the writes that have waited for it.
+const FAILOVER_DURATION: Duration = Duration::from_secs(5);
+
 pub(super) struct SheddingState {
     read_limit: ReadLimit,
     refused_until: Vec<Instant>,
     write_rate: MovingRate<1>,
+    failover_until: Instant,
 }
 
 /// A client's read in flight, until it is dropped.
@@ -50,6 +54,7 @@ impl SheddingState {
             read_limit: ReadLimit::new(core_count),
             refused_until: vec![Instant::default(); REFUSAL_BUCKET_COUNT],
             write_rate: MovingRate::default(),
+            failover_until: Instant::default(),
         }
     }
 }
@@ -78,6 +83,16 @@ impl Admission {
     /// Returns whether [`Self::admit_client_read`] may fail.
     pub fn is_limiting_client_reads(&self) -> bool {
         self.shedding.lock().read_limit.is_active(self.runtime.now())
+    }
+
+    /// Records that a read has left its failed owner. The backlog of a failover drains by itself, so
+    /// meanwhile reads may wait as after a cache loss.
+    pub fn record_failover(&self) {
+        self.shedding.lock().failover_until = self.runtime.now() + FAILOVER_DURATION;
+    }
+
+    pub(super) fn is_in_failover(&self, now: Instant) -> bool {
+        now < self.shedding.lock().failover_until
     }
 
     /// Records that a read of `tenant` got a 429, from this node or from a peer.

@@ -418,6 +418,17 @@ async fn allowed_burst_waits_three_seconds_for_a_thread() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backlog_of_two_seconds_is_served_only_during_a_failover() {
+    let (admission, queue) = (start_virtual_node(), FairQueue::new("test", 1, 1));
+    admission.record_failover();
+    for is_served in [true, false] {
+        let (_, refused) = send_requests(&admission, &queue, 0, (200, Duration::ZERO)).await;
+        assert_eq!(refused.is_empty(), is_served);
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn api_key_cannot_multiply_its_share_with_many_tenants() {
     let (admission, queue) = (start_virtual_node(), FairQueue::new("test", 2, 6));
     let enqueue = |api_key, tenant| {

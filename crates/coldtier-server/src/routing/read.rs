@@ -286,6 +286,7 @@ impl<'a> Read<'a> {
                     return Attempt::Answered(response);
                 }
                 routing.metrics.read_fallback_count.fetch_add(1, Ordering::Relaxed);
+                routing.replicator.admission.record_failover();
                 routing.cluster.find_successor(&self.map, request.key_slot).boxed().await
             }
             _ => return Attempt::Answered(self.answer_as_owner().await),
