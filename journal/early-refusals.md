@@ -49,3 +49,37 @@ The two were measured only together: the second acts only on refusals by the lim
 The stream had been rejected because two parsers can disagree, and because it repeats authentication and metrics. It uses hyper's own parser, follows only a single `Content-Length`, and stops
 for good at any other framing. It refuses only a complete request, after every earlier response has been flushed, and leaves every other error to the request layer. It reads into one buffer for each thread.
 Its response has no `Date`.
+
+## Results
+
+`overload --nodes 1 --cores-per-node 1 --namespaces 2 --rows 20000 --warmup 5s --duration 8s --recovery 8s --factors 2,8`, three runs on a quiet machine. The versions ran an hour apart,
+and the later one also has other changes of that hour. The capacity was 1,290 to 1,480 queries a second in both.
+
+| | Before | After | Target |
+|---|---|---|---|
+| Goodput at factor 2 | 51%, 57%, 57% | **71%, 66%, 69%** | 80% |
+| At factor 8 | 3%, 10%, 25% | **16%, 23%, 27%** | 80% |
+| Slowest refusal there, ms | 5,013, 2,542, 1,000 | 880, 798, 795 | 1,000 |
+| Attempts without a response | 48,317, 496, 0 | 0 | 0 |
+| Normal within 3 s after factor 8 | One run | Two runs | |
+| Final capacity | 835, 914, 1,121 | 816, 782, 759 | |
+
+The collapse is gone, and the target is still missed, for two reasons.
+
+- **The capacity itself falls** by over 40% during a run, as edits add segments and deletions. Factor 2 keeps 119% to 124% of the final capacity. No run was normal after factor 2, where the load is then about 85% of it.
+- **At 11,400 refusals a second they take about two thirds of the core**, by the answers' share of the final capacity: 55 to 65 microseconds each, including the bodies of refused writes, which hyper still reads. The busy machine kept 58% because its
+  queries were slower, so that factor 8 was only 7,500 a second. The kernel alone takes about 18 microseconds there, which at 11,400 a second would leave 79% if nothing else cost anything.
+
+So 80% needs refusals before the node, as by a rate limit in the load balancer. In the node, the next steps are early refusals of writes, and polling the socket outside hyper's future.
+
+## The node-loss test
+
+`node_loss_workload_writes_a_record_that_check_accepts` gets 429s beside other jobs. It sends 1,000 operations a second, which take about 5 CPU seconds on each node.
+Its workload ran on six cores with busy processes, once for each cell. The counts are the 429s among about 5,000 records:
+
+| Busy processes | 0.3.0 | Before | After |
+|--:|--:|--:|--:|
+| 8 | 0 | | 44 |
+| 24 | 2,944 | 3,172 | 4,770 |
+
+Release 0.3.0 fails it too, with the same CPU time, so the test is a real overload on shared cores. Single runs cannot exclude a smaller regression.

@@ -60,3 +60,19 @@ Release 0.3.0 loses all 20 even without them.
 | **Namespaces without an answer in the last minute count as a separate key** | Chosen. An active namespace then has the reserve, however many they are: none of 20 lost, in two runs with two busy processes |
 
 A namespace that is as unknown as the slow ones still competes with them. Only queries that can be suspended would close that gap.
+
+## Results
+
+The command above with exclusive turns and short slices, and again with `--namespaces 24 --tenant-namespaces 16 --rows 5000`. Three runs each on a quiet machine, with Linux 6.18. The others' p99 in ms; none of their queries failed.
+
+| Tenant's namespaces | Version | Idle | Half of the traffic | Saturating | Expensive | Bulk load |
+|--:|---|---|---|---|---|---|
+| 1 | Before | 5.5, 5.5, 5.0 | | 30, 16, 11 | 18, 12, 10 | 25, 30, 41 |
+| | After | 7.8, 8.5, 7.8 | 7.2, 7.9, 7.1 | 14, 11, 13 | 12, 11, 13 | **19, 21, 19** |
+| 16 | Before | 4.3, 4.7, 4.2 | | 23, 41, 25 | 29, 27, 24 | 18, 13, 12 |
+| | After | 4.7, 6.1, 4.8 | 5.2, 6.3, 6.3 | **20, 33, 25** | **14, 21, 28** | **17, 21, 16** |
+
+With one namespace, only the bulk load now exceeds twice the idle p99. **Part of that is a higher idle p99**, whose cause is unknown: the versions ran an hour apart, and the later one has other changes.
+In the bulk phase the generator's own send delay has a p99 of 8 to 14 ms.
+
+With 16 namespaces under one key, each has about the load of the others' busiest one, so no ranking by load separates them. A tenant with its own key was not measured.

@@ -176,10 +176,21 @@ impl Routing {
         if let Some(FailedNodes(nodes)) = request.parts.extensions.get() {
             read.excluded_nodes.extend(nodes);
         }
-        match read.select_targets() {
-            Some(targets) => read.try_targets(targets).await,
-            None => create_refusal(read.map.get_epoch(), EngineError::from(NotOwner).into()),
+        let map_epoch = read.map.get_epoch();
+        let Some(targets) = read.select_targets() else {
+            return create_refusal(map_epoch, EngineError::from(NotOwner).into());
+        };
+        let has_next_target = read.is_query() && received.is_some_and(|header| !header.is_fallback);
+        let response = read.try_targets(targets).await;
+        // A cold successor would only spread an overload, but it is faster than a starved node.
+        if response.status() == StatusCode::TOO_MANY_REQUESTS
+            && has_next_target
+            && self.replicator.is_starved()
+        {
+            let message = "the node is overloaded: it gets too little CPU time";
+            return create_refusal(map_epoch, ApiError::new(ErrorKind::Overloaded, message));
         }
+        response
     }
 
     /// Returns `None` if `peer` refuses the read or cannot be reached.
@@ -433,16 +444,6 @@ impl<'a> Read<'a> {
             let (directory, now) = (&routing.replicator.replicas.directory, routing.runtime.now());
             directory.write_header(&request.name, response.headers_mut(), now);
             routing.add_failed_bucket_header(&mut response);
-        }
-        // A cold successor would only spread an overload, but it is faster than a starved node.
-        if response.status() == StatusCode::TOO_MANY_REQUESTS
-            && received.is_some_and(|header| !header.is_fallback)
-            && self.is_query()
-            && routing.replicator.is_starved()
-        {
-            let message = "the node is overloaded: it gets too little CPU time";
-            let error = ApiError::new(ErrorKind::Overloaded, message);
-            return create_refusal(self.map.get_epoch(), error);
         }
         response
     }
