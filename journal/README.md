@@ -37,6 +37,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Erasure](erasure.md)
 - [Exporting one snapshot](export.md)
 - [Losing a node at peak load](failover.md)
+- [Failures at peak load](failures-at-peak.md)
 - [Fairness between namespaces](fairness.md)
 - [Figures until 0.3.0](figures-until-0.3.0.md)
 - [The main job with the routed vector index](figures-with-routing.md)

@@ -9,15 +9,15 @@ coldtier bench run failure --nodes 6 --zones 3 --buckets a,b,c,d --cores-per-nod
   --warmup 9s --duration 9s --recovery 1s --traffic-seed N --failures kill-zone,pause-zone,map-bucket,data-bucket,contention
 ```
 
-Three runs on a quiet machine, before the second change below. The nodes used 46% to 49% of their cores, which is over 70% without a zone, and the first namespace has 21% of the traffic. No answer was wrong.
+Three runs on a quiet machine, with only the first form of the changes below. The nodes used 46% to 49% of their cores, which is over 70% without a zone, and the first namespace has 21% of the traffic. No answer was wrong.
 
 | Failure | Failed queries, of about 20,000 | Slowest, ms | p99 from 5 s on, ms | Writes resumed, s | Failed saves |
 |---|---|---|---|---|---|
-| A zone is killed | 0, 0, **75** | 705, **931**, | 49, 113, 24 | 4.4, 4.3, 4.7 | 0, 0, 16 |
-| A zone is paused | **378, 256**, 0 | , , **875** | 54, 69, 64 | 4.4, 4.5, 4.5 | 24, 4, 2 |
+| A zone is killed | 0, 0, **75** | 705, **931**, failed | 49, 113, 24 | 4.4, 4.3, 4.7 | 0, 0, 16 |
+| A zone is paused | **378, 256**, 0 | failed, failed, **875** | 54, 69, 64 | 4.4, 4.5, 4.5 | 24, 4, 2 |
 | The map's bucket is unreachable | 0 | 51, 93, 81 | 29, 38, 40 | | 0 |
 | Another bucket is | 0 | 180, 88, 155 | 23, 19, 23 | | 0 |
-| Nine busy processes on one node's core | 165, 182, 99 | | **49**, 23, 16 | 5.3, 4.6, 4.8 | 46, 58, 25 |
+| Nine busy processes on one node's core | 165, 182, 99 | failed | **49**, 23, 16 | 5.3, 4.6, 4.8 | 46, 58, 25 |
 
 On four nodes of a busy machine, at 35% and 54% of their cores, one killed or paused node failed no query during the fault, and the slowest took 361 to 475 ms.
 At 54%, the p99 from 5 s on was **179 ms** with a node that runs for 10 of each 100 ms, **59** with a slow store link and **56** with slow peer links. It was also 41 to 57 ms without any fourth node, so that is the queueing of the other three.
@@ -27,10 +27,10 @@ A profile of the survivors of a paused zone has no function of the failover abov
 
 ## Changes
 
-| Problem | Change | Gain by itself, in single runs on four nodes |
+| Problem | Change | Failed queries, on a busy machine |
 |---|---|---|
-| Until its demotion, a starved node gave 429s to its peers' clients | If it refuses reads while it uses under a third of its capacity, the sender tries the successor. After any other 429 that would only spread the overload | STARVED |
-| The survivors refused their backlog after 750 ms | For 5 s after a read has left its owner, reads may wait 3 s, as after a cache loss | BURST |
+| Until its demotion, a starved node gave 429s to its peers' clients | If it refuses reads while it uses under a third of its capacity, the sender tries the successor. After any other 429 that would only spread the overload | Four nodes at 38% of their cores, one run each: 360 before, 164 if only its handlers' refusals count, and 0 with all of them and the next change. The slowest then took 2.9 s |
+| The survivors refused their backlog after 750 ms | For 5 s after a read has left its owner, reads may wait 3 s, as after a cache loss | One of three nodes at 63% is paused, alternating: 205 and 321 before, 0 and 0 after. The slowest then took **887 and 787 ms** |
 
 ## 102 processes
 
