@@ -79,7 +79,32 @@ Three further changes have no figure of their own:
 The 5M rows on 4 nodes with about 3 effective cores, before the rule on hedges. Each is one run, and says little about latency. `monorepo` at 16 queries a second and 3 saves took 116 ms of CPU for each query,
 and 6% got a 429. An unrelated vector took 2 to 5 s. At 32 queries a second without hard ones, pausing a worker for 12 s gave 7% of the queries a 429, and none waited longer than before the pause, since each segment had a spare copy.
 
-Loading 10M rows took over 8 minutes on 32 cores, before builds moved to other nodes. So there is still no figure at that size. `scripts/time_cluster_scans.py` is for the target of scans, and has not completed a run.
+Loading 10M rows took over 8 minutes on 32 cores, before builds moved to other nodes. So there is still no figure at that size.
+
+One run of `monorepo --fault kill` on a quiet machine of 32 cores, with all changes: 2M rows in segments of at most 375,000, 8 nodes, 400 queries and 30 saves a second, and phases of 12 s.
+No query through a live node failed, and 22 sampled answers agreed with the oracle. The branch switch of 50,000 rows took 18 s.
+
+| Phase | Ordinary: p50, p99, most ms | Hard: p99 | Saves: p99 | CPU ms for each query, with the writes |
+|---|---|--:|--:|--:|
+| Warm | 17, 58, 97 | 142 | 198 | 31 |
+| The busiest node is killed | 21, 248, 326 | 406 | 2,234 | 34 |
+| The next 12 s | 18, 89, 120 | 208 | 220 | 29 |
+
+Keyword queries had a warm p99 of 30 ms and vector queries of 58. That run has no profile.
+
+## Scans
+
+`scripts/time_cluster_scans.py`, with 1M chunks of Rust on 8 nodes that shared 6 busy cores, and links of 200 MB/s. It is one run, of 10 warm and 3 cold queries each.
+
+| Query | Warm ms: median, most | CPU ms | Cold ms: least, most | GETs; MB |
+|---|---|--:|---|---|
+| Count of a literal; a phrase | 11, 13; 5, 6 | 46; 15 | 274, 342; 484, 493 | 829; 34 and 1,090; 76 |
+| Count of `\w+\s*=\s*\w+\(` | 100, 115 | 479 | 669, 682 | 167; 330 |
+| Its first 10 rows; those of a date | 17, 20; 87, 98 | 66; 330 | 727, 740; 785, 794 | 333; 351 |
+| `ANN` behind that pattern | 416, 479 | 570 | 3,568, 3,637 | 144; 346 |
+| A listing of 1,000 rows | 12, 15 | 18 | 466, 498 | 20; 17 |
+
+A warm scan is bound by those cores: 479 ms on six is 80. A cold one needs 206 ms of all eight links besides its rounds. `ANN` scans on one node, which the patch changes.
 
 ## Wrong guesses
 
