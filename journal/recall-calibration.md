@@ -22,7 +22,7 @@ A search interpolates by the rank of its last neighbor among all rows. The facto
 
 The samples' masks are independent of the query. Two tests notice one that is not: near rows match less often than others by the clusters' counts,
 or a second scan of the nearest clusters finds fewer near matches than their counts predict. In 12 dimensions neither notices a filter that starts at rank 400 (recall 0.925), so masks also get a margin
-from a temperature of 0.07 on. Isotropic queries among near copies had 0.86 behind a filter that keeps whole groups, so they get a margin too. These four rules are tuned, not calibrated.
+from a temperature of 0.07 on. Isotropic queries among near copies had 0.86 behind a filter that keeps whole groups, so they get a margin too, which gives 0.955 to 0.967. These four rules are tuned, not calibrated.
 Sparse columns remain unrouted.
 
 ## Options

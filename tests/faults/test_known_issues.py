@@ -23,7 +23,6 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 TIMED_SCRIPTS = [
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
-    "recall_is_low_for_near_copies_under_correlated_filter.py",
     "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
     "patch_survives_hanging_scratch_disk.py",
@@ -93,6 +92,7 @@ FIXED_SCRIPTS = [
     "purge_skips_cache_of_evicted_node.py --audit",
     "recall_is_low_for_query_with_rare_and_common_topic.py",
     "recall_is_low_through_ordered_copy.py",
+    "recall_is_low_for_near_copies_under_correlated_filter.py",
     "recall_is_low_for_differences_of_similar_rows.py",
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",
