@@ -61,7 +61,7 @@ They include the shift of the next section, and a build that was changed meanwhi
 | Crates, e5 | | 0.995, 6.5, 8.30 | 0.990 after |
 | Linux, MiniLM, 250,000 rows | | 0.969, 1.5, 10.98 | 0.964 after |
 
-The mixtures have 0.9825 to 0.9925 for eight seeds after the deletion. Differences of similar rows, a class that an independent test found, rose from 0.87 to between 0.93 and 0.97.
+The mixtures have 0.965 to 0.985 for eight seeds after the deletion. Differences of similar rows, a class that an independent test found, rose from 0.87 to between 0.93 and 0.965.
 
 The calibration buys recall with bytes on two real corpora. It is also noisy: another sample gave mpnet 0.971 for 2.36 MB, since the greatest of three quantiles of 800 correlated neighbors decides.
 More queries would narrow that. Before the isotropic class, 240 queries took 0.15 to 0.28 s for 50,000 rows and 0.68 s for 278,000, in the least disturbed runs on four threads of a loaded machine. Their CPU time was not measured.
