@@ -83,7 +83,7 @@ impl SecureCluster {
         command.args(["serve", "--listen=127.0.0.1:0", "--store=s3://coldtier", "--threads=2"]);
         command.args(["--log=trace", "--api-keys-file=keys.json", "--tls-key-file=key.pem"]);
         command.args(["--tls-certificate-file=certificate.pem", "--tls-ca-file=certificate.pem"]);
-        command.arg(format!("--cache-dir=node-{node_index}"));
+        command.arg(format!("--cache-dir=node-{node_index}")).arg("--usage-namespace=usage");
         command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
         self.nodes.push(command.spawn().unwrap());
         let find_url = || {

@@ -120,8 +120,18 @@ async fn no_route_reveals_another_tenant() {
     let mut requests = Vec::new();
     for (path, operations) in document["paths"].as_object().unwrap() {
         let methods = operations.as_object().unwrap().keys();
-        requests
-            .extend(methods.map(|method| (format!("{} {path}", method.to_uppercase()), json!({}))));
+        // These routes name their namespaces elsewhere than in the path.
+        let (path, body) = match path.as_str() {
+            "/v1/usage" => ("/v1/usage?prefix={namespace}", json!({})),
+            "/v1/tokens" => ("/v1/tokens", json!({"namespaces": ["{namespace}"]})),
+            "/v2/query" => {
+                let body =
+                    json!({"namespaces": ["{namespace}"], "rank_by": ["id", "asc"], "limit": 1});
+                ("/v2/query", body)
+            }
+            path => (path, json!({})),
+        };
+        requests.extend(methods.map(|m| (format!("{} {path}", m.to_uppercase()), body.clone())));
     }
     for field in ["copy_from_namespace", "branch_from_namespace"] {
         requests.push(("POST /v2/namespaces/acme-copy".into(), json!({field: "{namespace}"})));
@@ -139,7 +149,9 @@ async fn no_route_reveals_another_tenant() {
         assert_eq!(existing, absent.replace("other-none", "other-code"), "{route}");
         let is_permitted =
             ["/healthz", "/readyz", "/readyz/reads", "/openapi.json", "/v1/namespaces"];
-        let is_permitted = is_permitted.iter().any(|path| route.ends_with(path));
+        // Like a listing, the usage covers only the key's namespaces.
+        let is_permitted =
+            is_permitted.iter().any(|path| route.ends_with(path)) || route.contains("/v1/usage?");
         assert_eq!(status, if is_permitted { 200 } else { 403 }, "{route}: {existing}");
         assert!(!is_permitted || !existing.contains("other-"), "{route}: {existing}");
     }
