@@ -60,3 +60,25 @@ One of the 24 generators' reports at full size was lost. The others have 1,140,4
   Instead 58 of 64 stores fell below 100 MB/s within 30 s and stayed there, with their CPU as busy as before and mostly small packets. See [store congestion](store-congestion.md).
 
 A plain HTTP client's floor was measured only on the 12 machines, while those loads ran, so it is not usable: p50 345 to 591 ms, p99 638 to 1,771 ms.
+
+## After the changes
+
+Three reference nodes on one quiet machine, in release builds, alternating. The changes of `cc079de9` that matter here are the [calibration](recall-calibration.md) and its fewer fourth rounds.
+The run at full size has not been repeated.
+
+| | `31cb561b` | `cc079de9` |
+|---|---|---|
+| First queries' p99, ms | 416, 420, 414 | **380, 410, 386** |
+| Later queries' p99, ms | 318, 311, 316 | 303, 304, 302 |
+| Node CPU time, ms; requests, for each query | 9.5, 6.6, 7.4; 7.1 | 6.5, 6.9, 7.2; 6.9 |
+| Typical first query, ms; its limit | | 274, 275, 275; 250 |
+| ... head; two rounds; computing; outside the node | | 88; 184; 0.9; 2 |
+| Slowest 1%, ms; their limit | | 425, 443, 423; 273 |
+| ... head; two rounds; computing; outside the node | | 109 to 120; 308 to 312; 1.5 to 2.3; 2 to 8 |
+| ... MB; rows | | 6.3 to 6.7; 116,000 to 125,000 |
+| Cold p99 of one query at a time, ms | 272, 272, 272 | 269, 283, 267 |
+| Warm p99; a save's p99, ms | 5.8, 5.1, 6.7; 188, 187, 249 | 4.3, 4.4, 7.2; 180, 179, 188 |
+| Ingest, rows/s per core | 3,469, 2,876, 3,199 | 3,861, 4,639, 4,426 |
+
+The typical query is at 1.1 times its limit, and the slowest 1% at 1.6 times. They wait about 150 ms for a link that other queries fill, so what stands in the way is
+[the bytes of large namespaces](recall-calibration.md#what-stands-in-the-way-of-fewer-bytes).
