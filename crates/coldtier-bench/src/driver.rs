@@ -150,20 +150,23 @@ impl Driver {
         self.execute_edit_of_size(namespace_index, row_count, scheduled, random).await;
     }
 
-    /// Replaces the files of `row_count` adjacent rows, unless those all have a write in flight.
-    /// With one row, this is a file save.
+    /// Replaces the files of `row_count` adjacent rows. With one row, this is a file save. Returns
+    /// false, and sends nothing, if each sampled range overlaps a write in flight.
     pub async fn execute_edit_of_size(
         &self,
         namespace_index: usize,
         row_count: usize,
         scheduled: Duration,
         random: &mut Random,
-    ) {
-        let Some(rows) = self.reserve_rows(namespace_index, row_count, random) else { return };
+    ) -> bool {
+        let Some(rows) = self.reserve_rows(namespace_index, row_count, random) else {
+            return false;
+        };
         let revision = self.write_count.fetch_add(1, Ordering::Relaxed) + 1;
         self.execute_write(namespace_index, rows.clone(), revision, scheduled).await;
         let mut rows_in_flight = self.rows_in_flight.lock();
         rows_in_flight.entry(namespace_index).or_default().retain(|other| *other != rows);
+        true
     }
 
     /// Sends `Source::generate_edit(rows, revision)`. No write in flight may have one of its files.

@@ -20,6 +20,7 @@ use crate::random::Random;
 pub const MONOREPO_INDEX: usize = 0;
 const BURST_QUERY_COUNT: usize = 8;
 const BRANCH_SWITCH_INTERVAL: Duration = Duration::from_secs(60);
+const RESERVATION_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// The share of the oracle's samples that are hard queries.
 const HARD_SAMPLE_SHARE: f64 = 0.2;
 
@@ -118,9 +119,15 @@ impl MonorepoTraffic {
     ) {
         let Self { driver, arguments, traffic_arguments } = &*self;
         if let Request::Edit { row_count } = request {
-            return driver
+            // A branch switch is never omitted: it waits for the saves that overlap it.
+            while !driver
                 .execute_edit_of_size(MONOREPO_INDEX, row_count, scheduled, &mut random)
-                .await;
+                .await
+                && row_count > 1
+            {
+                tokio::time::sleep(RESERVATION_RETRY_INTERVAL).await;
+            }
+            return;
         }
         let (search, sample_weight) = if random.sample_bool(arguments.hard_share) {
             (*random.choose_item(&Search::HARD), HARD_SAMPLE_SHARE / arguments.hard_share)
