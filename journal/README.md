@@ -47,6 +47,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Loads beside queries on a limited link](fleet-loads.md)
 - [The fleet on real machines, step by step](fleet-machines.md)
 - [Full scale with the new read path and format](full-scale-version-2.md)
+- [Full scale with format version 4](full-scale-version-4.md)
 - [What broke at full scale](full-scale.md)
 - [Stored bytes after churn](garbage-collection.md)
 - [Matching lines and Fuzzy](grep-lines-and-fuzzy.md)
@@ -74,6 +75,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Regular expressions, globs and substrings](pattern-search.md)
 - [Channels between peers](peer-channels.md)
 - [Checking the promises from recorded histories](promise-check.md)
+- [Each promise, and the recorded check of it](promises-and-their-checks.md)
 - [Four fixes narrowed another promise](promises-that-fixes-narrowed.md)
 - [Proxies in front of the nodes](proxies.md)
 - [The CPU time of a warm query](query-cpu.md)

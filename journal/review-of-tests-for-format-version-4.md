@@ -116,6 +116,16 @@ every difference that removes an assertion or a number. The verdicts come from r
 | simulation `scenario.rs` | Equally strict. Its new random choices give every seed another schedule |
 | `coldtier` `processes/garbage.rs`; storage `s3/connector.rs` | Stricter: without stripes, the listing that measures the stored bytes omits no segment. The test of pending connects has more of them, and two more phases |
 
+## Later changes
+
+A third reviewer, who wrote none of these changes, read each diff.
+
+| Change | Verdict |
+|---|---|
+| `tests/history/unions.py` in `058fc984` | Acceptable. The manual refuses an overlay of over 10,000 values, so the former request was invalid. The hot namespace stays an overlay by `group`, and the checker is unchanged |
+| `processes/security.rs` in `035a11aa` | Stricter for `/v1/tokens` and `/v2/query`, which now name a foreign namespace and must get a 403. `/v1/usage` may answer 200, and must not depend on the foreign namespace's existence. The test does not wait for a usage report, so that comparison can be vacuous |
+| `check_pins` of `tests/history` | Changed by this reviewer: [stricter during faults](promises-and-their-checks.md#choices), and it now permits a move for load |
+
 ## What the independent fault tests found
 
 `tests/history/run_query_history.py` and `tests/faults/bulk_upserts_under_random_faults.py` found no lost write, stale read, wrong row or leak. These did fail:

@@ -20,6 +20,8 @@ RECOVERY_SECONDS = 3.5
 FAILOVER_FAULTS = ("kill", "pause", "restart", "power_loss")
 FAILOVER_READ_SECONDS = 0.75
 FAILOVER_WRITE_SECONDS = 5
+# The former owner of a slot may create pins for this long after its move.
+LEASE_SECONDS = 2
 
 
 class Attempt(NamedTuple):
@@ -61,24 +63,46 @@ def list_attempts(record: Json) -> Iterator[Attempt]:
             yield Attempt(start, end, node, status, is_failure, category, f"{code} {message}" if is_failure else "")
 
 
-def check_pins(records: list[Json], incidents: list[Json]) -> Iterator[Violation]:
-    """Finds the pins that have expired without a deletion, a purge or a fault that may move their namespace."""
-    causes = [(incident["start"], incident["ready"] + RECOVERY_SECONDS) for incident in incidents]
+def check_pins(records: list[Json], moves: list[Json]) -> Iterator[Violation]:
+    """Finds the pins that have expired without a deletion, a purge or a new term of their namespace's slot."""
+    slot = next((record["slot"] for record in records if "slot" in record), None)
+    causes = [(move["start"], move["end"] + LEASE_SECONDS) for move in moves if slot in move["slots"]]
     causes += [(r["attempts"][0][1], r["attempts"][-1][2] + 1) for r in records if r["kind"] in ("delete", "purge")]
     pinned_at = {}
     for record in sorted(records, key=lambda record: record["attempts"][0][1 + (record["kind"] == "pin")]):
         _, start, end, status, _, _ = record["attempts"][0]
         if record["kind"] == "pin" and status == 200:
             pinned_at[record["version"]] = start
-        elif status == 410 and not any(first < end and pinned_at[record["pinned_version"]] < last for first, last in causes):
-            yield Violation("Pin", "the pin has expired early", record)
+        elif status == 410 and record.get("level") == "pinned":
+            pin_start = pinned_at[record["pinned_version"]]
+            if not any(first < end and pin_start < last for first, last in causes):
+                yield Violation("Pin", "the pin has expired early", record)
 
 
-def check_lines(incidents: list[Json], lines: list[bytes]) -> tuple[list[Violation], list[Attempt], Counter[str]]:
+@functools.cache
+def load_moves(directory: Path) -> list[Json]:
+    moves = map(orjson.loads, (directory / "moves.jsonl").read_bytes().splitlines())
+    return [move | {"slots": set(move["slots"])} for move in moves]
+
+
+def describe_call(record: Json) -> str:
+    """Returns the kind under which the summary counts `record`."""
+    suffixes = {
+        "_polled": record.get("poll_count"),
+        "_proxied": record.get("uses_proxy"),
+        "_as_of": record.get("level") == "as_of" or "as_of" in record.get("body", {}),
+        "_restored": record["kind"] == "backup_query" and "backup_times" in record,
+        "_overlay": "shadowed_values" in record,
+        "_further_namespace": record["kind"] == "union_query" and "rows" in record and "union_rows" not in record,
+    }
+    return str(record["kind"] + "".join(suffix for suffix, applies in suffixes.items() if applies))
+
+
+def check_lines(directory: Path, lines: list[bytes]) -> tuple[list[Violation], list[Attempt], Counter[str]]:
     records = [orjson.loads(line) for line in lines]
     attempts = [attempt for record in records for attempt in list_attempts(record)]
-    violations = [*check_namespace(records), *check_pins(records, incidents)]
-    return violations, attempts, Counter(record["kind"] + "_polled" * bool(record.get("poll_count")) for record in records)
+    violations = [*check_namespace(records), *check_pins(records, load_moves(directory))]
+    return violations, attempts, Counter(map(describe_call, records))
 
 
 def check_outage(incident: Json, attempts: list[Attempt]) -> Iterator[str]:
@@ -111,8 +135,8 @@ def report_incident(incident: Json, attempts: list[Attempt]) -> list[Violation]:
         problems.append(f"{len(late)} attempts failed after the recovery, the last: {late[-1]}")
     if incident["names"][0] == "outage":
         problems += list(check_outage(incident, attempts))[:3]
-    if incident["names"] == ["deploy"]:
-        problems += [f"a deploy has failed {attempt}" for attempt in healthy if attempt.is_failure][:3]
+    if incident["names"] in (["deploy"], ["backup_outage"]):
+        problems += [f"a {incident['names'][0]} has failed {attempt}" for attempt in healthy if attempt.is_failure][:3]
     if incident["unready"] and "+".join(incident["names"]) in ("deploy", *FAILOVER_FAULTS):
         problems.append(f"the nodes {incident['unready']} were unready without a fault of their own")
     delayed = []
@@ -134,7 +158,7 @@ def check_directory(directory: Path) -> int:
     counts: Counter[str] = Counter()
     incidents = [orjson.loads(line) for line in (directory / "faults.jsonl").read_bytes().splitlines()]
     with multiprocessing.Pool(4) as pool:
-        for result in pool.imap_unordered(functools.partial(check_lines, incidents), load_lines(directory).values()):
+        for result in pool.imap_unordered(functools.partial(check_lines, directory), load_lines(directory).values()):
             violations += result[0]
             attempts += result[1]
             counts += result[2]
@@ -153,7 +177,8 @@ def check_directory(directory: Path) -> int:
         if verdicts[verdict] <= 5:
             print(f"\n{verdict}: {message}\n    at {record}")
     fault_count = sum(len(incident["names"]) for incident in incidents)
-    print(f"\n{counts.total()} calls {dict(counts)}, {fault_count} faults in {len(incidents)} incidents")
+    call_count = counts.total() - counts["union_query_further_namespace"]
+    print(f"\n{call_count} calls {dict(sorted(counts.items()))}, {fault_count} faults in {len(incidents)} incidents")
     print(f"BROKEN: {dict(verdicts)}" if violations else "holds")
     return 1 if violations else 0
 

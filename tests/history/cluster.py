@@ -15,6 +15,7 @@ from typing import Any
 FIRST_GROUP_ID = 61000
 CLIENT_GROUP_ID = FIRST_GROUP_ID - 1
 RESIDENT_BYTES_MAX = 1536 << 20
+BACKUP_BUCKET = "backup"
 
 
 @dataclass
@@ -90,7 +91,7 @@ class Cluster:
     def __init__(
         self, binary: str, directory: Path, first_port: int, node_count: int, profile: str, options: list[str], use_tls: bool
     ) -> None:
-        self.directory = directory
+        self.directory, self.profile = directory, profile
         store_command = [binary, "simstore", f"--data-dir={directory}/store", f"--profile={profile}"]
         store_command.append(f"--listen=127.0.0.1:{first_port}")
         self.store = Server("store", first_port, FIRST_GROUP_ID, store_command, {}, directory / "store.log")
@@ -142,6 +143,12 @@ class Cluster:
         status, body = self.store.send_request("PUT", "/_admin/faults", faults)
         if status not in (200, 204):
             raise RuntimeError(f"the store answered {status} to faults {faults}: {body!r}")
+
+    def set_store_limits(self, limits: dict[str, Any]) -> None:
+        """`limits` are settings of the store. The others return to their initial values."""
+        status, body = self.store.send_request("PUT", "/_admin/settings", {"profile": self.profile} | limits)
+        if status not in (200, 204):
+            raise RuntimeError(f"the store answered {status} to settings {limits}: {body!r}")
 
 
 def run_nft(script: str) -> None:

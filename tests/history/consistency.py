@@ -69,6 +69,8 @@ def build_write_operations(record: Json) -> Iterator[Operation]:
     if status == 200:
         start = unknown[0][1] if unknown and applies_once else start
         yield Operation(record, start, end, 2 * record["response"]["snapshot_version"], earlier_attempts=optional)
+    elif status == 404 and "as_of" in record["body"]:
+        pass  # The backup store may lack the namespace.
     elif status in (403, 404) or (status == 400 and "already exists" in message):
         yield Operation(record, start, end)
 
@@ -78,6 +80,10 @@ def build_operations(record: Json) -> Iterator[Operation]:
     is_strong = record.get("level", "strong") == "strong"
     if kind in WRITE_KINDS:
         yield from build_write_operations(record)
+    elif "backup_times" in record:
+        # The backup store has a snapshot that was current at some time of this period.
+        if status in (200, 404) and "backup" not in record:
+            yield Operation(record, record["backup_times"][0], record["backup_times"][1], is_strong=False)
     elif kind == "backup_query":
         if status == 200 and record["expected_rows"] is None:
             yield Operation(record, *record["clone_times"])
@@ -86,7 +92,7 @@ def build_operations(record: Json) -> Iterator[Operation]:
             yield Operation(record, start, end, is_strong=not record["is_listed"] or record["is_final"])
     elif "version" in record:
         yield Operation(record, start, end, 2 * record["version"] + 1, is_strong)
-    elif status == 404 and kind not in ("purge", "repeat"):
+    elif status == 404 and kind not in ("purge", "repeat", "backup_deletion"):
         if is_strong:
             yield Operation(record, start, end)
         elif "staleness" in record:
@@ -103,7 +109,8 @@ def check_response(record: Json) -> Iterator[Violation]:
         yield Violation("UnexpectedStatus", "a keyed or retried write has the code `unavailable`", record)
     if record["kind"] == "backup_query" and record["attempts"][0][3] == 404:
         yield Violation("Branch", "an acknowledged branch or copy is absent", record)
-    if record["kind"] == "query" and record.get("is_final") and record["attempts"][0][3] not in (200, 404):
+    is_final = record["kind"] == "promoted_query" or (record["kind"] == "query" and record.get("is_final"))
+    if is_final and record["attempts"][0][3] not in (200, 404):
         yield Violation("Recovery", "the final query failed", record)
     if record["kind"] == "repeat" and record["attempts"][0][3] in (200, 400, 403, 404):
         fields = ("snapshot_version", "rows_affected", "rows_upserted", "rows_patched", "rows_deleted")
@@ -325,9 +332,43 @@ def remove_ambiguous_listings(records: list[Json]) -> list[Json]:
     ]
 
 
+def check_promotion(records: list[Json]) -> Iterator[Violation]:
+    """Checks the versions, the hidden copies of rows and the branches in the promoted backup. The search checks the other rows."""
+    versions = [
+        r.get("version") or r.get("response", {}).get("snapshot_version", 0) for r in records if r["kind"] != "backup_query"
+    ]
+    copy_count = max(record.get("copy_count", 1) for record in records)
+    branches = {r["backup"]: r for r in records if "clone_times" in r and "rows" in r}
+    deleted_names = {record["backup"] for record in records if record["kind"] == "backup_deletion"}
+    for record in (record for record in records if record["kind"] == "promoted_query"):
+        rows, branch = record.get("rows"), branches.get(record.get("backup"))
+        if rows is None:
+            if branch and branch["clone_times"][1] < record["backup_times"][0] and branch["backup"] not in deleted_names:
+                yield Violation("Backup", "the backup lacks a branch or copy from before its time of completeness", record)
+            continue
+        if record["aggregations"] != {"count": len(rows) * copy_count, "sum": sum(row[1] for row in rows) * copy_count}:
+            yield Violation("Backup", "an aggregate disagrees with the rows of its snapshot", record)
+        if branch and branch["rows"] != rows:
+            yield Violation("Backup", f"a branch or copy had the rows {branch['rows']}", record)
+        if record["new_version"] <= max(versions):
+            yield Violation("Backup", f"the version is not above {max(versions)}", record)
+
+
+def check_restore_points(records: list[Json]) -> Iterator[Violation]:
+    """Finds the listed restore points that were absent before their expiry, without a purge."""
+    purges = [record["attempts"][0] for record in records if record["kind"] == "purge"]
+    # A purge that has failed may still run.
+    periods = [(start, end + MARKER_SECONDS_MAX * (status != 200)) for _, start, end, status, _, _ in purges]
+    for record in (record for record in records if "lifetime" in record):
+        (listed_at, expires_at), (_, _, end, status, _, _) = record["lifetime"], record["attempts"][0]
+        if status in (404, 410) and end < expires_at and not any(first < end and listed_at < last for first, last in periods):
+            yield Violation("RestorePoint", "the restore point has expired early", record)
+
+
 def check_namespace(records: list[Json]) -> list[Violation]:
     records = remove_ambiguous_listings(records)
     violations = [violation for record in records for violation in check_response(record)]
+    violations += [*check_promotion(records), *check_restore_points(records)]
     operations = [operation for record in records for operation in build_operations(record)]
     violations += check_real_time([operation for operation in operations if operation.rank >= 0])
     if violation := OrderSearch(operations, allows_replay=False).find_violation():

@@ -13,6 +13,7 @@ from dataclasses import asdict, dataclass, field
 from typing import Any
 
 from cluster import (
+    BACKUP_BUCKET,
     CLIENT_GROUP_ID,
     Cluster,
     Server,
@@ -50,6 +51,7 @@ class FaultInjector:
         self.incident = Incident([])
         self.rules: list[str] = []
         self.store_faults: list[dict[str, Any]] = []
+        self.store_limits: dict[str, Any] = {}
         self.repairs: list[Callable[[], Any]] = []
 
     @classmethod
@@ -245,6 +247,24 @@ class FaultInjector:
         kind = {"type": "delay", "delay_ms": self.choose_option([150, 400, 900])}
         self.store_faults.append({"kind": kind, "probability": self.choose_option([0.5, 1])})
 
+    def drop_all_caches(self) -> None:
+        for node in self.cluster.nodes:
+            node.send_request("POST", "/admin/drop-caches")
+
+    def inject_throttled_store(self) -> None:
+        """Limits each partition to 18 reads and 12 writes a second for each unit of `node_count`."""
+        partition_count, node_count = self.choose_option([(16, 1), (1, 4), (1, 15)])
+        self.store_limits |= {"profile": "throttled", "partition_count": partition_count, "node_count": node_count}
+        self.drop_all_caches()
+
+    def inject_congested_store(self) -> None:
+        self.store_limits[self.choose_option(["bucket_bandwidth", "client_bandwidth"])] = self.choose_option([1, 4, 15])
+        self.drop_all_caches()
+
+    def inject_backup_outage(self) -> None:
+        kind = self.choose_option([{"type": "outage"}, {"type": "drop_response"}, {"type": "late_write", "delay_ms": 8000}])
+        self.store_faults.append({"kind": kind, "bucket": BACKUP_BUCKET, "probability": self.choose_option([0.3, 1])})
+
     def inject_outage(self) -> None:
         store = self.cluster.store
         match self.choose_option(["kill", "drop", "refuse"]):
@@ -265,6 +285,8 @@ class FaultInjector:
             incident.injected = incident.injected or time.monotonic()
             if self.cluster.store.process.poll() is None:
                 self.cluster.set_store_faults(self.store_faults)
+                if self.store_limits:
+                    self.cluster.set_store_limits(self.store_limits)
         time.sleep(duration_seconds)
         for index, node in enumerate(self.cluster.nodes):
             if index not in incident.victims and node.send_request("GET", "/readyz")[0] != 200:
@@ -274,7 +296,9 @@ class FaultInjector:
         for repair in self.repairs:
             repair()
         self.cluster.set_store_faults([])
-        self.rules, self.store_faults, self.repairs = [], [], []
+        if self.store_limits:
+            self.cluster.set_store_limits({})
+        self.rules, self.store_faults, self.store_limits, self.repairs = [], [], {}, []
         for node in self.cluster.nodes:
             if node.process.poll() is not None:
                 incident.problems.append(f"{node.name} exited with status {node.process.returncode}")

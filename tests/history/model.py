@@ -4,6 +4,8 @@ from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 ATTRIBUTES = ("id", "stamp", "group", "text", "extra")
+# Queries return only the rows below this id.
+FIRST_BALLAST_ID = 1000
 Row = tuple[Any, ...]
 
 

@@ -8,14 +8,18 @@ import random
 import shutil
 import signal
 import sys
-import threading
 import time
 from pathlib import Path
 
 from check_history import check_directory
-from cluster import CLIENT_GROUP_ID, Cluster
+from cluster import BACKUP_BUCKET, CLIENT_GROUP_ID, Cluster
 from faults import FaultInjector
+from monitor import Monitor
+from promotion import BACKUP_OPTION, promote_backup
 from workload import WorkloadOptions, record_workload
+
+sys.path += [str(Path(__file__).parent.parent / name) for name in ("faults", "proxies")]
+from proxies import DEFAULT_PROXIES, SHIPPED_PROXIES, Proxy
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -31,7 +35,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--worker-count", type=int, default=2, help="client processes")
     parser.add_argument("--namespace-count", type=int, default=15, help="for each client process")
     parser.add_argument("--pause", type=float, default=0.05, help="mean seconds between a client's queries")
-    parser.add_argument("--large-kinds", nargs="*", default=["hot", "wide"], help="one namespace for each; default: hot wide")
+    parser.add_argument("--large-kinds", nargs="*", default=["hot", "wide", "bulk"], help="one namespace for each")
+    parser.add_argument("--max-segment-rows", type=int, default=6000, help="scatters `hot` and `bulk`; 0 for the default")
+    parser.add_argument("--proxies", nargs="*", default=DEFAULT_PROXIES + SHIPPED_PROXIES, help="for the SDK; not with --tls")
+    parser.add_argument("--no-backup", dest="has_backup", action="store_false", help="also omits the restore points")
     parser.add_argument("--bucket-count", type=int, default=1)
     parser.add_argument("--profile", default="brief", help="of the simulated store")
     parser.add_argument(
@@ -54,14 +61,13 @@ def run_worker(options: WorkloadOptions, worker_index: int) -> None:
     asyncio.run(record_workload(options, worker_index))
 
 
-def monitor_memory(cluster: Cluster) -> None:
-    while True:
-        time.sleep(1)
-        for node in cluster.nodes:
-            try:
-                node.enforce_memory_limit()
-            except OSError:
-                pass  # The process has exited.
+def start_proxy(cluster: Cluster, name: str, index: int) -> Proxy:
+    """Starts a proxy of three nodes. The faults of the clients' links apply to its links."""
+    os.setegid(CLIENT_GROUP_ID)
+    try:
+        return Proxy(name, (cluster.nodes * 2)[index % len(cluster.nodes) :][:3], cluster.directory)  # type: ignore[arg-type]
+    finally:
+        os.setegid(os.getgid())
 
 
 def count_new_calls(directory: Path, offsets: dict[Path, int]) -> int:
@@ -94,16 +100,22 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
     if arguments.long_outage:
         injector.run_incident(["outage"], 70, arguments.quiet_seconds)
     time.sleep(8)
+    if arguments.has_backup:
+        # The promoted backup is thus the result of copies that were interrupted under load.
+        cluster.set_store_faults([{"kind": {"type": "outage"}, "bucket": BACKUP_BUCKET}])
 
 
 def record_history(arguments: argparse.Namespace, directory: Path) -> None:
+    node_options = [f"--store=s3://bucket-{index}" for index in range(arguments.bucket_count)] + arguments.node_option
+    node_options += [BACKUP_OPTION] * arguments.has_backup
+    node_options += [f"--max-segment-rows={arguments.max_segment_rows}"] * bool(arguments.max_segment_rows)
     cluster = Cluster(
         arguments.binary,
         directory,
         arguments.first_port,
         arguments.node_count,
         arguments.profile,
-        [*(f"--store=s3://bucket-{index}" for index in range(arguments.bucket_count)), *arguments.node_option],
+        node_options,
         arguments.tls,
     )
     for index, node in enumerate(cluster.nodes):
@@ -113,18 +125,27 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> None:
             clock = clocks[index % len(clocks)]
             node.environment |= {"LD_PRELOAD": arguments.faketime_library, "FAKETIME": clock}
             node.environment |= {} if "x" in clock else {"DONT_FAKE_MONOTONIC": "1"}
-    ports = [node.port for node in cluster.nodes]
-    options = WorkloadOptions(
-        directory, ports, arguments.tls, arguments.seed, arguments.namespace_count, arguments.pause, arguments.large_kinds
-    )
-    workers = [
-        multiprocessing.Process(target=run_worker, args=(options, index), daemon=True) for index in range(arguments.worker_count)
-    ]
+    proxies: dict[str, Proxy] = {}
     try:
         cluster.start_processes()
-        for worker in workers:
-            worker.start()
-        threading.Thread(target=monitor_memory, args=(cluster,), daemon=True).start()
+        for index, name in enumerate([] if arguments.tls else arguments.proxies):
+            proxies[name] = start_proxy(cluster, name, index)
+        workers = []
+        for index in range(arguments.worker_count):
+            options = WorkloadOptions(
+                directory,
+                [node.port for node in cluster.nodes],
+                {name: proxy.port for name, proxy in proxies.items()},
+                arguments.tls,
+                arguments.has_backup,
+                arguments.seed,
+                arguments.namespace_count,
+                arguments.pause,
+                arguments.large_kinds[index :: arguments.worker_count],
+            )
+            workers.append(multiprocessing.Process(target=run_worker, args=(options, index), daemon=True))
+            workers[-1].start()
+        monitor = Monitor(cluster, "/bucket-0/map/current")
         run_faults(cluster, arguments)
         (directory / "stop").touch()
         for worker in workers:
@@ -133,7 +154,12 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> None:
                 print(f"a client process exited with status {worker.exitcode}; the record may be incomplete")
         for node in cluster.nodes:
             (directory / f"{node.name}.metrics").write_bytes(node.send_request("GET", "/metrics")[1])
+        monitor.stop_threads()
+        if arguments.has_backup:
+            promote_backup(cluster, arguments.binary)
     finally:
+        for proxy in proxies.values():
+            proxy.stop_process()
         cluster.stop_processes()
         for server in (cluster.store, *cluster.nodes):
             shutil.rmtree(directory / server.name, ignore_errors=True)
@@ -143,6 +169,7 @@ def main() -> int:
     arguments = parse_arguments()
     if "COLDTIER_HISTORY_IS_ISOLATED" not in os.environ:
         environment = os.environ | {"COLDTIER_HISTORY_IS_ISOLATED": "1", "AWS_EC2_METADATA_DISABLED": "true"}
+        environment["COLDTIER_PORTS"] = f"{arguments.first_port + 50}-{arguments.first_port + 99}"
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], environment)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     directory = arguments.output_directory.resolve()

@@ -4,6 +4,7 @@ Each namespace has one writer, which repeats a keyed write until it succeeds, so
 """
 
 import argparse
+import base64
 import bisect
 import itertools
 import json
@@ -13,7 +14,6 @@ import random
 import shutil
 import signal
 import sys
-import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 
 from cluster import CLIENT_GROUP_ID, Cluster
 from faults import FaultInjector
+from monitor import Monitor
 from query_model import (
     SCHEMA,
     TOKEN_FILTERS,
@@ -34,7 +35,6 @@ from query_model import (
     generate_row,
     matches_filter,
 )
-from run_history import monitor_memory
 
 sys.path.append(str(Path(__file__).parent.parent / "faults"))
 from harness import send_request
@@ -44,6 +44,9 @@ RACING_ID = 1_000_000
 TRANSIENT_STATUSES = (0, 429, 503)
 RETRY_TIMEOUT_SECONDS = 240
 READER_COUNT = 6
+# With --scatter, each row has this many random bytes, so that `base-a` and `base-b` have several units.
+PADDING_BYTES = 2400
+SCATTERED_ROW_COUNT_MIN = 500
 
 
 class Snapshot(NamedTuple):
@@ -57,8 +60,8 @@ SNAPSHOTS: dict[str, list[Snapshot]] = {}
 
 
 class Workload:
-    def __init__(self, ports: list[int], seed: int, pause_seconds: float) -> None:
-        self.ports, self.seed, self.pause_seconds = ports, seed, pause_seconds
+    def __init__(self, ports: list[int], seed: int, pause_seconds: float, has_padding: bool) -> None:
+        self.ports, self.seed, self.pause_seconds, self.has_padding = ports, seed, pause_seconds, has_padding
         self.is_stopping = False
         self.stamps = itertools.count(1)
         self.records: list[Json] = []
@@ -70,6 +73,11 @@ class Workload:
 
     def commit_write(self, name: str, body: Json, rows: dict[int, Json]) -> None:
         """Repeats `body` until it succeeds, and records `rows` as its result."""
+        if self.has_padding and "upsert_rows" in body:
+            padded = [
+                row | {"padding": base64.b64encode(random.randbytes(PADDING_BYTES)).decode()} for row in body["upsert_rows"]
+            ]
+            body = body | {"upsert_rows": padded, "schema": SCHEMA | {"padding": {"type": "string", "filterable": False}}}
         sent_at, headers = time.monotonic(), {"Idempotency-Key": f"key-{next(self.stamps)}"}
         while (response := self.send_post(f"/v2/namespaces/{name}", body, headers, 20))[0] != 200:
             if response[0] not in TRANSIENT_STATUSES or time.monotonic() > sent_at + RETRY_TIMEOUT_SECONDS:
@@ -143,6 +151,7 @@ class Workload:
             query = {"rank_by": ["id", "asc"], "top_k": 10_000, "include_attributes": ["stamp"]}
             rows = self.repeat_request("POST", f"/v2/namespaces/{name}/query", query)[1].get("rows", [])
             copy = {"source": source, "name": name, "has_write": has_write, "poll": poll, "start": start, "end": time.monotonic()}
+            send_request(random.choice(self.ports), "DELETE", f"/v2/namespaces/{name}", timeout=8)
             self.copies.append(copy | {"stamps": {row["id"]: row["stamp"] for row in rows}})
 
     def run_reader(self, reader_index: int) -> None:
@@ -246,13 +255,14 @@ def find_order_errors(records: list[Json]) -> Iterator[tuple[str, Json]]:
 def record_queries(arguments: argparse.Namespace) -> tuple[Workload, int]:
     """Returns the workload with its records, and the number of faults."""
     directory, generator, fault_count = arguments.output_directory, random.Random(arguments.seed), 0
-    cluster = Cluster(arguments.binary, directory, arguments.first_port, 4, "brief", ["--store=s3://bucket"], False)
-    workload = Workload([node.port for node in cluster.nodes], arguments.seed, arguments.pause)
+    options = ["--store=s3://bucket", *[f"--max-segment-rows={SCATTERED_ROW_COUNT_MIN}"] * arguments.scatter]
+    cluster = Cluster(arguments.binary, directory, arguments.first_port, 4, "brief", options, False)
+    workload = Workload([node.port for node in cluster.nodes], arguments.seed, arguments.pause, arguments.scatter)
     injector = FaultInjector(cluster, arguments.seed, arguments.binary)
     os.setgid(CLIENT_GROUP_ID)
     try:
         cluster.start_processes()
-        threading.Thread(target=monitor_memory, args=(cluster,), daemon=True).start()
+        monitor = Monitor(cluster, "/bucket/map/current")
         workload.create_data()
         with ThreadPoolExecutor(len(ID_COUNTS) + READER_COUNT + 1) as executor:
             clients = [executor.submit(workload.run_copier), *(executor.submit(workload.run_writer, name) for name in ID_COUNTS)]
@@ -269,6 +279,7 @@ def record_queries(arguments: argparse.Namespace) -> tuple[Workload, int]:
                 workload.is_stopping = True
         for client in clients:
             client.result()
+        monitor.stop_threads()
     finally:
         cluster.stop_processes()
         for server in (cluster.store, *cluster.nodes):
@@ -285,6 +296,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--pause", type=float, default=0.05, help="mean seconds between a client's queries")
     parser.add_argument("--faults", nargs="*", default=FaultInjector.list_fault_names(), help="default: all")
+    parser.add_argument("--scatter", action="store_true", help="spreads the two largest namespaces over the nodes")
     arguments = parser.parse_args()
     if "COLDTIER_HISTORY_IS_ISOLATED" not in os.environ:
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"COLDTIER_HISTORY_IS_ISOLATED": "1"})

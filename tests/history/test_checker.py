@@ -1,6 +1,5 @@
 """Proves that the checker detects violations: `test_checker.py DIRECTORY` doctors a record that passes."""
 
-import copy
 import random
 import sys
 from collections import Counter
@@ -9,9 +8,9 @@ from pathlib import Path
 
 import orjson
 
-from check_history import load_lines
+from check_history import check_pins, load_lines, load_moves
 from consistency import check_namespace
-from model import Json
+from model import ATTRIBUTES, Json
 
 TRIAL_COUNT = 10
 
@@ -103,24 +102,61 @@ def change_union_score(records: list[Json], generator: random.Random) -> None:
     generator.choice([record for record in list_union_queries(records) if record.get("ranking")])["ranking"][0][2] *= 1.01
 
 
+def make_backup_stale(records: list[Json], generator: random.Random) -> None:
+    """Claims that the backup was complete until after its snapshot had been replaced."""
+    record = generator.choice([record for record in records if "backup_times" in record and record.get("rows")][:3])
+    record["backup_times"] = [record["backup_times"][1] + 15] * 2
+
+
+def tear_promoted_snapshot(records: list[Json], generator: random.Random) -> None:
+    """Gives a row of the promoted backup the values of its first write."""
+    promoted = next(record for record in records if record["kind"] == "promoted_query" and "backup" not in record)
+    first = next(record for record in records if record.get("is_barrier"))["body"]["upsert_rows"][0]
+    promoted["rows"] = [[*map(first.get, ATTRIBUTES)], *(row for row in promoted["rows"] if row[0] != first["id"])]
+    promoted["aggregations"] = {"count": len(promoted["rows"]), "sum": sum(row[1] for row in promoted["rows"])}
+
+
+def repeat_version_after_promotion(records: list[Json], generator: random.Random) -> None:
+    promoted = next(record for record in records if record["kind"] == "promoted_query" and "backup" not in record)
+    promoted["new_version"] = list_strong_queries(records)[-1]["version"]
+
+
+def change_restore_point(records: list[Json], generator: random.Random) -> None:
+    generator.choice([r for r in records if r.get("level") == "as_of" and r.get("rows")])["rows"][0][4] = "wrong"
+
+
+def expire_restore_points(records: list[Json], generator: random.Random) -> None:
+    for query in (record for record in records if record.get("level") == "as_of" and "rows" in record):
+        query["attempts"][0][3] = 410
+        del query["version"], query["group_ids"]
+
+
+def expire_pin(records: list[Json], generator: random.Random) -> None:
+    """Expires the first use of each pin, since a purge excuses some."""
+    for query in {r["pinned_version"]: r for r in reversed(records) if r.get("level") == "pinned" and "rows" in r}.values():
+        query["attempts"][0][3] = 410
+        del query["version"], query["group_ids"]
+
+
 def main() -> int:
-    lines_by_name = load_lines(Path(sys.argv[1]))
-    histories = [
-        [orjson.loads(line) for line in lines[:3000]] for name, lines in lines_by_name.items() if name.startswith("plain")
-    ]
+    lines_by_name, moves = load_lines(Path(sys.argv[1])), load_moves(Path(sys.argv[1]))
+    histories = [[orjson.loads(line) for line in lines] for name, lines in lines_by_name.items() if name.startswith("plain")]
     histories = [records for records in histories if not check_namespace(records)]
     generator, missed_count = random.Random(1), 0
     mutations: list[Callable[[list[Json], random.Random], None]] = [
         *(lose_write, make_strong_query_stale, make_eventual_query_stale, reorder_write, apply_refused_write),
         *(replay_abandoned_write, change_row_count, change_row, hide_namespace, change_score, apply_keyed_repeat),
         *(make_union_query_stale, hide_unshadowed_row, change_union_score),
+        *(make_backup_stale, tear_promoted_snapshot, repeat_version_after_promotion, change_restore_point),
+        *(expire_restore_points, expire_pin),
     ]
     for mutate_records in mutations:
         verdicts: Counter[str] = Counter()
         for _ in range(TRIAL_COUNT):
-            records = copy.deepcopy(generator.choice(histories))
+            records = orjson.loads(orjson.dumps(generator.choice(histories)))
             mutate_records(records, generator)
-            verdicts["+".join(sorted({violation.verdict for violation in check_namespace(records)})) or "missed"] += 1
+            violations = [*check_namespace(records), *check_pins(records, moves)]
+            verdicts["+".join(sorted({violation.verdict for violation in violations})) or "missed"] += 1
         print(mutate_records.__name__, dict(verdicts))
         missed_count += verdicts["missed"]
     return 1 if missed_count else 0

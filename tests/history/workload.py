@@ -21,16 +21,19 @@ import orjson
 import turbopuffer
 
 from consistency import RECEIPT_SECONDS, may_have_applied
-from model import Json
+from model import ATTRIBUTES, FIRST_BALLAST_ID, Json
+from promotion import convert_to_monotonic
 from unions import build_union_query, list_union_records
 
 ROW_IDS = list(range(6))
-FIRST_BALLAST_ID = 1000
 BALLAST_ROW_COUNT = 12000
 BALLAST_DIMENSIONS = 256
-# A "wide" namespace stores this many copies of each row, so that a patch of two rows builds outside the commit.
-WIDE_COPY_COUNT = 100
-WIDE_PADDING_BYTES = 33_000
+# The number of copies of each row, and the random bytes of each. In a "wide" namespace, a patch of two rows builds outside the
+# commit. In a "bulk" one, other nodes can also build the upsert of one row and the merge of four.
+COPY_LAYOUTS = {"wide": (100, 33_000), "bulk": (1500, 2400)}
+BULK_WRITER_COUNT = 5
+# nginx's default `client_max_body_size`.
+NGINX_BODY_BYTES_MAX = 1 << 20
 UNKNOWN_WRITE_COUNT_MAX = 3
 UNION_READER_COUNT = 3
 FINAL_TIMEOUT_SECONDS = 90
@@ -44,17 +47,20 @@ PREFER_HEADER = {"Prefer": "respond-async, return=representation"}
 POLL_FAILURE_COUNT_MAX = 5
 # The methods of the HTTP requests of the current task's SDK call.
 SDK_METHODS: ContextVar[list[str]] = ContextVar("SDK_METHODS")
+SDK_USES_PROXY: ContextVar[bool] = ContextVar("SDK_USES_PROXY")
 
 
 @dataclass
 class WorkloadOptions:
     directory: Path
     ports: list[int]
+    proxy_ports: dict[str, int]
     use_tls: bool
+    has_backup: bool
     seed: int
     namespace_count: int
     pause_seconds: float
-    # The first client process also has one namespace of each of these kinds.
+    # The client process also has one namespace of each of these kinds.
     large_kinds: list[str]
 
 
@@ -63,13 +69,19 @@ def encode_vector(elements: list[float]) -> str:
 
 
 class BalancingTransport(httpx2.AsyncBaseTransport):
-    """Sends each request of the SDK, including each poll, to any node."""
+    """Sends each request of the SDK, including each poll, to any node or proxy."""
 
     def __init__(self, recorder: "Recorder", transport: httpx2.AsyncHTTPTransport) -> None:
         self.recorder, self.transport = recorder, transport
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         SDK_METHODS.get().append(request.method)
+        proxy_ports = self.recorder.options.proxy_ports
+        if proxy_ports and SDK_USES_PROXY.get():
+            is_large = int(request.headers.get("Content-Length", 0)) > NGINX_BODY_BYTES_MAX
+            ports = [port for name, port in proxy_ports.items() if not (is_large and name == "nginx-default")]
+            request.url = request.url.copy_with(port=self.recorder.generator.choice(ports))
+            return await self.transport.handle_async_request(request)
         node = self.recorder.choose_node()
         request.url = request.url.copy_with(port=self.recorder.options.ports[node])
         try:
@@ -158,7 +170,9 @@ class Recorder:
             await asyncio.sleep(0)
             code = "abandoned" if isinstance(error, TimeoutError) else "sdk"
             return [[-1, start, time.monotonic(), 0, code, repr(error)]], {}, methods.count("GET")
-        content, end = response.json(), time.monotonic()
+        # A proxy's own errors are HTML.
+        content = response.json() if "json" in response.headers.get("Content-Type", "") else {"code": "proxy"}
+        end = time.monotonic()
         may_lack_receipt = response.is_error or end - start >= RECEIPT_SECONDS
         is_retried = methods.count(method) > 1 or (may_lack_receipt and methods.count("GET") > 1)
         attempts = [[-1, start, end, 0, "sdk", ""]] * is_retried
@@ -227,7 +241,8 @@ class NamespaceWorkload:
         # The row with the text `wordK` is at distance K² from the first vector.
         self.vectors = [encode_vector([index] + [0.0] * (self.dimensions - 1)) for index in range(3)]
         self.abandons_polls = self.generator.random() < 0.5
-        self.copy_count = WIDE_COPY_COUNT if kind == "wide" else 1
+        self.copy_count, self.padding_bytes = COPY_LAYOUTS.get(kind, (1, 0))
+        self.slot: int | None = None
         self.stops_at = time.monotonic() + (self.generator.uniform(0.5, 6) if kind == "new" else math.inf)
         self.repeatable_writes: deque[tuple[str, str, bytes | None, dict[str, str], Json]] = deque(maxlen=20)
         self.unknown_end_times: list[float] = []
@@ -289,28 +304,31 @@ class NamespaceWorkload:
     def add_copies(self, body: Json) -> Json:
         """Repeats each operation by id of `body` for the copies of its row."""
         offsets, body = range(0, self.copy_count * FIRST_BALLAST_ID, FIRST_BALLAST_ID), dict(body)
-        padding = {"padding": base64.b64encode(self.generator.randbytes(WIDE_PADDING_BYTES)).decode()}
-        for field, attributes in (("upsert_rows", padding), ("patch_rows", {})):
+        for field in ("upsert_rows", "patch_rows"):
             if field in body:
-                body[field] = [row | attributes | {"id": row["id"] + offset} for row in body[field] for offset in offsets]
+                body[field] = [row | {"id": row["id"] + offset} for row in body[field] for offset in offsets]
+        for row in body.get("upsert_rows", []):
+            row["padding"] = base64.b64encode(self.generator.randbytes(self.padding_bytes)).decode()
         if "deletes" in body:
             body["deletes"] = [row_id + offset for row_id in body["deletes"] for offset in offsets]
         return body
 
-    async def send_write(self, body: Json, mode: str, kind: str = "write", **details: Any) -> bool:
+    async def send_write(self, body: Json, mode: str, kind: str = "write", route: str = "", **details: Any) -> bool:
         """`mode` is "single", "abandon", "retry" (as the SDKs), "keyed", "persistent" (keyed, unlimited), "sdk" or "confirmed"."""
         recorder, wire_body = self.recorder, body
-        if self.kind == "wide":
+        if self.copy_count > 1:
             wire_body = self.add_copies(body)
         elif "upsert_rows" in body and mode != "persistent" and self.generator.random() < 0.02:
             padding = base64.b64encode(self.generator.randbytes(720_000)).decode()
             wire_body = body | {"upsert_rows": [body["upsert_rows"][0] | {"padding": padding}, *body["upsert_rows"][1:]]}
         method, path = {"delete": ("DELETE", self.path), "read_only": ("PATCH", f"/v1/namespaces/{self.name}/metadata")}.get(
-            kind, ("POST", self.path)
+            kind, ("POST", self.path + route)
         )
         is_keyed = mode in ("keyed", "persistent")
         encoded, poll_count = None if kind == "delete" else orjson.dumps(wire_body), 0
         if mode == "sdk":
+            details["uses_proxy"] = bool(recorder.options.proxy_ports) and self.generator.random() < 0.6
+            SDK_USES_PROXY.set(details["uses_proxy"])
             attempts, content, poll_count = await recorder.send_sdk_call(
                 method, path, None if kind == "delete" else wire_body, self.abandons_polls
             )
@@ -326,7 +344,7 @@ class NamespaceWorkload:
                     headers["x-stainless-retry-count"] = str(retry_count)
                 attempt, content, should_retry = await recorder.send_attempt(method, path, encoded, timeout, headers)
                 attempts.append(attempt)
-                if is_keyed and attempt[3] == 200 and self.kind != "wide":
+                if is_keyed and attempt[3] == 200 and self.copy_count == 1:
                     self.repeatable_writes.append((method, path, encoded, headers, content))
                 if not should_retry:
                     break
@@ -362,7 +380,7 @@ class NamespaceWorkload:
                 await self.send_write({"read_only": False}, "persistent", "read_only")
 
     async def send_query(self, level: str, name: str | None = None, **details: Any) -> list[Any] | None:
-        """`level` is "strong", "eventual", "minimum" or "pinned". Returns the rows."""
+        """`level` is "strong", "eventual", "minimum", "pinned" or "as_of" (of `details["pinned_version"]`). Returns the rows."""
         generator, path = self.generator, f"/v2/namespaces/{name or self.name}/query"
         group, word = generator.randrange(3), f"word{generator.randrange(3)}"
         id_filter = ["id", "Lt", FIRST_BALLAST_ID]
@@ -372,7 +390,7 @@ class NamespaceWorkload:
             {"rank_by": ["text", "BM25", word], "top_k": 20},
             {"filters": ["group", "Gte", 0], "aggregate_by": {"count": ["Count"], "sum": ["Sum", "stamp"]}},
         ]
-        if self.kind == "wide" or generator.random() < 0.5:
+        if self.copy_count > 1 or generator.random() < 0.5:
             queries[1]["filters"], queries[2]["filters"] = ["And", [id_filter, queries[1]["filters"]]], id_filter
         if self.dimensions:
             queries.append({"rank_by": ["vector", "ANN", self.vectors[0]], "filters": id_filter, "top_k": 20})
@@ -388,6 +406,8 @@ class NamespaceWorkload:
         elif level == "pinned":
             details["pinned_version"] = self.pinned_version
             path += f"_snapshot?snapshot_version={self.pinned_version}"
+        elif level == "as_of":
+            path += f"?as_of={details['pinned_version']}"
         attempt, content, _ = await self.recorder.send_attempt("POST", path, orjson.dumps(body), 8 if level == "pinned" else 4)
         record: Json = {
             "namespace": self.name,
@@ -398,14 +418,14 @@ class NamespaceWorkload:
         rows = None
         if attempt[3] == 200:
             results = [result.get("rows") for result in content["results"]]
-            rows = [[row["id"], row.get("stamp"), row.get("group"), row.get("text"), row.get("extra")] for row in results[0]]
+            rows = [[*map(row.get, ATTRIBUTES)] for row in results[0]]
             record |= {"version": content["snapshot_version"], "rows": rows, "group": group, "word": word}
             record |= {"group_ids": [row["id"] for row in results[1]], "word_ids": [row["id"] for row in results[2]]}
             record |= {"scores": [row["$dist"] for row in results[2]], "aggregations": content["results"][3]["aggregations"]}
             record["copy_count"] = self.copy_count
             if self.dimensions:
                 record["neighbors"] = [[row["$dist"], row["id"]] for row in results[4]]
-            if not name and level != "pinned":
+            if not name and "pinned_version" not in details:
                 self.latest_version = max(self.latest_version, content["snapshot_version"])
                 self.latest_stamps = {row[0]: row[1] for row in rows}
         elif level == "pinned" and attempt[3] in (404, 410):
@@ -414,6 +434,11 @@ class NamespaceWorkload:
         return rows
 
     async def send_metadata_request(self, kind: str) -> None:
+        if kind == "pin" and self.slot is None:
+            _, content, _ = await self.recorder.send_attempt("GET", f"/admin/namespaces/{self.name}/inspect", None, 8)
+            if (slot := content.get("slot")) is None:
+                return
+            self.slot = slot
         method, path = {
             "metadata": ("GET", f"{self.path}/metadata"),
             "pin": ("POST", f"{self.path}/pin_snapshot"),
@@ -427,7 +452,7 @@ class NamespaceWorkload:
         elif attempt[3] == 200 and kind != "purge":
             record |= {"version": content["snapshot_version"], "is_read_only": content.get("read_only", False)}
             if kind == "pin":
-                self.pinned_version = content["snapshot_version"]
+                self.pinned_version, record["slot"] = content["snapshot_version"], self.slot
         self.recorder.write_record(record)
 
     async def create_backup(self) -> None:
@@ -446,7 +471,35 @@ class NamespaceWorkload:
             await asyncio.sleep(0.5)
         if len(self.backups) > 3:
             name, _ = self.backups.pop(self.generator.randrange(3))
-            await self.recorder.send_attempt("DELETE", f"/v2/namespaces/{name}", None, 15)
+            attempt, _, _ = await self.recorder.send_attempt("DELETE", f"/v2/namespaces/{name}", None, 15)
+            self.recorder.write_record({"namespace": self.name, "kind": "backup_deletion", "backup": name, "attempts": [attempt]})
+
+    async def read_backup_store(self) -> None:
+        """Restores the namespace from the backup store under a new name, and records the rows of that."""
+        _, status, _ = await self.recorder.send_attempt("GET", "/admin/backup", None, 4)
+        if not status.get("complete_until"):
+            return
+        name, body = f"restored-{self.name}-{next(self.recorder.stamps)}", orjson.dumps({"source_namespace": self.name})
+        attempt, _, _ = await self.recorder.send_attempt("POST", f"/v2/namespaces/{name}/restore_from_backup", body, 15)
+        times = [convert_to_monotonic(status["complete_until"]), attempt[2]]
+        if attempt[3] == 200:
+            await self.send_query("strong", name, backup_times=times)
+        else:
+            record = {"namespace": self.name, "kind": "backup_restore", "attempts": [attempt], "backup_times": times}
+            self.recorder.write_record(record)
+        await self.recorder.send_attempt("DELETE", f"/v2/namespaces/{name}", None, 15)
+
+    async def use_restore_point(self, mode: str) -> None:
+        """Queries a restore point, and may restore it in place, from the store or from the backup store."""
+        listing, content, _ = await self.recorder.send_attempt("GET", f"{self.path}/restore_points", None, 4)
+        if not content.get("restore_points"):
+            return
+        point = self.generator.choice(content["restore_points"])
+        as_of, lifetime = {"as_of": point["snapshot_version"]}, [listing[1], convert_to_monotonic(point["expires_at"])]
+        rows = await self.send_query("as_of", pinned_version=as_of["as_of"], lifetime=lifetime)
+        if rows is not None and self.kind in ("lifecycle", "new") and len(self.unknown_end_times) < UNKNOWN_WRITE_COUNT_MAX:
+            route = self.generator.choice(["/restore", "/restore", "/restore_from_backup"])
+            await self.send_write(as_of, mode, "restore", route, rows=rows, replaces=True)
 
     async def run_lifecycle_client(self) -> None:
         """Is the only client that uses the backups, so none is deleted during its use."""
@@ -456,6 +509,8 @@ class NamespaceWorkload:
             if self.repeatable_writes and self.kind != "idle":
                 await self.repeat_keyed_write()
             choice, mode = generator.random(), generator.choice(["keyed", "single", "retry", "sdk", "confirmed"])
+            if self.recorder.options.has_backup and generator.random() < 0.4:
+                await (self.read_backup_store() if generator.random() < 0.3 else self.use_restore_point(mode))
             if choice < 0.2:
                 await self.create_backup()
             elif choice < 0.5 and self.backups:
@@ -494,6 +549,17 @@ class NamespaceWorkload:
                 )[0]
                 await self.send_write(self.build_write(), mode)
 
+    async def run_bulk_writer(self) -> None:
+        """Sends bursts of upserts, with pauses in which the namespace may settle."""
+        while self.is_running():
+            await asyncio.sleep(self.generator.choice([1, 4, 10]))
+            if len(self.unknown_end_times) >= UNKNOWN_WRITE_COUNT_MAX:
+                await self.send_barrier()
+            row_ids = self.generator.choices(ROW_IDS, k=BULK_WRITER_COUNT)
+            bodies = [self.build_upsert([row_id], next(self.recorder.stamps)) for row_id in row_ids]
+            modes = self.generator.choices(["single", "retry", "keyed", "sdk", "confirmed"], k=BULK_WRITER_COUNT + 1)
+            await asyncio.gather(*map(self.send_write, [*bodies, self.build_write()], modes))
+
     async def run_reader(self, pause_seconds: float) -> None:
         levels, weights = (
             ["strong", "eventual", "minimum", "pinned", "metadata", "listing", "pin"],
@@ -517,12 +583,13 @@ class NamespaceWorkload:
             body = orjson.dumps({"upsert_rows": rows})
             while (await self.recorder.send_attempt("POST", self.path, body, 60))[0][3] != 200:
                 await asyncio.sleep(1)
-        if self.kind not in ("new", "wide"):
+        if self.kind != "new" and self.copy_count == 1:
             self.recorder.union_names.append(self.name)
         pause = self.recorder.options.pause_seconds
         readers = [self.run_reader(0.04) for _ in range(8)] if self.kind == "hot" else [self.run_reader(pause) for _ in range(2)]
         write_pause = {"wide": 2, "idle": 20}.get(self.kind, pause * 8)
-        await asyncio.gather(*readers, *(self.run_writer(write_pause) for _ in range(3)), self.run_lifecycle_client())
+        writers = [self.run_bulk_writer()] if self.kind == "bulk" else [self.run_writer(write_pause) for _ in range(3)]
+        await asyncio.gather(*readers, *writers, self.run_lifecycle_client())
         await self.send_query("strong", is_final=self.recorder.is_stopping)
         await self.send_metadata_request("listing")
         for name, rows in self.backups:
@@ -539,7 +606,7 @@ async def record_workload(options: WorkloadOptions, worker_index: int) -> None:
     with (options.directory / f"history-{worker_index}.jsonl").open("wb") as output:
         recorder = Recorder(options, worker_index, output)
         small_kinds = itertools.cycle(["plain", "lifecycle", "new", "plain", "idle"])
-        kinds = list(itertools.islice(small_kinds, options.namespace_count)) + options.large_kinds * (worker_index == 0)
+        kinds = list(itertools.islice(small_kinds, options.namespace_count)) + options.large_kinds
         clients = asyncio.gather(
             *(
                 run_namespace(recorder, f"{kind}-{options.seed}-{worker_index}-{index:03}", kind)

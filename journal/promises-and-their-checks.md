@@ -1,0 +1,57 @@
+# Each promise, and the recorded check of it
+
+## Problem
+
+The recorder in `tests/history` predates scattered queries, remote builds, restore points and backups. Its SDK calls went straight to the nodes, and its store
+was never throttled or congested. A reviewer who wrote none of the product listed what the brief and the manual promise, and added the missing checks.
+
+## The promises
+
+*History* is `run_history.py`, and *queries* is `run_query_history.py`. New checks are bold.
+
+| Promise | Source | Check under faults |
+|---|---|---|
+| An acknowledged write is durable, also after the loss of every node and disk | Brief | History: `Linearizability`, with `kill_all`, `power_loss` and a killed store |
+| Writes are atomic, and have one order that agrees with real time and their versions | Brief; guarantees | History: `WriteOrder`, `Linearizability`. Each read sums all copies of a row. **`bulk` does so for upserts and merges that other nodes build** |
+| Conditions and filter writes are evaluated in the commit, and report true counts | API | History: `Linearizability` |
+| A 4xx or `unavailable` is never applied | Guarantees | History: `Linearizability` |
+| A call with a key, a retry count or polls applies at most once | Guarantees | History: `Idempotency`, `Linearizability`. **The SDK also runs behind nginx and HAProxy, with their defaults and as shipped** |
+| An abandoned write never overwrites a newer one | Guarantees | History: `NoReplay`, **also behind the proxies** |
+| A deleted namespace stays deleted, and versions never repeat | Guarantees | History: `lifecycle` and `new` namespaces, listings |
+| A strong query includes every acknowledged or shown write, on any node | Brief | Both: `StrongRead`, also on replicas, **workers** and in unions |
+| An eventual query lags by at most 60 s, and `min_snapshot_version` holds | Brief | History: `EventualRead`, `MinSnapshotVersion` |
+| Every response states its version | Brief | Both fail without it |
+| Keywords, filters, aggregates and distances are exact | Brief | History: `ExactSnapshot`. Queries: brute force, **with `--scatter`** |
+| Unions and overlays equal one namespace with all visible rows; a token hides the other rows | API | Queries: brute force, **also over scattered namespaces**. History: each namespace's version and rows |
+| A copy or branch is one current snapshot, and outlives its source | Guarantees | History: `Branch`. Queries: asynchronous copies |
+| A pin keeps its snapshot until a deletion, a purge or a move | API | History: `Pin`, **now also during faults** |
+| A restore point is a committed snapshot, and no write removes it | Recovery | **History: queries with `as_of`; `RestorePoint`** |
+| A restore is atomic, and gets a new version | Recovery | **History: restores in place, from the store and from the backup, are writes of the model** |
+| Each namespace in a backup is a committed snapshot, with every write from before the reported time | Recovery | **History: restores under a new name during the run, and every namespace after the promotion** |
+| After a promotion, branches are whole and every version is higher | Recovery | **History: `Backup`, and `coldtier verify`** |
+| Writes go on while the backup is unreachable | Recovery | **History: `Availability` in `backup_outage`** |
+| Without storage, writes are refused and strong queries fail within 2 s | Brief | History: `Availability` in `outage` |
+| A throttled or congested store costs only time | Guarantees | **Both: every safety verdict in `throttled_store` and `congested_store`, and the recovery after them** |
+| One failed node costs queries at most 750 ms and writes 5 s; a deploy fails no request | Guarantees; operations | History: `FailoverTime`, `Availability`. These need idle cores |
+| An empty or old disk costs only time | Guarantees | Both: `kill`, `cache_loss` |
+| A rolling upgrade loses nothing | Guarantees | `rolling_upgrade.py` |
+
+No record checks these, which have tests of their own: recall, the latency targets, a write's time limit, erasure, corrupt objects and disks,
+the rollback of a store, the memory bound (a node above 1.5 GiB is reported), quotas and rate limits, and the commands.
+
+## Choices
+
+**A snapshot in the backup has no known version**, since a restore and a promotion both raise it. So it is a read without a version, whose period starts at the reported time of
+completeness. The existing search must find a state of that period with exactly its rows. The backup's bucket fails under load before the run ends, so the promoted copy is an interrupted one.
+
+**Pins.** The check flagged a pin that had expired when its slot moved for load. The check was wrong: the manual ends a pin at any move. It was also too lenient, since every incident
+excused every expiry.
+
+| Option | Verdict |
+|---|---|
+| Excuse expiries near the log entry of an exchange | It names no slot, and omits demotions |
+| Infer the owner from the store's request log | An idle namespace swaps no head |
+| **Poll and decode the routing map** | An expiry needs a new term of the namespace's own slot. The decoder has 25 lines, and fails on another layout |
+
+**Remote builds** need a body of 4 MiB with three others in flight, or a merge of 16 MiB in a scattered namespace. `--max-segment-rows` of a few hundred scatters almost everything, but
+then no merge reaches that size. So the history uses 6,000, with 9,000 rows of 3 KB, and the queries use 500. Each run prints the nodes' counters, summed over restarts.
