@@ -211,6 +211,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A new node misjudged the time of a commit from before its start](new-node-misjudges-earlier-commit.md)
 - [New pins kept the objects of deleted rows](new-pins-keep-erased-rows.md)
 - [`$ref_new` refused attributes of different numeric types](numeric-reference-types.md)
+- [A purge left the objects of an interrupted restore](objects-above-the-counters-of-their-head.md)
 - [One of two nodes that could not write to the store was never evicted](one-of-two-nodes-cannot-write.md)
 - [Writes stayed blocked if half of the nodes accepted no connections](one-way-majority-vetoes-takeovers.md)
 - [A code index of 0.2.0 mishandled an operand with two symbols](operand-with-two-symbols.md)

@@ -5,17 +5,21 @@
 //! Such a name has no object in its slot, so only a scan of the markers finds it. The scanning node
 //! need not own the name: it replaces an absent head by a tombstone, which no query can tell apart,
 //! and a concurrent first write loses its swap and stores the marker of the next incarnation.
+//! It also fences a marker above its head's incarnation, which an interrupted restore leaves.
+
+use std::slice::from_ref;
 
 use coldtier_storage::{ObjectEntry, keys};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 
 use super::Collector;
-use super::sweep::fence_orphans;
+use super::sweep::{OrphanFence, is_fenced};
 use crate::catalog::markers::MarkerState;
 use crate::catalog::objects::LIST_PAGE_SIZE;
 use crate::context::create_sweep_context;
 use crate::error::is_damaged_head;
+use crate::head::{Head, ObjectName};
 use crate::{NamespaceName, Result};
 
 const HEAD_CHECK_CONCURRENCY: usize = 32;
@@ -117,11 +121,23 @@ impl Collector {
             }
             return Ok(foreign_key);
         }
+        let marker = ObjectName::Marker(incarnation);
+        let fence = |head: &mut Head| OrphanFence::new(from_ref(&marker)).raise_counters(head);
+        // The marker of a tombstone's own incarnation is left to the owner, which may be creating it.
+        let needs_fence = match stored.etag {
+            None => incarnation == 0,
+            Some(_) => incarnation > stored.head.log.incarnation,
+        };
+        let is_fence_effective = || {
+            let mut head = stored.head.clone();
+            fence(&mut head);
+            is_fenced(&head, &marker)
+        };
         // After any other outcome of the swap, the next pass finds either the same marker or a head.
-        if incarnation < stored.head.log.incarnation
-            || (stored.etag.is_none()
-                && incarnation == 0
-                && self.catalog.swap_foreign_head(name, &stored, fence_orphans, context).await)
+        if is_fenced(&stored.head, &marker)
+            || (needs_fence
+                && is_fence_effective()
+                && self.catalog.swap_foreign_head(name, &stored, fence, context).await)
         {
             self.catalog.delete_markers(name, &[incarnation], context).await?;
         }

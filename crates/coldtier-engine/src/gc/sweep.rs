@@ -3,13 +3,15 @@
 //!
 //! An orphan is deleted only after a swap has raised the head's upload generation above the
 //! orphan's. No later commit adds such an object, so a paused writer cannot publish a deleted one.
-//! The incarnation does the same for listing markers.
+//! The incarnation does the same for listing markers. An interrupted restore, a promotion or a
+//! rollback leaves objects above the head's counters, so the swap passes the highest listed one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
 use coldtier_storage::{RequestContext, keys};
 use futures::future::OptionFuture;
@@ -28,6 +30,9 @@ use crate::namespace::observer::MaintenanceEvent;
 use crate::retention::references::parse_references;
 use crate::retention::shared_segments::{CollectionLimits, RetainedSegments};
 use crate::{NamespaceName, Result, WriteOutcome};
+
+/// No counter of a head reaches this value, so a key with a higher one must not advance them.
+const COUNTER_LIMIT: u64 = 1 << 53;
 
 /// The slots that are being swept.
 #[derive(Default)]
@@ -224,7 +229,7 @@ impl Collector {
             return Ok((candidates, None));
         }
         let namespace = self.registry.open_namespace(name);
-        let fence = Arc::new(OrphanFence { generation_min: self.config.version_floor });
+        let fence = Arc::new(OrphanFence::new(&candidates));
         let head = self.committer.commit_mutation(&namespace, fence, None).await?.head;
         candidates
             .retain(|object| is_fenced(&head, object) && !head.references_object(name, object));
@@ -240,33 +245,64 @@ fn group_by_namespace(listed_keys: &[String]) -> Vec<(NamespaceName, &[String])>
 }
 
 /// Reports whether no successor of `head` can add a reference to `object`.
-fn is_fenced(head: &Head, object: &ObjectName) -> bool {
+pub(super) fn is_fenced(head: &Head, object: &ObjectName) -> bool {
+    let log = &head.log;
     match object {
         ObjectName::Segment(name) | ObjectName::CheckpointPage(name) => {
-            name.generation < head.log.upload_generation
+            name.generation < log.upload_generation
         }
-        ObjectName::Marker(incarnation) => *incarnation < head.log.incarnation,
+        // Since version 4, a deletion skips the incarnations below the upload generation.
+        ObjectName::Marker(incarnation) if *incarnation > log.incarnation => {
+            head.contents.is_some()
+                && log.format_version >= FormatVersion::V4
+                && *incarnation < log.upload_generation
+        }
+        ObjectName::Marker(incarnation) => *incarnation < log.incarnation,
         ObjectName::Shared(..) => false,
     }
 }
 
-/// Raises the upload generation, and the incarnation of a tombstone.
-pub(crate) fn fence_orphans(head: &mut Head) {
-    head.log.upload_generation += 1;
-    head.log.incarnation += u64::from(head.contents.is_none());
+/// Raises the upload generation, and the incarnation of a tombstone, above those of listed objects.
+/// Where there is no head, its commit creates a tombstone.
+#[derive(Default)]
+pub(super) struct OrphanFence {
+    generation_max: u64,
+    incarnation_max: u64,
 }
 
-/// Commits [`fence_orphans`]. Where there is no head, this creates a tombstone.
-struct OrphanFence {
-    /// A promoted backup may have objects of later generations than their head's.
-    generation_min: u64,
+impl OrphanFence {
+    pub(super) fn new(objects: &[ObjectName]) -> Self {
+        let mut fence = Self::default();
+        for object in objects {
+            let (maximum, counter) = match object {
+                ObjectName::Segment(name) | ObjectName::CheckpointPage(name) => {
+                    (&mut fence.generation_max, name.generation)
+                }
+                ObjectName::Marker(incarnation) => (&mut fence.incarnation_max, *incarnation),
+                ObjectName::Shared(..) => continue,
+            };
+            if counter < COUNTER_LIMIT {
+                *maximum = counter.max(*maximum);
+            }
+        }
+        fence
+    }
+
+    pub(super) fn raise_counters(&self, head: &mut Head) {
+        let log = &mut head.log;
+        log.upload_generation = log.upload_generation.max(self.generation_max) + 1;
+        if head.contents.is_none() {
+            log.incarnation = log.incarnation.max(self.incarnation_max) + 1;
+        } else if self.incarnation_max > log.incarnation {
+            log.upload_generation = log.upload_generation.max(self.incarnation_max + 1);
+        }
+    }
 }
 
 #[async_trait]
 impl Mutation for OrphanFence {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.log.upload_generation = head.log.upload_generation.max(self.generation_min);
-        fence_orphans(head);
+        self.raise_counters(head);
         Ok(WriteOutcome::default())
     }
 }

@@ -60,7 +60,8 @@ pub(crate) struct Log {
     /// No commit adds a segment object of a lower generation. Raised by the sweep and by a branch
     /// operation.
     pub(crate) upload_generation: u64,
-    /// Names the listing marker. Raised by a deletion, and by the sweep of a tombstone.
+    /// Names the listing marker. Raised by the sweep of a tombstone, and by a deletion to at least
+    /// `upload_generation`.
     pub(crate) incarnation: u64,
     /// The unique ids of the latest swaps. The last one produced `sequence`.
     swap_ids: VecDeque<u64>,

@@ -133,16 +133,19 @@ impl Lifecycle {
     ) -> Result<Option<WriteOutcome>> {
         let name = &namespace.name;
         let sequence_min = snapshot.own_copy.as_ref().map_or(0, |copy| copy.head.log.sequence);
-        let sequence = sequence_min.max(namespace.get_cached_head().stored.head.log.sequence);
-        let mut head = self.catalog.create_replacement_head(name, sequence, context).await?;
+        // The swap names the head from before the copy, so it fails if a sweep has fenced the objects.
+        let Some(damaged) = self.find_damaged_head(namespace, sequence_min, context).await? else {
+            return Ok(None);
+        };
+        let mut head =
+            self.catalog.create_replacement_head(name, damaged.known_sequence, context).await?;
         if let Some(copy) = &snapshot.own_copy {
             head.supersede_copy(&copy.head.log, self.runtime.generate_u128());
         }
         let copy = self.copy_from_backup(snapshot, namespace, &head, context);
         head.contents = Some(self.committer.run_until_moved(name, options, copy).await??);
-        let replacement = Some((sequence, head));
-        if self.replace_damaged_head(namespace, replacement, options, context).await?
-            != Some(SwapResult::Committed)
+        if self.replace_damaged_head(namespace, &damaged, Some(head), options, context).await?
+            != SwapResult::Committed
         {
             return Ok(None);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldtier_storage::{GetOutcome, RequestContext};
+use coldtier_storage::{ETag, GetOutcome, RequestContext};
 use futures::future::try_join;
 
 use super::Lifecycle;
@@ -11,6 +11,14 @@ use crate::head::{Contents, Head, MisplacedHead, ObjectName};
 use crate::namespace::Namespace;
 use crate::snapshot::swap::SwapResult;
 use crate::{EngineError, Result, RowCounts, WriteOptions, WriteOutcome};
+
+/// A stored head that is certainly damaged.
+pub(super) struct DamagedHead {
+    /// `None` if the head is missing.
+    etag: Option<ETag>,
+    /// A sequence that the namespace has reached.
+    pub(super) known_sequence: u64,
+}
 
 impl Lifecycle {
     /// Continues a deletion that has failed with `error`. Returns `error` unless the store lacks the
@@ -22,7 +30,13 @@ impl Lifecycle {
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<WriteOutcome> {
-        let is_replaced = match self.replace_damaged_head(namespace, None, options, context).await {
+        let replacement = async {
+            let Some(damaged) = self.find_damaged_head(namespace, 0, context).await? else {
+                return Ok(None);
+            };
+            self.replace_damaged_head(namespace, &damaged, None, options, context).await.map(Some)
+        };
+        let is_replaced = match replacement.await {
             Ok(Some(result)) => result == SwapResult::Committed,
             Err(cause) if !error.is_unknown_outcome() => return Err(cause),
             Ok(None) | Err(_) => return Err(error),
@@ -37,20 +51,15 @@ impl Lifecycle {
         })
     }
 
-    /// Swaps in a head with the receipt of `options`: a tombstone, unless `replacement` has a sequence
-    /// that the namespace has reached and another head. Returns `None` if the stored head is not
-    /// certainly damaged.
-    pub(super) async fn replace_damaged_head(
+    /// Returns `None` unless the stored head is certainly damaged. The namespace has reached `sequence_min`.
+    pub(super) async fn find_damaged_head(
         &self,
-        namespace: &Arc<Namespace>,
-        replacement: Option<(u64, Head)>,
-        options: &WriteOptions,
+        namespace: &Namespace,
+        sequence_min: u64,
         context: &RequestContext,
-    ) -> Result<Option<SwapResult>> {
+    ) -> Result<Option<DamagedHead>> {
         let (name, key) = (&namespace.name, namespace.get_head_key());
-        let (sequence_min, replacement) = replacement.unzip();
-        let known_sequence = namespace.get_cached_head().stored.head.log.sequence;
-        let known_sequence = known_sequence.max(sequence_min.unwrap_or(0));
+        let known_sequence = namespace.get_cached_head().stored.head.log.sequence.max(sequence_min);
         // If only the response was wrong, so is its ETag, and the swap fails.
         let is_wrong_head = async |bytes: &[u8]| -> Result<bool> {
             let mut head = match Head::decode(name, bytes, &[]) {
@@ -71,6 +80,19 @@ impl Lifecycle {
             }
             _ => return Ok(None),
         };
+        Ok(Some(DamagedHead { etag, known_sequence }))
+    }
+
+    /// Replaces `damaged` by a head with the receipt of `options`: `replacement`, or else a tombstone.
+    pub(super) async fn replace_damaged_head(
+        &self,
+        namespace: &Arc<Namespace>,
+        damaged: &DamagedHead,
+        replacement: Option<Head>,
+        options: &WriteOptions,
+        context: &RequestContext,
+    ) -> Result<SwapResult> {
+        let (name, known_sequence) = (&namespace.name, damaged.known_sequence);
         let head = async {
             match replacement {
                 Some(head) => Ok(head),
@@ -103,6 +125,6 @@ impl Lifecycle {
         // No read can confirm the cached head again, so a swap with an unknown outcome needs no fence.
         namespace.invalidate_head();
         tracing::warn!(namespace = %name, "a damaged head is replaced");
-        self.head_cache.swap_head(namespace, etag.as_ref(), &mut head, context).await.map(Some)
+        self.head_cache.swap_head(namespace, damaged.etag.as_ref(), &mut head, context).await
     }
 }

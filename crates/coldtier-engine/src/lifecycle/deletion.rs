@@ -161,7 +161,8 @@ impl Mutation for Deletion {
         head.remove_segments(scope.now_ms, |_| true);
         head.contents = None;
         head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.now_ms);
-        head.log.incarnation += 1;
+        // The sweep may have deleted the markers below the upload generation.
+        head.log.incarnation = head.log.upload_generation.max(head.log.incarnation + 1);
         Ok(WriteOutcome::default())
     }
 }

@@ -485,6 +485,117 @@ async fn purge_of_a_deleted_namespace_erases_its_lost_commits() {
     fixture.wait_for_backup().await;
 }
 
+/// Returns a fixture whose head was repaired after a restore of `row_count` rows had stored its
+/// objects and its marker. Their counters come from the clock, and the head's do not.
+async fn start_after_interrupted_restore(row_count: u64, is_deleted: bool) -> Fixture {
+    let mut fixture = Fixture::start().await;
+    let source = fixture.node.select_namespace("source");
+    source.write_rows(create_upsert(0..row_count)).await.unwrap();
+    fixture.node.write_rows(create_upsert(0..1)).await.unwrap();
+    if is_deleted {
+        fixture.node.delete_namespace().await.unwrap();
+    }
+    fixture.wait_for_backup().await;
+    let (store, key) = (source.store.clone(), keys::get_head_key("repository"));
+    let intact_head = store.objects.get_object(&key);
+    flip_bit(&store, &key);
+    fixture.fail_over().await;
+    let interrupt_restore = async {
+        while !list_own_keys(&store)
+            .iter()
+            .any(|key| key.starts_with('x') && has_clock_counter(key))
+        {
+            sleep(Duration::from_millis(10)).await;
+        }
+        // After the marker's response, a cancelled restore no longer deletes its objects.
+        sleep(Duration::from_millis(60)).await;
+    };
+    tokio::select! {
+        result = fixture.restore_from_backup(&source, &fixture.node) => panic!("{result:?}"),
+        () = interrupt_restore => {}
+    }
+    replace_object(&store, &key, intact_head);
+    fixture.fail_over().await;
+    fixture.wait_for_backup().await;
+    let orphan_count = list_own_keys(&store).iter().filter(|key| has_clock_counter(key)).count();
+    assert_eq!(orphan_count, if row_count > 1 { 2 } else { 1 });
+    fixture
+}
+
+/// Returns the keys of the objects and markers of the namespace `repository`.
+fn list_own_keys(store: &TestStore) -> Vec<String> {
+    store.objects.list_keys().into_iter().filter(|key| key.contains("/repository")).collect()
+}
+
+/// Reports whether the generation or incarnation in `key` is a time in microseconds.
+fn has_clock_counter(key: &str) -> bool {
+    let counter = key.rsplit(['/', '!']).next().unwrap().split('-').next().unwrap();
+    counter.parse::<u64>().is_ok_and(|counter| counter >= 1 << 36)
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_erases_the_objects_of_an_interrupted_restore() {
+    for is_deleted in [false, true] {
+        let fixture = start_after_interrupted_restore(3000, is_deleted).await;
+        let node = &fixture.node;
+        let is_copy = |key: &&String| key.contains("/repository/") && has_clock_counter(key);
+        node.engine.purge_namespace(&node.name).await.unwrap();
+        assert_eq!(list_own_keys(&node.store).iter().find(is_copy), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweeps_collect_the_objects_and_the_marker_of_an_interrupted_restore() {
+    // One row is inline, so its restore leaves only a marker.
+    for (row_count, is_deleted) in [(3000, false), (3000, true), (1, false), (1, true)] {
+        let fixture = start_after_interrupted_restore(row_count, is_deleted).await;
+        let (node, slot) = (&fixture.node, fixture.node.name.compute_slot());
+        node.engine.sweep_marker_shard(slot % keys::MARKER_SHARD_COUNT).await.unwrap();
+        node.engine.sweep_slot(slot).await.unwrap();
+        let own_keys = list_own_keys(&node.store);
+        assert!(!own_keys.iter().any(|key| has_clock_counter(key)), "{own_keys:?}");
+        let list_names = async || node.engine.list_namespaces("r", None, 9).await.unwrap().names;
+        assert_eq!(list_names().await.len(), usize::from(!is_deleted));
+
+        node.write_rows(create_upsert(0..2)).await.unwrap();
+        node.delete_namespace().await.unwrap();
+        assert!(list_names().await.is_empty());
+        node.write_rows(create_upsert(5..3000)).await.unwrap();
+        node.engine.sweep_slot(slot).await.unwrap();
+        fixture.wait_for_backup().await;
+        assert_eq!(list_names().await, ["repository"]);
+        node.assert_ids(5..3000).await;
+        fixture.assert_copy_ids(5..3000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_does_not_publish_objects_that_a_sweep_has_deleted_during_its_copy() {
+    let mut fixture = Fixture::start().await;
+    fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+    fixture.wait_for_backup().await;
+    let (store, key) = (fixture.node.store.clone(), keys::get_head_key("repository"));
+    let intact_head = store.objects.get_object(&key);
+    flip_bit(&store, &key);
+    fixture.fail_over().await;
+    let node = &fixture.node;
+    let sweeper = node.start_peer(create_config()).activate().await;
+    let has_copy = || list_objects(&store).iter().any(|key| has_clock_counter(key));
+    let mut restore = Box::pin(fixture.restore_from_backup(node, node));
+    while !has_copy() {
+        tokio::time::timeout(Duration::from_millis(10), &mut restore).await.unwrap_err();
+    }
+    // The restore is paused while the head is repaired, swept and damaged again.
+    replace_object(&store, &key, intact_head);
+    sweeper.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
+    assert!(!has_copy());
+    flip_bit(&store, &key);
+    if restore.await.is_err() {
+        fixture.restore_from_backup(node, node).await.unwrap();
+    }
+    node.fail_over().await.assert_ids(0..3000).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn copy_of_a_rolled_back_branch_keeps_the_objects_of_its_source() {
     let mut fixture = Fixture::start().await;

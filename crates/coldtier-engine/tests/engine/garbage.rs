@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coldtier_engine::{CloneMode, Consistency, EngineConfig};
+use coldtier_storage::backend::Operation;
 use coldtier_storage::keys;
 use futures::future::{join, join_all, join3, try_join_all};
 
@@ -147,6 +148,24 @@ async fn sweep_deletes_the_markers_of_failed_and_delayed_writes() {
 
     node.write_rows(create_upsert(0..1)).await.unwrap();
     sweep_namespace(&node).await;
+    assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_deletion_of_a_marker_above_the_head_does_not_unlist_a_later_incarnation() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    let key = keys::get_marker_key(node.name.as_str(), "1");
+    node.store.objects.put_object(&key, "pending!".into());
+    let shard = node.name.compute_slot() % keys::MARKER_SHARD_COUNT;
+    node.engine.sweep_marker_shard(shard).await.unwrap();
+    assert_eq!(node.store.objects.get_object(&key), None);
+    let mut requests = node.store.take_requests();
+    requests.retain(|request| matches!(request.operation, Operation::Delete));
+
+    node.delete_namespace().await.unwrap();
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    node.store.objects.apply_request(requests.pop().unwrap()).unwrap();
     assert_eq!(node.engine.list_namespaces("", None, 10).await.unwrap().names, ["repository"]);
 }
 

@@ -91,11 +91,3 @@ fn seed_replays_exactly_on_another_thread() {
         assert_eq!(run_seed(report.seed), report);
     }
 }
-
-/// A known issue: the sweep keeps objects whose upload generation is above the head's. If a change
-/// alters this schedule, search the seeds for another one with this violation.
-#[test]
-#[should_panic(expected = "garbage remains")]
-fn objects_of_a_later_generation_than_the_head_are_collected() {
-    assert_eq!(run_seed(6780).violation, None);
-}
