@@ -105,6 +105,21 @@ enum SlotState {
     Tracked(Instant),
 }
 
+/// Indexed by slot, since each round reads all of them. It stays empty without a backup.
+#[derive(Default)]
+struct SlotStates(Vec<Option<SlotState>>);
+
+impl SlotStates {
+    fn get_state(&self, slot: u16) -> Option<SlotState> {
+        self.0.get(usize::from(slot)).copied().flatten()
+    }
+
+    fn set_state(&mut self, slot: u16, state: Option<SlotState>) {
+        self.0.resize(SLOT_COUNT, None);
+        self.0[usize::from(slot)] = state;
+    }
+}
+
 #[derive(Default)]
 struct State {
     /// The latest reading of the primary store's clock.
@@ -114,7 +129,7 @@ struct State {
     schedule: BTreeSet<(Instant, NamespaceName)>,
     /// The slot and the start of each swap in flight.
     swaps: Vec<(u16, i64)>,
-    slots: BTreeMap<u16, SlotState>,
+    slots: SlotStates,
     swept_slots: BTreeSet<u16>,
     deferred: VecDeque<DeferredRelease>,
     deletion_count: usize,
@@ -172,7 +187,7 @@ impl BackupQueue {
     /// was activated at `activated_at`.
     pub(crate) fn is_copied(&self, name: &NamespaceName, activated_at: Option<Instant>) -> bool {
         let state = self.state.lock();
-        let slot_state = state.slots.get(&name.compute_slot()).copied();
+        let slot_state = state.slots.get_state(name.compute_slot());
         let is_tracked = activated_at.is_some_and(|at| slot_state == Some(SlotState::Tracked(at)));
         !self.is_enabled() || (is_tracked && !state.entries.contains_key(name))
     }
@@ -251,7 +266,7 @@ impl BackupQueue {
 
     fn insert_task(&self, state: &mut State, name: &NamespaceName, task: Task, delay: Duration) {
         if state.entries.len() >= NAMESPACE_COUNT_MAX && !state.entries.contains_key(name) {
-            state.slots.remove(&name.compute_slot());
+            state.slots.set_state(name.compute_slot(), None);
             state.overflow_count += 1;
             return;
         }
@@ -379,8 +394,8 @@ impl BackupQueue {
         let mut state = self.state.lock();
         let mut listed = Vec::new();
         for (slot, activated_at) in slots {
-            if state.slots.get(&slot) != Some(&SlotState::Tracked(activated_at)) {
-                state.slots.insert(slot, SlotState::Listing(activated_at));
+            if state.slots.get_state(slot) != Some(SlotState::Tracked(activated_at)) {
+                state.slots.set_state(slot, Some(SlotState::Listing(activated_at)));
                 listed.push(slot);
             }
         }
@@ -389,10 +404,9 @@ impl BackupQueue {
 
     /// Records that the queue has a task for each change that the listing of `slot` has found.
     pub(crate) fn finish_listing(&self, slot: u16) {
-        if let Some(state) = self.state.lock().slots.get_mut(&slot)
-            && let SlotState::Listing(activated_at) = *state
-        {
-            *state = SlotState::Tracked(activated_at);
+        let slots = &mut self.state.lock().slots;
+        if let Some(SlotState::Listing(activated_at)) = slots.get_state(slot) {
+            slots.set_state(slot, Some(SlotState::Tracked(activated_at)));
         }
     }
 
@@ -400,8 +414,8 @@ impl BackupQueue {
     pub(crate) fn invalidate_slots(&self, slot: Option<u16>) {
         let slots = &mut self.state.lock().slots;
         match slot {
-            Some(slot) => drop(slots.remove(&slot)),
-            None => slots.clear(),
+            Some(slot) => slots.set_state(slot, None),
+            None => slots.0.clear(),
         }
     }
 
@@ -410,7 +424,7 @@ impl BackupQueue {
     pub(crate) fn compute_watermarks(&self, leased_slots: &[(u16, Instant)]) -> Vec<i64> {
         let (state, mut watermarks) = (self.state.lock(), vec![NO_WATERMARK_MS; SLOT_COUNT]);
         for &(slot, activated_at) in leased_slots {
-            if state.slots.get(&slot) == Some(&SlotState::Tracked(activated_at)) {
+            if state.slots.get_state(slot) == Some(SlotState::Tracked(activated_at)) {
                 watermarks[usize::from(slot)] = state.clock_ms.unwrap_or(NO_WATERMARK_MS);
             }
         }
