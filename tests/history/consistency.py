@@ -19,6 +19,8 @@ WRITE_KINDS = ("write", "delete", "read_only", "restore")
 MARKER_SECONDS_MAX = 120
 # After this time, a repeated poll finds no receipt, and is an ambiguous retry.
 RECEIPT_SECONDS = 10
+# The search with replays is exponential in the unknown writes. It only names a violation, so it may give up.
+REPLAY_STATE_COUNT_MAX = 1000
 
 
 class Violation(NamedTuple):
@@ -267,6 +269,8 @@ class OrderSearch:
             if configuration.minimum_rank > rank or (configuration, remaining) in visited:
                 continue
             visited.add((configuration, remaining))
+            if self.allows_replay and len(visited) > REPLAY_STATE_COUNT_MAX:
+                return set()
             if not remaining:
                 results.add(configuration)
             for operation in remaining:
