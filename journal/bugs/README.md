@@ -140,6 +140,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A large JavaScript float blocks the widening of its attribute](javascript-float-blocks-widening.md)
 - [A join skipped its preload on a slow store](join-skips-preload.md)
 - [A joining node loaded nothing before it took its slots](joining-node-skips-preload.md)
+- [Many joins throttled the routing map](joins-throttle-the-map.md)
 - [A revocation in a key file with a byte-order mark had no effect](key-file-byte-order-mark.md)
 - [Keyword queries that return fewer rows than in 0.2.0](keyword-rows-that-only-0.2.0-returned.md)
 - [Large requests failed indefinitely if every link lost large packets](large-packets-lost-on-every-link.md)

@@ -1,7 +1,5 @@
 //! Joining, readiness, draining and leaving.
 
-use std::time::Duration;
-
 use coldtier_storage::StorageError;
 
 use super::{Cluster, Components};
@@ -21,12 +19,6 @@ impl Cluster {
         });
         let (map, identity) = read_map.await;
         map.predict_join(&identity)
-    }
-
-    /// Returns how long the latest write of this node's proof took. A member needs about as long to
-    /// read it, before it answers this node for the first time.
-    pub fn get_proof_latency(&self) -> Duration {
-        self.components.view.read_state().proof_latency
     }
 
     /// Starts to join, or create, the cluster, unless the node is shutting down. Joining completes

@@ -133,13 +133,11 @@ impl StoreProofs {
                 .await;
             let incarnation = identity.incarnation;
             loop {
-                let started_at = runtime.now();
                 let result = self.store_proof(&identity).await;
                 let interval = if result.is_ok() { PROOF_RENEWAL_INTERVAL } else { POLL_INTERVAL };
-                self.view.update_state(|state, now| {
+                self.view.update_state(|state, _| {
                     // The node may have joined under a newer incarnation during the request.
                     if result.is_ok() && state.identity.incarnation == incarnation {
-                        state.proof_latency = now - started_at;
                         *self.client.proven_incarnation.write() = Some(incarnation);
                     }
                     state.proof_error = result.err().map(|error| error.to_string());

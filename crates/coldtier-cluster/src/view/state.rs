@@ -65,8 +65,6 @@ pub(crate) struct ViewState {
     pub(crate) is_map_replaced: bool,
     /// The failure of the latest write of this node's proof.
     pub(crate) proof_error: Option<String>,
-    /// The duration of the latest write of this node's proof.
-    pub(crate) proof_latency: Duration,
     pub(crate) proven_peers: ProvenPeers,
     pub(crate) process_start: Option<ProcessStart>,
     /// When this node last found that it had missed a poll of the map.
@@ -109,7 +107,6 @@ impl ViewState {
             process_start: None,
             poll_missed_at: None,
             proof_error: None,
-            proof_latency: Duration::ZERO,
             proven_peers: ProvenPeers::default(),
             shared_fault_seen_at: None,
             is_isolated: false,

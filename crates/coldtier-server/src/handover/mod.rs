@@ -123,8 +123,7 @@ impl Handover {
     }
 
     async fn collect_namespaces(&self, transfers: Vec<SlotTransfer>) -> Vec<ActiveNamespace> {
-        // An owner first reads this node's proof, and until then it answers no probe either.
-        let deadline = self.runtime.now() + LIST_TIMEOUT + self.cluster.get_proof_latency() * 3;
+        let deadline = self.runtime.now() + LIST_TIMEOUT;
         let request_list = async |SlotTransfer { peer, slot_indexes }| {
             let message = PeerMessage::ListNamespaces { slot_indexes };
             let reply =

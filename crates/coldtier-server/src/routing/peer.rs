@@ -6,7 +6,6 @@ use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_cluster::{PeerRequest, decode_message, encode_message};
-use coldtier_engine::ActiveNamespace;
 
 use super::Routing;
 use super::authentication::{create_rejection, receive_message, reject_or_relay_request};
@@ -50,13 +49,11 @@ async fn answer_message(
     request: Request<Bytes>,
 ) -> Result<Response, ApiError> {
     let message = decode_message(&request)?;
-    // When a large cluster starts, each joiner asks many members, and each would read its proof.
-    if matches!(message, PeerMessage::ListNamespaces { .. })
-        && routing.engine.list_active_namespaces().is_empty()
+    // The list is only a hint for the sender's cache, so it needs no proof of the sender's store.
+    // Each joiner asks up to 128 members, whose reads of proofs would throttle the map's partition.
+    if !matches!(message, PeerMessage::ListNamespaces { .. })
+        && let Err(rejection) = routing.cluster.verify_sender(peer).await
     {
-        return Ok(encode_message(&Vec::<ActiveNamespace>::new()).into_response());
-    }
-    if let Err(rejection) = routing.cluster.verify_sender(peer).await {
         return Ok(create_rejection(rejection));
     }
     let reply = match message {

@@ -175,6 +175,7 @@ pub(crate) struct Environment {
     pub(crate) listed_object_age: Mutex<Option<Duration>>,
     /// The keys of the storage requests other than those for the routing map.
     pub(crate) requested_keys: Mutex<Vec<String>>,
+    pub(crate) proof_request_count: Mutex<usize>,
     pub(crate) control_traffic: Mutex<ControlTraffic>,
     /// The bytes per second at which the store sends the routing map to all nodes, if limited.
     pub(crate) map_bandwidth: Mutex<Option<f64>>,
@@ -316,6 +317,8 @@ impl Backend for Endpoint {
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
         if request.class != RequestClass::Lease {
             self.environment.requested_keys.lock().push(request.key.clone());
+        } else if request.key.starts_with("map/proof-") {
+            *self.environment.proof_request_count.lock() += 1;
         }
         let fault = *self.process.storage_fault.lock();
         match fault {

@@ -212,6 +212,22 @@ async fn joiner_preloads_although_its_proof_is_slow_to_read() {
     assert!(cluster.take_requested_keys().iter().any(|key| key.ends_with("/head")));
 }
 
+/// Proofs share the throttle partition of the map, so their reads must not grow with the members.
+#[tokio::test(start_paused = true)]
+async fn joins_take_few_requests_for_proofs() {
+    let mut cluster = TestCluster::start(24).await;
+    for index in 0..24 {
+        let client = cluster.create_client(index, &cluster.find_namespace(index));
+        client.write_value(1).await.unwrap();
+        client.read_value().await.unwrap();
+    }
+    cluster.take_proof_request_count();
+    cluster.start_nodes(24..32);
+    cluster.wait_until_converged().await;
+    let request_count = cluster.take_proof_request_count();
+    assert!((8..=8 * 10).contains(&request_count), "request_count is {request_count}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn successor_settles_a_namespace_that_nobody_queries() {
     let cluster = TestCluster::start_configured(2, |config| config.engine.tail_bytes = 1).await;

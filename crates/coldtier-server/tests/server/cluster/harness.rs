@@ -160,6 +160,11 @@ impl TestCluster {
         std::mem::take(&mut self.environment.requested_keys.lock())
     }
 
+    /// Returns the number of storage requests for proofs since the last call.
+    pub(crate) fn take_proof_request_count(&self) -> usize {
+        std::mem::take(&mut self.environment.proof_request_count.lock())
+    }
+
     /// Returns the stored keys of namespaces, including their listing markers.
     pub(crate) fn list_data_keys(&self) -> Vec<String> {
         self.environment
