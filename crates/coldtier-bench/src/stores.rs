@@ -8,6 +8,8 @@ use coldtier_simstore::{AdminClient, AdminError, Counters, LogEntry, LogQuery, P
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 
+use crate::progress::create_progress_counter;
+
 /// Longer than a prefetch read takes, so that a silent log means that none is running.
 const IDLE_INTERVAL: Duration = Duration::from_millis(400);
 /// Stands in for the idle check when there is no log.
@@ -166,8 +168,10 @@ impl LogCursor {
             tokio::time::sleep(UNOBSERVED_IDLE_DELAY).await;
         }
         let deadline = Instant::now() + timeout;
+        let progress = create_progress_counter("prefetch requests");
         let mut entries = self.read_entries().await?;
         loop {
+            progress.set_position(entries.len() as u64);
             tokio::time::sleep(IDLE_INTERVAL).await;
             let new_entries = self.read_entries().await?;
             let is_idle = new_entries.is_empty();

@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use twox_hash::XxHash3_64;
 
 use super::PARALLEL_ROWS_MIN;
-use super::tokenizer::tokenize_code;
+use super::tokenizer::visit_tokens;
 
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
@@ -83,8 +83,8 @@ fn compute_dot_product(left: &[f32], right: &[f32]) -> f64 {
 
 /// Returns the sorted 64-bit hashes of the tokens of `text`, with repeats.
 pub(super) fn hash_tokens(text: &str) -> Vec<u64> {
-    let mut hashes: Vec<_> =
-        tokenize_code(text).iter().map(|token| XxHash3_64::oneshot(token.as_bytes())).collect();
+    let mut hashes = Vec::with_capacity(text.len() / 4);
+    visit_tokens(text, |token| hashes.push(XxHash3_64::oneshot(token.as_bytes())));
     hashes.sort_unstable();
     hashes
 }
@@ -152,11 +152,46 @@ impl Bm25 {
 
     /// Returns the score of the row whose [`hash_tokens`] are `row`.
     pub(super) fn score_row(&self, row: &[u64]) -> f64 {
-        let saturation = K1 * (1.0 - B + B * row.len() as f64 / self.mean_length);
         let score_term = |(term, tf): (u64, f64)| {
-            Some(self.term_weights.get(&term)? * tf * (K1 + 1.0) / (tf + saturation))
+            Some(self.score_term(*self.term_weights.get(&term)?, tf, row.len()))
         };
         count_terms(row).filter_map(score_term).sum()
+    }
+
+    fn score_term(&self, weight: f64, tf: f64, row_length: usize) -> f64 {
+        let saturation = K1 * (1.0 - B + B * row_length as f64 / self.mean_length);
+        weight * tf * (K1 + 1.0) / (tf + saturation)
+    }
+}
+
+/// The BM25 functions of many queries, which share one lookup of each term.
+#[derive(Default)]
+pub(super) struct Bm25Batch {
+    functions: Vec<Bm25>,
+    /// The index of each function that has a term, and the term's weight in it.
+    term_weights: FxHashMap<u64, Vec<(usize, f64)>>,
+}
+
+impl Bm25Batch {
+    /// Returns the index of `function` in the result of [`Self::score_row`].
+    pub(super) fn add_function(&mut self, function: Bm25) -> usize {
+        let index = self.functions.len();
+        for (&term, &weight) in &function.term_weights {
+            self.term_weights.entry(term).or_default().push((index, weight));
+        }
+        self.functions.push(function);
+        index
+    }
+
+    /// Returns [`Bm25::score_row`] of each function.
+    pub(super) fn score_row(&self, row: &[u64]) -> Vec<f64> {
+        let mut scores = vec![0.0; self.functions.len()];
+        for (term, tf) in count_terms(row) {
+            for &(index, weight) in self.term_weights.get(&term).into_iter().flatten() {
+                scores[index] += self.functions[index].score_term(weight, tf, row.len());
+            }
+        }
+        scores
     }
 }
 

@@ -3,10 +3,11 @@
 use half::slice::HalfFloatSliceExt;
 use rayon::prelude::*;
 
-use super::scoring::{Bm25, Embedding, ScoredRow, TextStatistics, hash_tokens};
+use super::scoring::{Bm25, Bm25Batch, Embedding, ScoredRow, TextStatistics, hash_tokens};
 use super::{Oracle, PARALLEL_ROWS_MIN, is_match};
 use crate::corpus::Source;
 use crate::model::{Document, Query, Ranking};
+use crate::progress::create_progress_bar;
 
 /// The rows that a ranking retains beyond `top_k`. Writes change the BM25 statistics, which reorders
 /// rows with similar scores. If this is too few, a missing row can go undetected.
@@ -16,7 +17,8 @@ const SPARE_ROW_COUNT: usize = 100;
 enum Scorer {
     Id,
     Vector(Embedding),
-    Keyword(Bm25),
+    /// An index into the [`Bm25Batch`].
+    Keyword(usize),
 }
 
 /// The row indexes that a part of the source contributes.
@@ -39,20 +41,32 @@ impl Oracle {
         let texts: Vec<_> = queries.iter().filter_map(|query| get_text(query)).collect();
         let (has_text, all_text) = (!texts.is_empty(), texts.join(" "));
         let counted_rows = 0..if has_text { source.get_row_count() } else { 0 };
-        let hash_row = |row_index| hash_tokens(&source.generate_document(row_index, 0).text);
+        let step_count = (counted_rows.len() + source.get_row_count()) as u64;
+        let progress = create_progress_bar("rows of the oracle", step_count);
+        let count_row = |row_index: usize| {
+            if row_index.is_multiple_of(PARALLEL_ROWS_MIN) {
+                progress.inc(PARALLEL_ROWS_MIN as u64);
+            }
+        };
+        let hash_row = |row_index| {
+            count_row(row_index);
+            hash_tokens(&source.generate_document(row_index, 0).text)
+        };
         let statistics =
             TextStatistics::count_rows(&all_text, counted_rows.into_par_iter().map(hash_row));
 
-        let rankings = list_rankings(queries, &statistics);
+        let (rankings, keyword_functions) = list_rankings(queries, &statistics);
         let create_selection =
             || Selection { required: Vec::new(), best: vec![Vec::new(); rankings.len()] };
         let add_row = |mut selection: Selection, row_index| {
+            count_row(row_index);
             let document = source.generate_document(row_index, 0);
             if is_required(row_index, &document) {
                 selection.required.push(row_index);
             } else {
                 let tokens = if has_text { hash_tokens(&document.text) } else { Vec::new() };
-                selection.rank_row(&rankings, row_index, &document, &tokens);
+                let keyword_scores = keyword_functions.score_row(&tokens);
+                selection.rank_row(&rankings, row_index, &document, &keyword_scores);
             }
             selection
         };
@@ -75,7 +89,7 @@ impl Selection {
         rankings: &[(&Query, Scorer)],
         row_index: usize,
         document: &Document,
-        tokens: &[u64],
+        keyword_scores: &[f64],
     ) {
         let embedding = Embedding::new(document.vector.to_f32_vec());
         for ((query, scorer), best) in rankings.iter().zip(&mut self.best) {
@@ -83,7 +97,7 @@ impl Selection {
                 let cost = match scorer {
                     Scorer::Id => 0.0,
                     Scorer::Vector(vector) => vector.compute_distance(&embedding),
-                    Scorer::Keyword(bm25) => -bm25.score_row(tokens),
+                    Scorer::Keyword(index) => -keyword_scores[*index],
                 };
                 insert_ranked(best, query, (ScoredRow { id: document.id, cost }, row_index));
             }
@@ -111,8 +125,8 @@ fn insert_ranked(best: &mut Vec<(ScoredRow, usize)>, query: &Query, entry: (Scor
 fn list_rankings<'a>(
     queries: &[&'a Query],
     statistics: &TextStatistics,
-) -> Vec<(&'a Query, Scorer)> {
-    let mut rankings = Vec::new();
+) -> (Vec<(&'a Query, Scorer)>, Bm25Batch) {
+    let (mut rankings, mut keyword_functions) = (Vec::new(), Bm25Batch::default());
     for &query in queries {
         match &query.ranking {
             Ranking::Id => rankings.push((query, Scorer::Id)),
@@ -122,10 +136,11 @@ fn list_rankings<'a>(
             Ranking::Keyword(_) => {}
         }
         if let Some(text) = get_text(query) {
-            rankings.push((query, Scorer::Keyword(Bm25::new(text, statistics))));
+            let index = keyword_functions.add_function(Bm25::new(text, statistics));
+            rankings.push((query, Scorer::Keyword(index)));
         }
     }
-    rankings
+    (rankings, keyword_functions)
 }
 
 fn get_text(query: &Query) -> Option<&str> {

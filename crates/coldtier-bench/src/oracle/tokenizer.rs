@@ -1,5 +1,7 @@
 //! A reference implementation of the `code` tokenizer, written for clarity.
 
+use std::borrow::Cow;
+
 use icu_normalizer::{ComposingNormalizer, DecomposingNormalizer};
 use icu_properties::props::{DefaultIgnorableCodePoint, GeneralCategory, GeneralCategoryGroup};
 use icu_properties::{CodePointMapData, CodePointSetData};
@@ -10,20 +12,36 @@ const TOKEN_BYTES_MAX: usize = 128;
 /// Returns the lowercased tokens of `text`: each identifier with each symbol or its next character,
 /// then by itself, and then its parts if it has an underscore or a case boundary.
 pub fn tokenize_code(text: &str) -> Vec<String> {
-    let (text, mut tokens) = (&normalize_text(text), Vec::new());
+    let mut tokens = Vec::new();
+    visit_tokens(text, |token| tokens.push(token.to_owned()));
+    tokens
+}
+
+/// Calls `visit` with each token of [`tokenize_code`].
+pub(super) fn visit_tokens(text: &str, mut visit: impl FnMut(&str)) {
+    let (text, mut parts) = (&normalize_text(text), Vec::new());
+    let mut visit_word = |word: &str| {
+        let token = convert_case(word);
+        if token.len() <= TOKEN_BYTES_MAX {
+            visit(&token);
+        }
+    };
     for identifier in split_identifiers(text) {
-        let parts: Vec<&str> = identifier.split('_').flat_map(split_at_case_boundaries).collect();
+        parts.clear();
+        if identifier.bytes().all(|byte| byte.is_ascii_lowercase()) {
+            parts.extend(Some(identifier).filter(|identifier| !identifier.is_empty()));
+        } else {
+            parts.extend(identifier.split('_').flat_map(split_at_case_boundaries));
+        }
         if parts.is_empty() {
             continue;
         }
-        tokens.extend(extend_identifier(text, identifier).map(|token| convert_case(&token)));
+        extend_identifier(text, identifier).for_each(|token| visit_word(&token));
         if parts != [identifier] {
-            tokens.push(convert_case(identifier));
+            visit_word(identifier);
         }
-        tokens.extend(parts.into_iter().map(convert_case));
+        parts.iter().for_each(|part| visit_word(part));
     }
-    tokens.retain(|token| token.len() <= TOKEN_BYTES_MAX);
-    tokens
 }
 
 /// Applies NFKC, removes the invisible characters, and unifies the apostrophes and hyphens.
@@ -54,10 +72,11 @@ fn normalize_text(text: &str) -> String {
         .into()
 }
 
-fn convert_case(word: &str) -> String {
+fn convert_case(word: &str) -> Cow<'_, str> {
     match word.is_ascii() {
-        true => word.to_ascii_lowercase(),
-        false => ComposingNormalizer::new_nfc().normalize(&word.to_lowercase()).into(),
+        true if !word.bytes().any(|byte| byte.is_ascii_uppercase()) => word.into(),
+        true => word.to_ascii_lowercase().into(),
+        false => ComposingNormalizer::new_nfc().normalize(&word.to_lowercase()).into_owned().into(),
     }
 }
 

@@ -25,6 +25,7 @@ use super::time_series::{Interval, NodeUsage, UsageSeries};
 use super::{CommonArgs, Headline, Measurement, Run, WARMING_TIMEOUT};
 use crate::history::History;
 use crate::local_cluster::LocalCluster;
+use crate::progress::create_progress_bar;
 use crate::queries::Search;
 use crate::stores::StoreUsage;
 use crate::summary::{QuerySummary, WriteSummary, count_errors, summarize_by_class};
@@ -122,7 +123,15 @@ pub(super) async fn measure_monorepo(
             inject_fault(run, &cluster, *fault, &warm),
         )
     };
+    let report_progress = async {
+        let progress = create_progress_bar("seconds of traffic", (window.end - start).as_secs());
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            progress.inc(1);
+        }
+    };
     let ((), (), series, failed_node) = tokio::select! {
+        never = report_progress => never,
         results = run_phases => results,
         never = run.driver.client.monitor_readiness(HEALTH_CHECK_INTERVAL) => match never {},
     };

@@ -27,8 +27,8 @@
 //! `--directory-deletes` of them, evenly spaced, delete a directory with up to 4% of the rows (at
 //! most 5,000); they are reported with the branch switches. `--write-first` sends a file save
 //! before each cold query, and `--burst N` sends N parallel queries after it; both count reads from
-//! the responses. `--cold-only` neither waits for prefetch nor repeats the queries, which makes
-//! runs on large namespaces much shorter.
+//! the responses. `--cold-only` neither waits for prefetch nor repeats the queries. It is implied
+//! above 2.5M rows, whose prefetch would exceed its timeout.
 
 mod attribution;
 pub(super) mod breakdown;
@@ -134,6 +134,9 @@ pub(super) async fn measure_cold(run: &mut Run, arguments: &ColdArgs) -> Result<
     }
 
     let row_counts = namespaces.iter().map(|&index| f64::from(run.corpus.get_row_counts()[index]));
+    let prefetched_rows_max = PREFETCHED_ROW_RATE * PREFETCH_TIMEOUT.as_secs_f64();
+    let is_cold_only =
+        arguments.cold_only || row_counts.clone().any(|rows| rows > prefetched_rows_max);
     let default_rate = (PREFETCHED_ROW_RATE / compute_mean(row_counts)).clamp(0.5, 50.0);
     let interval = Duration::try_from_secs_f64(1.0 / arguments.rate.unwrap_or(default_rate))?;
     let progress = create_progress_bar("cold queries", classes.len() as u64);
@@ -152,7 +155,7 @@ pub(super) async fn measure_cold(run: &mut Run, arguments: &ColdArgs) -> Result<
             Session { edit_seed, query, burst }
         };
         let sessions: Vec<_> = round.iter().zip(&catalogs).map(plan_session).collect();
-        samples.extend(run_round(run, &sessions, interval, arguments.cold_only).await?);
+        samples.extend(run_round(run, &sessions, interval, is_cold_only).await?);
         progress.inc(round.len() as u64);
     }
     drop(progress);
