@@ -17,6 +17,8 @@ use crate::stores::{StoreUsage, Stores};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Among hundreds of machines one is often slow, so a remote cluster is then measured as it is.
+const REMOTE_BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
 const OPERATOR_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Selects the cluster under test.
@@ -130,13 +132,13 @@ impl Target {
             "--profile needs --store-url"
         );
         let client = Client::new(&node_urls, arguments.api_key.as_deref())?;
-        let deadline = Instant::now() + BALANCE_TIMEOUT;
-        while !client.is_balanced().await.context("reading the nodes' status")? {
+        if local_cluster.is_some() {
             ensure!(
-                Instant::now() < deadline,
+                wait_until_balanced(&client, BALANCE_TIMEOUT).await?,
                 "the nodes did not form a balanced cluster within {BALANCE_TIMEOUT:?}"
             );
-            tokio::time::sleep(POLL_INTERVAL).await;
+        } else if !wait_until_balanced(&client, REMOTE_BALANCE_TIMEOUT).await? {
+            eprintln!("warning: a node is slow or not ready, or the slots are not balanced");
         }
         let stores = Stores::new(&store_urls)?;
         Ok(Self { client, stores, local_cluster, arguments: arguments.clone() })
@@ -210,5 +212,17 @@ impl Target {
             }
         }
         Ok(())
+    }
+}
+
+/// Returns false after `timeout`, or the error if the last reading of the nodes' status failed.
+async fn wait_until_balanced(client: &Client, timeout: Duration) -> Result<bool> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let result = client.is_balanced().await.context("reading the nodes' status");
+        if matches!(result, Ok(true)) || Instant::now() >= deadline {
+            return result;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
