@@ -33,6 +33,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Aggregates, asynchronous copies and pinning](current-sdk.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
 - [Refusing before the HTTP library](early-refusals.md)
+- [Encryption with a key for each tenant](encryption.md)
 - [Components of the engine](engine-components.md)
 - [Erasure](erasure.md)
 - [Exporting one snapshot](export.md)

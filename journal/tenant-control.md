@@ -59,11 +59,6 @@ The bitmap of hidden rows is cached, but each query derives the live rows, the f
 - A token with `["And", []]` read every row. Always-true filters are now refused, as in writes. Full-text operators are refused too, since only a schema tells whether their operand is empty.
 - A node that had not read the routing map took its placeholder for format version 3, and answered with a 400. Version checks and tokens now wait for the first map.
 
-## Not built: a key for each tenant
+## A key for each tenant
 
-`customer-managed` encryption is still a 400. Pages can be encrypted in `PageCodec`, but these parts must change together, or plaintext remains:
-
-- A 16-byte tag replaces the 8-byte checksum, so `compute_encoded_length`, stripes and copies need the object's page layout. `PageCodec::for_store` sees only the key, so the segment's name must mark it.
-- The disk cache encodes decoded pages again, and scratch files hold rows. A random key for each process covers both, but then the disk cache does not survive a restart.
-- The head has the schema, the roots and the tail; restore points and backups copy it. Collection and backups must work without the key.
-- Workers and remote merges need the object keys in their messages. Unwrapping follows the head's read, so a cold query waits for the key service unless the key is cached.
+See [Encryption](encryption.md).

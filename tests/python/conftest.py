@@ -25,6 +25,7 @@ class Cluster:
     store_url: str
     node_urls: list[str]
     data_directory: Path
+    node_process_ids: list[int]
 
     def create_client(self, node_index: int = 0, compression: bool = False) -> Turbopuffer:
         url = self.node_urls[node_index]
@@ -51,15 +52,16 @@ def run_cluster(data_directory: Path, *serve_options: str) -> Iterator[Cluster]:
     with subprocess.Popen([BINARY, "dev", *options], stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout is not None
-            urls = []
+            urls, process_ids = [], []
             for line in process.stdout:
                 match line.split():
-                    case [_, url, "pid", _]:
+                    case [_, url, "pid", process_id]:
                         urls.append(url)
+                        process_ids.append(int(process_id))
                     case ["The", "cluster", "is", "ready.", *_]:
                         break
             assert len(urls) == 4, f"coldtier dev printed the URLs {urls}, expected 4"
-            yield Cluster(store_url=urls[0], node_urls=urls[1:], data_directory=data_directory)
+            yield Cluster(urls[0], urls[1:], data_directory, process_ids[1:])
         finally:
             process.terminate()
 

@@ -17,6 +17,10 @@ pub struct EngineConfig {
     /// Where large segment builds spill. Without it they stay in memory. With it they upload while
     /// they run, which requires a platform whose blocking functions have threads of their own.
     pub scratch_directory: Option<PathBuf>,
+    /// Holds the keys of encrypted namespaces.
+    pub key_service: Option<Arc<dyn coldtier_crypto::KeyService>>,
+    /// The time for which an answer of `key_service` is used, which bounds the delay of a revocation.
+    pub key_lifetime: Duration,
     /// The largest segment that a merge builds if the scratch disk fails. It needs over twice as
     /// much memory.
     pub memory_merge_bytes_max: u64,
@@ -137,6 +141,8 @@ impl Default for EngineConfig {
         Self {
             head_cache_bytes: 128 * MIB,
             scratch_directory: None,
+            key_service: None,
+            key_lifetime: Duration::from_secs(300),
             memory_merge_bytes_max: 512 * MIB,
             validate_reads: false,
             query_timeout: Duration::from_secs(30),

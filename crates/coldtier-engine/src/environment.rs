@@ -4,6 +4,7 @@ use coldtier_runtime::{MemoryBudgets, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 
 use crate::backup_queue::BackupQueue;
+use crate::key_ring::KeyRing;
 use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
 use crate::{BuildClient, ClusterFormat, EngineConfig, Ownership, ReplicaClient, RetentionClient};
@@ -20,6 +21,7 @@ pub(crate) struct Environment {
     pub(crate) retention_client: Arc<dyn RetentionClient>,
     pub(crate) replica_client: Arc<dyn ReplicaClient>,
     pub(crate) build_client: Option<Arc<dyn BuildClient>>,
+    pub(crate) key_ring: Arc<KeyRing>,
     pub(crate) registry: Arc<Registry>,
     pub(crate) maintenance: MaintenanceNotifier,
     pub(crate) backup_queue: Arc<BackupQueue>,

@@ -1,3 +1,4 @@
+use coldtier_crypto::KeyError;
 use coldtier_index::model::IndexError;
 use coldtier_storage::{StorageError, keys};
 
@@ -92,6 +93,9 @@ pub enum EngineError {
     /// Binding, building or reading a segment failed.
     #[error(transparent)]
     Index(#[from] IndexError),
+    /// The key of an encrypted namespace cannot be used.
+    #[error(transparent)]
+    Key(#[from] KeyError),
     /// A storage request failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -113,6 +117,7 @@ impl EngineError {
                 | Self::NoRestorePoint(_)
                 | Self::ReadOnly(_)
                 | Self::QuotaExceeded(_)
+                | Self::Key(KeyError::Refused(_))
                 | Self::Index(IndexError::InvalidRequest(_) | IndexError::IndexNotReady { .. })
         )
     }

@@ -10,6 +10,7 @@
 //! | Module | Component | Responsibility |
 //! |---|---|---|
 //! | `name`, `config`, `context`, `error`, `types`, `recovery_types` | | Parameters and results |
+//! | `key_ring` | `KeyRing` | The keys of encrypted namespaces |
 //! | `head` | | The stored state of a namespace |
 //! | `unit` | | The division of a large namespace for its queries |
 //! | `cluster` | | What the engine needs from the cluster |
@@ -44,6 +45,7 @@ mod environment;
 mod error;
 mod gc;
 mod head;
+mod key_ring;
 mod lifecycle;
 mod maintenance;
 mod name;

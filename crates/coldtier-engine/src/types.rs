@@ -49,8 +49,10 @@ pub enum CloneMode {
 }
 
 /// A change of a namespace's settings. `None` keeps one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MetadataChange {
+    /// Gives an encrypted namespace a new key under this one. No segment is rewritten.
+    pub encryption: Option<Arc<coldtier_crypto::TenantKey>>,
     /// Whether writes are refused.
     pub read_only: Option<bool>,
     /// The replicas that the namespace has without any load.

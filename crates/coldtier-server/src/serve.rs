@@ -119,6 +119,9 @@ pub struct ServeArgs {
     /// The restore points and the backup.
     #[command(flatten)]
     pub recovery: RecoveryArgs,
+    /// The keys of encrypted namespaces.
+    #[command(flatten)]
+    pub encryption: crate::EncryptionArgs,
     /// The API keys.
     #[command(flatten)]
     pub api_keys: ApiKeyArgs,
@@ -153,6 +156,9 @@ pub enum ServeError {
     /// The options of restore points or of the backup are unusable.
     #[error(transparent)]
     Recovery(#[from] RecoveryError),
+    /// The source of encryption keys is unusable.
+    #[error("{0}")]
+    Encryption(String),
     /// The store is unusable.
     #[error(transparent)]
     Store(#[from] SetupError),
@@ -276,6 +282,8 @@ impl ServeArgs {
                 capacity: self.disk_cache_size.as_u64(),
             }),
         };
+        (self.encryption.configure_engine(&self.store, runtime, &mut config.engine))
+            .map_err(ServeError::Encryption)?;
         self.recovery.configure_engine(
             &self.store,
             self.garbage_grace_period.is_some(),

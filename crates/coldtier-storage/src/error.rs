@@ -45,6 +45,12 @@ pub enum StorageError {
         /// The last attempt's error.
         source: BackendError,
     },
+    /// An encrypted object was opened without its data key.
+    #[error("object {key} is encrypted, and its data key is unknown")]
+    MissingDataKey {
+        /// The object's key.
+        key: String,
+    },
     /// The writer of an upload's pipe was dropped before it finished.
     #[error("the source of object {key} ended prematurely")]
     IncompleteSource {

@@ -77,7 +77,13 @@ pub fn parse_stripe_length(key: &str) -> Option<u64> {
 
 /// Returns the digits in the name of the object `key` that seed its page checksums, if it has any.
 pub fn parse_page_seed(key: &str) -> Option<&str> {
-    key.rsplit_once('/')?.1.split_once("-5eed5eed5eed0")?.1.get(..8)
+    let digits = key.rsplit_once('/')?.1.split_once("-5eed5eed5eed")?.1;
+    digits.strip_prefix(['0', '1'])?.get(..8)
+}
+
+/// Reports whether the pages of the object `key` hold ciphertext.
+pub fn is_encrypted_object(key: &str) -> bool {
+    key.rsplit_once('/').is_some_and(|(_, name)| name.contains("-5eed5eed5eed1"))
 }
 
 /// Returns the key of the flag that the slot of `key` may have striped objects. It is never deleted.

@@ -13,6 +13,7 @@ mod cache;
 mod context;
 mod error;
 pub mod keys;
+mod kms;
 mod metrics;
 mod object;
 mod scheduler;
@@ -28,6 +29,7 @@ pub use cache::{
 };
 pub use context::{Activity, RequestClass, RequestContext, RequestCounters};
 pub use error::StorageError;
+pub use kms::KmsClient;
 pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
 pub use object::{ObjectCopier, PipeReader, PipeWriter, create_upload_pipe};
 pub use scheduler::StorageConfig;

@@ -36,6 +36,7 @@ const JOB_TIMEOUT_MIN: Duration = Duration::from_secs(60);
 pub(crate) struct Delegation {
     pub(crate) builder: Arc<dyn Builder>,
     pub(crate) output_name: OutputName,
+    pub(crate) is_encrypted: bool,
 }
 
 impl SegmentWriter {
@@ -68,12 +69,16 @@ impl SegmentWriter {
         inputs: &[HeadSegment],
     ) -> Option<Delegation> {
         let (client, live_bytes) = (self.get_build_client(inputs)?, count_live_bytes(inputs));
+        let is_encrypted = namespace.get_cached_head().stored.head.is_encrypted();
         let ask_candidate = async |_| {
             let output_name = self.create_output_name(namespace);
             let builder = client
-                .find_builder(&self.get_output_key(&output_name, live_bytes), live_bytes)
+                .find_builder(
+                    &self.get_output_key(&output_name, live_bytes, is_encrypted),
+                    live_bytes,
+                )
                 .await?;
-            Some(Delegation { builder, output_name })
+            Some(Delegation { builder, output_name, is_encrypted })
         };
         join_all((0..CANDIDATE_COUNT).map(ask_candidate)).await.into_iter().flatten().next()
     }
@@ -120,13 +125,14 @@ impl SegmentWriter {
     ) -> Option<Delegation> {
         let (client, options) =
             (self.build_client.as_ref()?, self.create_build_options(namespace, true));
+        let is_encrypted = schema.encryption.is_some();
         for _ in 0..CANDIDATE_COUNT {
             let output_name = self.create_output_name(namespace);
             let job = UpsertJob { target: output_name.create_target(schema, options), body_size };
             if let Some(builder) =
-                client.offer_upserts(&self.get_output_key(&output_name, 0), job).await
+                client.offer_upserts(&self.get_output_key(&output_name, 0, is_encrypted), job).await
             {
-                return Some(Delegation { builder, output_name });
+                return Some(Delegation { builder, output_name, is_encrypted });
             }
         }
         None
@@ -137,10 +143,11 @@ impl SegmentWriter {
         &self,
         delegation: Delegation,
     ) -> ScopeGuard<Delegation, impl FnOnce(Delegation)> {
-        scopeguard::guard(delegation, |Delegation { builder, output_name }| {
+        scopeguard::guard(delegation, |Delegation { builder, output_name, is_encrypted }| {
             // The builder chooses the layout by the output's length.
-            let mut keys =
-                Vec::from([0, u64::MAX].map(|length| self.get_output_key(&output_name, length)));
+            let mut keys = Vec::from(
+                [0, u64::MAX].map(|length| self.get_output_key(&output_name, length, is_encrypted)),
+            );
             keys.dedup();
             let OutputName { namespace, segment } = output_name.clone();
             let cancellation = async move { builder.cancel_job(&namespace, segment).await };
@@ -168,8 +175,8 @@ impl SegmentWriter {
         Ok(output)
     }
 
-    fn get_output_key(&self, name: &OutputName, data_length: u64) -> String {
-        let name = self.local_runner.select_layout(name.clone(), data_length);
+    fn get_output_key(&self, name: &OutputName, data_length: u64, is_encrypted: bool) -> String {
+        let name = self.local_runner.select_layout(name.clone(), data_length, is_encrypted);
         ObjectName::Segment(name.segment).get_key(&name.namespace)
     }
 }

@@ -71,6 +71,7 @@ impl OutputName {
             output_name: self.segment,
             schema: schema.clone(),
             inference: schema.inference.clone(),
+            encryption: schema.encryption.clone(),
             format_version: options.format_version.get_number(),
             root_bytes_max: options.root_bytes_max,
             may_spill: options.may_spill,

@@ -129,6 +129,9 @@ impl Merge {
     /// Substitutes the outputs for the inputs, and deletes from them the rows deleted meanwhile.
     pub(crate) fn replace_inputs(&self, head: &mut Head, now_ms: i64) -> CommitResult<()> {
         let mut deleted_ranks = Vec::new();
+        if head.is_sealed() {
+            head.check_key()?;
+        }
         let mut input_offset = 0;
         for input in &self.inputs {
             // Segment ids are never reused, so this also detects a new incarnation.

@@ -67,6 +67,8 @@ impl Catalog {
                 return Ok(stored);
             };
             if head.load_deletions(&self.storage, name, &known.stored.head, context).await? {
+                // Without its key the head stays sealed, and `Head::check_key` has the error.
+                head.unseal(&self.key_ring, known.stored.head.get_segments()).await.ok();
                 return Ok(stored);
             }
             // Unless the head is still the same, a later swap has replaced the object.

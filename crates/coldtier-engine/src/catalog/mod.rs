@@ -12,6 +12,7 @@ use coldtier_runtime::Runtime;
 use coldtier_storage::{BlockCache, Storage};
 
 use crate::environment::Environment;
+use crate::key_ring::KeyRing;
 use crate::namespace::registry::Registry;
 use crate::{ClusterFormat, EngineConfig};
 
@@ -24,6 +25,7 @@ pub(crate) struct Catalog {
     block_cache: BlockCache,
     format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
+    key_ring: Arc<KeyRing>,
 }
 
 impl Catalog {
@@ -35,6 +37,7 @@ impl Catalog {
             block_cache: environment.block_cache.clone(),
             format: environment.format.clone(),
             registry: environment.registry.clone(),
+            key_ring: environment.key_ring.clone(),
         })
     }
 

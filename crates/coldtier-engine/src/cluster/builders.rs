@@ -55,6 +55,8 @@ pub struct JobTarget {
     pub(crate) schema: Arc<Schema>,
     /// The encoding of `schema` omits it.
     pub(crate) inference: InferenceState,
+    /// Likewise.
+    pub(crate) encryption: Option<Arc<coldtier_crypto::TenantKey>>,
     pub(crate) format_version: u8,
     pub(crate) root_bytes_max: u64,
     pub(crate) may_spill: bool,
@@ -63,7 +65,8 @@ pub struct JobTarget {
 
 impl JobTarget {
     pub(crate) fn create_schema(&self) -> Arc<Schema> {
-        Arc::new(Schema { inference: self.inference.clone(), ..Schema::clone(&self.schema) })
+        let (inference, encryption) = (self.inference.clone(), self.encryption.clone());
+        Arc::new(Schema { inference, encryption, ..Schema::clone(&self.schema) })
     }
 
     pub(crate) fn get_format_version(&self) -> Result<FormatVersion, String> {

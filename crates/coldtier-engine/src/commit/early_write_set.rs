@@ -26,6 +26,7 @@ impl Committer {
             let context = create_context(name, RequestClass::Foreground, options.deadline);
             self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
             let (stored, _head_memory) = self.load_head_for_commit(&namespace, &context).await?;
+            stored.head.check_key()?;
             stored.head.contents.as_ref().map(|contents| contents.schema.clone())
         };
         let parse_guard = self.write_order.early_parse_lock.clone().lock_owned().await;

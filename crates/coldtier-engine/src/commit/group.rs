@@ -291,6 +291,13 @@ async fn apply_pending(
 ) -> CommitResult<WriteOutcome> {
     let mut outcome = match receipt::find_receipt(&head.log, options, receipt_time) {
         // The repeat still swaps the head: the receipt may stem from an unacknowledged swap.
+        // The outcome of a sealed head would have an empty schema.
+        Some(_) if head.is_sealed() => {
+            return Err(EngineError::UnknownOutcome(
+                "the namespace's encryption key cannot be used".into(),
+            )
+            .into());
+        }
         Some(receipt) => receipt::replay_receipt(receipt, options)?,
         None => {
             let order = options

@@ -19,7 +19,9 @@ impl Committer {
         head.remove_segments(scope.now_ms, |segment| {
             segment.count_live_rows() == 0 && !compacting_ids.contains(&segment.id)
         });
-        let Some(contents) = &head.contents else { return Ok(()) };
+        let Some(contents) = head.contents.as_ref().filter(|c| !c.is_sealed()) else {
+            return Ok(());
+        };
         let mut inputs = policy::select_tail_inputs(contents, &compacting_ids, &self.config);
         if contents.created_at_ms == scope.now_ms {
             // No purge of its source would reach the deleted rows in the head of a new branch.

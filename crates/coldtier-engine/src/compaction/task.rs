@@ -70,6 +70,10 @@ impl Compaction {
                 .await
                 .map(drop);
         }
+        if self.inputs.iter().any(HeadSegment::is_placeholder) {
+            namespace.get_cached_head().stored.head.check_key()?;
+            return Err(CommitError::Stale);
+        }
         let merge = Arc::new(Merge { is_partial: self.is_partial, ..self.build_outputs().await? });
         let outputs = Vec::from_iter(merge.outputs.iter().map(|output| output.segment.clone()));
         compactor

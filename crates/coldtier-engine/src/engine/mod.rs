@@ -28,6 +28,7 @@ use crate::compaction::Compactor;
 use crate::environment::Environment;
 use crate::gc::Collector;
 use crate::gc::sweep_schedule::start_sweep;
+use crate::key_ring::KeyRing;
 use crate::lifecycle::Lifecycle;
 use crate::maintenance::MaintenanceScheduler;
 use crate::namespace::observer::MaintenanceNotifier;
@@ -78,6 +79,7 @@ impl Engine {
         let environment = Environment {
             backup_queue: BackupQueue::new(&runtime, backup_delay),
             registry: Arc::new(Registry::new(config.head_cache_bytes)),
+            key_ring: KeyRing::new(&config, &runtime),
             config: Arc::new(config),
             runtime,
             memory,

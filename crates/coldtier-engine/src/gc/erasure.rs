@@ -38,6 +38,7 @@ impl Collector {
         self.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
         let context = create_context(name, RequestClass::Foreground, deadline);
         let stored = self.head_cache.read_head(&namespace, &context).await?;
+        stored.head.check_key()?;
         // A failed first write leaves segments, but no head.
         if stored.etag.is_none()
             && parse_segment_names(&self.catalog.list_stored_keys(name).await?).is_empty()
@@ -124,7 +125,8 @@ impl Collector {
         let overdue =
             times.filter(|&(_, &ms)| compute_remaining_time(&self.runtime, ms, delay).is_zero());
         let ids: BTreeSet<_> = overdue.map(|(&id, _)| id).collect();
-        if ids.is_empty() {
+        // Without its key, nobody can read or rewrite a head's rows.
+        if ids.is_empty() || head.is_sealed() {
             return Ok(());
         }
         let namespace = self.registry.open_namespace(name);

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::descriptor::{DecodeResult, SegmentRecord, decode_segment, encode_segment};
+use super::encryption::SealedRecord;
 use super::{
     Ancestry, BranchPath, Contents, ContentsExtension, Head, HeadSegment, IndexRecord, Log,
     LogExtension, RequestHistory,
@@ -47,7 +48,7 @@ struct ExtensionRecord {
 
 /// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, which
 /// version 3 omits if it is empty. Version 4 then has the [`LogExtension`] and the search depth level,
-/// and the [`ContentsExtension`] unless that has its defaults.
+/// and the [`ContentsExtension`] unless that has its defaults and no [`SealedRecord`] follows.
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
@@ -76,6 +77,12 @@ impl Head {
     /// Encodes the head in `write_version`, or in a later version if its contents require that.
     /// It records that version in the log.
     pub(crate) fn encode(&mut self, name: &NamespaceName, write_version: FormatVersion) -> Bytes {
+        if let Some(sealed) = self.contents.as_ref().and_then(Contents::seal) {
+            let contents = self.contents.replace(sealed);
+            let bytes = self.encode(name, write_version);
+            self.contents = contents;
+            return bytes;
+        }
         // A node with an outdated map must not drop the records of a later version.
         let version = write_version.max(self.log.format_version).max(self.get_required_version());
         self.log.format_version = version;
@@ -107,7 +114,11 @@ impl Head {
         let attributes = self.contents.iter().flat_map(|c| c.schema.attributes.values());
         let fuzzy_version = attributes.clone().any(|a| a.fuzzy).then_some(FormatVersion::V4);
         let text_versions = attributes.flat_map(|a| &a.full_text).map(|o| o.get_required_version());
-        text_versions.chain(fuzzy_version).fold(FormatVersion::V3, Ord::max)
+        let encryption_version = self.is_encrypted().then_some(FormatVersion::V4);
+        text_versions
+            .chain(fuzzy_version)
+            .chain(encryption_version)
+            .fold(FormatVersion::V3, Ord::max)
     }
 
     fn encode_extension(&self) -> Vec<u8> {
@@ -134,10 +145,14 @@ impl Head {
             index_record if version >= FormatVersion::V4 => {
                 let depth_level = contents.map_or(0, |contents| contents.search_depth_level);
                 let records = (record, index_record, &self.log.extension, depth_level);
-                match contents.map(|c| &c.extension).filter(|e| **e != ContentsExtension::default())
-                {
-                    Some(extension) => postcard::to_stdvec(&(records, extension)),
-                    None => postcard::to_stdvec(&records),
+                match contents.map(|c| (&c.extension, c.get_sealed_record())) {
+                    Some((extension, Some(sealed))) => {
+                        postcard::to_stdvec(&(records, extension, sealed))
+                    }
+                    Some((extension, None)) if *extension != ContentsExtension::default() => {
+                        postcard::to_stdvec(&(records, extension))
+                    }
+                    _ => postcard::to_stdvec(&records),
                 }
             }
             index_record if *index_record == IndexRecord::default() => postcard::to_stdvec(&record),
@@ -147,7 +162,7 @@ impl Head {
     }
 
     /// Decodes the head of namespace `name`, sharing the opened segments of an earlier head. Its rows
-    /// are valid only after [`Self::load_deletions`].
+    /// are valid only after [`Self::load_deletions`] and [`Self::unseal`].
     pub(crate) fn decode(
         name: &NamespaceName,
         bytes: &[u8],
@@ -167,6 +182,7 @@ impl Head {
             return Err(format!("format version is {number}, expected 1 to {latest}").into());
         };
         let (mut index_record, mut contents_extension) = Default::default();
+        let mut sealed_record = None::<SealedRecord>;
         let (mut latest_extension, mut search_depth_level) = (LogExtension::default(), 0);
         let ((record, extension), log_extension): ((HeadRecord, _), LogExtensionRecord) =
             match version {
@@ -182,11 +198,14 @@ impl Head {
                     records
                 }
                 FormatVersion::V4 => {
-                    let (records, remainder);
+                    let (records, mut remainder);
                     ((records, index_record, latest_extension, search_depth_level), remainder) =
                         postcard::take_from_bytes(body)?;
                     if !remainder.is_empty() {
-                        contents_extension = postcard::from_bytes(remainder)?;
+                        (contents_extension, remainder) = postcard::take_from_bytes(remainder)?;
+                    }
+                    if !remainder.is_empty() {
+                        sealed_record = Some(postcard::from_bytes(remainder)?);
                     }
                     records
                 }
@@ -200,6 +219,7 @@ impl Head {
         if number >= 3 && name_hash != hash_name(name) {
             return Err(MisplacedHead.into());
         }
+        let known_segments = if sealed_record.is_some() { &[] } else { known_segments };
         let contents =
             record.contents.map(|record| decode_contents(record, extension, known_segments));
         let mut contents = contents.transpose()?;
@@ -212,6 +232,7 @@ impl Head {
             contents.branch_paths = branch_paths;
             contents.search_depth_level = search_depth_level;
             contents.extension = contents_extension;
+            sealed_record.into_iter().for_each(|record| contents.set_sealed_record(record));
         }
         if version < FormatVersion::V4 {
             latest_extension.ancestry = Ancestry::create_unrecorded(record.log.sequence);
@@ -249,6 +270,7 @@ fn decode_contents(
         has_only_inherited_rows: false,
         search_depth_level: 0,
         extension: ContentsExtension::default(),
+        encryption: None,
     })
 }
 

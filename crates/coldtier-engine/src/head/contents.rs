@@ -7,7 +7,7 @@ use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::ObjectName;
+use super::{Encryption, ObjectName};
 use crate::NamespaceName;
 
 /// Identifies the references through which a shared segment has come from its origin. Two with the
@@ -32,6 +32,8 @@ pub(crate) struct Contents {
     /// How far the recall audit has deepened vector search. Stored since version 4.
     pub(crate) search_depth_level: u8,
     pub(crate) extension: ContentsExtension,
+    /// Stored since version 4.
+    pub(crate) encryption: Option<Encryption>,
 }
 
 /// Stored since version 4. A copy or a branch starts with the defaults.
@@ -65,6 +67,7 @@ impl Contents {
             has_only_inherited_rows: false,
             search_depth_level: 0,
             extension: ContentsExtension::default(),
+            encryption: None,
         }
     }
 
@@ -150,6 +153,11 @@ impl HeadSegment {
             Some(origin) => ObjectName::Shared(origin, name),
             None => ObjectName::Segment(name),
         })
+    }
+
+    /// Reports whether the segment belongs to a sealed head, and so cannot be read.
+    pub(crate) fn is_placeholder(&self) -> bool {
+        self.live.segment.is_placeholder()
     }
 
     pub(crate) fn is_inline(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Encodes a head for a node that has an earlier one.
 
 use std::error::Error;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::format::FormatVersion;
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DeletionObject, Head, HeadSegment};
 use crate::NamespaceName;
+use crate::key_ring::KeyRing;
 
 /// The id of each segment of a head and the number of its deleted rows. Deletions only accumulate, so
 /// that number identifies them.
@@ -17,7 +19,8 @@ pub(crate) struct KnownSegments(Vec<(u128, u64)>);
 
 impl KnownSegments {
     pub(crate) fn new(segments: &[HeadSegment]) -> Self {
-        Self(segments.iter().map(|segment| (segment.id, segment.live.deleted.len())).collect())
+        let segments = segments.iter().filter(|segment| !segment.is_placeholder());
+        Self(segments.map(|segment| (segment.id, segment.live.deleted.len())).collect())
     }
 
     fn find_deleted_count(&self, segment: &HeadSegment) -> Option<u64> {
@@ -54,16 +57,22 @@ impl HeadDelta {
         Self { encoded: head.encode(name, version), segments }
     }
 
-    pub(crate) fn assemble_head(
+    /// Fails for an encrypted head whose key is unavailable, since its ciphertext is incomplete.
+    pub(crate) async fn assemble_head(
         &self,
         name: &NamespaceName,
         known_segments: &[HeadSegment],
+        key_ring: &Arc<KeyRing>,
     ) -> Result<Head, Box<dyn Error>> {
         let mut head = Head::decode(name, &self.encoded, &[])?;
+        head.unseal(key_ring, &[]).await?;
         let Some(contents) = &mut head.contents else { return Ok(head) };
         let new_segments = std::mem::take(&mut contents.segments);
         for (id, deleted) in &self.segments {
-            let segment = known_segments.iter().chain(&new_segments).find(|s| s.id == *id);
+            let segment = known_segments
+                .iter()
+                .chain(&new_segments)
+                .find(|s| s.id == *id && !s.is_placeholder());
             let mut segment = segment.ok_or("the update names an unknown segment")?.clone();
             if let Some(deleted) = deleted {
                 segment.delete_rows(&RoaringBitmap::deserialize_from(&deleted[..])?);

@@ -7,6 +7,7 @@ mod contents;
 mod deletions;
 pub(crate) mod delta;
 mod descriptor;
+mod encryption;
 mod index_record;
 mod objects;
 mod request_history;
@@ -32,6 +33,7 @@ pub(crate) use codec::{MisplacedHead, has_valid_checksum};
 pub(crate) use contents::{BranchPath, Contents, ContentsExtension, CopyRecord, HeadSegment};
 pub(crate) use deletions::{DeletionObject, LOST_DELETIONS_REASON};
 pub(crate) use descriptor::SegmentDescriptor;
+pub(crate) use encryption::Encryption;
 pub(crate) use index_record::IndexRecord;
 pub use objects::SegmentObject;
 pub(crate) use objects::SegmentObjects;
@@ -161,7 +163,13 @@ impl StoredHead {
 }
 
 impl Head {
+    /// Returns the contents of a namespace that exists and may be read.
     pub(crate) fn get_contents(&self, name: &NamespaceName) -> Result<&Contents> {
+        self.check_key()?;
+        self.get_possibly_sealed_contents(name)
+    }
+
+    pub(crate) fn get_possibly_sealed_contents(&self, name: &NamespaceName) -> Result<&Contents> {
         self.contents.as_ref().ok_or_else(|| EngineError::NamespaceNotFound(name.clone()))
     }
 

@@ -62,6 +62,7 @@ impl Lifecycle {
                 Some(point) => read_record(storage, source, &point, &context).await?,
                 None => copy.clone(),
             };
+            let stored = stored.unseal(&self.key_ring).await?;
             let contents = stored.head.get_contents(source)?;
             let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
             let snapshot = &BackupSnapshot { storage, name: source, contents, own_copy };
@@ -116,7 +117,7 @@ impl Lifecycle {
         let prepare = |current: Arc<StoredHead>| async move {
             let (copy, recovery_id) = (backup.read_copy(name).await?, self.runtime.generate_u128());
             if copy.etag.is_none() {
-                current.head.get_contents(name)?;
+                current.head.get_possibly_sealed_contents(name)?;
             }
             Ok(CopyOverwrite { copy, recovery_id, requires_tombstone: false })
         };
@@ -220,9 +221,11 @@ impl Mutation for BackupRestore {
         if head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
+        let mut contents = self.contents.clone();
+        head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
         if let Some(copy) = &self.own_copy {
             head.supersede_copy(&copy.head.log, self.recovery_id);
         }
-        Ok(replace_contents(head, self.contents.clone(), scope.now_ms))
+        Ok(replace_contents(head, contents, scope.now_ms))
     }
 }

@@ -145,7 +145,8 @@ pub(super) fn replace_segments(source: &Contents, segments: Vec<HeadSegment>) ->
     let deletion_times_ms = (source.segments.iter().zip(&segments))
         .filter_map(|(old, new)| Some((new.id, *source.deletion_times_ms.get(&old.id)?)))
         .collect();
-    Contents { segments, deletion_times_ms, ..Contents::new(source.schema.clone(), 0) }
+    let encryption = source.encryption.clone();
+    Contents { segments, deletion_times_ms, encryption, ..Contents::new(source.schema.clone(), 0) }
 }
 
 pub(super) struct PreparedClone {
@@ -203,6 +204,7 @@ impl Mutation for PreparedClone {
         }
         scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
+        head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
         let is_fenced = self.attempt.as_ref().is_some_and(|attempt| attempt.is_fenced(head));
         if is_fenced || head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);

@@ -192,6 +192,7 @@ pub(super) fn rename_segment(original: &HeadSegment, name: SegmentName) -> Resul
         return Ok(HeadSegment { id: name.nonce, ..original.clone() });
     };
     let name = name.with_page_seed(original_name.get_page_seed());
+    let name = name.with_encryption(original_name.is_encrypted());
     let name = name.with_stripe_length(original_name.get_stripe_length());
     let root = original.live.segment.encode_root();
     let mut copy = HeadSegment::new(name.nonce, Segment::open(root, DataLocation::Object(name))?);

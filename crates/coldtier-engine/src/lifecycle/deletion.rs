@@ -155,7 +155,7 @@ impl Mutation for Deletion {
     }
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.get_contents(&scope.namespace.name)?;
+        head.get_possibly_sealed_contents(&scope.namespace.name)?;
         head.check_writable(&scope.namespace.name)?;
         scope.check_change()?;
         head.remove_segments(scope.now_ms, |_| true);

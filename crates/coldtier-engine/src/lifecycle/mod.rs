@@ -29,6 +29,7 @@ use crate::environment::Environment;
 use crate::error::CommitResult;
 use crate::gc::Collector;
 use crate::head::Head;
+use crate::key_ring::{KeyRing, NamespaceKey};
 use crate::namespace::Namespace;
 use crate::namespace::registry::Registry;
 use crate::retention::Retention;
@@ -46,6 +47,7 @@ pub(crate) struct Lifecycle {
     copier: ObjectCopier,
     ownership: Arc<dyn Ownership>,
     registry: Arc<Registry>,
+    key_ring: Arc<KeyRing>,
     catalog: Arc<Catalog>,
     head_cache: Arc<HeadCache>,
     segment_writer: Arc<SegmentWriter>,
@@ -73,6 +75,7 @@ impl Lifecycle {
             copier: ObjectCopier::new(environment.storage.clone(), &environment.memory),
             ownership: environment.ownership.clone(),
             registry: environment.registry.clone(),
+            key_ring: environment.key_ring.clone(),
             catalog: catalog.clone(),
             head_cache: head_cache.clone(),
             segment_writer: segment_writer.clone(),
@@ -96,7 +99,11 @@ impl Lifecycle {
         }
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
-        let prepare = |_| ready(Ok(change));
+        let new_key = match &change.encryption {
+            Some(tenant_key) => Some(self.key_ring.create_key(tenant_key).await),
+            None => None,
+        };
+        let prepare = |_| ready(Ok(MetadataUpdate(change.clone(), new_key.clone())));
         self.committer.commit_write(&namespace, &options, &context, prepare).await
     }
 
@@ -138,15 +145,33 @@ impl Mutation for Refusal {
     }
 }
 
-impl PreparedMutation for MetadataChange {}
+/// A change and its new key. The commit returns the error of that, unless it finds a receipt.
+struct MetadataUpdate(MetadataChange, Option<Result<NamespaceKey>>);
+
+impl PreparedMutation for MetadataUpdate {}
 
 #[async_trait]
-impl Mutation for MetadataChange {
+impl Mutation for MetadataUpdate {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        let mut contents = head.get_contents(&scope.namespace.name)?.clone();
+        let (Self(change, new_key), name) = (self, &scope.namespace.name);
+        // Without its key, a read-only namespace must still become deletable.
+        let mut contents = head.get_possibly_sealed_contents(name)?.clone();
+        if let Some(new_key) = new_key {
+            head.check_key()?;
+            if contents.encryption.is_none() {
+                let message = format!("namespace '{name}' has no encryption to change");
+                return Err(EngineError::InvalidRequest(message).into());
+            }
+            if contents.schema.encryption != change.encryption {
+                scope.check_change()?;
+            }
+            contents.set_key(new_key.clone()?);
+        }
         let current = (contents.read_only, contents.extension.pinned_replica_count);
-        let new =
-            (self.read_only.unwrap_or(current.0), self.pinned_replica_count.unwrap_or(current.1));
+        let new = (
+            change.read_only.unwrap_or(current.0),
+            change.pinned_replica_count.unwrap_or(current.1),
+        );
         if new != current {
             scope.check_change()?;
         }

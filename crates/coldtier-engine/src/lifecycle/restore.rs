@@ -37,6 +37,7 @@ impl Lifecycle {
                 let record = read_record(&self.storage, name, &point, context);
                 let marker = self.catalog.store_marker(name, &stored.head, context);
                 let (record, ()) = try_join(record, marker).await?;
+                let record = record.unseal(&self.key_ring).await?;
                 snapshot = Some((point, self.renew_segment_ids(record.head.get_contents(name)?)));
             }
             Ok(Restore { selector, snapshot, incarnation: stored.head.log.incarnation })
@@ -98,7 +99,9 @@ impl Mutation for Restore {
             return Err(CommitError::Stale);
         };
         scope.check_change()?;
-        Ok(replace_contents(head, contents.clone(), scope.now_ms))
+        let mut contents = contents.clone();
+        head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
+        Ok(replace_contents(head, contents, scope.now_ms))
     }
 }
 

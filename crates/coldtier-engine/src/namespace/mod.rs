@@ -198,6 +198,18 @@ impl Namespace {
         }
     }
 
+    /// Replaces the cached head by its decrypted form `unsealed`, if it is still `sealed`.
+    pub(crate) fn install_unsealed_head(
+        &self,
+        sealed: &Arc<StoredHead>,
+        unsealed: &Arc<StoredHead>,
+    ) {
+        let mut cached = self.cached.lock();
+        if Arc::ptr_eq(&cached.stored, sealed) && sealed.head.is_sealed() {
+            self.replace_head(&mut cached, unsealed.clone());
+        }
+    }
+
     fn replace_head(&self, cached: &mut CachedHead, stored: Arc<StoredHead>) {
         self.total_bytes.fetch_add(estimate_memory(&stored), Ordering::Relaxed);
         self.total_bytes.fetch_sub(estimate_memory(&cached.stored), Ordering::Relaxed);

@@ -190,6 +190,7 @@ impl UnitWorker {
     /// it that are not cached, and whether it is being loaded.
     pub fn load_object(&self, object: &UnitObject, policy: Option<LoadPolicy>) -> (u64, bool) {
         let cached = self.block_cache.open_object(&object.key, object.object.length);
+        let cached = cached.with_data_key(object.object.data_key);
         let ranges = object.object.list_first_ranges(u64::MAX);
         if let Some(policy) = policy {
             cached.record_use(&ranges, policy);

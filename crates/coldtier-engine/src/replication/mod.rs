@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::environment::Environment;
 use crate::head::delta::{HeadDelta, KnownSegments};
 use crate::head::{HeadSegment, StoredHead};
+use crate::key_ring::KeyRing;
 use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::HeadCache;
@@ -79,6 +80,7 @@ pub(crate) struct Replicator {
     block_cache: BlockCache,
     format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
+    key_ring: Arc<KeyRing>,
     head_cache: Arc<HeadCache>,
     segment_reader: Arc<SegmentReader>,
 }
@@ -95,6 +97,7 @@ impl Replicator {
             block_cache: environment.block_cache.clone(),
             format: environment.format.clone(),
             registry: environment.registry.clone(),
+            key_ring: environment.key_ring.clone(),
             head_cache: head_cache.clone(),
             segment_reader: segment_reader.clone(),
         })
@@ -214,18 +217,23 @@ impl HeadRequest<'_> {
 
     /// Caches the head and the objects of `update`. Returns a `confirmed_sequence` for
     /// the [`Consistency`](crate::Consistency) of reads that arrived before this request's creation.
-    pub fn apply_update(self, update: HeadUpdate) -> Result<u64> {
+    pub async fn apply_update(self, update: HeadUpdate) -> Result<u64> {
         let stored = match update.0 {
-            Some(newer) => self.decode_head(newer)?,
+            Some(newer) => self.decode_head(newer).await?,
             None => self.known.clone(),
         };
         Ok(self.namespace.install_head(stored, self.created_at).head.log.sequence)
     }
 
-    fn decode_head(&self, newer: NewerHead) -> Result<Arc<StoredHead>> {
+    async fn decode_head(&self, newer: NewerHead) -> Result<Arc<StoredHead>> {
         let head = newer
             .delta
-            .assemble_head(&self.namespace.name, self.known.head.get_segments())
+            .assemble_head(
+                &self.namespace.name,
+                self.known.head.get_segments(),
+                &self.replicator.key_ring,
+            )
+            .await
             .map_err(|error| EngineError::CorruptHead {
                 key: self.namespace.get_head_key(),
                 reason: error.to_string(),

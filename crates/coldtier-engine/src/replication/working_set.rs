@@ -160,6 +160,7 @@ impl WorkingSet<'_> {
             let origin = object.origin.as_ref().unwrap_or(&self.namespace.name);
             let key = ObjectName::Segment(object.name).get_key(origin);
             let cached = self.replicator.block_cache.open_object(&key, object.length);
+            let cached = cached.with_data_key(object.data_key);
             Entry { cached, loaded_bytes: 0, is_staged: false, named_at: None, expires_at }
         });
         entry.expires_at = expires_at;

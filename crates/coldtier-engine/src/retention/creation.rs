@@ -147,7 +147,8 @@ impl Retention {
             self.retention_client.request_checkpoint(name, request, context.deadline).await?;
         let delta: HeadDelta = postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
         let head = delta
-            .assemble_head(name, cached.head.get_segments())
+            .assemble_head(name, cached.head.get_segments(), &self.key_ring)
+            .await
             .map_err(|error| error.to_string())?;
         head.contents.ok_or_else(|| "the reply of its owner has no snapshot".into())
     }

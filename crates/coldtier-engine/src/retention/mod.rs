@@ -45,6 +45,7 @@ use crate::backup_queue::BackupQueue;
 use crate::catalog::Catalog;
 use crate::commit::Committer;
 use crate::environment::Environment;
+use crate::key_ring::KeyRing;
 use crate::namespace::registry::Registry;
 use crate::snapshot::HeadCache;
 use crate::{ClusterFormat, EngineConfig, Ownership, RetentionClient};
@@ -58,6 +59,7 @@ pub(crate) struct Retention {
     format: Arc<dyn ClusterFormat>,
     retention_client: Arc<dyn RetentionClient>,
     registry: Arc<Registry>,
+    key_ring: Arc<KeyRing>,
     backup_queue: Arc<BackupQueue>,
     catalog: Arc<Catalog>,
     head_cache: Arc<HeadCache>,
@@ -81,6 +83,7 @@ impl Retention {
             format: environment.format.clone(),
             retention_client: environment.retention_client.clone(),
             registry: environment.registry.clone(),
+            key_ring: environment.key_ring.clone(),
             backup_queue: environment.backup_queue.clone(),
             catalog: catalog.clone(),
             head_cache: head_cache.clone(),

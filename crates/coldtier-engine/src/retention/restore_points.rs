@@ -81,8 +81,13 @@ impl Retention {
         selector: SnapshotSelector,
         context: &RequestContext,
     ) -> Result<Arc<StoredHead>> {
+        // After a rotation, the current key also governs the earlier snapshots.
+        current.head.check_key()?;
         match current.head.select_restore_point(name, selector)? {
-            Some(point) => read_record(&self.storage, name, &point, context).await,
+            Some(point) => {
+                let record = read_record(&self.storage, name, &point, context).await?;
+                Ok(record.unseal(&self.key_ring).await?)
+            }
             None => Ok(current.clone()),
         }
     }

@@ -184,6 +184,7 @@ impl HeadCache {
             loaded.stored = self.read_head(namespace, context).await?;
             loaded.round_trip_count += 1;
         }
+        loaded.stored = self.confirm_key(namespace, loaded.stored).await;
         match loaded.stored.head.log.snapshot_version {
             current if current < requested => {
                 Err(EngineError::VersionNotReached { requested, current })

@@ -49,7 +49,23 @@ impl HeadCache {
             self.registry.was_last_head_absent.store(stored.etag.is_none(), Ordering::Relaxed);
         }
         namespace.adopt_etag(&known.stored, &stored);
-        Ok(namespace.install_head(stored, sent_at))
+        Ok(self.confirm_key(namespace, namespace.install_head(stored, sent_at)).await)
+    }
+
+    /// Makes [`crate::head::Head::check_key`] of the result fail unless the key of `stored` is confirmed.
+    pub(super) async fn confirm_key(
+        &self,
+        namespace: &Namespace,
+        stored: Arc<StoredHead>,
+    ) -> Arc<StoredHead> {
+        if stored.head.has_confirmed_key(&self.key_ring) {
+            return stored;
+        }
+        let Ok(unsealed) = Box::pin(stored.clone().unseal(&self.key_ring)).await else {
+            return stored;
+        };
+        namespace.install_unsealed_head(&stored, &unsealed);
+        unsealed
     }
 
     /// Reports whether `error` came from a segment that was collected after `stored` was replaced.

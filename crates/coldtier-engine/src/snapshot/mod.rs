@@ -17,6 +17,7 @@ use coldtier_storage::Storage;
 use self::fencing::SwapIdGenerator;
 use crate::catalog::Catalog;
 use crate::environment::Environment;
+use crate::key_ring::KeyRing;
 use crate::namespace::observer::MaintenanceNotifier;
 use crate::namespace::registry::Registry;
 use crate::{ClusterFormat, EngineConfig, Ownership};
@@ -29,6 +30,7 @@ pub(crate) struct HeadCache {
     ownership: Arc<dyn Ownership>,
     format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
+    key_ring: Arc<KeyRing>,
     maintenance: MaintenanceNotifier,
     catalog: Arc<Catalog>,
     swap_ids: SwapIdGenerator,
@@ -43,6 +45,7 @@ impl HeadCache {
             ownership: environment.ownership.clone(),
             format: environment.format.clone(),
             registry: environment.registry.clone(),
+            key_ring: environment.key_ring.clone(),
             maintenance: environment.maintenance.clone(),
             catalog: catalog.clone(),
             swap_ids: SwapIdGenerator::new(&environment.runtime),

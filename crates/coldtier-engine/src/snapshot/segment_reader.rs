@@ -132,9 +132,10 @@ impl SegmentReader {
         namespace: &NamespaceName,
         segment: &HeadSegment,
     ) -> Option<(SegmentName, CachedObject)> {
-        let name = segment.get_name()?;
-        let key = segment.get_object()?.get_key(namespace);
-        Some((name, self.block_cache.open_object(&key, segment.live.segment.get_data_length())))
+        let name = segment.get_name().filter(|_| !segment.is_placeholder())?;
+        let (key, segment) = (segment.get_object()?.get_key(namespace), &segment.live.segment);
+        let object = self.block_cache.open_object(&key, segment.get_data_length());
+        Some((name, object.with_data_key(segment.get_data_key())))
     }
 
     /// Starts loading the local ones of a head's `segments` into the cache.

@@ -13,7 +13,7 @@ use super::{PreparedWrite, check_target, create_snapshot, widen};
 use crate::build::segment_writer::NewSegment;
 use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
 use crate::error::{CommitError, CommitResult};
-use crate::head::{Contents, Head, HeadSegment};
+use crate::head::{Contents, Encryption, Head, HeadSegment};
 use crate::namespace::Namespace;
 use crate::namespace::activity::WriteKind;
 use crate::{EngineError, Result, WriteOptions, WriteOutcome};
@@ -133,7 +133,10 @@ impl PreparedWrite {
         })?;
 
         let Resolution { deleted_rows, skipped_upserts, outcome, .. } = resolution;
-        let contents = head.contents.get_or_insert_with(|| Contents::new(Arc::default(), now_ms));
+        let contents = head.contents.get_or_insert_with(|| Contents {
+            encryption: self.new_key.clone().map(Encryption::Open),
+            ..Contents::new(Arc::default(), now_ms)
+        });
         contents.schema = self.schema.clone();
         for (segment, ordinals) in contents.segments.iter_mut().zip(&deleted_rows) {
             segment.delete_rows(ordinals);

@@ -58,7 +58,9 @@ impl Writer {
         let namespace = &self.registry.open_namespace(name);
         // The commit verifies the schema and the incarnation, so any head serves.
         let (schema, incarnation) = match &namespace.get_cached_head().stored.head {
-            head if !self.should_delegate(namespace) || head.check_writable(name).is_err() => {
+            head if !self.should_delegate(namespace)
+                || super::check_target(name, head, true).is_err() =>
+            {
                 return NOT_DELEGATED;
             }
             head => match &head.contents {
@@ -121,7 +123,7 @@ impl Writer {
     async fn prepare_delegated_write(
         self: &Arc<Self>,
         namespace: &Namespace,
-        Delegation { builder, output_name }: &Delegation,
+        Delegation { builder, output_name, .. }: &Delegation,
         body: &Bytes,
         (schema, incarnation): (Arc<Schema>, u64),
         WriteOptions { position, .. }: &WriteOptions,
@@ -163,6 +165,7 @@ impl Writer {
             upserts: Some(upserts),
             // Without the namespace, the write is stale.
             may_create: true,
+            new_key: None,
             has_condition: false,
             incarnation,
             prebuild: Mutex::default(),

@@ -35,6 +35,7 @@ impl PreparedWrite {
             || select_pool(row_count / SCAN_COST_FACTOR) == Some(BlockingClass::WriteScan)
             || self.operations.has_partial_patch()
             || !(is_large || self.operations.has_many_ids())
+            || stored.head.is_sealed()
             || !self.is_schema_valid(&stored.head)
         {
             return;

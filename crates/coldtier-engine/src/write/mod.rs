@@ -37,6 +37,7 @@ use crate::compaction::Compactor;
 use crate::context::create_context;
 use crate::environment::Environment;
 use crate::head::{Head, HeadSegment, StoredHead};
+use crate::key_ring::{KeyRing, NamespaceKey};
 use crate::namespace::activity::ActiveWrite;
 use crate::namespace::registry::Registry;
 use crate::ordering::WriteOrder;
@@ -56,6 +57,8 @@ struct PreparedWrite {
     /// Holds every upsert. Those that fail their condition are committed as deleted rows.
     upserts: Option<NewSegment>,
     may_create: bool,
+    /// The key of the encrypted namespace that the write creates.
+    new_key: Option<NamespaceKey>,
     has_condition: bool,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
@@ -70,6 +73,7 @@ pub(crate) struct Writer {
     runtime: Runtime,
     format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,
+    key_ring: Arc<KeyRing>,
     catalog: Arc<Catalog>,
     write_order: Arc<WriteOrder>,
     segment_writer: Arc<SegmentWriter>,
@@ -94,6 +98,7 @@ impl Writer {
             runtime: environment.runtime.clone(),
             format: environment.format.clone(),
             registry: environment.registry.clone(),
+            key_ring: environment.key_ring.clone(),
             catalog: catalog.clone(),
             write_order: write_order.clone(),
             segment_writer: segment_writer.clone(),
@@ -208,6 +213,7 @@ fn create_snapshot(schema: &Arc<Schema>, segments: &[HeadSegment]) -> Snapshot {
 }
 
 fn check_target(name: &NamespaceName, head: &Head, may_create: bool) -> Result<()> {
+    head.check_key()?;
     if !may_create {
         head.get_contents(name)?;
     }

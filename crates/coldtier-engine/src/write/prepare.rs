@@ -91,6 +91,10 @@ impl Writer {
         let may_create = request.create_namespace.unwrap_or(!request.upserts.is_empty());
         check_target(&namespace.name, head, may_create)?;
         let has_condition = ambiguous_retry::has_condition(request);
+        let new_key = match request.encryption.as_ref().filter(|_| head.contents.is_none()) {
+            Some(tenant_key) => Some(Box::pin(self.key_ring.create_key(tenant_key)).await?),
+            None => None,
+        };
 
         let base_schema = head.contents.as_ref().map(|contents| contents.schema.clone());
         let (pool, options) =
@@ -146,6 +150,7 @@ impl Writer {
             operations,
             upserts,
             may_create,
+            new_key,
             has_condition,
             incarnation,
             prebuild: Mutex::default(),

@@ -61,7 +61,7 @@ async fn replicas_branches_and_copies_have_all_deletions() {
     let request = replica.engine.create_head_request(&replica.name);
     let known = request.get_known_version();
     let update = node.engine.export_current_head(&node.name, &known).await.unwrap();
-    request.apply_update(update).unwrap();
+    request.apply_update(update).await.unwrap();
     replica.assert_ids(DELETED_COUNT..ROW_COUNT).await;
 
     node.revoke_lease();

@@ -139,7 +139,7 @@ async fn head_update_keeps_the_deadline_of_a_segment_that_its_receiver_knows() {
     owner.write_rows(create_delete(0..1)).await.unwrap();
     let request = replica.engine.create_head_request(&owner.name);
     let update = owner.engine.export_current_head(&owner.name, &request.get_known_version()).await;
-    request.apply_update(update.unwrap()).unwrap();
+    request.apply_update(update.unwrap()).await.unwrap();
     owner.revoke_lease();
     sleep(Duration::from_hours(16 * 24)).await;
 

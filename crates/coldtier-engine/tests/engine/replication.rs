@@ -22,7 +22,7 @@ async fn replica_gets_heads_and_flushed_segments_without_storage() {
         let known = request.get_known_version();
         let update = owner.engine.export_current_head(&owner.name, &known).await.unwrap();
         owner.store.take_requests();
-        let confirmed_sequence = Some(request.apply_update(update).unwrap());
+        let confirmed_sequence = Some(request.apply_update(update).await.unwrap());
         let ids = replica.query_ids(Consistency { confirmed_sequence, ..Default::default() }).await;
         assert_eq!(ids.unwrap(), Vec::from_iter(0..end));
         assert_eq!(owner.store.take_requests().len(), 0);
@@ -39,7 +39,7 @@ async fn delayed_update_does_not_replace_a_newer_head() {
     let update = first.engine.export_current_head(&first.name, &known).await.unwrap();
     second.write_rows(create_upsert(0..2)).await.unwrap();
     second.engine.drop_caches().await;
-    request.apply_update(update).unwrap();
+    request.apply_update(update).await.unwrap();
     second.assert_ids(0..2).await;
 }
 

@@ -76,7 +76,7 @@ pub struct BuiltSegment {
 pub struct SegmentBuilder {
     schema: Arc<Schema>,
     version: FormatVersion,
-    scratch_directory: Option<PathBuf>,
+    scratch_directory: Option<spill::ScratchDirectory>,
     root_bytes_max: u64,
     may_be_provisional: bool,
     /// For each attribute of the schema.
@@ -103,6 +103,9 @@ impl SegmentBuilder {
         version: FormatVersion,
         scratch_directory: Option<PathBuf>,
     ) -> Self {
+        let is_encrypted = schema.encryption.is_some();
+        let scratch_directory =
+            scratch_directory.map(|path| spill::ScratchDirectory { path, is_encrypted });
         let create_column = |attribute: &Attribute| match attribute.value_type {
             ValueType::Vector(vector_type) => Some(VectorColumn::new(attribute.id, vector_type)),
             _ => None,
@@ -124,6 +127,11 @@ impl SegmentBuilder {
             root_bytes_max: u64::MAX,
             may_be_provisional: false,
         }
+    }
+
+    /// Reports whether the output must be encrypted before it is stored.
+    pub fn requires_encryption(&self) -> bool {
+        self.schema.encryption.is_some()
     }
 
     /// Creates a builder in memory, with room for documents of about `byte_count` bytes.

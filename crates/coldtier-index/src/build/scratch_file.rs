@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use coldtier_crypto::StreamCipher;
 use twox_hash::XxHash3_64;
 
 use super::scratch_throughput::DiskActivity;
@@ -23,6 +24,8 @@ pub(super) struct ScratchFile {
     file: Option<File>,
     pub(super) reads: Arc<ReadCounters>,
     pub(super) activity: Arc<DiskActivity>,
+    /// Its key is only in memory.
+    pub(super) cipher: Option<Box<StreamCipher>>,
     /// The checksum of each complete page.
     checksums: Vec<u64>,
     /// A copy of the bytes after the complete pages.
@@ -36,6 +39,7 @@ impl ScratchFile {
             file: Some(file),
             reads: Arc::default(),
             activity: Arc::default(),
+            cipher: None,
             checksums: Vec::new(),
             partial_page: Vec::new(),
         }
@@ -56,6 +60,9 @@ impl ScratchFile {
                 self.reads
                     .count_read(|| self.get_file().read_exact_at(&mut chunk, chunk_start as u64))
             })?;
+            self.cipher
+                .iter()
+                .for_each(|cipher| cipher.apply_keystream(chunk_start as u64, &mut chunk));
             let mut pages = (chunk_start / PAGE_BYTES..).zip(chunk.chunks(PAGE_BYTES));
             if let Some((index, _)) = pages.find(|&(index, page)| !self.is_valid_page(index, page))
             {
@@ -94,6 +101,12 @@ impl Write for ScratchFile {
         let start = self.get_length();
         let length_max = CHUNK_BYTES_MAX - (start % CHUNK_BYTES_MAX as u64) as usize;
         let chunk = &bytes[..bytes.len().min(length_max)];
+        let ciphertext = self.cipher.as_ref().map(|cipher| {
+            let mut ciphertext = chunk.to_vec();
+            cipher.apply_keystream(start, &mut ciphertext);
+            ciphertext
+        });
+        let chunk = ciphertext.as_deref().unwrap_or(chunk);
         let length =
             self.activity.record_operation(chunk.len(), || self.get_file().write(chunk))?;
         let (prefix, rest) =

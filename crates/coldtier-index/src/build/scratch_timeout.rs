@@ -150,7 +150,9 @@ impl SegmentBuilder {
         requires_fast_disk: bool,
     ) -> Result<(BuiltSegment, W)> {
         let has_spilled = self.get_staged_size() > MEMORY_LIMIT as u64;
-        let Some(directory) = self.scratch_directory.clone().filter(|_| has_spilled) else {
+        let Some(directory) =
+            self.scratch_directory.clone().filter(|_| has_spilled).map(|d| d.path)
+        else {
             return Ok((self.write_segment(&mut output)?, output));
         };
         let shared_output = Arc::new(Mutex::new(Some(output)));

@@ -2,7 +2,9 @@
 
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+
+use coldtier_crypto::{DataKey, StreamCipher};
 
 use super::ScratchFile;
 use super::scratch_throughput::DiskActivity;
@@ -15,10 +17,20 @@ pub(super) const MEMORY_LIMIT: usize = 1 << 20;
 const READ_GAP_MAX: u64 = 6 << 10;
 const READ_LENGTH_MAX: u64 = 64 << 10;
 
+/// Where and how the scratch files of one build are written.
+#[derive(Clone)]
+pub(super) struct ScratchDirectory {
+    pub(super) path: PathBuf,
+    pub(super) is_encrypted: bool,
+}
+
 /// Also creates `directory`, which may have been deleted, or absent since the disk was full.
-fn create_file(directory: &Path) -> io::Result<ScratchFile> {
+fn create_file(
+    ScratchDirectory { path: directory, is_encrypted }: &ScratchDirectory,
+) -> io::Result<ScratchFile> {
     std::fs::create_dir_all(directory)?;
     let mut file = ScratchFile::new(tempfile::tempfile_in(directory)?);
+    file.cipher = is_encrypted.then(|| Box::new(StreamCipher::new(&DataKey::generate())));
     file.activity = DiskActivity::get_shared(directory);
     monitor_reads(directory, &file.reads);
     Ok(file)
@@ -27,14 +39,14 @@ fn create_file(directory: &Path) -> io::Result<ScratchFile> {
 /// An append-only sequence of records. The file has no name, so a crash leaves nothing behind.
 pub(super) struct SpillBuffer {
     /// Without a directory, everything stays in memory.
-    directory: Option<PathBuf>,
+    directory: Option<ScratchDirectory>,
     file: Option<ScratchFile>,
     /// The records after those in the file.
     memory: Vec<u8>,
 }
 
 impl SpillBuffer {
-    pub(super) fn new(directory: Option<PathBuf>) -> Self {
+    pub(super) fn new(directory: Option<ScratchDirectory>) -> Self {
         Self { directory, file: None, memory: Vec::new() }
     }
 
@@ -44,14 +56,15 @@ impl SpillBuffer {
         if let Some(directory) = &self.directory
             && self.memory.len() + record.len() > MEMORY_LIMIT
         {
-            let (file, path) = (self.file.take(), directory.clone());
+            let (file, scratch) = (self.file.take(), directory.clone());
             let (memory, record) = (std::mem::take(&mut self.memory), record.to_vec());
-            (self.file, self.memory) = run_with_timeout(directory, OPERATION_TIMEOUT, move || {
-                let mut file = file.map_or_else(|| create_file(&path), Ok)?;
-                file.write_all(&memory)?;
-                file.write_all(&record)?;
-                Ok((Some(file), memory))
-            })?;
+            (self.file, self.memory) =
+                run_with_timeout(&directory.path, OPERATION_TIMEOUT, move || {
+                    let mut file = file.map_or_else(|| create_file(&scratch), Ok)?;
+                    file.write_all(&memory)?;
+                    file.write_all(&record)?;
+                    Ok((Some(file), memory))
+                })?;
             self.memory.clear();
         } else {
             self.memory.extend_from_slice(record);
@@ -154,10 +167,53 @@ impl Read for RecordReader<'_> {
 mod tests {
     use super::*;
 
+    /// A scratch file has no name, so only its descriptor leads to it.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn build_of_an_encrypted_namespace_spills_no_plaintext() {
+        use crate::build::SegmentBuilder;
+        use crate::format::FormatVersion;
+        use crate::model::bind::bind_write;
+        use crate::model::{UntypedRow, Value, WriteRequest};
+
+        let build_segment = |encryption: Option<_>| {
+            let (directory, version) = (tempfile::tempdir().unwrap(), FormatVersion::LATEST);
+            let create_row = |id| UntypedRow {
+                id: Value::Uint(id),
+                attributes: vec![(
+                    "text".into(),
+                    Value::String(format!("{id} secret ").repeat(99)),
+                )],
+            };
+            let upserts = (0..4000).map(create_row).collect();
+            let request = WriteRequest { upserts, encryption, ..WriteRequest::default() };
+            let (schema, write) = bind_write(None, &request, version).unwrap();
+            let mut builder =
+                SegmentBuilder::new(schema.into(), version, Some(directory.path().into()));
+            write.upserts.iter().for_each(|document| builder.add_document(document).unwrap());
+            let descriptors =
+                std::fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
+            let is_scratch =
+                |path: &PathBuf| path.read_link().is_ok_and(|path| path.starts_with(&directory));
+            let spilled = Vec::from_iter(
+                descriptors.filter(is_scratch).flat_map(|path| std::fs::read(path).unwrap()),
+            );
+            assert!(spilled.len() > MEMORY_LIMIT);
+            let mut data = Vec::new();
+            builder.write_segment(&mut data).unwrap();
+            (memchr::memmem::find(&spilled, b" secret ").is_some(), data)
+        };
+        let key = coldtier_crypto::TenantKey { name: "a".into(), context: Default::default() };
+        let [plaintext, encrypted] = [None, Some(key.into())].map(build_segment);
+        assert_eq!((plaintext.0, encrypted.0), (true, false));
+        assert!(plaintext.1 == encrypted.1);
+    }
+
     #[test]
     fn creates_a_missing_directory() {
         let parent = tempfile::tempdir().unwrap();
-        let mut spill = SpillBuffer::new(Some(parent.path().join("cache/scratch")));
+        let path = parent.path().join("cache/scratch");
+        let mut spill = SpillBuffer::new(Some(ScratchDirectory { path, is_encrypted: false }));
         spill.append_record(&vec![7; MEMORY_LIMIT + 1]).unwrap();
         assert_eq!(spill.get_file_length(), MEMORY_LIMIT as u64 + 1);
     }

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::ops::Range;
-use std::path::PathBuf;
 
 use bytes::Bytes;
 use fsst::Compressor;
@@ -32,7 +31,7 @@ pub(super) struct StagedRows {
 }
 
 impl StagedRows {
-    pub(super) fn new(scratch_directory: Option<PathBuf>) -> Self {
+    pub(super) fn new(scratch_directory: Option<super::spill::ScratchDirectory>) -> Self {
         Self {
             buffers: vec![(0, SpillBuffer::new(scratch_directory))],
             offsets: vec![0],

@@ -2,7 +2,9 @@
 //! order, and use no serde attribute that needs a self-describing format.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use coldtier_crypto::TenantKey;
 use serde::{Deserialize, Serialize};
 
 use crate::text::FullTextOptions;
@@ -32,6 +34,9 @@ pub struct Schema {
     /// Stored in the head's extension, so it is empty before format version 2.
     #[serde(skip)]
     pub inference: InferenceState,
+    /// If present, every build encrypts its object and scratch files. Stored in the head's extension.
+    #[serde(skip)]
+    pub encryption: Option<Arc<TenantKey>>,
 }
 
 /// The attributes whose type a later write may still determine.

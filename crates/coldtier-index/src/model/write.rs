@@ -39,6 +39,8 @@ pub struct WriteRequest {
     pub allow_missing_vectors: bool,
     /// Whether the write may commit while compaction is behind, at a cost to cold queries.
     pub disable_backpressure: bool,
+    /// The key of a new namespace. An existing one must have it already.
+    pub encryption: Option<Arc<coldtier_crypto::TenantKey>>,
 }
 
 /// Conditions that an existing document must satisfy for an operation by id to apply.

@@ -18,6 +18,8 @@ pub struct SegmentName {
 impl SegmentName {
     /// Starts a nonce that has a page seed. Random bits do so with probability 2 * 10^-16.
     const SEED_TAG: u128 = 0x5_eed5_eed5_eed0;
+    /// Replaces [`Self::SEED_TAG`] in the name of an encrypted object. Since format version 4.
+    const ENCRYPTED_TAG: u128 = Self::SEED_TAG | 1;
 
     /// Reports whether `length` is a power of two from 4 KiB to 1 GiB.
     pub fn is_stripe_length(length: u64) -> bool {
@@ -43,7 +45,19 @@ impl SegmentName {
 
     /// Returns the seed of the object's page checksums, which a copy inherits.
     pub fn get_page_seed(self) -> Option<u32> {
-        (self.nonce >> 76 == Self::SEED_TAG).then_some((self.nonce >> 44) as u32)
+        (self.nonce >> 76 == Self::SEED_TAG || self.is_encrypted())
+            .then_some((self.nonce >> 44) as u32)
+    }
+
+    /// Marks this new name as that of an encrypted object, if `is_encrypted`. It follows
+    /// [`Self::with_page_seed`].
+    pub fn with_encryption(self, is_encrypted: bool) -> Self {
+        Self { nonce: self.nonce | u128::from(is_encrypted) << 76, ..self }
+    }
+
+    /// Reports whether the object can only be read with its data key.
+    pub fn is_encrypted(self) -> bool {
+        self.nonce >> 76 == Self::ENCRYPTED_TAG
     }
 
     /// Marks this new name as that of a striped object, if there is a `stripe_length`.

@@ -52,6 +52,13 @@ impl OpenedRoot {
         Ok(Self { initial, location, loaded: OnceLock::new() })
     }
 
+    /// Decodes the root of a placeholder, by which no data may be read.
+    pub(super) fn decode_placeholder(bytes: &[u8]) -> Result<Self> {
+        let initial =
+            DecodedRoot { root: Root::decode_unvalidated(bytes)?, vector_indexes: Vec::new() };
+        Ok(Self { initial, location: None, loaded: OnceLock::new() })
+    }
+
     /// Returns the bytes from which it was decoded.
     pub(super) fn encode(&self) -> Bytes {
         match &self.location {

@@ -9,6 +9,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::derived::DerivedState;
 use super::encoding::create_corruption_error;
+use super::encryption::RootPrefix;
 use super::field::{EMPTY_FIELD, Field, FieldLayout, TERM_BATCH_SIZE};
 use super::key::{KeyConversion, convert_to_id, decode_key, encode_id_key};
 use super::opened_root::OpenedRoot;
@@ -35,6 +36,7 @@ const SCATTERED_ROW_COST: u64 = 32 << 10;
 /// An immutable set of rows with their indexes. A row's position in it is its *ordinal*.
 pub struct Segment {
     root_length: usize,
+    pub(super) prefix: RootPrefix,
     pub(crate) root: OpenedRoot,
     location: DataLocation,
     omitted_word_scans: Mutex<BTreeMap<AttributeId, OmittedWordScan>>,
@@ -54,10 +56,18 @@ impl fmt::Debug for Segment {
 impl Segment {
     /// Validates `root`, which may be a stub, and opens the segment whose data is at `location`.
     pub fn open(root: Bytes, location: DataLocation) -> Result<Self> {
-        let (root_length, root) = (root.len(), OpenedRoot::decode(&root)?);
+        let (prefix, body) = RootPrefix::split_root(&root)?;
+        let (root_length, root) = match prefix {
+            RootPrefix::Placeholder { root_length } => {
+                (root_length as usize, OpenedRoot::decode_placeholder(body)?)
+            }
+            _ => (root.len(), OpenedRoot::decode(body)?),
+        };
         let (omitted_word_scans, derived) = Default::default();
-        let segment = Self { root_length, root, location, omitted_word_scans, derived };
-        if let DataLocation::Inline(data) = &segment.location {
+        let segment = Self { root_length, prefix, root, location, omitted_word_scans, derived };
+        if let DataLocation::Inline(data) = &segment.location
+            && !segment.is_placeholder()
+        {
             if data.len() as u64 != segment.get_data_length() {
                 return Err(create_corruption_error(format!(
                     "inline data has {} bytes, expected {}",
@@ -119,7 +129,7 @@ impl Segment {
 
     /// Returns the bytes from which the segment was opened. Keeping them would double its memory.
     pub fn encode_root(&self) -> Bytes {
-        self.root.encode()
+        self.prefix.prepend_to(self.root.encode())
     }
 
     /// Returns the location of the data.
@@ -169,6 +179,7 @@ impl Segment {
     /// Returns a reader of the data.
     pub(crate) fn open_data<'a>(&'a self, reader: &'a Reader) -> SegmentReader<'a> {
         assert!(self.is_root_loaded(), "the root is loaded before any read");
+        assert!(!self.is_placeholder(), "the head is decrypted before any read");
         reader.open_segment(&self.location)
     }
 

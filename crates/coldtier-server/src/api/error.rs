@@ -5,6 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::UnknownMessage;
+use coldtier_crypto::KeyError;
 use coldtier_engine::{EngineError, InvalidNamespaceName, NamespaceName, OwnershipError};
 use coldtier_index::model::IndexError;
 use coldtier_runtime::Overloaded;
@@ -193,7 +194,9 @@ impl From<EngineError> for ApiError {
             | EngineError::NoRestorePoint(_)
             | EngineError::SnapshotLacksIndex(..) => ErrorKind::SnapshotExpired,
             EngineError::QuotaExceeded(_) => ErrorKind::QuotaExceeded,
-            EngineError::ReadOnly(_) => ErrorKind::Forbidden,
+            EngineError::ReadOnly(_) | EngineError::Key(KeyError::Refused(_)) => {
+                ErrorKind::Forbidden
+            }
             EngineError::NamespaceNotFound(_) => ErrorKind::NotFound,
             EngineError::Index(IndexError::IndexNotReady { .. }) => ErrorKind::IndexNotReady,
             EngineError::CompactionBehind(_)
@@ -207,6 +210,7 @@ impl From<EngineError> for ApiError {
             EngineError::AmbiguousRetry => ErrorKind::AmbiguousRetry,
             EngineError::DeadlineExceeded
             | EngineError::NotCached
+            | EngineError::Key(KeyError::Unavailable(_))
             | EngineError::QueryTimedOut
             | EngineError::Ownership(OwnershipError::Unavailable(_))
             | EngineError::Storage(StorageError::Unavailable { .. }) => ErrorKind::Unavailable,

@@ -33,7 +33,7 @@ impl Handover {
         let deadline = self.runtime.now() + INHERIT_TIMEOUT;
         let update: Option<HeadUpdate> =
             self.peers.send_message(&member, &message, deadline).await?;
-        let sequence = request.apply_update(update?).ok()?;
+        let sequence = request.apply_update(update?).await.ok()?;
         self.engine.create_working_set(name).load_head_objects(&[]);
         self.inherited_read_count.fetch_add(1, Ordering::Relaxed);
         Some(sequence)

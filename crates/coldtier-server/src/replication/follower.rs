@@ -222,7 +222,7 @@ impl Replicator {
         };
 
         let received_names = reply.update.list_object_names();
-        let sequence = request.apply_update(reply.update).ok()?;
+        let sequence = request.apply_update(reply.update).await.ok()?;
         let mut reloading_servers =
             reply.servers.iter().flat_map(|list| &list.servers).take(RELOADING_COUNT_MAX);
         if state.working_set.is_invalidated() && reloading_servers.any(|&server| server == replica)

@@ -15,6 +15,7 @@ use bytes::Bytes;
 
 pub use memory::MemoryBackend;
 pub use router::BucketRouter;
+pub(crate) use s3::create_provider;
 pub use s3::{S3Backend, S3Config, S3Credentials};
 
 use crate::RequestClass;

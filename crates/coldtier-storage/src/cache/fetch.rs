@@ -89,8 +89,7 @@ impl CachedObject {
                 }
                 let missing = memory.collect_blocks(&self.object, &[chunk], &mut Vec::new());
                 let deadline = self.tiers.storage.get_runtime().now() + DISK_READ_TIMEOUT;
-                let read =
-                    disk.read_blocks(self.object.id, &missing, deadline, BlockingClass::Disk);
+                let read = disk.read_blocks(&self.object, &missing, deadline, BlockingClass::Disk);
                 memory.insert_blocks(&token, &read.await);
             }
         }
@@ -228,7 +227,7 @@ impl CachedObject {
         let pool = context.class.select_disk_pool();
         let runtime = self.tiers.storage.get_runtime();
         let started_at = runtime.now();
-        let found = disk.read_blocks(self.object.id, &ranges, deadline, pool).await;
+        let found = disk.read_blocks(&self.object, &ranges, deadline, pool).await;
         let now = runtime.now();
         if pool == BlockingClass::Disk && (!found.is_empty() || now >= deadline) {
             let mut totals = self.tiers.disk_reads.lock();

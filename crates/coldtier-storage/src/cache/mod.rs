@@ -289,6 +289,17 @@ impl BlockCache {
 }
 
 impl CachedObject {
+    /// Supplies the key of an encrypted object, without which it can be neither read nor uploaded.
+    ///
+    /// # Panics
+    /// If there is a `data_key`, but the object's name is not that of an encrypted one.
+    pub fn with_data_key(self, data_key: Option<coldtier_crypto::DataKey>) -> Self {
+        if let Some(key) = data_key {
+            self.object.data_key.as_ref().expect("the object is encrypted").get_or_init(|| key);
+        }
+        self
+    }
+
     /// Returns `range` if it is in memory.
     pub fn get_range(&self, range: Range<u64>) -> Option<Bytes> {
         self.get_ranges(&[range]).pop()?

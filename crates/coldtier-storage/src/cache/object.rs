@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
+use coldtier_crypto::DataKey;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use twox_hash::{XxHash3_64, XxHash3_128};
@@ -13,7 +14,8 @@ use super::extent_map::ExtentMap;
 use super::loader::Demand;
 use super::memory::MemoryEntry;
 use super::shared_read::PendingReads;
-use crate::keys::{MEMBER_COUNT, list_stored_keys, parse_stripe_length};
+use crate::StorageError;
+use crate::keys::{MEMBER_COUNT, is_encrypted_object, list_stored_keys, parse_stripe_length};
 use crate::object::ranges::split_at_multiples;
 use crate::object::stripes::{Extent, locate_range};
 
@@ -26,6 +28,8 @@ pub(super) struct Object {
     pub(super) stored_keys: Vec<String>,
     pub(super) stripe_length: Option<u64>,
     pub(super) id: u128,
+    /// `None` unless the object is encrypted. Only the memory tier holds its plaintext.
+    pub(super) data_key: Option<OnceLock<DataKey>>,
     /// Zero until the upload ends, if this node uploads the object.
     length: AtomicU64,
     pub(super) extents: RwLock<ExtentMap<MemoryEntry>>,
@@ -57,6 +61,12 @@ impl FillToken {
 impl Object {
     pub(super) fn get_length(&self) -> u64 {
         self.length.load(Ordering::Acquire)
+    }
+
+    /// Returns `None` for an object in plaintext.
+    pub(super) fn get_data_key(&self) -> Result<Option<DataKey>, StorageError> {
+        let create_error = || StorageError::MissingDataKey { key: self.key.clone() };
+        self.data_key.as_ref().map(|key| key.get().copied().ok_or_else(create_error)).transpose()
     }
 
     pub(super) fn set_length(&self, length: u64) {
@@ -120,6 +130,7 @@ impl ObjectRegistry {
             stored_keys: list_stored_keys(key, u64::MAX),
             stripe_length: parse_stripe_length(key),
             id,
+            data_key: is_encrypted_object(key).then(OnceLock::new),
             length: length.into(),
             extents: RwLock::default(),
             pending_reads: Mutex::default(),

@@ -129,6 +129,7 @@ impl CachedObject {
         let extents = Vec::from_iter(ranges.into_iter().flat_map(|r| self.object.locate_range(r)));
         let groups = Vec::from_iter(extents.chunk_by(Extent::is_followed_by));
         let (storage, codec) = (&self.tiers.storage, PageCodec::for_store(&self.object.key));
+        let codec = codec.with_data_key(self.object.get_data_key()?);
         let reads = groups.into_iter().map(|group| read_extents(storage, codec, group, context));
         Ok(try_join_all(reads).await?.into_iter().flat_map(|(blocks, _)| blocks).collect())
     }

@@ -93,6 +93,7 @@ impl PartEncoder<'_> {
         self.length.fetch_max(end, Ordering::Relaxed);
         let (limits, pool) = (tiers.get_fill_limits(), select_encoding_pool(end));
         let codec = PageCodec::for_store(&self.token.object.key);
+        let codec = codec.with_data_key(self.token.object.get_data_key()?);
         let has_shared_buffer = self.has_shared_buffer;
         let encode = move || {
             let pages = codec.encode(&blocks);

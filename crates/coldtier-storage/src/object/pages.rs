@@ -10,10 +10,14 @@
 //! Since version 3, the 128 bits in a segment's name are the 13 hex digits `5eed5eed5eed0`, 8
 //! random seed digits that a copy inherits, 5 bits with the base-2 logarithm of the stripe length
 //! or 0, and 39 random bits. Earlier segments have no seed.
+//!
+//! If the last of those 13 digits is 1, the pages hold AES-256-CTR ciphertext, which their checksums
+//! cover. So an object is copied and verified without its key.
 
 use std::ops::Range;
 
 use bytes::Bytes;
+use coldtier_crypto::{DataKey, StreamCipher};
 use twox_hash::XxHash3_64;
 
 use super::ranges::{get_length, split_at_multiples};
@@ -57,6 +61,8 @@ impl Block {
 #[derive(Clone, Copy)]
 pub(crate) struct PageCodec {
     seed: u64,
+    /// Without it, ciphertext passes through unchanged.
+    data_key: Option<DataKey>,
 }
 
 impl PageCodec {
@@ -72,18 +78,28 @@ impl PageCodec {
     }
 
     fn new(identity: &[u8]) -> Self {
-        Self { seed: XxHash3_64::oneshot(&[&[FORMAT_VERSION], identity].concat()) }
+        Self { seed: XxHash3_64::oneshot(&[&[FORMAT_VERSION], identity].concat()), data_key: None }
+    }
+
+    /// Makes the codec encrypt and decrypt, if there is a `data_key`.
+    pub(crate) fn with_data_key(self, data_key: Option<DataKey>) -> Self {
+        Self { data_key, ..self }
     }
 
     /// Encodes consecutive `blocks` that start at page boundaries.
     pub(crate) fn encode(self, blocks: &[Block]) -> Vec<u8> {
         let logical_length = blocks.iter().map(|block| block.bytes.len() as u64).sum();
         let mut encoded = Vec::with_capacity(compute_encoded_length(logical_length) as usize);
+        let cipher = self.data_key.as_ref().map(StreamCipher::new);
         for block in blocks {
             let offsets = (block.start..).step_by(PAGE_SIZE as usize);
             for (page, offset) in block.bytes.chunks(PAGE_SIZE as usize).zip(offsets) {
+                let start = encoded.len();
                 encoded.extend_from_slice(page);
-                encoded.extend_from_slice(&self.compute_checksum(page, offset));
+                let page = &mut encoded[start..];
+                cipher.iter().for_each(|cipher| cipher.apply_keystream(offset, page));
+                let checksum = self.compute_checksum(page, offset);
+                encoded.extend_from_slice(&checksum);
             }
         }
         encoded
@@ -159,6 +175,10 @@ impl PageDecoder {
         self.block.extend_from_slice(page);
         self.remaining.start += page.len() as u64;
         if self.remaining.start == block_end {
+            if let Some(key) = &self.codec.data_key {
+                let block_start = block_end - self.block.len() as u64;
+                StreamCipher::new(key).apply_keystream(block_start, &mut self.block);
+            }
             let bytes = Bytes::from(std::mem::take(&mut self.block));
             self.blocks.push(Block { start: block_end - bytes.len() as u64, bytes });
         }

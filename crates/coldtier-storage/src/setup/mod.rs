@@ -53,6 +53,14 @@ impl StoreArgs {
         build_buckets(self.parse_backup_configs()?)
     }
 
+    /// Builds a client of AWS KMS with the store's credentials, without a request.
+    pub fn create_kms_client(
+        &self,
+        endpoint: Option<String>,
+    ) -> Result<crate::KmsClient, tower::BoxError> {
+        crate::KmsClient::new(&self.parse_configs(|name| std::env::var(name).ok())?[0], endpoint)
+    }
+
     /// Fails if one of these buckets of a backup is one of `primary`.
     pub fn check_separate_backup(&self, primary: &Self) -> Result<(), SetupError> {
         let primary_configs = primary.parse_configs(|name| std::env::var(name).ok())?;

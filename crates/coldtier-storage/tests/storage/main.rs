@@ -7,6 +7,7 @@ mod congestion;
 mod copy_memory;
 mod copy_verification;
 mod disk_cache;
+mod encryption;
 mod fetch;
 mod keys;
 mod large_copy;

@@ -103,7 +103,7 @@ async fn owner_confirms_no_head_that_a_replica_has_read_ahead_of_it() {
         let request = replica.engine.create_head_request(&replica.name);
         let update =
             owner.engine.export_current_head(&owner.name, &request.get_known_version()).await;
-        let confirmed_sequence = Some(request.apply_update(update.unwrap()).unwrap());
+        let confirmed_sequence = Some(request.apply_update(update.unwrap()).await.unwrap());
         let consistency = Consistency { confirmed_sequence, ..Consistency::default() };
         owner.assert_ids(replica.query_ids(consistency).await.unwrap()).await;
     };

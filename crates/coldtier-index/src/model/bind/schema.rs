@@ -1,5 +1,9 @@
 //! Schema evolution: applies a write's declarations and inferred types.
 
+use std::sync::Arc;
+
+use coldtier_crypto::TenantKey;
+
 use super::full_text::{apply_full_text_change, check_full_text_options};
 use super::inference::{infer_attribute_types, infer_id_type, update_inference_state, widen_type};
 use super::{add_context, check_limit, check_name};
@@ -17,6 +21,7 @@ pub(super) fn evolve_schema(
     version: FormatVersion,
 ) -> Result<Schema> {
     let mut schema = current.cloned().unwrap_or_default();
+    schema.encryption = resolve_encryption(current, request, version)?;
     let inferred_types = infer_attribute_types(&schema, request)?;
     let no_change = AttributeChange::default();
     let declared = request.schema.iter().map(|(name, change)| (name.as_str(), change));
@@ -47,6 +52,31 @@ pub(super) fn evolve_schema(
     let first_new_id = current.map_or(0, |current| current.next_attribute_id);
     update_inference_state(&mut schema, request, first_new_id);
     Ok(schema)
+}
+
+fn resolve_encryption(
+    current: Option<&Schema>,
+    request: &WriteRequest,
+    version: FormatVersion,
+) -> Result<Option<Arc<TenantKey>>> {
+    match (current.map(|current| &current.encryption), &request.encryption) {
+        (None, Some(_)) if version < FormatVersion::V4 => {
+            reject!(
+                "encryption requires format version 4, but the cluster writes version {version}"
+            )
+        }
+        (Some(None), Some(_)) => {
+            reject!(
+                "encryption cannot be added to an existing namespace; write its rows to a new one"
+            )
+        }
+        (Some(Some(current)), Some(requested)) if current != requested => reject!(
+            "encryption differs from the key_name {:?} or the encryption_context of the namespace; \
+             an update of its metadata changes them",
+            current.name
+        ),
+        (current, requested) => Ok(current.unwrap_or(requested).clone()),
+    }
 }
 
 fn resolve_id_type(

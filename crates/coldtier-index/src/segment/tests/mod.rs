@@ -99,6 +99,7 @@ fn create_schema_with(attributes: &[(&str, ValueType)]) -> Schema {
         (name.to_owned(), attribute)
     };
     Schema {
+        encryption: None,
         id_type: None,
         attributes: (0..).zip(attributes).map(create_attribute).collect(),
         next_attribute_id: attributes.len() as u32,

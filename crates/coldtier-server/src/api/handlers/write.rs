@@ -213,7 +213,8 @@ pub(super) async fn update_metadata(
         check.map_err(|error| error.add_context("pinning reserves the caches of several nodes"))?;
     }
     let (engine, options) = (&scope.api.engine, build_write_options(scope).await?);
-    let snapshot_version = engine.update_metadata(name, change, options).await?.snapshot_version;
+    let snapshot_version =
+        engine.update_metadata(name, change.clone(), options).await?.snapshot_version;
     let metadata = match engine.get_verified_metadata(name).await {
         // A repeat is acknowledged even if a deletion has followed the update.
         Err(EngineError::NamespaceNotFound(_)) => NamespaceMetadata::default(),

@@ -18,7 +18,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         "include_ground_truth": boolean,
     });
     let pinning = describe_options(json!({}), json!({"replicas": describe_integer()}));
-    let metadata = json!({"read_only": boolean, "pinning": describe_union(&[&boolean, &pinning])});
+    let metadata = json!({"read_only": boolean, "encryption": refer_to("Encryption"), "pinning": describe_union(&[&boolean, &pinning])});
     let row = json!({"type": "object", "properties": {"id": refer_to("Id")}, "required": ["id"]});
     vec![
         ("Id", describe_union(&[&describe_integer(), &string])),
@@ -40,7 +40,13 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         ),
         ("RecallRequest", describe_options(json!({}), recall_fields)),
         ("MetadataUpdate", describe_options(json!({}), metadata)),
-        ("Encryption", describe_options(json!({"mode": {"enum": ["default"]}}), json!({}))),
+        (
+            "Encryption",
+            describe_options(
+                json!({"mode": {"enum": ["default", "customer-managed"]}}),
+                json!({"key_name": string, "encryption_context": describe_map(string.clone())}),
+            ),
+        ),
     ]
 }
 

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod as_of;
+mod encryption;
 mod filter;
 mod highlight;
 mod json;

@@ -193,7 +193,7 @@ pub(in crate::api) fn describe_metadata(metadata: &NamespaceMetadata) -> serde_j
         "created_at": format_datetime(metadata.created_at_ms),
         "updated_at": format_datetime(metadata.updated_at_ms),
         "last_write_at": format_datetime(metadata.last_write_at_ms),
-        "encryption": {"mode": "default"},
+        "encryption": super::encryption::Encryption::from_key(metadata.schema.encryption.as_deref()),
         "index": index,
         "snapshot_version": metadata.snapshot_version,
     });

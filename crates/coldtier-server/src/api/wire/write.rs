@@ -5,9 +5,9 @@ use coldtier_index::model::{
     DistanceMetric, Filter, NamedValues, UntypedRow, WriteConditions, WriteRequest,
 };
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 use super::as_of::AsOf;
+use super::encryption::{Encryption, parse_encryption};
 use super::filter::{parse_filter, parse_filter_field};
 use super::json::{Json, List, Members, Shorthand, deserialize_present, parse_json};
 use super::rows::{Columns, Row, parse_rows, parse_values};
@@ -83,21 +83,10 @@ struct WriteBody {
 }
 
 #[derive(Deserialize)]
-#[serde(tag = "mode", rename_all = "kebab-case", deny_unknown_fields)]
-enum Encryption {
-    /// The object store's own encryption.
-    Default {},
-    CustomerManaged {
-        key_name: String,
-        #[serde(rename = "encryption_context")]
-        _context: Option<IgnoredAny>,
-    },
-}
-
-#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct MetadataUpdate {
     read_only: Option<bool>,
+    encryption: Option<Encryption>,
     /// Null removes the pinning.
     #[serde(default, deserialize_with = "deserialize_present")]
     pinning: Option<Option<Shorthand<bool, Pinning>>>,
@@ -129,16 +118,12 @@ pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     let mut body: WriteBody = parse_json(body)?;
     let copy = body.copy_from_namespace.take().map(|source| (source, CloneMode::Copy));
     let branch = body.branch_from_namespace.take().map(|source| (source, CloneMode::Branch));
-    check_encryption("encryption", body.encryption.as_ref())?;
-    if let Some((Shorthand::Full(source), _)) = copy.as_ref().or(branch.as_ref()) {
-        check_encryption("dest_encryption", source.dest_encryption.as_ref())?;
-    }
     let has_both = copy.is_some() && branch.is_some();
     let (request, summary) = build_request(body)?;
     let Some((source, mode)) = copy.or(branch) else {
         return Ok(ParsedWrite::Rows(Box::new(request), summary));
     };
-    let CopySource { source_namespace, as_of, replace, .. } = match source {
+    let CopySource { source_namespace, as_of, replace, dest_encryption } = match source {
         Shorthand::Scalar(name) => {
             CopySource { source_namespace: name, as_of: None, replace: None, dest_encryption: None }
         }
@@ -151,6 +136,14 @@ pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
         }
         Some(AsOf(selector)) => CloneMode::BranchAsOf(selector),
     };
+    if request.encryption.is_some()
+        || parse_encryption("dest_encryption", dest_encryption)?.is_some()
+    {
+        return Err(ApiError::reject_value(
+            "encryption and dest_encryption cannot name a key for a copy or a branch, which has that of \
+             its source; an update of its metadata changes it",
+        ));
+    }
     if has_both || request != WriteRequest::default() {
         return Err(ApiError::reject_value(
             "copy_from_namespace and branch_from_namespace cannot be combined with other fields",
@@ -160,20 +153,14 @@ pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
     Ok(ParsedWrite::CloneFrom { source, mode, replaces_rows: replace == Some(true) })
 }
 
-fn check_encryption(field: &str, encryption: Option<&Encryption>) -> Result<()> {
-    let Some(Encryption::CustomerManaged { key_name, .. }) = encryption else { return Ok(()) };
-    let error = match ["arn:", "projects/"].iter().any(|prefix| key_name.starts_with(prefix)) {
-        true => ApiError::reject_unsupported("the mode \"customer-managed\""),
-        false => ApiError::reject_value(format_args!(
-            "Malformed Cloud KMS crypto key: {key_name:.256}; the mode \"customer-managed\" is not \
-             supported either"
-        )),
-    };
-    Err(error.add_context(field))
-}
-
 pub(in crate::api) fn parse_metadata_update(body: &[u8]) -> Result<MetadataChange> {
-    let MetadataUpdate { read_only, pinning } = parse_json(body)?;
+    let MetadataUpdate { read_only, encryption, pinning } = parse_json(body)?;
+    if matches!(encryption, Some(Encryption::Default {})) {
+        return Err(ApiError::reject_value(
+            "encryption can only change to another customer-managed key",
+        ));
+    }
+    let encryption = parse_encryption("encryption", encryption)?;
     let pinned_replica_count = pinning.map(|pinning| match pinning {
         None => Ok(0),
         Some(Shorthand::Scalar(is_pinned)) => Ok(u8::from(is_pinned)),
@@ -184,7 +171,11 @@ pub(in crate::api) fn parse_metadata_update(body: &[u8]) -> Result<MetadataChang
             ))),
         },
     });
-    Ok(MetadataChange { read_only, pinned_replica_count: pinned_replica_count.transpose()? })
+    Ok(MetadataChange {
+        read_only,
+        encryption,
+        pinned_replica_count: pinned_replica_count.transpose()?,
+    })
 }
 
 pub(in crate::api) fn parse_schema_update(body: &[u8]) -> Result<WriteRequest> {
@@ -219,6 +210,7 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         allow_missing_vectors: body.allow_missing_vectors == Some(true),
         return_affected_ids: body.return_affected_ids == Some(true),
         disable_backpressure: body.disable_backpressure == Some(true),
+        encryption: parse_encryption("encryption", body.encryption)?,
     };
     check_condition_targets(&request, has_id_fields)?;
     let reads_rows = has_patches

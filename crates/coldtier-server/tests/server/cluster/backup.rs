@@ -14,14 +14,14 @@ use crate::cluster::harness::{Client, TestCluster};
 const NODE_COUNT: usize = 4;
 const ROW_COUNT: u64 = 1200;
 
-async fn post_json(client: &Client, path: &str, body: Value) -> Value {
+pub(super) async fn post_json(client: &Client, path: &str, body: Value) -> Value {
     let request = Request::post(path).body(body.to_string().into()).unwrap();
     let (status, body) = client.send_request(request).await;
     assert_eq!(status, StatusCode::OK, "{path}: {body}");
     body
 }
 
-async fn wait_for_backup(client: &Client) {
+pub(super) async fn wait_for_backup(client: &Client) {
     let requested = post_json(client, "/admin/backup", json!({})).await;
     for _ in 0..60 {
         let request = Request::get("/admin/backup").body(Default::default()).unwrap();

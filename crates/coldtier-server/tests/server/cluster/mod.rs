@@ -4,6 +4,7 @@ mod arrival_errors;
 mod async_copies;
 mod backup;
 mod buckets;
+mod encryption;
 mod environment;
 mod failover;
 mod garbage;

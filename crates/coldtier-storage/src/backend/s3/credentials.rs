@@ -31,7 +31,7 @@ pub enum S3Credentials {
     Instance,
 }
 
-pub(super) fn create_provider(config: &S3Config) -> object_store::Result<AwsCredentialProvider> {
+pub(crate) fn create_provider(config: &S3Config) -> object_store::Result<AwsCredentialProvider> {
     match config.credentials.clone() {
         S3Credentials::Static { access_key_id, secret_access_key, session_token } => {
             Ok(Arc::new(StaticCredentialProvider::new(AwsCredential {

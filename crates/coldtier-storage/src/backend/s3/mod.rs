@@ -27,7 +27,7 @@ use tower::BoxError;
 
 use self::connector::create_connector;
 pub use self::credentials::S3Credentials;
-use self::credentials::create_provider;
+pub(crate) use self::credentials::create_provider;
 use self::get::{GetRequest, ObjectReader};
 use self::pool::ConnectionPool;
 use self::request_body::REQUEST_SINK;

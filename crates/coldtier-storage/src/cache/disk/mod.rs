@@ -29,7 +29,7 @@ pub(super) use self::files::delete_blocks;
 use self::index::{Allocation, DiskIndex, Geometry, Record, SLOT_SIZE};
 use super::loader::ResidentSet;
 use super::memory::MemoryCache;
-use super::object::FillToken;
+use super::object::{FillToken, Object};
 use super::{CacheMetrics, DiskCacheConfig};
 use crate::object::pages::{Block, PageCodec, compute_encoded_length};
 use crate::object::ranges::get_length;
@@ -74,6 +74,7 @@ pub(super) struct DiskCache {
 struct DiskRead {
     range: Range<u64>,
     record: Record,
+    codec: PageCodec,
 }
 
 impl DiskCache {
@@ -161,12 +162,12 @@ impl DiskCache {
     /// Returns those parts of the page-aligned `ranges` that the disk delivers intact and in time.
     pub(super) async fn read_blocks(
         self: &Arc<Self>,
-        object_id: u128,
+        object: &Object,
         ranges: &[Range<u64>],
         deadline: Instant,
         pool: BlockingClass,
     ) -> Vec<Block> {
-        let reads = self.plan_reads(object_id, ranges);
+        let reads = self.plan_reads(object, ranges);
         let readers = if pool == BlockingClass::Disk { &self.readers } else { &self.bulk_readers };
         let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
             let (disk, reads) = (self.clone(), reads.to_vec());
@@ -250,13 +251,17 @@ impl DiskCache {
     }
 
     /// Returns the cached parts of `ranges`.
-    fn plan_reads(&self, object_id: u128, ranges: &[Range<u64>]) -> Vec<DiskRead> {
+    fn plan_reads(&self, object: &Object, ranges: &[Range<u64>]) -> Vec<DiskRead> {
+        let (object_id, Ok(data_key)) = (object.id, object.get_data_key()) else {
+            return Vec::new();
+        };
+        let codec = PageCodec::for_disk(object_id).with_data_key(data_key);
         let (index, mut reads) = (self.index.lock(), Vec::new());
         if let Some(extents) = index.get_extents(object_id) {
             extents.subtract_from(ranges, |range, extent| {
                 let record =
                     Record { object_id, range: extent.range.clone(), position: extent.value };
-                reads.push(DiskRead { range, record });
+                reads.push(DiskRead { range, record, codec });
             });
         }
         reads
@@ -278,19 +283,19 @@ impl DiskCache {
     }
 
     /// Returns the offset and the length of `read` in the data file.
-    fn locate_pages(&self, DiskRead { range, record }: &DiskRead) -> (u64, u64) {
+    fn locate_pages(&self, DiskRead { range, record, .. }: &DiskRead) -> (u64, u64) {
         let position = record.position + compute_encoded_length(range.start - record.range.start);
         (position % self.geometry.data_size, compute_encoded_length(get_length(range)))
     }
 
     /// Returns the blocks of `read`. A failure removes the record and returns none.
     fn read_pages(&self, files: &CacheFiles, read: &DiskRead, buffer: &mut Vec<u8>) -> Vec<Block> {
-        let (DiskRead { range, record }, (offset, length)) = (read, self.locate_pages(read));
+        let (DiskRead { range, record, codec }, (offset, length)) = (read, self.locate_pages(read));
         buffer.resize(buffer.len().max(length as usize), 0);
         let encoded = &mut buffer[..length as usize];
         let result = files.data.read_exact_at(encoded, offset);
         let result = result.and_then(|()| {
-            let blocks = PageCodec::for_disk(record.object_id).decode(range.clone(), encoded);
+            let blocks = codec.decode(range.clone(), encoded);
             blocks.map_err(|offset| io::Error::other(format!("invalid page at offset {offset}")))
         });
         self.read_bytes.fetch_add(get_length(range), Ordering::Relaxed);
@@ -312,6 +317,8 @@ impl DiskCache {
     fn write_records(&self, token: &FillToken, mut blocks: &[Block]) -> io::Result<()> {
         let files = self.open_files()?;
         let (codec, now) = (PageCodec::for_disk(token.object.id), self.runtime.now());
+        let Ok(data_key) = token.object.get_data_key() else { return Ok(()) };
+        let codec = codec.with_data_key(data_key);
         let is_retained =
             |record: &Record| self.residents.is_retained(record.object_id, &record.range, now);
         while !blocks.is_empty() && token.is_valid() {
@@ -386,7 +393,7 @@ mod tests {
         let [first, second] = ["a/a/first", "a/a/second"]
             .map(|key| FillToken::new(&ObjectRegistry::default().open(key, 65_536)));
         disk.write_records(&first, &blocks).unwrap();
-        let reads = disk.plan_reads(first.object.id, &[blocks[0].get_range()]);
+        let reads = disk.plan_reads(&first.object, &[blocks[0].get_range()]);
         assert!(!disk.read_batch(&reads).is_empty());
         disk.write_records(&second, &blocks).unwrap();
         assert!(disk.read_batch(&reads).is_empty());

@@ -1,0 +1,36 @@
+# Encryption with a key for each tenant
+
+## Problem
+
+`customer-managed` encryption was a 400. Rows reach storage as segment objects, heads, restore points, backups, the disk cache and scratch files, and all had to change together.
+The constraints: a namespace without a key keeps its bytes, rotation rewrites no segment, no further storage round, and a revoked key must not stop deletion, collection or the backup.
+The rejected options below were not built.
+
+## Design
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Pages | An AES-GCM tag instead of the checksum: every offset, stripe and length would depend on the object, and copies, `verify` and backups would need the key to verify a page | AES-256-CTR below the existing checksum. Lengths stay, and `ObjectCopier` did not change. The price: a writer of the bucket can change a segment undetected |
+| An object's key | Derived from the namespace's key: rotation would have to keep every old key, and each worker and builder would call the key service | 32 random bytes for each upload, as a prefix of the root. Roots already reach workers, builders, replicas, copies, branches and restore points, so none of those changed |
+| An object without its key | Trusting each caller: a missed one would cache ciphertext as rows | One bit of the name marks it, and the cache refuses to read or upload it |
+| The disk cache | A random key for each process: a restart would lose the cache | The object's own key and offsets, so the disk has the store's ciphertext |
+| Scratch files | Keeping such builds in memory, which bounds the segment | A random key for each file. The builder decides by its schema |
+| Which builds encrypt | A build option: a write that was prepared for an absent namespace could commit into an encrypted one | The schema names the key, so the existing comparison of schemas makes such a write stale |
+| The head | Failing its read without the key: a revoked namespace would then stop listings, its source's collection, the backup and its own deletion | A *sealed* head is an ordinary one with an empty schema and placeholder roots, plus one AES-256-GCM message. It can be swapped and copied as it is |
+| Nonces of heads | Random ones limit a key to 2^32 swaps, and the sequence repeats in branches | HKDF derives a key for each message from 32 random bytes |
+| A namespace's key | One for each tenant: fewer calls, but nodes would have to agree on it | One for each namespace, which its branches share. A node unwraps it once, and again every 2.5 minutes while it is used |
+| Revocation | A timer for each cached head, which calls the service for idle ones | Each load of a head checks the age of the last answer. `Head::get_contents` then fails for every route |
+
+A sealed head that reached a query or a merge would look like a namespace without attributes. So `get_contents` refuses it, a placeholder panics if it is read, and the encoder panics
+if placeholders and real segments are mixed, or if an object's name disagrees with its head. A head for a peer omits the segments that the peer has, so its receiver must decrypt it at once or drop it.
+
+All primitives are those of `aws-lc-rs`, which TLS already uses. KMS takes two JSON calls, signed by `object_store`; the test's mock checks each signature with `botocore`. No real KMS was called.
+
+## Not built
+
+- Authenticated segments. A writer of the bucket can also replace the routing map or roll a head back, so a tag alone would not exclude one.
+- Encrypting an existing namespace, or a copy of one: both rewrite every segment.
+- Removing plaintext from memory at a revocation. A head that is open may also still be compacted.
+- Limiting an API key to some encryption keys. A tenant can name any key that the nodes may use, which gives it none of that key's data.
+- Keyed hashes in receipts. A reader of the bucket can test a guess of a whole recent request.
+- Merges, purges and the erasure of overdue rows wait while the key is revoked. Deleting the namespace works.
