@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::NamespaceName;
-use crate::head::Checkpoint;
+use crate::head::{Checkpoint, Log, SUPERSESSION_STEP};
 
 /// Bounds the memory during an outage of the backup. The slot of a further namespace is listed again.
 const NAMESPACE_COUNT_MAX: usize = 100_000;
@@ -45,8 +45,8 @@ pub(crate) struct Task {
     pub(crate) references: Option<BTreeSet<Checkpoint>>,
     /// Keys that only the backup has.
     pub(crate) extra_keys: Vec<String>,
-    /// Keys to delete, each with the sequence from which no head references it.
-    pub(crate) deletions: Vec<(u64, String)>,
+    /// Keys to delete, each with the head from which none references it.
+    pub(crate) deletions: Vec<(ReleasingHead, String)>,
     /// The branches that no longer use those keys, according to the primary store.
     pub(crate) branches: BTreeSet<NamespaceName>,
     /// Each is dropped once the task has succeeded.
@@ -71,9 +71,25 @@ impl Task {
     }
 }
 
+/// The counters of the head by which collection has found an object unused.
+#[derive(Clone, Copy)]
+pub(crate) struct ReleasingHead {
+    pub(crate) sequence: u64,
+    upload_generation: u64,
+}
+
+impl ReleasingHead {
+    /// Reports whether the backup may delete the object once its copy has `log`. A head from before
+    /// a recovery of lost commits may have lacked their branches, so the sweep decides again.
+    pub(crate) fn is_confirmed_by(self, log: &Log) -> bool {
+        self.sequence <= log.sequence
+            && log.upload_generation < self.upload_generation + SUPERSESSION_STEP
+    }
+}
+
 /// What the primary store no longer needs, but the backup's head of a branch may.
 pub(crate) enum Release {
-    Deletions(Vec<(u64, String)>),
+    Deletions(Vec<(ReleasingHead, String)>),
     Checkpoints(BTreeSet<Checkpoint>),
 }
 
@@ -192,18 +208,20 @@ impl BackupQueue {
         !self.is_enabled() || (is_tracked && !state.entries.contains_key(name))
     }
 
-    /// Records that no head of namespace `name` from `sequence` on references `keys`, and no branch.
+    /// Records that no head of namespace `name` from `log` on references `keys`, and no branch.
     /// If the namespace has `branches`, the deletion waits until the backup has that state of every
     /// branch. They need to name only those that have used `keys`.
     pub(crate) fn release_keys(
         &self,
         name: &NamespaceName,
-        sequence: u64,
+        log: &Log,
         keys: &[String],
         branches: Option<&BTreeSet<NamespaceName>>,
     ) {
         let Some(delay) = self.delay.filter(|_| !keys.is_empty()) else { return };
-        let deletions = keys.iter().map(|key| (sequence, key.clone())).collect();
+        let head =
+            ReleasingHead { sequence: log.sequence, upload_generation: log.upload_generation };
+        let deletions = keys.iter().map(|key| (head, key.clone())).collect();
         let mut state = self.state.lock();
         if let Some(branches) = branches {
             self.defer_release(&mut state, name, Release::Deletions(deletions), branches);

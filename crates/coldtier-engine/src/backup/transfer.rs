@@ -105,8 +105,8 @@ impl Backup {
         // The sequence of a copy that has been superseded, but not yet replaced, proves nothing.
         let required = stored.head.list_required_objects().into_keys();
         let required = BTreeSet::from_iter(required.map(|object| object.get_key(name)));
-        let due = task.deletions.iter().filter(|(released_from, key)| {
-            *released_from <= stored.head.log.sequence && !required.contains(key)
+        let due = task.deletions.iter().filter(|(head, key)| {
+            head.is_confirmed_by(&stored.head.log) && !required.contains(key)
         });
         let context = &self.create_write_context()?;
         try_join_all(due.map(|(_, key)| self.storage.delete_object(key, context))).await?;
@@ -134,7 +134,7 @@ impl Backup {
         task: &Task,
     ) -> CommitResult<Arc<StoredHead>> {
         let sequence =
-            task.deletions.iter().map(|&(sequence, _)| sequence).fold(task.sequence, u64::max);
+            task.deletions.iter().map(|(head, _)| head.sequence).fold(task.sequence, u64::max);
         let mut cached = (self.registry.find_namespace(name))
             .map(|namespace| namespace.get_cached_head().stored)
             .filter(|stored| !task.needs_read && stored.head.log.sequence >= sequence.max(1));

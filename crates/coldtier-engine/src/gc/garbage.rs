@@ -83,7 +83,7 @@ impl Collector {
             collected.retain(|garbage| !matches!(garbage.object, ObjectName::Marker(_)));
             errors.push(error.into());
         }
-        self.backup_queue.release_keys(name, log.sequence, &page_keys, None);
+        self.backup_queue.release_keys(name, log, &page_keys, None);
         if let Err(error) = self.catalog.delete_objects(page_keys, || context.clone()).await {
             collected.retain(|garbage| !matches!(garbage.object, ObjectName::CheckpointPage(_)));
             errors.push(error.into());

@@ -191,7 +191,7 @@ impl Collector {
                 page => page_keys.push(page.get_key(name)),
             }
         }
-        self.backup_queue.release_keys(name, log.sequence, &page_keys, None);
+        self.backup_queue.release_keys(name, log, &page_keys, None);
         self.catalog.delete_objects(page_keys, || create_sweep_context(&self.runtime)).await?;
         let references = parse_references(listed_keys);
         let needs_import = has_index && !log.extension.checkpoints.has_imported_references;

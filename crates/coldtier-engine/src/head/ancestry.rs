@@ -108,6 +108,10 @@ impl Log {
     }
 }
 
+/// What [`Head::supersede_copy`] adds to the upload generation, which tells the backup's queued
+/// deletions of that commit. It exceeds the sweeps and branch operations during their wait.
+pub(crate) const SUPERSESSION_STEP: u64 = 1 << 32;
+
 impl Head {
     /// Makes this head a descendant of `copy`, unless it is one.
     pub(crate) fn supersede_copy(&mut self, copy: &Log, recovery_id: u128) {
@@ -118,7 +122,8 @@ impl Head {
         log.extension.ancestry.merge_ancestry(&copy.extension.ancestry);
         // No version repeats, and collection finds the objects and the branches of the lost commits.
         log.snapshot_version = log.snapshot_version.max(copy.snapshot_version + 1);
-        log.upload_generation = log.upload_generation.max(copy.upload_generation);
+        log.upload_generation =
+            log.upload_generation.max(copy.upload_generation) + SUPERSESSION_STEP;
         if copy.may_have_branches() {
             log.extension.checkpoints.record_loss(recovery_id);
         }

@@ -144,7 +144,7 @@ impl Retention {
         let keys = unused.into_iter().map(|segment| ObjectName::Segment(segment).get_key(name));
         let keys = Vec::from_iter(keys);
         let users = (!set.checkpoints.is_empty()).then_some(&branches);
-        self.backup_queue.release_keys(name, log.sequence, &keys, users);
+        self.backup_queue.release_keys(name, log, &keys, users);
         self.catalog.delete_objects(keys, || create_sweep_context(&self.runtime)).await?;
         Ok((retained, unused_checkpoints, branches))
     }

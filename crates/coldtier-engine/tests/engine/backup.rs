@@ -620,6 +620,36 @@ async fn copy_of_a_rolled_back_branch_keeps_the_objects_of_its_source() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn copy_of_a_branch_outlasts_the_recovery_of_its_rolled_back_source() {
+    for recovery in ["restore", "overwrite", "purge"] {
+        let mut fixture = Fixture::start().await;
+        let [source, branch] = ["source", "repository"].map(|n| fixture.node.select_namespace(n));
+        source.write_rows(create_upsert(0..3000)).await.unwrap();
+        let lost_writes =
+            async { branch.clone_namespace(&source, CloneMode::Branch).await.unwrap() };
+        fixture.roll_back_head(&source, lost_writes).await;
+        // The source has lost the branch's checkpoint, so the primary store deletes the shared segment.
+        let source = fixture.node.select_namespace("source");
+        source.delete_namespace().await.unwrap();
+        sleep_seconds(160).await;
+        assert_eq!(list_objects(&source.store), Vec::<String>::new());
+        let (engine, options) = (&source.engine, source.create_options());
+        match recovery {
+            "restore" => drop(fixture.restore_from_backup(&source, &source).await.unwrap()),
+            "overwrite" => drop(engine.overwrite_backup(&source.name, options).await.unwrap()),
+            // It can fail while the scan for lost checkpoints runs.
+            _ => drop(engine.purge_namespace(&source.name).await),
+        }
+        fixture.wait_for_backup().await;
+        engine.sweep_slot(source.name.compute_slot()).await.unwrap();
+        sleep_seconds(100).await;
+        println!("restoring the branch after the {recovery}");
+        fixture.restore_from_backup(&fixture.node, &fixture.node).await.unwrap();
+        fixture.node.assert_ids(0..3000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn backup_resumes_after_an_outage_with_many_commits_on_reloaded_heads() {
     let fixture = Fixture::start().await;
     let node = &fixture.node;

@@ -384,6 +384,24 @@ async fn scan_finds_a_branch_that_the_listing_of_its_slot_omits() {
     assert_stored_ids(&branch, 0..300).await;
 }
 
+/// Outside the assumptions: the store loses a page, and its listings are incomplete.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the shared segment is deleted")]
+async fn branch_that_every_listing_omits_keeps_its_segment() {
+    let source = start_with_paged_source().await;
+    create_branch(&source, "fork").await;
+    lose_pages(&source).await;
+    source.store.set_handler(|objects, mut request| {
+        let is_marker_prefix = request.key.starts_with('x') && request.key.ends_with('/');
+        if is_marker_prefix || request.key == keys::get_slot_prefix(keys::compute_slot("fork")) {
+            request.key += "absent";
+        }
+        objects.apply_request(request)
+    });
+    purge_source(&source).await;
+    assert!(count_segments(&source) > 0, "the shared segment is deleted");
+}
+
 #[tokio::test(start_paused = true)]
 async fn concurrent_recoveries_share_their_scans() {
     let node = start_paged_owner().await;
