@@ -126,6 +126,14 @@ A third reviewer, who wrote none of these changes, read each diff.
 | `processes/security.rs` in `035a11aa` | Stricter for `/v1/tokens` and `/v2/query`, which now name a foreign namespace and must get a 403. `/v1/usage` may answer 200, and must not depend on the foreign namespace's existence. The test does not wait for a usage report, so that comparison can be vacuous |
 | `check_pins` of `tests/history` | Changed by this reviewer: [stricter during faults](promises-and-their-checks.md#choices), and it now permits a move for load |
 
+## Weaker checks that were restored
+
+| Check | Now |
+|---|---|
+| The rollback of a branch's record | `copy_of_a_branch_outlasts_the_recovery_of_its_rolled_back_source` rolls back the source's head, and [found a loss](bugs/recovery-of-a-source-deletes-the-copy-of-its-branch.md). It needs a backup, which the earlier tests did not |
+| A branch that every listing omits | `branch_that_every_listing_omits_keeps_its_segment` is an expected failure again |
+| `merges_of_a_load_run_on_several_nodes` | It also runs the original 6,000 rows, from four writers instead of one. Each load has about ten remote merges |
+
 ## What the independent fault tests found
 
 `tests/history/run_query_history.py` and `tests/faults/bulk_upserts_under_random_faults.py` found no lost write, stale read, wrong row or leak. These did fail:

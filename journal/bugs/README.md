@@ -266,6 +266,7 @@ Each entry has a bug's trigger, cause and fix.
 - [`_debug/recall` exceeded the memory bound with a long filter, a high `top_k` or a large row](recall-route-with-large-inputs.md)
 - [The receipts of a group were reordered](receipts-of-a-group-are-reordered.md)
 - [After the recovery of a sharded index, each new branch looked like a loss](recovered-index-hides-new-shards.md)
+- [The recovery of a rolled-back source deleted the last copy of its branch](recovery-of-a-source-deletes-the-copy-of-its-branch.md)
 - [Refused branch operations made each purge of their source fail](refused-branches-block-purge.md)
 - [A merge leaked its output every 2 s while the store refused swaps](refused-merge-leaks-its-output.md)
 - [One regular expression exhausted the memory of several nodes](repeated-alternatives-exhaust-memory.md)
@@ -286,6 +287,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A row with over 8.5M array elements failed an export](row-of-many-elements-fails-export.md)
 - [Concurrent schema changes to one row committed one per swap](schema-changes-commit-one-per-swap.md)
 - [Scores rounded integers above 2^53](scores-rounded-large-integers.md)
+- [Reproduction scripts that still fail](scripts-that-still-fail.md)
 - [Some SDKs could not complete a confirmed write](sdk-cannot-follow-challenge.md)
 - [A client without a key got a healthy node evicted](security-1-keyless-control-requests.md)
 - [Partial requests without a key held every connection](security-2-keyless-partial-requests.md)

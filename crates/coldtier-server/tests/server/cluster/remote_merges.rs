@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use http::{Request, StatusCode};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -67,12 +68,18 @@ pub(super) fn count_segment_objects(cluster: &TestCluster, name: &str) -> usize 
 
 #[tokio::test(start_paused = true)]
 async fn merges_of_a_load_run_on_several_nodes() {
-    let (cluster, _, client) = start_cluster().await;
-    upsert_batches(&client, 0..12_000).await;
-    sleep(Duration::from_secs(30)).await;
-    let job_counts = list_job_counts(&cluster, PEERS).await;
-    assert!(job_counts.iter().filter(|&&count| count > 0).count() >= 3, "{job_counts:?}");
-    assert_eq!(count_rows(&client).await, 12_000);
+    // A serial load merges later, so it needs more rows for as many jobs.
+    for (row_count, writer_count) in [(6000, 4), (12_000, 1)] {
+        let (cluster, _, client) = start_cluster().await;
+        let get_first_id = |writer: u64| -> u64 { writer * row_count / writer_count };
+        let loads = (0..writer_count)
+            .map(|writer| upsert_batches(&client, get_first_id(writer)..get_first_id(writer + 1)));
+        join_all(loads).await;
+        sleep(Duration::from_secs(30)).await;
+        let job_counts = list_job_counts(&cluster, PEERS).await;
+        assert!(job_counts.iter().filter(|&&count| count > 0).count() >= 3, "{job_counts:?}");
+        assert_eq!(count_rows(&client).await, row_count);
+    }
 }
 
 #[tokio::test(start_paused = true)]
