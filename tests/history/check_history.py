@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 import orjson
 
-from consistency import WRITE_KINDS, Violation, check_namespace
+from cluster import KEY_LIFETIME_SECONDS
+from consistency import WRITE_KINDS, Violation, check_namespace, is_key_refusal
 from model import Json
 
 # No request may fail if it starts this long after every node is ready again.
@@ -54,12 +55,13 @@ def list_attempts(record: Json) -> Iterator[Attempt]:
     # Only the result of a call with polls counts. It may have used any node.
     if record.get("mode") == "sdk" or record.get("poll_count"):
         category, attempts = record["mode"], [[-1, *attempts[-1][1:]]]
-    for node, start, end, status, code, message in attempts:
+    for attempt in attempts:
+        node, start, end, status, code, message = attempt
         # The timeout of a client may be too short for a large write, or for the wait of 2 s behind each abandoned poll.
         may_be_slow = record.get("copy_count", 1) > 1 or record.get("abandons_polls")
         is_abandoned = code == "abandoned" or (code == "timeout" and may_be_slow)
         if not is_abandoned and "changed nothing" not in message:
-            is_failure = status in (0, 408, 429) or status >= 500
+            is_failure = status in (0, 408, 429) or status >= 500 or is_key_refusal(attempt)
             yield Attempt(start, end, node, status, is_failure, category, f"{code} {message}" if is_failure else "")
 
 
@@ -77,6 +79,17 @@ def check_pins(records: list[Json], moves: list[Json]) -> Iterator[Violation]:
             pin_start = pinned_at[record["pinned_version"]]
             if not any(first < end and pin_start < last for first, last in causes):
                 yield Violation("Pin", "the pin has expired early", record)
+
+
+def check_revocations(records: list[Json], incidents: list[Json]) -> Iterator[Violation]:
+    """Finds the calls that used a revoked key. The nodes reload the key file every 2 s."""
+    revocations = [incident for incident in incidents if incident["names"][0] == "key_revocation"]
+    periods = [(incident["injected"] + 2 + KEY_LIFETIME_SECONDS, incident["end"]) for incident in revocations]
+    for record in records if periods else []:
+        start, (_, _, end, status, _, _) = record["attempts"][0][1], record["attempts"][-1]
+        needs_key = "rows" in record or record["kind"] in ("write", "metadata", "pin")
+        if needs_key and status == 200 and any(first < start and end < last for first, last in periods):
+            yield Violation("Revocation", "the call has succeeded without its key", record)
 
 
 @functools.cache
@@ -98,10 +111,12 @@ def describe_call(record: Json) -> str:
     return str(record["kind"] + "".join(suffix for suffix, applies in suffixes.items() if applies))
 
 
-def check_lines(directory: Path, lines: list[bytes]) -> tuple[list[Violation], list[Attempt], Counter[str]]:
+def check_lines(
+    directory: Path, incidents: list[Json], lines: list[bytes]
+) -> tuple[list[Violation], list[Attempt], Counter[str]]:
     records = [orjson.loads(line) for line in lines]
     attempts = [attempt for record in records for attempt in list_attempts(record)]
-    violations = [*check_namespace(records), *check_pins(records, load_moves(directory))]
+    violations = [*check_namespace(records), *check_pins(records, load_moves(directory)), *check_revocations(records, incidents)]
     return violations, attempts, Counter(map(describe_call, records))
 
 
@@ -158,7 +173,7 @@ def check_directory(directory: Path) -> int:
     counts: Counter[str] = Counter()
     incidents = [orjson.loads(line) for line in (directory / "faults.jsonl").read_bytes().splitlines()]
     with multiprocessing.Pool(4) as pool:
-        for result in pool.imap_unordered(functools.partial(check_lines, directory), load_lines(directory).values()):
+        for result in pool.imap_unordered(functools.partial(check_lines, directory, incidents), load_lines(directory).values()):
             violations += result[0]
             attempts += result[1]
             counts += result[2]

@@ -1,5 +1,6 @@
 """Runs a simulated store and nodes as separate processes, and filters their links with nftables."""
 
+import base64
 import http.client
 import json
 import os
@@ -16,6 +17,8 @@ FIRST_GROUP_ID = 61000
 CLIENT_GROUP_ID = FIRST_GROUP_ID - 1
 RESIDENT_BYTES_MAX = 1536 << 20
 BACKUP_BUCKET = "backup"
+ENCRYPTION = {"mode": "customer-managed", "key_name": "file:tenant"}
+KEY_LIFETIME_SECONDS = 2
 
 
 @dataclass
@@ -83,6 +86,12 @@ def create_certificates(directory: Path) -> list[str]:
         f"--tls-key-file={directory}/node.key",
         f"--tls-ca-file={directory}/ca.pem",
     ]
+
+
+def write_key_file(directory: Path, is_revoked: bool = False) -> Path:
+    """Replaces the file of the nodes' encryption keys atomically, and returns its path."""
+    (directory / "keys.new").write_text(json.dumps({} if is_revoked else {"tenant": base64.b64encode(b"k" * 32).decode()}))
+    return (directory / "keys.new").replace(directory / "keys.json")
 
 
 class Cluster:

@@ -56,6 +56,11 @@ def may_have_applied(attempt: list[object]) -> bool:
     return status != 202 and status not in range(400, 500) and code not in ("unavailable", "connect")
 
 
+def is_key_refusal(attempt: list[object]) -> bool:
+    """A write that would create a namespace with a revoked key gets a 400."""
+    return attempt[3] in (400, 403) and "encryption key" in str(attempt[5])
+
+
 def build_write_operations(record: Json) -> Iterator[Operation]:
     attempts = record["attempts"]
     _, start, end, status, _, message = attempts[-1]
@@ -71,8 +76,8 @@ def build_write_operations(record: Json) -> Iterator[Operation]:
     if status == 200:
         start = unknown[0][1] if unknown and applies_once else start
         yield Operation(record, start, end, 2 * record["response"]["snapshot_version"], earlier_attempts=optional)
-    elif status == 404 and "as_of" in record["body"]:
-        pass  # The backup store may lack the namespace.
+    elif is_key_refusal(attempts[-1]) or (status == 404 and "as_of" in record["body"]):
+        pass  # Neither shows the state: the backup store may lack the namespace.
     elif status in (403, 404) or (status == 400 and "already exists" in message):
         yield Operation(record, start, end)
 
@@ -103,7 +108,7 @@ def build_operations(record: Json) -> Iterator[Operation]:
 
 def check_response(record: Json) -> Iterator[Violation]:
     """Checks what one call shows by itself."""
-    for _, _, _, status, _, message in record["attempts"]:
+    for _, _, _, status, _, message in itertools.filterfalse(is_key_refusal, record["attempts"]):
         if status in (401, 409, 413, 422, 500) or (status == 400 and "already exists" not in message):
             yield Violation("UnexpectedStatus", f"{status}: {message}", record)
     retries = [] if record.get("mode") == "confirmed" else record["attempts"][0 if record.get("is_keyed") else 1 :]

@@ -21,6 +21,7 @@ from cluster import (
     build_request_rule,
     build_response_rule,
     set_packet_rules,
+    write_key_file,
 )
 
 READY_TIMEOUT_SECONDS = 45
@@ -264,6 +265,11 @@ class FaultInjector:
     def inject_backup_outage(self) -> None:
         kind = self.choose_option([{"type": "outage"}, {"type": "drop_response"}, {"type": "late_write", "delay_ms": 8000}])
         self.store_faults.append({"kind": kind, "bucket": BACKUP_BUCKET, "probability": self.choose_option([0.3, 1])})
+
+    def inject_key_revocation(self) -> None:
+        """Affects only a run with encryption. The nodes need up to 2 s to reload the file, and 1 s to try the key again."""
+        write_key_file(self.cluster.directory, is_revoked=True)
+        self.repairs += [lambda: write_key_file(self.cluster.directory), lambda: time.sleep(3)]
 
     def inject_outage(self) -> None:
         store = self.cluster.store

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from check_history import check_directory
-from cluster import BACKUP_BUCKET, CLIENT_GROUP_ID, Cluster
+from cluster import BACKUP_BUCKET, CLIENT_GROUP_ID, KEY_LIFETIME_SECONDS, Cluster, write_key_file
 from faults import FaultInjector
 from monitor import Monitor
 from promotion import BACKUP_OPTION, promote_backup
@@ -48,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--combined-share", type=float, default=0.3, help="share of incidents with two faults")
     parser.add_argument("--quiet-seconds", type=float, default=4, help="between incidents")
     parser.add_argument("--long-outage", action="store_true", help="end with a storage outage of 70 s")
+    parser.add_argument("--encryption", action="store_true", help="of every namespace")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--node-option", action="append", default=[], help="for example --node-option=--validate-reads")
     parser.add_argument("--initial-binary", type=os.path.abspath, help="nodes run this until their first restart")
@@ -83,7 +84,7 @@ def count_new_calls(directory: Path, offsets: dict[Path, int]) -> int:
 
 def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
     injector, generator = FaultInjector(cluster, arguments.seed, arguments.binary), random.Random(arguments.seed)
-    names = arguments.faults.split(",")
+    names = [name for name in arguments.faults.split(",") if arguments.encryption or name != "key_revocation"]
     schedule: list[str] = []
     deadline = time.monotonic() + arguments.duration
     time.sleep(8)
@@ -107,6 +108,11 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
 
 def record_history(arguments: argparse.Namespace, directory: Path) -> None:
     node_options = [f"--store=s3://bucket-{index}" for index in range(arguments.bucket_count)] + arguments.node_option
+    if arguments.encryption:
+        node_options += [
+            f"--encryption-key-file={write_key_file(directory)}",
+            f"--encryption-key-lifetime={KEY_LIFETIME_SECONDS}s",
+        ]
     node_options += [BACKUP_OPTION] * arguments.has_backup
     node_options += [f"--max-segment-rows={arguments.max_segment_rows}"] * bool(arguments.max_segment_rows)
     cluster = Cluster(
@@ -138,6 +144,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> None:
                 {name: proxy.port for name, proxy in proxies.items()},
                 arguments.tls,
                 arguments.has_backup,
+                arguments.encryption,
                 arguments.seed,
                 arguments.namespace_count,
                 arguments.pause,

@@ -20,7 +20,8 @@ import httpx2
 import orjson
 import turbopuffer
 
-from consistency import RECEIPT_SECONDS, may_have_applied
+from cluster import ENCRYPTION
+from consistency import RECEIPT_SECONDS, is_key_refusal, may_have_applied
 from model import ATTRIBUTES, FIRST_BALLAST_ID, Json
 from promotion import convert_to_monotonic
 from unions import build_union_query, list_union_records
@@ -57,6 +58,7 @@ class WorkloadOptions:
     proxy_ports: dict[str, int]
     use_tls: bool
     has_backup: bool
+    has_encryption: bool
     seed: int
     namespace_count: int
     pause_seconds: float
@@ -266,6 +268,7 @@ class NamespaceWorkload:
 
     def build_upsert(self, row_ids: list[int], stamp: int) -> Json:
         body: Json = {"upsert_rows": [self.build_row(row_id, stamp) for row_id in row_ids], "schema": SCHEMA}
+        body |= {"encryption": ENCRYPTION} if self.recorder.options.has_encryption else {}
         return body | ({"distance_metric": "euclidean_squared"} if self.dimensions else {})
 
     def build_write(self) -> Json:
@@ -346,7 +349,7 @@ class NamespaceWorkload:
                 attempts.append(attempt)
                 if is_keyed and attempt[3] == 200 and self.copy_count == 1:
                     self.repeatable_writes.append((method, path, encoded, headers, content))
-                if not should_retry:
+                if not should_retry and not (mode == "persistent" and is_key_refusal(attempt)):
                     break
                 await asyncio.sleep(self.generator.uniform(0, min(0.8, 0.1 * 2**retry_count)))
         recorded_body = {key: value for key, value in body.items() if value is not SCHEMA}
@@ -511,6 +514,10 @@ class NamespaceWorkload:
             choice, mode = generator.random(), generator.choice(["keyed", "single", "retry", "sdk", "confirmed"])
             if self.recorder.options.has_backup and generator.random() < 0.4:
                 await (self.read_backup_store() if generator.random() < 0.3 else self.use_restore_point(mode))
+            if self.recorder.options.has_encryption and self.kind != "idle" and generator.random() < 0.05:
+                # A rotation changes no row, so the model omits it.
+                body = orjson.dumps({"encryption": ENCRYPTION})
+                await self.recorder.send_attempt("PATCH", f"/v1/namespaces/{self.name}/metadata", body, 15)
             if choice < 0.2:
                 await self.create_backup()
             elif choice < 0.5 and self.backups:
