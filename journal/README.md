@@ -63,6 +63,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Pruning keyword queries in large namespaces](keyword-pruning.md)
 - [Keyword search](keyword-search.md)
 - [Leases: strong reads without a storage request](lease.md)
+- [Sending reads at the rate of the link](link-pacing.md)
 - [Placement by load](load-balancing.md)
 - [Load shedding](load-shedding.md)
 - [Recognizing a retry without wall clocks](logical-time-of-retries.md)

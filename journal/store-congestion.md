@@ -56,9 +56,47 @@ It now lists those that it has cached, and those that await a merge. The gain wa
 | The loader drops queued loads beyond the cache's size | Each successor would still read a cache's worth of namespaces that were used once |
 | The successor's loader takes over the query rates | They decay at another rate than its own counts, and would displace its busy namespaces |
 
+## Refusing the excess
+
+With those changes, answered first queries still had a median of 1.3 s, and the others failed after their timeouts. Only a 503 narrowed the foreground windows.
+
+The signal is the rate of bodies, which all connections of a bottleneck share. The time to the first byte was rejected on paper: a store that is merely slow would lose queries that it can answer.
+While every body for a second has been below 2.5 MB/s, a busy node lets one query at a time read from the bucket. The bucket's queue is then at most one query for each node, and one fast body ends the state.
+
+`cargo bench -p coldtier-storage --bench cache_loss -- congested-100 --restart` has one of 64 buckets under 100 nodes, with half of the bandwidth that its queries need at first.
+Each row is one seed of 40 s in virtual time. The model loses no packets, so it shows the queue and not the collapse. [The switches](../experiments/link-pacing/switches.patch) are for `a305253f`.
+
+| Variant | Refused; timed out, of 5,795 | Answered first queries: p50, p99 ms | The same in the last 10 s |
+|---|---|---|---|
+| Before | 0; 37 | 10,734, 21,665 | 8,554, 14,127 |
+| Only the pause of loads, in its first form | 0; 131 | 11,080, 22,675 | 8,912, 14,572 |
+| One query at a time, after 2 s of slow bodies | 1,972; 0 | 3,525, 7,873 | 1,950, 4,061 |
+| **After 1 s** | 2,097; 0 | 2,363, 5,336 | 1,994, 3,616 |
+| Also two refusals after each admission | 2,403; 0 | 2,041, 4,573 | 1,572, 2,775 |
+| After 2 s, with refusals in proportion to the delay | 2,287; 0 | 3,190, 7,771 | 1,463, 2,572 |
+| The same without units for hot segments | 4,047; 0 | 2,807, 7,365 | 1,559, 2,612 |
+
+The bucket sent 85% to 90% of its limit in every row. Further refusals gain a fifth of the latency for a seventh more errors and more state, and were not kept.
+
+**Refusals alone keep a node cold.** The busiest namespaces lose most queries, and a load gets only one connection's share. So a segment whose queries have read as many bytes as it has
+is read in units, and those queries are not refused. That halves the refusals.
+
+## Loads
+
+**Wrong guess:** that loads should stop in a congested bucket. `contended-100` has about the bandwidth that cold queries need.
+
+| Loads while bodies are below 20 MB/s | First queries: p50, p99 ms | The same in the last 10 s | Later queries that are warm |
+|---|---|---|--:|
+| Continue with 4 MiB in flight, as before | 496, 931 | 344, 469 | 31% |
+| Continue, as two chunks of 2 MiB | 667, 1,340 | 369, 528 | 43% |
+| With those chunks: stop | 686, 1,227 | 716, 1,146 | 8% |
+| With those chunks: stop, unless the queries have cost as much as the whole segment | 725, 1,274 | 745, 1,181 | 27% |
+| **Pause at the bytes that the segment's queries have cost** | 482, 889 | 323, 436 | 33% |
+
+Loads are the only way out of the overload, and most of all those of indexes, which come first. Chunks are short only when the node's own link is full.
+
 ## What stands in the way
 
-- **The excess is not shed early.** With the changes, answered first queries still had a median of 1.3 s, and the others failed after their timeouts. Only a 503 narrows the foreground windows.
-  Timeouts should too, but at 300 nodes and 64 buckets a node has about one query in flight for each bucket, so a window is too coarse. It needs a probability of refusal for each bucket.
-- **Loads keep the store full.** At half the rate the stores sent more, 550 MB/s, because each node may always have 4 MiB of bulk reads in flight for each bucket.
+- **Answered queries take 2 s** in a bucket with half of the needed bandwidth. One query for each node is still 300 in a bucket at full size. None of this has run on real machines.
+- **The first loss on `throttled`** stays above 600 ms. [No reaction to a 503 can give under 1.1 s](request-limit.md#roofline), so that path is unchanged.
 - **The test network.** A store machine carries 290 to 550 MB/s, so the fleet on 300 nodes needs about 130 of them. With the nodes, that exceeds the 2,048 cores that were available.

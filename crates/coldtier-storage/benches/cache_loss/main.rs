@@ -15,7 +15,7 @@ use coldtier_simstore::SharedLink;
 use coldtier_storage::keys::list_stored_keys;
 use coldtier_storage::{
     Backend, BlockCache, BucketRouter, CacheConfig, MemoryBackend, RequestClass, RequestContext,
-    Storage, StorageConfig, StorageMetrics, UploadSource,
+    Storage, StorageConfig, StorageError, StorageMetrics, UploadSource,
 };
 use futures::future::{join_all, try_join_all};
 use rand::distr::Distribution;
@@ -43,6 +43,8 @@ enum Scope {
     All,
     Partition,
     Bucket,
+    /// A bucket whose hottest segment is an average one. Short reads of others keep the nodes busy.
+    AverageBucket,
 }
 
 #[derive(Clone, Copy)]
@@ -164,7 +166,20 @@ const OVERLOADED_300: Scenario = Scenario {
     duration: Duration::from_secs(100),
     ..SHARDED_300
 };
-const SCENARIOS: [(&str, Scenario); 28] = [
+/// The bucket carries half of the initial demand.
+const CONGESTED_100: Scenario = Scenario {
+    node_count: 100,
+    bucket_count: 64,
+    seed_count: 1,
+    scope: Scope::AverageBucket,
+    bucket_bandwidth: 100,
+    duration: Duration::from_secs(40),
+    ..FLEET
+};
+const SCENARIOS: [(&str, Scenario); 31] = [
+    ("congested-100", CONGESTED_100),
+    ("contended-100", Scenario { bucket_bandwidth: 190, ..CONGESTED_100 }),
+    ("sufficient-100", Scenario { bucket_bandwidth: 300, ..CONGESTED_100 }),
     ("fleet", FLEET),
     ("fleet-tail", Scenario { has_latency_tail: true, ..FLEET }),
     ("fleet-throttled", Scenario { is_throttled: true, seed_count: 1, ..FLEET }),
@@ -227,6 +242,7 @@ struct Sample {
     /// The time from the cache loss to the query.
     offset: Duration,
     is_first: bool,
+    is_refused: bool,
     size: Size,
 }
 
@@ -293,7 +309,10 @@ async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
             sleep(IDLE_DURATION).await;
         }
         let earlier_counts = sum_counts(&nodes);
-        samples.extend(send_queries(scenario, &namespaces, random).await);
+        tokio::select! {
+            new_samples = send_queries(scenario, &namespaces, random) => samples.extend(new_samples),
+            () = send_short_reads(scenario, &nodes, &router, &namespaces) => {}
+        }
         for (index, count) in sum_counts(&nodes).into_iter().enumerate() {
             totals[index] += count - earlier_counts[index];
         }
@@ -318,20 +337,45 @@ async fn measure_scenario(scenario: Scenario, contents: &Contents) -> String {
     };
     let slow_samples =
         samples.iter().filter(|sample| sample.size != Size::SMALL && sample.latency_ms > 1000.0);
+    let is_answered_first: fn(&&Sample) -> bool = |s| s.is_first && s.latency_ms.is_finite();
     format!(
-        "{} | {} | {}; {} errors in all; {request_count} GETs, {throttle_count} throttled, \
+        "{} | {} | {}; answered first: {}; {} errors in {} queries, {} of them refusals; {request_count} GETs, {throttle_count} throttled, \
          {resend_count} hedged or timed out, {} MB; a query: {:.2} GETs, {:.2} MB; {:.1}% of later ones warm; \
          last query over 1 s at {:.0?}",
         format_quantiles(|sample| sample.is_first),
         format_quantiles(|sample| sample.is_first && sample.size != Size::SMALL),
         format_quantiles(|sample| !sample.is_first && sample.size != Size::SMALL),
+        format_quantiles(is_answered_first),
         samples.iter().filter(|sample| sample.latency_ms.is_infinite()).count(),
+        samples.len(),
+        samples.iter().filter(|sample| sample.is_refused).count(),
         byte_count / 1_000_000,
         request_count as f64 / query_count,
         byte_count as f64 / 1e6 / query_count,
         100.0 * count_later(15.0) / count_later(f64::INFINITY),
         slow_samples.map(|sample| sample.offset).max().unwrap_or_default(),
     )
+}
+
+/// Keeps the nodes of [`Scope::AverageBucket`] busy, and never ends. The reads count among the GETs.
+async fn send_short_reads(
+    scenario: Scenario,
+    nodes: &[Arc<Node>],
+    router: &BucketRouter,
+    namespaces: &[Option<Arc<Namespace>>],
+) {
+    let Scope::AverageBucket = scenario.scope else { return std::future::pending().await };
+    let bucket_index = router.select_bucket(&namespaces.iter().flatten().next().unwrap().get_key());
+    let mut keys = (0..).map(|index| format!("{index:016x}/1.head"));
+    let key = &keys.find(|key| router.select_bucket(key) != bucket_index).unwrap();
+    for tenant in (0..8).cycle() {
+        let send_read = async |node: &Arc<Node>| {
+            let deadline = node.runtime.now() + IDLE_DURATION;
+            let context = RequestContext::new(RequestClass::Foreground, tenant, deadline);
+            node.storage.contains_object(key, &context).await.unwrap()
+        };
+        join_all(nodes.iter().map(send_read)).await;
+    }
 }
 
 /// Returns the numbers of GETs, of 503s, of hedges and timeouts, and of bytes.
@@ -445,9 +489,11 @@ fn create_namespaces(
         Scope::All => 0,
         // The first hexadecimal digit of the id selects the partition.
         Scope::Partition => (namespace.id >> 60) as usize,
-        Scope::Bucket => router.select_bucket(&namespace.get_key()),
+        Scope::Bucket | Scope::AverageBucket => router.select_bucket(&namespace.get_key()),
     };
-    let sent_subset = select_subset(&namespaces[0]);
+    let is_average = matches!(scenario.scope, Scope::AverageBucket);
+    let sent_subset =
+        select_subset(&namespaces[usize::from(is_average) * scenario.bucket_count / 2]);
     while scenario.large_pair_rate.is_some() && select_subset(&namespaces[1]) != sent_subset {
         namespaces[1] = create_namespace(&weights[1]);
     }
@@ -496,7 +542,9 @@ async fn time_query(
         sleep(SWAP_DURATION).await;
     }
     let start = Instant::now();
-    let is_answered = namespace.execute_request(false, random).await.is_ok();
-    let latency_ms = if is_answered { start.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
-    Sample { latency_ms, offset, is_first, size: namespace.size }
+    let result = namespace.execute_request(false, random).await;
+    let is_refused = matches!(result, Err(StorageError::Overloaded { .. }));
+    let latency_ms =
+        if result.is_ok() { start.elapsed().as_secs_f64() * 1e3 } else { f64::INFINITY };
+    Sample { latency_ms, offset, is_first, is_refused, size: namespace.size }
 }

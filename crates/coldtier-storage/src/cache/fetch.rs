@@ -256,9 +256,17 @@ impl CachedObject {
         let (is_resident, request_cost) =
             (self.is_resident(), scheduler.compute_request_cost(&self.object.stored_keys));
         let is_busy = scheduler.is_busy();
+        let is_urgent = scheduler.is_congested(&self.object.stored_keys[0])
+            && self.object.demand.lock().has_reached_break_even(scheduler.runtime.now());
         let mut pending = self.object.pending_reads.lock();
-        let grid = UnitGrid::select(&self.object, &mut pending, is_request_limited, is_resident);
-        if is_request_limited && is_resident && grid.is_some() {
+        let grid = UnitGrid::select(
+            &self.object,
+            &mut pending,
+            is_request_limited,
+            is_resident,
+            is_urgent,
+        );
+        if (is_urgent || is_request_limited && is_resident) && grid.is_some() {
             // These few GETs end the object's demand, which a refusal would only postpone.
             context.counters.exempt_from_refusal();
         }

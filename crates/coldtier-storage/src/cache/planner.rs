@@ -10,7 +10,8 @@
 //!
 //! At about 300 queries a second, a cold segment of up to 345 MB is cheaper to read whole. Its
 //! queries then read and share aligned units of 1.35 MB, and any part of its load that is in
-//! flight. Otherwise a query waits for a load only under throttling.
+//! flight. In a congested bucket they do so as soon as they have read as many bytes as the segment
+//! has, and are not refused. Otherwise a query waits for a load only under throttling.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -184,6 +185,7 @@ impl UnitGrid {
         pending: &mut PendingReads,
         is_request_limited: bool,
         is_resident: bool,
+        is_urgent: bool,
     ) -> Option<Self> {
         let unit_length = if is_request_limited {
             select_chunk_length(object, true)
@@ -197,7 +199,7 @@ impl UnitGrid {
         let is_popular = match is_request_limited {
             // The pending GETs are of one round, and as many follow.
             true => is_resident || 2 * pending_count >= unit_count,
-            false => has_unit_reads || pending_count >= UNIT_COUNT_MAX,
+            false => is_urgent || has_unit_reads || pending_count >= UNIT_COUNT_MAX,
         };
         (object_length <= FOREGROUND_READ_LENGTH || (is_popular && unit_count <= UNIT_COUNT_MAX))
             .then(|| Self::new(object, unit_length))

@@ -1,10 +1,13 @@
 //! Estimates the node's bandwidth from the bytes that it receives.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
+
+use super::congestion::CONTENTION;
 
 /// A read can also be late on an idle link, so an estimate expires this long after the last one.
 const ESTIMATE_DURATION: Duration = Duration::from_secs(1);
@@ -15,6 +18,16 @@ const PEAK_DURATION: Duration = Duration::from_secs(60);
 /// A long body is slow below about half of what one connection delivers.
 const SLOW_BODY_BYTES_PER_SECOND: f64 = 50e6;
 const SLOW_BODY_BYTES_MIN: u64 = 2 << 20;
+/// The link's rate is the upper quartile of the last samples. A pause of the process raises a few of
+/// them and lowers many, and a rate that is too low delays reads for nothing.
+const LINK_SAMPLE_COUNT: usize = 16;
+const LINK_SAMPLE_COUNT_MIN: usize = 4;
+/// A sample below this share of the peak rate shows a slow store or connection, not a full link.
+const LINK_SAMPLE_SHARE_MIN: f64 = 0.8;
+/// On a slower link, a body is slow without others.
+const LINK_RATE_MIN: f64 = 40e6;
+/// A body has filled the link only together with at least this many times its bytes.
+const LINK_SAMPLE_FACTOR_MIN: u64 = 6;
 
 #[derive(Default)]
 pub(super) struct BandwidthEstimator {
@@ -31,6 +44,10 @@ struct Peak {
     rate: f64,
     expiry: Instant,
     limited_until: Instant,
+    /// The node's rates during bodies that waited for its others, the latest first.
+    link_samples: VecDeque<f64>,
+    link_sampled_at: Instant,
+    link_rate: f64,
 }
 
 impl BandwidthEstimator {
@@ -65,8 +82,21 @@ impl BandwidthEstimator {
         (now < expiry).then_some(rate)
     }
 
-    /// Records a body of `byte_count` bytes that began at `start` and has ended.
-    pub(super) fn record_body(&self, byte_count: u64, start: Instant, now: Instant) {
+    /// Records a body of `byte_count` bytes that has ended. It began at `start`, when the node had
+    /// received `earlier_bytes`.
+    pub(super) fn record_body(
+        &self,
+        byte_count: u64,
+        earlier_bytes: u64,
+        start: Instant,
+        now: Instant,
+    ) {
+        let total_bytes = self.count_received_bytes() - earlier_bytes;
+        if CONTENTION.is_slow(byte_count, now - start)
+            && total_bytes >= LINK_SAMPLE_FACTOR_MIN * byte_count
+        {
+            self.peak.lock().record_link_sample(total_bytes, start, now);
+        }
         if byte_count >= SLOW_BODY_BYTES_MIN
             && (byte_count as f64) < SLOW_BODY_BYTES_PER_SECOND * (now - start).as_secs_f64()
         {
@@ -78,5 +108,31 @@ impl BandwidthEstimator {
     pub(super) fn get_peak_rate(&self, now: Instant) -> Option<f64> {
         let peak = self.peak.lock();
         (now < peak.limited_until).then_some(peak.rate)
+    }
+
+    /// Returns the bytes per second of the node's link, if reads have filled it within `duration`.
+    pub(super) fn get_link_rate(&self, duration: Duration, now: Instant) -> Option<f64> {
+        let peak = self.peak.lock();
+        let is_valid = now - peak.link_sampled_at < duration
+            && peak.link_samples.len() >= LINK_SAMPLE_COUNT_MIN
+            && peak.link_rate >= LINK_SAMPLE_SHARE_MIN * peak.rate;
+        is_valid.then_some(peak.link_rate)
+    }
+}
+
+impl Peak {
+    /// Records that `byte_count` bytes have arrived since `start`. Samples do not overlap.
+    fn record_link_sample(&mut self, byte_count: u64, start: Instant, now: Instant) {
+        let rate = byte_count as f64 / (now - start).as_secs_f64();
+        if start < self.link_sampled_at
+            || rate < (LINK_SAMPLE_SHARE_MIN * self.rate).max(LINK_RATE_MIN)
+        {
+            return;
+        }
+        self.link_samples.truncate(LINK_SAMPLE_COUNT - 1);
+        self.link_samples.push_front(rate);
+        let mut rates = Vec::from(self.link_samples.clone());
+        rates.sort_by(f64::total_cmp);
+        (self.link_rate, self.link_sampled_at) = (rates[rates.len() * 3 / 4], now);
     }
 }

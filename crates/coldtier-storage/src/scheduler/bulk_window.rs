@@ -23,7 +23,7 @@ use super::bandwidth::BandwidthEstimator;
 use super::semaphore::{FairSemaphore, Permit};
 
 /// One read at a time, about 30 MB/s.
-const WINDOW_BYTES_MIN: u64 = 4 << 20;
+pub(super) const WINDOW_BYTES_MIN: u64 = 4 << 20;
 /// A segment of 50,000 rows, which an idle node therefore loads in one round trip.
 const WINDOW_BYTES_MAX: u64 = 128 << 20;
 /// With one late read a second, a window stays between one and two times this size.

@@ -11,7 +11,7 @@ use futures::future::{FutureExt, select_all};
 use super::fair_queue::Caller;
 use super::limiter::{Permits, RequestLimiter};
 use super::transfer::{Progress, Transfer, wait_for_expiry};
-use super::{BucketClient, Outcome, Permit, Scheduler, policy};
+use super::{BucketClient, Outcome, PACING_DURATION, Permit, Scheduler, policy};
 use crate::backend::{BodySink, Operation, Request};
 use crate::{BackendError, RequestClass, RequestContext};
 
@@ -88,6 +88,7 @@ impl<'a> Call<'a> {
                     .bulk_controller
                     .lock()
                     .record_foreground_read(tenant, self.created_at);
+                let _pending_read = self.admit_read()?;
                 let byte_count = policy::estimate_bytes(&self.operation);
                 let _pending_bytes = self.scheduler.pending_bytes.try_acquire(byte_count);
                 self.send_until_outage().await
@@ -96,6 +97,26 @@ impl<'a> Call<'a> {
             _ if policy::is_swap(&self.operation) => self.send_swap().await,
             _ => self.send_with_retries().await,
         }
+    }
+
+    /// Refuses a new caller while another one reads from a congested bucket. A conditional read
+    /// usually has no body, so it neither is refused nor counts.
+    fn admit_read(&self) -> Result<Option<Permit>, BackendError> {
+        if matches!(self.operation, Operation::Get { if_none_match: Some(_), .. }) {
+            return Ok(None);
+        }
+        // The lock keeps the first read of a round from refusing its others.
+        let is_busy = self.scheduler.is_busy();
+        let (congestion, counters) = (self.bucket.congestion.lock(), &self.context.counters);
+        if is_busy && congestion.is_congested(self.created_at) {
+            let is_new = !counters.is_admitted() && !counters.is_exempt_from_refusal();
+            if is_new && self.bucket.pending_reads.get_usage().used > 0 {
+                self.scheduler.metrics.lock().overload_count += 1;
+                return Err(BackendError::Throttled);
+            }
+            counters.record_admission();
+        }
+        Ok(self.bucket.pending_reads.try_acquire(1))
     }
 
     async fn send_until_outage(&self) -> Outcome {
@@ -208,6 +229,10 @@ impl<'a> Call<'a> {
     }
 
     async fn send_read(&self, idle_timeout: Duration) -> Outcome {
+        let is_foreground = self.context.class == RequestClass::Foreground;
+        if is_foreground && let Some(rate) = self.scheduler.get_link_rate(PACING_DURATION) {
+            self.scheduler.pacer.wait_for_link(&self.operation, self.context, rate).await;
+        }
         let (start, mut is_late) = (self.runtime.now(), false);
         let report_delays = async {
             loop {
@@ -224,6 +249,9 @@ impl<'a> Call<'a> {
             outcome = self.send_hedged(idle_timeout) => outcome,
             never = report_delays => never,
         };
+        if is_foreground && matches!(self.operation, Operation::Get { range: None, .. }) {
+            self.scheduler.pacer.record_whole_object(self.progress.count_received_bytes());
+        }
         let totals = &mut self.scheduler.metrics.lock().classes[self.context.class as usize];
         totals.read_count += 1;
         totals.late_read_count += u64::from(is_late);
@@ -272,8 +300,10 @@ impl<'a> Call<'a> {
 
     fn try_spend_hedge(&self) -> bool {
         let class = self.context.class;
+        let is_overloaded =
+            self.limiter.is_saturated(self.key) || self.scheduler.is_congested(self.key);
         let is_allowed = self.context.is_hedged
-            && (class == RequestClass::Lease || !self.limiter.is_saturated(self.key))
+            && (class == RequestClass::Lease || !is_overloaded)
             && self.bucket.budgets[class as usize].lock().try_spend_hedge(self.runtime.now());
         self.scheduler.metrics.lock().classes[class as usize].hedge_count += u64::from(is_allowed);
         is_allowed

@@ -10,7 +10,7 @@ use crate::{RequestClass, RequestContext};
 
 /// Each queued item of a tenant defers its next one by this much, so a backlog precedes other tenants
 /// with at most 100 requests a second.
-const TENANT_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const TENANT_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Determines the position of an item.
 #[derive(Clone, Copy)]
@@ -25,6 +25,11 @@ impl Caller {
         let first_request_at = *context.counters.first_request_at.get_or_init(|| now);
         let started_at = if context.class == RequestClass::Bulk { now } else { first_request_at };
         Self { tenant: context.tenant, started_at }
+    }
+
+    /// Returns a caller that started no earlier than `earliest_start`.
+    pub(super) fn defer_start(self, earliest_start: Instant) -> Self {
+        Self { started_at: self.started_at.max(earliest_start), ..self }
     }
 }
 

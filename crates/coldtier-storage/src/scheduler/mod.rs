@@ -11,7 +11,8 @@
 //!
 //! Each class has its own budgets for retries and hedges in each bucket, so a slow bucket takes
 //! nothing from the others. Queues serve the oldest query first, but the backlog of one namespace
-//! yields to the others.
+//! yields to the others. A busy node also [paces](pacer) its reads to a limited link, and refuses
+//! the excess queries of a [congested](congestion) bucket.
 //!
 //! The lease, large uploads and all other requests have separate connection pools. A request that
 //! ends without a response after 0.9 s or more closes the idle connections of its pool, at most
@@ -29,28 +30,33 @@ mod bandwidth;
 mod budget;
 mod bulk_window;
 mod call;
+mod congestion;
 mod fair_queue;
 mod latency;
 mod limiter;
 mod outage;
+mod pacer;
 mod policy;
 mod request_limit;
 mod semaphore;
 mod transfer;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_runtime::Runtime;
 use parking_lot::Mutex;
 
 use self::bandwidth::BandwidthEstimator;
 use self::budget::AttemptBudgets;
-use self::bulk_window::BulkController;
+use self::bulk_window::{BulkController, WINDOW_BYTES_MIN};
 use self::call::Call;
+use self::congestion::CongestionDetector;
 use self::fair_queue::Caller;
 use self::latency::LatencyBaseline;
 use self::limiter::RequestLimiter;
 use self::outage::OutageDetector;
+use self::pacer::Pacer;
 use self::semaphore::FairSemaphore;
 pub(crate) use self::semaphore::Permit;
 use crate::backend::{BodySink, Operation, Response};
@@ -58,8 +64,10 @@ use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics}
 
 /// The GETs that a queued query has left: half of those of a cold query under throttling.
 const READS_PER_QUERY: u64 = 4;
-/// While pending foreground reads need the link for longer, a busy node loads one chunk at a time.
-const BACKLOG_SECONDS_MAX: f64 = 0.06;
+/// Paced reads rarely fill the link, so its rate is measured again this long after the last sample.
+const PACING_DURATION: Duration = Duration::from_secs(10);
+/// Loads stay paced meanwhile.
+const LOAD_PACING_DURATION: Duration = Duration::from_secs(60);
 /// One of 300 nodes' share of the reads of 16 partitions.
 const NODE_READS_PER_SECOND: f64 = 300.0;
 /// The mean wait of a throttled request for the store's next second.
@@ -91,6 +99,7 @@ pub(crate) struct Scheduler {
     /// Counts the bytes of the foreground reads that are queued or in flight. It has no limit.
     pending_bytes: FairSemaphore,
     bandwidth: Arc<BandwidthEstimator>,
+    pacer: Pacer,
     metrics: Mutex<StorageMetrics>,
 }
 
@@ -101,6 +110,9 @@ struct BucketClient {
     /// Indexed by [`RequestClass`].
     budgets: [Mutex<AttemptBudgets>; RequestClass::ALL.len()],
     latency: Mutex<LatencyBaseline>,
+    congestion: Mutex<CongestionDetector>,
+    /// Counts the foreground reads that are queued or in flight. It has no limit.
+    pending_reads: FairSemaphore,
     outage_detector: Arc<OutageDetector>,
     /// Shared by all buckets.
     bandwidth: Arc<BandwidthEstimator>,
@@ -114,6 +126,8 @@ impl Scheduler {
             writes: RequestLimiter::new(&config, 1, runtime.clone()),
             budgets: Default::default(),
             latency: Mutex::default(),
+            congestion: Mutex::default(),
+            pending_reads: FairSemaphore::new(u64::MAX),
             outage_detector: OutageDetector::new(backend.clone(), runtime.clone()),
             bandwidth: bandwidth.clone(),
         };
@@ -121,6 +135,7 @@ impl Scheduler {
             buckets: (0..backend.count_buckets()).map(create_client).map(Arc::new).collect(),
             bulk_controller: BulkController::new(backend.count_buckets(), bandwidth.clone()).into(),
             pending_bytes: FairSemaphore::new(u64::MAX),
+            pacer: Pacer::new(runtime.clone()),
             metrics: Mutex::default(),
             bandwidth,
             backend,
@@ -162,6 +177,18 @@ impl Scheduler {
         keys.iter().any(|key| self.select_read_limiter(key).is_saturated(key))
     }
 
+    /// Returns whether this node is busy, and its bodies from the bucket of `key` wait for others.
+    pub(crate) fn is_contended(&self, key: &str) -> bool {
+        let bucket = &self.buckets[self.backend.select_bucket(key)];
+        self.is_busy() && bucket.congestion.lock().is_contended(self.runtime.now())
+    }
+
+    /// Returns whether this node is busy, and refuses new callers of the bucket of `key`.
+    pub(crate) fn is_congested(&self, key: &str) -> bool {
+        let bucket = &self.buckets[self.backend.select_bucket(key)];
+        self.is_busy() && bucket.congestion.lock().is_congested(self.runtime.now())
+    }
+
     /// Returns the bytes that a request is worth if the partition of any of `keys` is saturated. The
     /// bandwidth counts as unlimited unless reads are late.
     pub(crate) fn compute_request_cost(&self, keys: &[String]) -> Option<u64> {
@@ -195,6 +222,18 @@ impl Scheduler {
         self.bulk_controller.lock().is_busy(self.runtime.now())
     }
 
+    /// Returns the bytes per second of the node's link, if the node is busy and has filled it within
+    /// `duration`.
+    fn get_link_rate(&self, duration: Duration) -> Option<f64> {
+        self.bandwidth.get_link_rate(duration, self.runtime.now()).filter(|_| self.is_busy())
+    }
+
+    fn record_bulk_read(&self, length: u64) {
+        if let Some(rate) = self.get_link_rate(LOAD_PACING_DURATION) {
+            self.pacer.record_bulk_read(length, rate, self.runtime.now());
+        }
+    }
+
     /// Waits for `length` bytes of the bulk windows, for a read of `key`.
     pub(crate) async fn reserve_bulk_read(
         &self,
@@ -205,23 +244,28 @@ impl Scheduler {
         let (bucket_index, now) = (self.backend.select_bucket(key), self.runtime.now());
         let [bucket, node] = self.bulk_controller.lock().update_semaphores(bucket_index, now);
         let caller = Caller::new(context, now);
-        [bucket.acquire(length, caller).await, node.acquire(length, caller).await]
+        let permits = [bucket.acquire(length, caller).await, node.acquire(length, caller).await];
+        self.record_bulk_read(length);
+        permits
     }
 
-    /// Returns whether [`Self::try_reserve_bulk_read`] may succeed.
-    pub(crate) fn has_bulk_capacity(&self, key: &str, max_length: u64) -> bool {
-        let (bucket_index, now) = (self.backend.select_bucket(key), self.runtime.now());
+    /// Returns how many of `max_length` bytes a load may read of `key` now, if any.
+    pub(crate) fn select_load_length(&self, key: &str, max_length: u64) -> Option<u64> {
+        let (is_link_shared, now) =
+            (self.get_link_rate(LOAD_PACING_DURATION).is_some(), self.runtime.now());
+        if is_link_shared && !self.pacer.is_load_due(now) {
+            return None;
+        }
+        let bucket_index = self.backend.select_bucket(key);
         let semaphores = self.bulk_controller.lock().update_semaphores(bucket_index, now);
         let [bucket, node] = semaphores.map(|semaphore| semaphore.get_usage());
-        let length = max_length.min(bucket.limit).min(node.limit);
-        let is_yielding = node.used > 0 && self.has_foreground_backlog();
-        bucket.has_capacity(length) && node.has_capacity(length) && !is_yielding
-    }
-
-    /// Returns whether the reads that queries wait for will occupy a limited link for a while.
-    fn has_foreground_backlog(&self) -> bool {
-        let rate = self.bandwidth.get_peak_rate(self.runtime.now()).filter(|_| self.is_busy());
-        rate.is_some_and(|rate| self.count_pending_bytes() as f64 > rate * BACKLOG_SECONDS_MAX)
+        let window = bucket.limit.min(node.limit);
+        // A store that has narrowed the window, or throttles, is short of connections or requests.
+        let is_short = is_link_shared
+            && window >= 2 * WINDOW_BYTES_MIN
+            && !self.buckets[bucket_index].reads.is_throttled(key);
+        let length = max_length.min(if is_short { pacer::LOAD_LENGTH } else { window });
+        (bucket.has_capacity(length) && node.has_capacity(length)).then_some(length)
     }
 
     /// Reserves up to `max_length` bytes of the bulk windows without waiting, and returns how many.
@@ -230,11 +274,11 @@ impl Scheduler {
         key: &str,
         max_length: u64,
     ) -> Option<(u64, [Permit; 2])> {
-        if !self.has_bulk_capacity(key, max_length) {
-            return None;
-        }
+        let max_length = self.select_load_length(key, max_length)?;
         let (bucket_index, now) = (self.backend.select_bucket(key), self.runtime.now());
-        self.bulk_controller.lock().try_reserve_bytes(bucket_index, max_length, now)
+        let reservation =
+            self.bulk_controller.lock().try_reserve_bytes(bucket_index, max_length, now);
+        reservation.inspect(|&(length, _)| self.record_bulk_read(length))
     }
 
     pub(crate) fn get_metrics(&self) -> StorageMetrics {

@@ -42,6 +42,8 @@ pub(super) struct Transfer {
 #[derive(Default)]
 struct Body {
     started_at: Option<Instant>,
+    /// The bytes that the node had received at `started_at`.
+    earlier_bytes: u64,
     length: u64,
     /// Empty if the body is shared.
     bytes: Vec<u8>,
@@ -122,8 +124,9 @@ impl Transfer {
                 self.write_part(bytes);
             }
             let (mut body, now) = (self.body.lock(), self.progress.runtime.now());
-            let bandwidth = &self.progress.bucket.bandwidth;
-            bandwidth.record_body(body.length, body.started_at.unwrap_or(now), now);
+            let (bucket, start) = (&self.progress.bucket, body.started_at.unwrap_or(now));
+            bucket.bandwidth.record_body(body.length, body.earlier_bytes, start, now);
+            bucket.congestion.lock().record_body(body.length, start, now);
             *bytes = std::mem::take(&mut body.bytes).into();
         }
         response
@@ -155,6 +158,7 @@ impl BodySink for Transfer {
     fn start_body(&self, body_length: u64, object_length: u64) {
         let mut body = self.body.lock();
         body.started_at = Some(self.record_arrival());
+        body.earlier_bytes = self.progress.bucket.bandwidth.count_received_bytes();
         match &self.progress.shared_body {
             Some(shared) => shared.sink.start_body(body_length, object_length),
             None => body.bytes.reserve_exact(body_length as usize),

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_storage::backend::Operation;
-use coldtier_storage::{Backend, BucketRouter, CachedObject, RequestClass};
-use futures::future::join_all;
+use coldtier_storage::{
+    Backend, BucketRouter, CachedObject, LoadPolicy, RequestClass, RequestContext, StorageError,
+};
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::model_store::{Behavior, LATENCY, ModelStore};
@@ -150,4 +152,126 @@ async fn loads_of_a_busy_node_leave_half_of_a_limited_link_to_queries() {
     }
     let loaded_bytes = cache.get_metrics().prefetch_bytes - earlier_bytes;
     assert!(loaded_bytes as f64 > 75e6 * start.elapsed().as_secs_f64(), "{loaded_bytes}");
+}
+
+/// The count and the length of the GETs in each round of a cold query.
+const QUERY_ROUNDS: [(u64, u64); 3] = [(1, 300_000), (4, 150_000), (10, 10_000)];
+const QUERY_BYTES: f64 = 1e6;
+
+/// Returns the result and the duration of `rounds` for `tenant`.
+async fn time_rounds(
+    client: &Client,
+    tenant: u64,
+    rounds: &[(u64, u64)],
+) -> (Result<(), StorageError>, Duration) {
+    let context = RequestContext { tenant, ..client.create_context(RequestClass::Foreground) };
+    let start = Instant::now();
+    for &(request_count, length) in rounds {
+        let read = |_| client.storage.get_object_part(KEY, Some(0..length), None, &context);
+        if let Err(error) = try_join_all((0..request_count).map(read)).await {
+            return (Err(error), start.elapsed());
+        }
+    }
+    (Ok(()), start.elapsed())
+}
+
+/// Sends `rate` cold queries a second for `seconds`, to `clients` in turn.
+async fn send_cold_queries(
+    clients: &[Client],
+    rate: u32,
+    seconds: u32,
+) -> Vec<(Result<(), StorageError>, Duration)> {
+    let send_query = async |index: u32| {
+        sleep(Duration::from_secs(index.into()) / rate).await;
+        time_rounds(&clients[index as usize % clients.len()], index.into(), &QUERY_ROUNDS).await
+    };
+    join_all((0..rate * seconds).map(send_query)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn congested_bucket_refuses_the_excess_at_once_and_recovers() {
+    let fixture = Fixture::new(MIB).await;
+    fixture.store.limit_bandwidth(40);
+    for (node_count, rate) in [(3, 80), (6, 120)] {
+        let clients = Vec::from_iter((0..node_count).map(|_| Client::new(fixture.store.clone())));
+        let send_later = async {
+            sleep(Duration::from_secs(35)).await;
+            send_cold_queries(&clients[..1], 20, 2).await
+        };
+        let (results, later_results) =
+            tokio::join!(send_cold_queries(&clients, rate, 30), send_later);
+        let answered_count = results.iter().filter(|(result, _)| result.is_ok()).count();
+        let share = answered_count as f64 * QUERY_BYTES / 40e6 / 30.0;
+        assert!(share >= 0.8, "answered queries used {share} of the bandwidth");
+        for (result, duration) in results.iter().filter(|(result, _)| result.is_err()) {
+            assert!(matches!(result, Err(StorageError::Overloaded { .. })), "{result:?}");
+            assert_eq!(*duration, Duration::ZERO);
+        }
+        for (result, duration) in later_results {
+            assert!(result.is_ok() && duration < 4 * LATENCY, "{result:?} after {duration:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_first_bytes_refuse_no_query() {
+    let fixture = Fixture::new(MIB).await;
+    fixture.store.set_script(|_| Behavior::Answer(Duration::from_millis(900)));
+    let results = send_cold_queries(std::slice::from_ref(&fixture.client), 20, 5).await;
+    assert!(results.iter().all(|(result, _)| result.is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn contended_bucket_pauses_a_load_at_the_bytes_of_its_queries() {
+    let fixture = Fixture::new(64 * MIB).await;
+    fixture.store.limit_bandwidth(10);
+    let cache = fixture.client.create_cache(1024 * MIB, None);
+    let object = fixture.open_object(&cache);
+    let use_object = async {
+        sleep(Duration::from_secs(1)).await;
+        for _ in 0..5 {
+            object.record_use(&[0..64 * MIB], LoadPolicy::Speculative);
+            sleep(2 * LATENCY).await;
+        }
+    };
+    let send_query = async |index: u32| {
+        sleep(LATENCY * 3 / 4 * index).await;
+        time_rounds(&fixture.client, index.into(), &[(1, 400_000)]).await.0.unwrap();
+    };
+    tokio::join!(use_object, join_all((0..170).map(send_query)));
+    // Five queries cost 7.5 MB, and the last chunk may exceed that.
+    let loaded_bytes = cache.get_metrics().prefetch_bytes;
+    assert!((7 * MIB..=16 * MIB).contains(&loaded_bytes), "{loaded_bytes}");
+    wait_for_prefetch(&object).await;
+    assert!(cache.get_metrics().prefetch_bytes >= 64 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_on_a_full_link_does_not_delay_an_older_query() {
+    let fixture = Fixture::new(MIB).await;
+    let client = &fixture.client;
+    fixture.store.limit_bandwidth(200);
+    client.start_foreground_traffic().await;
+    let time_query_and_burst = async || {
+        let send_burst = async {
+            sleep(LATENCY - Duration::from_millis(5)).await;
+            time_rounds(client, 11, &[(40, MIB)]).await.1
+        };
+        let query = time_rounds(client, 10, &[(1, 300_000), (4, MIB), (10, 10_000)]);
+        let ((_, query_duration), burst_duration) = tokio::join!(query, send_burst);
+        (query_duration.as_millis(), burst_duration.as_millis())
+    };
+    // The node measures its link during the first bursts.
+    assert!(time_query_and_burst().await.0 > 450);
+    for _ in 0..4 {
+        time_query_and_burst().await;
+    }
+    // Alone, the query takes 265 ms. The link needs 231 ms for both after the first byte.
+    let (query_ms, burst_ms) = time_query_and_burst().await;
+    assert!(query_ms < 300 && burst_ms < 330, "{query_ms} and {burst_ms} ms");
+
+    // A rate that has become too low is forgotten.
+    fixture.store.limit_bandwidth(100_000);
+    sleep(Duration::from_secs(10)).await;
+    assert!(time_query_and_burst().await.1 < 95);
 }

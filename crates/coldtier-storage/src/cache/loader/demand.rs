@@ -18,6 +18,10 @@ const BURST_USE_COUNT: u32 = 8;
 const BYTES_PER_REUSE: f64 = 24e6;
 /// The queries of a larger object cost more, so this many reuses justify any load.
 const REUSE_COUNT_MAX: f64 = 16.0;
+/// The bytes of a cold query at 50,000 rows.
+const QUERY_BYTES: f64 = 1.5e6;
+/// A cold query of a larger object reads about this share of it.
+const QUERY_SHARE_MIN: f64 = 0.008;
 /// Lets a caller that polls see its load end, even if the cache has not kept all of it.
 const RELOAD_DELAY: Duration = Duration::from_secs(5);
 
@@ -78,6 +82,18 @@ impl Demand {
     /// Returns the misses that a load saves per byte.
     pub(super) fn compute_priority(&self, now: Instant) -> f64 {
         self.count_uses(now) / sum_lengths(&self.ranges).max(1) as f64
+    }
+
+    /// Returns the bytes that the recent uses would have read without a cache.
+    pub(super) fn estimate_query_bytes(&self, now: Instant) -> u64 {
+        let query_bytes = QUERY_BYTES.max(sum_lengths(&self.ranges) as f64 * QUERY_SHARE_MIN);
+        (self.count_uses(now) * query_bytes) as u64
+    }
+
+    /// Returns whether the recent uses are many, and would have read as many bytes as a load.
+    pub(in crate::cache) fn has_reached_break_even(&self, now: Instant) -> bool {
+        self.count_uses(now) >= REUSE_COUNT_MAX
+            && self.estimate_query_bytes(now) >= sum_lengths(&self.ranges)
     }
 
     /// Returns whether the reuse so far justifies a load. `byte_cost` is relative to the usual cost.

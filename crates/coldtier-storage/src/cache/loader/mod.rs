@@ -13,6 +13,9 @@
 //! | The node is *busy*: six or more namespaces read from the store within 0.5 s | After one further use for each 24 MB, and at most 16 |
 //! | `hint_cache_warm`, a handover or a new replica | Always |
 //!
+//! While its bucket is contended, the load of a busy node pauses once it has read as many bytes as
+//! the recent uses would have, unless it is in the last row.
+//!
 //! A handover also copies segments from the disk to free memory, for up to 3 s in each pass, so a
 //! restarted node does not serve a hot namespace from its disk.
 //!
@@ -320,7 +323,15 @@ impl Load {
         let CachedObject { tiers, object } = &target;
         let scheduler = tiers.storage.get_scheduler();
         // Most queued loads wait in most passes, and finding a chunk searches every tier.
-        self.blocked_chunk.take_if(|(key, length)| scheduler.has_bulk_capacity(key, *length));
+        let policy = self.policy;
+        let is_paused = |key: &str, position: u64| {
+            policy != LoadPolicy::Unconditional
+                && scheduler.is_contended(key)
+                && position >= object.demand.lock().estimate_query_bytes(now)
+        };
+        self.blocked_chunk.take_if(|(key, length)| {
+            scheduler.select_load_length(key, *length).is_some() && !is_paused(key, self.position)
+        });
         if self.blocked_chunk.is_some() || self.is_query_running(now) {
             return;
         }
@@ -331,8 +342,9 @@ impl Load {
                 return;
             }
             let stored_key = object.locate_range(chunk[0].clone()).swap_remove(0).stored_key;
+            let reserve = || scheduler.try_reserve_bulk_read(&stored_key, sum_lengths(&chunk));
             let Some((length, permits)) =
-                scheduler.try_reserve_bulk_read(&stored_key, sum_lengths(&chunk))
+                (!is_paused(&stored_key, self.position)).then(reserve).flatten()
             else {
                 self.blocked_chunk = Some((stored_key, sum_lengths(&chunk)));
                 return;
