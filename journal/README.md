@@ -84,6 +84,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Three query phases](query-phases.md)
 - [The read path: two classes, one loader, one client a bucket](read-path.md)
 - [The read planner](read-planner.md)
+- [Reads before builds](reads-before-builds.md)
 - [Real clients, real files and a first user](real-clients.md)
 - [The recall audit](recall-audit.md)
 - [Calibrating the probe when a segment is built](recall-calibration.md)

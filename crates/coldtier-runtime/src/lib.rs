@@ -4,6 +4,7 @@
 //! in production ([`SystemPlatform`]) and in a deterministic simulation (any other [`Platform`]).
 
 mod admission;
+mod build_gate;
 mod connect;
 mod connection_budget;
 mod expiring_map;

@@ -54,6 +54,13 @@ pub enum BlockingClass {
     BulkDisk,
 }
 
+impl BlockingClass {
+    /// Returns whether the functions of this class wait while reads have a backlog.
+    pub(crate) fn is_suspendable(self) -> bool {
+        matches!(self, Self::Bulk | Self::Flush | Self::Background | Self::LongRunning)
+    }
+}
+
 /// See [`Platform::start_thread_cpu_clock`].
 pub type CpuClock = Box<dyn Fn() -> Duration + Send>;
 
@@ -86,6 +93,10 @@ pub trait Platform: Send + Sync + 'static {
     fn wait_for_exclusive_turn(&self, _position: u64) -> BoxFuture<'static, ()> {
         self.yield_to_ready_tasks()
     }
+    /// Records that a read has waited long for a core.
+    fn record_read_backlog(&self) {}
+    /// Blocks the calling thread during a short backlog of reads.
+    fn wait_for_read_backlog(&self) {}
     /// Returns uniformly distributed bits.
     fn generate_random(&self) -> u64;
     /// Runs `task` to completion.

@@ -173,13 +173,25 @@ impl Runtime {
         *output.downcast().expect("the scheduler returns the output of the function")
     }
 
+    /// Blocks a function of `class` while it must yield its core to a backlog of reads. Each function
+    /// starts with this call, and a long one should repeat it.
+    pub fn yield_to_read_backlog(&self, class: BlockingClass) {
+        if class.is_suspendable() {
+            self.0.wait_for_read_backlog();
+        }
+    }
+
     pub(crate) async fn run_on_pool<T: Send + 'static>(
         &self,
         class: BlockingClass,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (sender, receiver) = oneshot::channel();
-        let run = move || drop(sender.send(catch_unwind(AssertUnwindSafe(function))));
+        let ((sender, receiver), runtime) = (oneshot::channel(), self.clone());
+        let run = move || {
+            runtime.yield_to_read_backlog(class);
+            drop(runtime);
+            drop(sender.send(catch_unwind(AssertUnwindSafe(function))));
+        };
         self.0.spawn_blocking(class, Box::new(run));
         match receiver.await {
             Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),

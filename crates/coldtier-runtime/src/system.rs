@@ -6,11 +6,13 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, FutureExt};
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use crate::build_gate::BuildGate;
 use crate::function_pool::FunctionPool;
 use crate::instant::Instant;
 use crate::platform::{
@@ -59,6 +61,7 @@ pub struct SystemPlatform {
     scan_pool: ThreadPool,
     background_pool: ThreadPool,
     long_running_pool: ThreadPool,
+    build_gate: Mutex<BuildGate>,
 }
 
 /// A Tokio runtime that may be dropped inside another one.
@@ -115,6 +118,7 @@ impl SystemPlatform {
         let throttle_thread = || lower_thread_priority(THROTTLED_NICE_VALUE);
         Ok(Self {
             normal_executor: Handle::current(),
+            build_gate: Mutex::default(),
             control_executor: OwnedExecutor::start("control", &mut Builder::new_current_thread())?,
             bulk_executor: OwnedExecutor::start("bulk-io", &mut bulk_builder)?,
             // Reads and writes may each take half of `thread_count`, rounded up.
@@ -219,6 +223,20 @@ impl Platform for SystemPlatform {
                 }
             }
         })
+    }
+
+    fn record_read_backlog(&self) {
+        self.build_gate.lock().record_backlog(self.now());
+    }
+
+    fn wait_for_read_backlog(&self) {
+        loop {
+            let remaining_time = self.build_gate.lock().get_remaining_time(self.now());
+            if remaining_time.is_zero() {
+                return;
+            }
+            std::thread::sleep(remaining_time);
+        }
     }
 
     fn generate_random(&self) -> u64 {

@@ -21,7 +21,9 @@
 //!   answer in the last minute pass those that have yet to show whether they are slow.
 //! - A query that misses the cache waits up to 3 s for memory while none has been refused, so that
 //!   a cache loss fails no query. It keeps none for what other queries have cached meanwhile.
-//! - For 5 s after a read has left a failed owner, every read waits as long for a thread.
+//! - For 15 s after a read has left a failed owner, every read waits as long for a thread. After
+//!   150 ms it counts as started, so the oldest goes first.
+//! - While reads wait over 20 ms for a thread, builds of low priority are suspended, for up to 2 s.
 //! - A write waits as long for the memory of its head, and then up to 7 s for that of its rows.
 //!   Once a patch of over 8 MiB of rows has that, it waits for more until its deadline.
 //! - A body above 512 KiB waits up to 45 s, which paces a bulk load by its decompressed size. Its
@@ -196,6 +198,12 @@ impl Admission {
     pub fn get_reserved_bytes(&self) -> u64 {
         self.memory[Budget::Queries].get_held_amount()
             + self.memory[Budget::Units].get_held_amount()
+    }
+
+    /// Returns whether the waiters of `queue` are reads that lack only a core.
+    fn is_read_thread_queue(&self, queue: &Arc<FairQueue>) -> bool {
+        let queues = [&self.read_polls, &self.read_forwards, &self.read_functions];
+        queues.into_iter().any(|other| Arc::ptr_eq(other, queue))
     }
 
     fn is_slow_tenant(&self, kind: RequestKind, tenant: u64) -> bool {

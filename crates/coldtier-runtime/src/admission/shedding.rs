@@ -30,8 +30,9 @@ const REFUSAL_BUCKET_COUNT: usize = 4096;
 /// It spans the time in which a queue tries the long timeout again.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
-/// A failover ends within this time, together with the writes that have waited for it.
-const FAILOVER_DURATION: Duration = Duration::from_secs(5);
+/// Covers the writes that have waited for a failover, their merges, and the first exchange of slots
+/// that evens out the load of the survivors.
+pub(super) const FAILOVER_DURATION: Duration = Duration::from_secs(15);
 
 pub(super) struct SheddingState {
     read_limit: ReadLimit,

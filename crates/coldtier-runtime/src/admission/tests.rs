@@ -424,7 +424,35 @@ async fn backlog_of_two_seconds_is_served_only_during_a_failover() {
     for is_served in [true, false] {
         let (_, refused) = send_requests(&admission, &queue, 0, (200, Duration::ZERO)).await;
         assert_eq!(refused.is_empty(), is_served);
-        sleep(Duration::from_secs(3)).await;
+        sleep(shedding::FAILOVER_DURATION - Duration::from_secs(2)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn busiest_tenant_does_not_bear_the_whole_backlog_of_a_failover() {
+    for is_in_failover in [true, false] {
+        let admission = start_virtual_node();
+        let queue = &admission.read_functions;
+        // The queue serves 300 requests a second. Tenant 0 sends 100, and the others 267.
+        let send_other_requests = async |tenant| {
+            sleep(5 * tenant as u32 * MILLISECOND).await;
+            send_requests(&admission, queue, tenant, (14, 150 * MILLISECOND)).await
+        };
+        // The first requests precede it.
+        let start_failover = async {
+            sleep(100 * MILLISECOND).await;
+            is_in_failover.then(|| admission.record_failover())
+        };
+        let (busiest, others, _) = tokio::join!(
+            send_requests(&admission, queue, 0, (150, 10 * MILLISECOND)),
+            join_all((1..=40).map(send_other_requests)),
+            start_failover
+        );
+        let mut results = others.iter().chain([&busiest]);
+        let is_served = |(granted, refused): &(Vec<Duration>, Vec<Duration>)| {
+            refused.is_empty() && granted.iter().all(|&wait| wait < 700 * MILLISECOND)
+        };
+        assert_eq!(results.all(is_served), is_in_failover);
     }
 }
 

@@ -23,6 +23,12 @@ use crate::runtime::CURRENT_SCHEDULER;
 /// which takes up to about this long. Such a queue drains by itself, so nothing is refused.
 const CACHE_MISS_BURST_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A longer wait for a core is a backlog. Below the objective of a warm query, builds may cause it.
+const BACKLOG_DELAY: Duration = Duration::from_millis(20);
+
+/// During a failover, a read that has waited this long for a core passes all newer ones.
+const PROMOTION_DELAY: Duration = Duration::from_millis(150);
+
 /// The least reservation of a query that misses the cache: the size of a large head.
 const CACHE_MISS_BYTES_MIN: u64 = 1 << 20;
 
@@ -389,15 +395,41 @@ impl Ticket {
             return Ok(permit);
         }
         let TicketState { queued_time, has_passed_limit, .. } = *self.state.lock();
-        let queued_at = runtime.now();
+        let (queued_at, is_thread_queue) =
+            (runtime.now(), self.admission.is_read_thread_queue(queue));
         let timeout = QUEUE_TIMEOUT.saturating_sub(queued_time).max(STANDING_QUEUE_TIMEOUT);
-        let is_granted =
-            permit.wait_with_timeout(runtime, timeout, &get_burst_timeout, has_passed_limit).await;
+        let wait = permit.wait_with_timeout(runtime, timeout, &get_burst_timeout, has_passed_limit);
+        let is_granted = tokio::select! {
+            biased;
+            is_granted = wait => is_granted,
+            () = self.wait_for_promotion(queue), if is_thread_queue => {
+                let phase = RequestPhase::Started { ticket_number: self.number };
+                permit = queue.enqueue_request(runtime, holder, amount, phase);
+                permit.wait_with_timeout(runtime, timeout, || CACHE_MISS_BURST_TIMEOUT, true).await
+            }
+        };
+        let delay = runtime.now() - queued_at;
         if get_burst_timeout().is_zero() {
-            self.state.lock().queued_time += runtime.now() - queued_at;
+            self.state.lock().queued_time += delay;
+        }
+        if is_thread_queue && delay > BACKLOG_DELAY {
+            runtime.0.record_read_backlog();
         }
         self.state.lock().is_refused |= !is_granted;
         is_granted.then_some(permit).ok_or(Overloaded { resource_name: queue.resource_name })
+    }
+
+    /// Completes when a waiting read should be served by its age. With turns by tenant, the busiest
+    /// one would wait until the end of a failover's backlog, which takes several times as long as
+    /// the work in it. Under an overload the turns protect the others.
+    async fn wait_for_promotion(&self, queue: &FairQueue) {
+        loop {
+            self.admission.runtime.sleep(PROMOTION_DELAY).await;
+            let now = self.admission.runtime.now();
+            if self.admission.is_in_failover(now) && !queue.is_refusing(now) {
+                return;
+            }
+        }
     }
 
     /// Like [`Self::acquire_in_order`], but returns at once. Later requests wait behind the permit.

@@ -32,8 +32,13 @@ use crate::rpc::{PeerMessage, STALL_CHECK_INTERVAL};
 const HEAD_PREFETCH_DELAY: Duration = Duration::from_millis(50);
 
 /// The reads in flight of those that clients sent while this node was paused. Forwarded at once, they
-/// would overload the other nodes; this many delay another read by about 30 ms of one core.
+/// would overload the other nodes.
 const RESUMED_READ_COUNT_MAX: u64 = 64;
+
+/// Such a read first counts this many times. Few warm ones then queue on a server, where a busy
+/// namespace gets one turn in each round, while cold ones still overlap.
+const NEW_READ_WEIGHT: u64 = 8;
+const NEW_READ_DURATION: Duration = Duration::from_millis(30);
 
 /// A pooled connection may have been closed, so a live peer gets a read on a second one.
 const CONNECTION_ATTEMPT_COUNT: usize = 2;
@@ -91,7 +96,8 @@ enum Attempt<'a> {
 }
 
 pub(crate) fn create_resumed_read_queue() -> Arc<FairQueue> {
-    FairQueue::new("forwarding", RESUMED_READ_COUNT_MAX, RESUMED_READ_COUNT_MAX)
+    let capacity = RESUMED_READ_COUNT_MAX - 1 + NEW_READ_WEIGHT;
+    FairQueue::new("forwarding", capacity, capacity)
 }
 
 fn uses_pin(request: &NamespaceRequest) -> bool {
@@ -147,10 +153,10 @@ impl Routing {
             request.parts.extensions.get(),
             Some(ArrivalState(Err(WriteRefusal::RecentlyPaused)))
         );
-        let _permit = match received {
-            None if was_paused => {
-                Some(request.get_ticket().acquire_in_order(&self.resumed_reads, 1).await)
-            }
+        let mut permit = match received {
+            None if was_paused => Some(
+                request.get_ticket().acquire_in_order(&self.resumed_reads, NEW_READ_WEIGHT).await,
+            ),
             _ => None,
         };
         if was_paused || !self.cluster.is_ready() {
@@ -163,6 +169,9 @@ impl Routing {
         }
         if let Some(header) = received {
             self.cluster.request_epoch(header.term_epoch);
+            if header.is_fallback {
+                self.replicator.admission.record_failover();
+            }
         }
         let mut read = Read {
             routing: self,
@@ -181,7 +190,18 @@ impl Routing {
             return create_refusal(map_epoch, EngineError::from(NotOwner).into());
         };
         let has_next_target = read.is_query() && received.is_some_and(|header| !header.is_fallback);
-        let response = read.try_targets(targets).await;
+        let reduce_weight = async {
+            if let Some(permit) = &mut permit {
+                self.runtime.sleep(NEW_READ_DURATION).await;
+                permit.shrink_to(1);
+            }
+            std::future::pending().await
+        };
+        let response = tokio::select! {
+            biased;
+            response = read.try_targets(targets) => response,
+            never = reduce_weight => never,
+        };
         // A cold successor would only spread an overload, but it is faster than a starved node.
         if response.status() == StatusCode::TOO_MANY_REQUESTS
             && has_next_target

@@ -12,6 +12,7 @@ use coldtier_runtime::{BlockingClass, Runtime};
 use coldtier_storage::RequestContext;
 
 use super::LocalBuildRunner;
+use super::cancellation::Caller;
 use super::memory::check_build_size;
 use super::output::FinishedSegment;
 use crate::Result;
@@ -48,7 +49,7 @@ impl LocalBuildRunner {
         documents: Vec<Document>,
         reservation: MemoryReservation,
         options: BuildOptions,
-        caller: Weak<()>,
+        caller: Weak<Caller>,
     ) -> Result<StagedDocuments, IndexError> {
         let (version, scratch_directory) =
             (options.format_version, self.get_scratch_directory(options));

@@ -13,7 +13,7 @@ use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestContext, StorageError, UploadSource, create_upload_pipe};
 
 use super::LocalBuildRunner;
-use super::cancellation::{CancellableWriter, run_cancellable};
+use super::cancellation::{Caller, CancellableWriter, run_cancellable};
 use crate::Result;
 use crate::build::job::{BuildOccasion, BuildOutput, OutputName};
 use crate::head::{ObjectName, SegmentDescriptor};
@@ -36,7 +36,10 @@ pub(crate) struct FinishedSegment {
 
 impl FinishedSegment {
     /// Finishes `builder` in memory. `caller` is from [`run_cancellable`].
-    pub(crate) fn finish(builder: SegmentBuilder, caller: Weak<()>) -> Result<Self, IndexError> {
+    pub(crate) fn finish(
+        builder: SegmentBuilder,
+        caller: Weak<Caller>,
+    ) -> Result<Self, IndexError> {
         let is_encrypted = builder.requires_encryption();
         let inner = Vec::with_capacity(builder.estimate_data_length());
         let (built, writer) =
