@@ -36,6 +36,7 @@ The store answers each GET after the same time, so the order in which GETs are s
 | The same, and loads start only on an idle link, one body at a time: chunks of 8; 4; 3; **2 MiB** | 363; 346; 339; 334 | 308; 298; 293; 290 | 78; 74; 67; 58 |
 | At 2 MiB, an estimate of 160; 180; 200; 220 MB/s | 342; 326; 330; 341 | 309; 295; 291; 291 | 52 to 59 |
 | Also no load for 100 ms after a round of 4 MB | No change | | |
+| With 82 MB/s of loads and five seeds: the longest GET of a round first; also a tenant yields by bytes instead of GETs | 3 less; 3 less | | |
 
 **Wrong guess** of the earlier entry: that pacing does not help. It paced the GETs of one object, and left the order between queries to the link.
 

@@ -71,12 +71,18 @@ Each row is one seed of 40 s in virtual time. The model loses no packets, so it 
 | Before | 0; 37 | 10,734, 21,665 | 8,554, 14,127 |
 | Only the pause of loads, in its first form | 0; 131 | 11,080, 22,675 | 8,912, 14,572 |
 | One query at a time, after 2 s of slow bodies | 1,972; 0 | 3,525, 7,873 | 1,950, 4,061 |
-| **After 1 s** | 2,097; 0 | 2,363, 5,336 | 1,994, 3,616 |
+| After 1 s | 2,097; 0 | 2,363, 5,336 | 1,994, 3,616 |
 | Also two refusals after each admission | 2,403; 0 | 2,041, 4,573 | 1,572, 2,775 |
 | After 2 s, with refusals in proportion to the delay | 2,287; 0 | 3,190, 7,771 | 1,463, 2,572 |
 | The same without units for hot segments | 4,047; 0 | 2,807, 7,365 | 1,559, 2,612 |
+| After 1 s, and with the final rule for loads | 1,833; 0 | 1,992, 4,685 | |
+| Unfinished bodies count too | 1,757; 0 | 1,944, 4,503 | |
+| **A relapse within 2 s counts at once** | 1,852; 0 | 1,881, 4,470 | |
 
 The bucket sent 85% to 90% of its limit in every row. Further refusals gain a fifth of the latency for a seventh more errors and more state, and were not kept.
+
+The last two rows matter in a severe overload. At 20 times the bandwidth, no body ended before its deadline, so no evidence arrived. At 6 times, each fast body admitted another second of demand:
+answered queries used 76% of the bandwidth, and 92% with the last row. They use 91% to 99% at 2 to 4 times. At 6 times, 31 of 7,200 queries still exceed a deadline of 10 s.
 
 **Refusals alone keep a node cold.** The busiest namespaces lose most queries, and a load gets only one connection's share. So a segment whose queries have read as many bytes as it has
 is read in units, and those queries are not refused. That halves the refusals.

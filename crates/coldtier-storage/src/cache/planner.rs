@@ -13,6 +13,7 @@
 //! flight. In a congested bucket they do so as soon as they have read as many bytes as the segment
 //! has, and are not refused. Otherwise a query waits for a load only under throttling.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -76,11 +77,12 @@ pub(super) fn plan_round(
     let Some(request_cost) = request_cost else {
         let is_short = |reads: &Vec<Range<u64>>| sum_lengths(reads) <= BUSY_ROUND_BYTES_MAX;
         let reads = is_busy.then(|| CostModel::BUSY.plan_reads(ranges)).filter(is_short);
-        return reads
-            .unwrap_or_else(|| plan_foreground_reads(ranges))
-            .into_iter()
-            .map(|range| vec![range])
-            .collect();
+        let mut reads = reads.unwrap_or_else(|| plan_foreground_reads(ranges));
+        if is_busy {
+            // A paced round ends sooner if its last GET is short.
+            reads.sort_by_key(|range| Reverse(get_length(range)));
+        }
+        return reads.into_iter().map(|range| vec![range]).collect();
     };
     let cost_min = if is_request_limited { LIMITED_COST_BYTES_MIN } else { REQUEST_COST_BYTES };
     let request_cost = request_cost.clamp(cost_min, READ_LENGTH_MAX);

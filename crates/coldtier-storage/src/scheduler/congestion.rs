@@ -22,11 +22,13 @@ const TOLERATED_BYTES: u64 = 256 << 10;
 const FAST_BODY_BYTES_MIN: u64 = 64 << 10;
 /// Slow bodies are forgotten this long after the last one.
 const EVIDENCE_DURATION: Duration = Duration::from_secs(10);
+/// A state that returns this soon needs no duration, in which the excess would queue again.
+const RELAPSE_INTERVAL: Duration = Duration::from_secs(2);
 /// Just below the lowest rate that S3 is reported to give one request.
 pub(super) const CONTENTION: Threshold =
     Threshold { bytes_per_second: 20e6, body_count: 2, duration: Duration::ZERO };
 /// A cold query takes about a second. A shorter queue is absorbed, like the burst after a cache loss.
-const CONGESTION: Threshold =
+pub(super) const CONGESTION: Threshold =
     Threshold { bytes_per_second: 2.5e6, body_count: 4, duration: Duration::from_secs(1) };
 
 /// The evidence that a state needs: `body_count` bodies below `bytes_per_second`, over `duration`.
@@ -46,8 +48,10 @@ pub(super) struct CongestionDetector {
 #[derive(Default)]
 struct SlowBodies {
     count: u32,
-    first_ended_at: Instant,
-    last_ended_at: Instant,
+    first_recorded_at: Instant,
+    last_recorded_at: Instant,
+    /// When a fast body last ended the state.
+    recovered_at: Instant,
 }
 
 impl Threshold {
@@ -57,10 +61,10 @@ impl Threshold {
 }
 
 impl CongestionDetector {
-    /// Records a body of `byte_count` bytes that began at `start` and has ended.
+    /// Records that a body has received `byte_count` bytes since `start`.
     pub(super) fn record_body(&mut self, byte_count: u64, start: Instant, now: Instant) {
-        self.contention.record_body(CONTENTION.is_slow(byte_count, now - start), byte_count, now);
-        self.congestion.record_body(CONGESTION.is_slow(byte_count, now - start), byte_count, now);
+        self.contention.record_body(&CONTENTION, byte_count, start, now);
+        self.congestion.record_body(&CONGESTION, byte_count, start, now);
     }
 
     pub(super) fn is_contended(&self, now: Instant) -> bool {
@@ -73,20 +77,30 @@ impl CongestionDetector {
 }
 
 impl SlowBodies {
-    fn record_body(&mut self, is_slow: bool, byte_count: u64, now: Instant) {
-        if is_slow {
-            if self.count == 0 || now - self.last_ended_at > EVIDENCE_DURATION {
-                (self.count, self.first_ended_at) = (0, now);
+    fn record_body(
+        &mut self,
+        threshold: &Threshold,
+        byte_count: u64,
+        start: Instant,
+        now: Instant,
+    ) {
+        if threshold.is_slow(byte_count, now - start) {
+            if self.count == 0 || now - self.last_recorded_at > EVIDENCE_DURATION {
+                (self.count, self.first_recorded_at) = (0, now);
             }
-            (self.count, self.last_ended_at) = (self.count.saturating_add(1), now);
+            (self.count, self.last_recorded_at) = (self.count.saturating_add(1), now);
         } else if byte_count >= FAST_BODY_BYTES_MIN {
+            if self.is_sufficient(threshold, now) {
+                self.recovered_at = now;
+            }
             self.count = 0;
         }
     }
 
     fn is_sufficient(&self, threshold: &Threshold, now: Instant) -> bool {
+        let is_relapse = self.first_recorded_at - self.recovered_at < RELAPSE_INTERVAL;
         self.count >= threshold.body_count
-            && self.last_ended_at - self.first_ended_at >= threshold.duration
-            && now - self.last_ended_at <= EVIDENCE_DURATION
+            && (is_relapse || self.last_recorded_at - self.first_recorded_at >= threshold.duration)
+            && now - self.last_recorded_at <= EVIDENCE_DURATION
     }
 }

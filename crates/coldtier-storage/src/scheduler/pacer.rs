@@ -20,10 +20,10 @@ use super::semaphore::FairSemaphore;
 use crate::RequestContext;
 use crate::backend::Operation;
 
-/// The samples of the link's rate are about this much too high.
-const UTILIZATION: f64 = 0.95;
+/// The link's estimated rate is about 5% too high, and the tail is shortest 5% below the real one.
+const UTILIZATION: f64 = 0.9;
 /// Reads are sent this far ahead, so that several connections share the link.
-const LEAD_TIME: Duration = Duration::from_millis(8);
+const LEAD_TIME: Duration = Duration::from_millis(6);
 /// Shorter reads, like the rows of a last round, take too little of the link to delay others.
 const QUEUED_BYTES_MIN: u64 = 128 << 10;
 /// The age of a cold query in its last round. A long scan gains no more by its age.

@@ -9,6 +9,7 @@ use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
 use super::BucketClient;
+use super::congestion::CONGESTION;
 use crate::backend::{BodySink, Operation, Response};
 
 /// The state that all attempts of one request share.
@@ -45,6 +46,8 @@ struct Body {
     /// The bytes that the node had received at `started_at`.
     earlier_bytes: u64,
     length: u64,
+    /// Whether the bucket's congestion detector has counted it before its end.
+    is_reported: bool,
     /// Empty if the body is shared.
     bytes: Vec<u8>,
 }
@@ -124,9 +127,9 @@ impl Transfer {
                 self.write_part(bytes);
             }
             let (mut body, now) = (self.body.lock(), self.progress.runtime.now());
-            let (bucket, start) = (&self.progress.bucket, body.started_at.unwrap_or(now));
-            bucket.bandwidth.record_body(body.length, body.earlier_bytes, start, now);
-            bucket.congestion.lock().record_body(body.length, start, now);
+            let (bandwidth, start) =
+                (&self.progress.bucket.bandwidth, body.started_at.unwrap_or(now));
+            bandwidth.record_body(body.length, body.earlier_bytes, start, now);
             *bytes = std::mem::take(&mut body.bytes).into();
         }
         response
@@ -147,6 +150,16 @@ impl Transfer {
         *self.progress.received_at.lock() = now;
         self.progress.bucket.outage_detector.record_response();
         now
+    }
+}
+
+impl Drop for Transfer {
+    /// A body that times out or is cancelled also shows the bucket's rate.
+    fn drop(&mut self) {
+        let (Progress { runtime, bucket, .. }, body) = (&*self.progress, self.body.get_mut());
+        if let Some(start) = body.started_at {
+            bucket.congestion.lock().record_body(body.length, start, runtime.now());
+        }
     }
 }
 
@@ -174,6 +187,12 @@ impl BodySink for Transfer {
         let mut body = self.body.lock();
         let offset = self.start_offset + body.length;
         body.length += part.len() as u64;
+        // In a severe overload, no body ends for many seconds.
+        let start = body.started_at.unwrap_or(now);
+        if !body.is_reported && CONGESTION.is_slow(body.length, now - start) {
+            body.is_reported = true;
+            self.progress.bucket.congestion.lock().record_body(body.length, start, now);
+        }
         let Some(shared) = &self.progress.shared_body else {
             return body.bytes.extend_from_slice(part);
         };

@@ -192,7 +192,7 @@ async fn send_cold_queries(
 async fn congested_bucket_refuses_the_excess_at_once_and_recovers() {
     let fixture = Fixture::new(MIB).await;
     fixture.store.limit_bandwidth(40);
-    for (node_count, rate) in [(3, 80), (6, 120)] {
+    for (node_count, rate) in [(3, 80), (6, 160)] {
         let clients = Vec::from_iter((0..node_count).map(|_| Client::new(fixture.store.clone())));
         let send_later = async {
             sleep(Duration::from_secs(35)).await;
@@ -211,6 +211,25 @@ async fn congested_bucket_refuses_the_excess_at_once_and_recovers() {
             assert!(result.is_ok() && duration < 4 * LATENCY, "{result:?} after {duration:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_object_becomes_cached_in_a_congested_bucket() {
+    let fixture = Fixture::new(24 * MIB).await;
+    fixture.store.limit_bandwidth(20);
+    let clients = [(); 6].map(|()| Client::new(fixture.store.clone()));
+    let object = fixture.open_object(&clients[0].create_cache(1024 * MIB, None));
+    let send_query = async |index: u32| {
+        sleep(Duration::from_secs(2) + Duration::from_secs(index.into()) / 10).await;
+        object.record_use(&[0..24 * MIB], LoadPolicy::Speculative);
+        let context = clients[0].create_context(RequestClass::Foreground);
+        object.fetch_ranges(&fixture.list_rows(index.into()), &context).await.is_ok()
+    };
+    let (_, results) =
+        tokio::join!(send_cold_queries(&clients, 90, 20), join_all((0..150).map(send_query)));
+    assert!(results[..10].contains(&false), "the bucket is not congested");
+    assert!(results[30..].iter().all(|&is_answered| is_answered), "{results:?}");
+    assert_eq!(object.count_missing_bytes(&[0..24 * MIB]), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -268,7 +287,7 @@ async fn burst_on_a_full_link_does_not_delay_an_older_query() {
     }
     // Alone, the query takes 265 ms. The link needs 231 ms for both after the first byte.
     let (query_ms, burst_ms) = time_query_and_burst().await;
-    assert!(query_ms < 300 && burst_ms < 330, "{query_ms} and {burst_ms} ms");
+    assert!(query_ms < 300 && burst_ms < 345, "{query_ms} and {burst_ms} ms");
 
     // A rate that has become too low is forgotten.
     fixture.store.limit_bandwidth(100_000);
