@@ -111,7 +111,7 @@ Larger namespaces were not measured, and their cost grows with the row count.
 
 ### Against LanceDB
 
-`scripts/compare_lancedb.py DIRECTORY` on Django (49,875 rows), commit `734a3b5`: one store and the same 20 queries of each kind, alternately, on a busy machine.
+`scripts/compare_peers.py DIRECTORY` on Django (49,875 rows), commit `734a3b5`: one store and the same 20 queries of each kind, alternately, on a busy machine.
 LanceDB 0.42.1 has an IVF_SQ index of 224 partitions, and its time covers opening the table. The filter selects about 5% of the rows. Cells are coldtier / LanceDB.
 
 | Query | p50 ms | Max ms | Rounds | Requests | MB | Recall@10 |

@@ -145,7 +145,7 @@ On 50,000 uniformly random vectors, recall is 0.97 or more, but a query reads mo
 
 ### Against LanceDB
 
-`scripts/compare_lancedb.py DIRECTORY` on Django: one store, the same 20 queries of each kind, alternately, on a busy 32-core machine.
+`scripts/compare_peers.py DIRECTORY` on Django: one store, the same 20 queries of each kind, alternately, on a busy 32-core machine.
 LanceDB 0.42.1 has an IVF_SQ index of 224 partitions, and its time covers opening the table. The filter selects about 5% of the rows.
 
 | Query | Engine | p50 ms | Max ms | Round trips | Requests | MB | Recall@10 |
