@@ -69,6 +69,11 @@ const OUTLIER_EXTRA_ERROR_COUNT: f32 = 2.2;
 /// The candidates of the remaining clusters that are scored first, to exclude most of any others.
 const LEADING_CANDIDATE_COUNT: usize = 512;
 
+/// The rows multiply with each standard error. So from this many candidates for each neighbor, only those
+/// within this many errors of the last neighbor are scored. See `journal/ten-million-rows.md`.
+const EXCESSIVE_CANDIDATE_RATIO: usize = 400;
+const EXCESSIVE_ERROR_COUNT: f32 = 1.7;
+
 /// A storage request for one row costs about as much as this many consecutive rows.
 const ROWS_PER_REQUEST: u32 = 64;
 
@@ -288,6 +293,7 @@ impl<'a> ApproximateSearch<'a> {
                     candidates.len() as f32 > INFORMATIVE_CANDIDATE_SHARE_MAX * match_count as f32
                 }
             };
+            self.drop_excessive_candidates(&mut candidates, &progress);
             if progress.neighbors.is_empty() && progress.trusts_estimates() {
                 dropped.extend(match shared.map(|(_, thresholds)| thresholds.row_price) {
                     Some(Some(price)) => price.drop_candidates(&mut candidates, rows),
@@ -484,6 +490,17 @@ impl<'a> ApproximateSearch<'a> {
         (candidates, threshold)
     }
 
+    /// Narrows the bounds of `candidates` if they are very many, as for a query unlike any row.
+    fn drop_excessive_candidates(&self, candidates: &mut Vec<Candidate>, progress: &Progress) {
+        let count_max =
+            (EXCESSIVE_CANDIDATE_RATIO * progress.neighbor_count) as f32 * self.search.depth.0;
+        if progress.trusts_estimates() && candidates.len() as f32 > count_max {
+            let bound = self.compute_distance_bound(progress);
+            let error_count = progress.widen_bound(EXCESSIVE_ERROR_COUNT);
+            candidates.retain(|c| c.estimate - error_count * c.error <= bound);
+        }
+    }
+
     /// Reports whether the `unscored` candidates are too unlikely to be neighbors for a further round.
     fn are_negligible(&self, unscored: &[Candidate], progress: &Progress) -> bool {
         let test = UnscoredTest {
@@ -551,10 +568,13 @@ impl<'a> ApproximateSearch<'a> {
                 scan_batches(query, &batches, rows, column_index as u32, &mut collectors).await?;
                 let (candidate_lists, thresholds): (Vec<_>, Vec<_>) =
                     collectors.into_iter().map(CandidateCollector::into_candidates).unzip();
+                let scored_count = progress.scored[column_index].len();
                 for candidates in candidate_lists {
                     self.score_leading_candidates_first(progress, candidates).await?;
                 }
-                if self.compute_distance_bound(progress) <= thresholds[0] {
+                if self.compute_distance_bound(progress) <= thresholds[0]
+                    || progress.scored[column_index].len() == scored_count
+                {
                     break;
                 }
                 self.add_equal_vectors(probes, progress, None).await?;
@@ -577,6 +597,7 @@ impl<'a> ApproximateSearch<'a> {
                 c.lower_bound <= bound
                     && !progress.scored[c.column_index as usize].contains(c.position)
             });
+            self.drop_excessive_candidates(&mut part, progress);
             part.sort_unstable_by_key(|candidate| candidate.position);
             self.score_candidates(progress, part, vec![Vec::new(); self.rows.len()]).await?;
         }
