@@ -28,7 +28,9 @@ use crate::{
 const SESSION_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Sessions hold no reservation, so no task waits for one. Their bytes are mostly the cache's own.
-const SESSION_CAPACITY_BYTES: u64 = 32 << 20;
+/// A unit that loses its session repeats its search, whose codes can have 40 MB.
+const SESSION_CAPACITY_BYTES_MIN: u64 = 32 << 20;
+const SESSION_CAPACITY_DIVISOR: u64 = 16;
 const SESSION_OVERHEAD_BYTES: u64 = 64 << 10;
 
 /// The reads in flight for a tenant's queries of many namespaces. They fill a link of 200 MB/s, and
@@ -85,6 +87,7 @@ pub struct UnitWorker {
     /// By tenant.
     read_windows: ExpiringMap<u64, ReadWindow>,
     sessions: ExpiringMap<SessionKey, UnitSession>,
+    session_capacity_bytes: u64,
 }
 
 impl UnitWorker {
@@ -94,6 +97,8 @@ impl UnitWorker {
         segment_reader: &Arc<SegmentReader>,
     ) -> Arc<Self> {
         let Environment { runtime, config, block_cache, .. } = environment;
+        let session_capacity_bytes = (block_cache.get_memory_capacity() / SESSION_CAPACITY_DIVISOR)
+            .max(SESSION_CAPACITY_BYTES_MIN);
         Arc::new(Self {
             block_cache: block_cache.clone(),
             head_cache: head_cache.clone(),
@@ -101,7 +106,8 @@ impl UnitWorker {
             known_units: KnownUnits::new(runtime, config.head_cache_bytes),
             hidden_rows: HiddenRowCache::new(runtime),
             read_windows: ExpiringMap::new(runtime, READ_WINDOW_LIFETIME, READ_WINDOW_COUNT_MAX),
-            sessions: ExpiringMap::new(runtime, SESSION_LIFETIME, SESSION_CAPACITY_BYTES),
+            sessions: ExpiringMap::new(runtime, SESSION_LIFETIME, session_capacity_bytes),
+            session_capacity_bytes,
         })
     }
 
@@ -176,8 +182,8 @@ impl UnitWorker {
         let result = result.map(|(output, session)| {
             let size =
                 SESSION_OVERHEAD_BYTES + request_bytes + session.get_reader().count_held_bytes();
-            if let Some(key) =
-                key.filter(|_| output.expects_successor() && size <= SESSION_CAPACITY_BYTES / 2)
+            if let Some(key) = key
+                .filter(|_| output.expects_successor() && size <= self.session_capacity_bytes / 2)
             {
                 self.sessions.insert_value(key, session, size);
             }
