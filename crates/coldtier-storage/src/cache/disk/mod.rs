@@ -169,10 +169,14 @@ impl DiskCache {
     ) -> Vec<Block> {
         let reads = self.plan_reads(object, ranges);
         let readers = if pool == BlockingClass::Disk { &self.readers } else { &self.bulk_readers };
+        // Other callers then wait for one job of each reader, and not for all jobs of a scan.
+        let window = &Semaphore::new(CONCURRENT_READ_JOBS_MAX);
         let jobs = reads.chunks(READS_PER_JOB).map(|reads| {
             let (disk, reads) = (self.clone(), reads.to_vec());
-            let read_all = move || disk.read_batch(&reads);
-            self.runtime.run_until(deadline, self.run_job(readers, pool, read_all))
+            self.runtime.run_until(deadline, async move {
+                let _permit = window.acquire().await;
+                self.run_job(readers, pool, move || disk.read_batch(&reads)).await
+            })
         });
         join_all(jobs).await.into_iter().flat_map(Result::unwrap_or_default).collect()
     }
