@@ -2,11 +2,12 @@
 //!
 //! With as many objects as nodes, the first node of each object's order would leave a third of the nodes
 //! idle and give some four objects. So each object chooses among its first few nodes: one that has
-//! it cached and is within its share of the namespace, or else the one with the least so far. All
-//! coordinators see the same reports, and so agree without talking to each other. A branch has its
-//! source's objects, and finds them cached.
+//! it cached and is within its share of the namespace, or else the one with the least so far. If all of
+//! them have their share, uncached objects move to make room, since a cold query waits for the fullest
+//! link. All coordinators see the same reports, and so agree without talking to each other. A branch has
+//! its source's objects, and finds them cached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coldtier_cluster::{Incarnation, Member};
 use coldtier_engine::WorkerRole;
@@ -14,7 +15,7 @@ use coldtier_engine::WorkerRole;
 use crate::rpc::ObjectReport;
 
 /// An object with one copy chooses among this many nodes.
-const CHOICE_COUNT_MIN: usize = 3;
+const CHOICE_COUNT_MIN: usize = 4;
 
 const COPY_COUNT_MAX: usize = 8;
 
@@ -91,8 +92,13 @@ pub(super) fn assign_objects(routes: &mut [ObjectRoute], node_count: usize) {
     order.sort_by_key(|&index| std::cmp::Reverse(routes[index].length));
     for needs_cached_copy in [true, false] {
         for &index in &order {
-            let ObjectRoute { length, copy_count, candidates } = &mut routes[index];
-            for _ in candidates.iter().filter(|c| c.is_assigned).count()..*copy_count {
+            let assigned_count = routes[index].candidates.iter().filter(|c| c.is_assigned).count();
+            for _ in assigned_count..routes[index].copy_count {
+                if !needs_cached_copy {
+                    let visited_nodes = &mut BTreeSet::new();
+                    find_room(routes, index, &mut assigned_bytes, bytes_max, visited_nodes);
+                }
+                let ObjectRoute { length, candidates, .. } = &mut routes[index];
                 let get_cost = |candidate: &Candidate| {
                     let bytes = assigned_bytes.get(&candidate.member.incarnation).unwrap_or(&0);
                     let is_full = bytes + *length > bytes_max;
@@ -113,6 +119,53 @@ pub(super) fn assign_objects(routes: &mut [ObjectRoute], node_count: usize) {
         }
     }
     routes.iter_mut().for_each(|route| select_servers(&mut route.candidates));
+}
+
+/// Returns the index of a candidate that can take a further copy of `routes[route_index]` within
+/// `bytes_max`. If none can, it moves uncached objects along an augmenting path.
+fn find_room(
+    routes: &mut [ObjectRoute],
+    route_index: usize,
+    assigned_bytes: &mut BTreeMap<Incarnation, u64>,
+    bytes_max: u64,
+    visited_nodes: &mut BTreeSet<Incarnation>,
+) -> Option<usize> {
+    let ObjectRoute { length, ref candidates, .. } = routes[route_index];
+    let mut choices = Vec::new();
+    for (index, candidate) in candidates.iter().enumerate() {
+        let node = candidate.member.incarnation;
+        if candidate.is_eligible && !candidate.is_assigned && visited_nodes.insert(node) {
+            let bytes = assigned_bytes.get(&node).unwrap_or(&0) + length;
+            if bytes <= bytes_max {
+                return Some(index);
+            }
+            choices.push((index, node, bytes - bytes_max));
+        }
+    }
+    for (index, node, excess_bytes) in choices {
+        for moved_index in 0..routes.len() {
+            let ObjectRoute { length: moved_length, ref candidates, .. } = routes[moved_index];
+            let is_movable = |c: &Candidate| {
+                c.is_assigned
+                    && c.member.incarnation == node
+                    && c.report.cached_share < LOADING_SHARE_MIN
+            };
+            if moved_length >= excess_bytes
+                && let Some(source_index) = candidates.iter().position(is_movable)
+                && let Some(target_index) =
+                    find_room(routes, moved_index, assigned_bytes, bytes_max, visited_nodes)
+            {
+                let candidates = &mut routes[moved_index].candidates;
+                candidates[source_index].is_assigned = false;
+                candidates[target_index].is_assigned = true;
+                *assigned_bytes.entry(node).or_default() -= moved_length;
+                let target = candidates[target_index].member.incarnation;
+                *assigned_bytes.entry(target).or_default() += moved_length;
+                return Some(index);
+            }
+        }
+    }
+    None
 }
 
 /// Tasks go to the assigned warm nodes, or to any warm one while those load, or else to the first
@@ -158,6 +211,19 @@ mod tests {
     fn list_assigned_nodes(routes: &[ObjectRoute]) -> Vec<Incarnation> {
         let candidates = routes.iter().flat_map(|route| &route.candidates);
         candidates.filter(|c| c.is_assigned).map(|c| c.member.incarnation).collect()
+    }
+
+    #[test]
+    fn fewer_objects_than_nodes_nearly_always_get_a_node_each() {
+        let random = &mut StdRng::seed_from_u64(0);
+        let shares_node = |_: &usize| {
+            let mut routes = create_routes(random, 1);
+            routes.truncate(14);
+            assign_objects(&mut routes, NODE_COUNT);
+            BTreeSet::from_iter(list_assigned_nodes(&routes)).len() < 14
+        };
+        let unbalanced_count = (0..1000).filter(shares_node).count();
+        assert!(unbalanced_count <= 10, "{unbalanced_count} of 1000 layouts");
     }
 
     #[test]
