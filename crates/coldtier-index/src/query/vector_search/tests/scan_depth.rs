@@ -221,3 +221,23 @@ fn copies_are_found_by_their_digests() {
         Fixture::build_with(CosineDistance, ElementType::F32, FIRST_COLUMN, vectors, &sizes);
     assert_copies_are_ordered(&fixture, ROW_COUNT, &queries, 8.0);
 }
+
+/// The codes of uniform rows leave thousands of candidates, whose bounds a search narrows.
+#[test]
+fn excessive_candidates_keep_the_recall() {
+    let fixture = Fixture::build(CosineDistance, generate_uniform(1, 200_000, 128));
+    let queries = generate_uniform(2, 40, 128);
+    let rank_rows =
+        |query: &Vec<f32>| fixture.rank_rows(&fixture.create_search(query, 10), |_| true);
+    let rankings = Vec::from_iter(queries.iter().map(|query| rank_rows(query)[..10].to_vec()));
+    for length_ratio in [0.5, 8.0] {
+        let results = rankings.iter().zip(search_queries(&fixture, &queries, length_ratio));
+        let found_count: usize = results
+            .map(|(expected, rows)| expected.iter().filter(|row| rows.contains(row)).count())
+            .sum();
+        assert!(
+            found_count >= 380,
+            "{found_count} of 400 neighbors at length ratio {length_ratio}"
+        );
+    }
+}
