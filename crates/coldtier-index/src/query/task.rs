@@ -102,6 +102,12 @@ impl Task {
         }
     }
 
+    /// Reports whether this task scans all codes of a large segment, which takes about fifty times as
+    /// long as a probe.
+    pub fn is_long(&self) -> bool {
+        matches!(self, Self::Search { bounds, .. } if bounds.starts_whole_scan)
+    }
+
     /// Reports whether this is the first task of its subquery that visits the unit's rows.
     pub fn starts_search(&self) -> bool {
         match self {

@@ -35,6 +35,8 @@ pub(crate) struct TaskMessage {
 pub(crate) struct TaskLimits {
     /// The unit has answered an earlier task of this query, so this one is not refused.
     pub(crate) is_continued: bool,
+    /// The result of [`Task::is_long`].
+    pub(crate) is_long: bool,
     pub(crate) timeout: Duration,
     /// The encoded output for which the coordinator has memory.
     pub(crate) output_bytes_max: u64,

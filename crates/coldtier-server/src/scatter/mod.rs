@@ -10,6 +10,7 @@
 //! | [`placement`] | when a coordinator asks workers what they have, and tells them what to load |
 //! | [`health`] | which of an object's workers gets the next query |
 //! | [`hedging`] | when a task is late |
+//! | [`long_tasks`] | when a worker runs the whole scan of a hard query |
 //! | [`query`] | what follows a late, refused or failed task |
 //! | [`scan`] | which further nodes help with a scan |
 //! | [`drain`] | where the objects of a node go before it leaves |
@@ -23,6 +24,7 @@ mod descriptions;
 mod drain;
 mod health;
 mod hedging;
+mod long_tasks;
 mod placement;
 mod query;
 mod scan;

@@ -348,7 +348,8 @@ impl RoutedUnit<'_> {
             let is_continued = self.has_answered.load(Ordering::Relaxed);
             let sent_at = runtime.now();
             let timeout = query.deadline - sent_at;
-            let limits = TaskLimits { is_continued, timeout, output_bytes_max };
+            let limits =
+                TaskLimits { is_continued, is_long: task.is_long(), timeout, output_bytes_max };
             let (reply, local_error) = match self.is_local(worker) {
                 true => self.run_locally(task, role, limits).await,
                 false => (self.send_task(worker, task, role, limits).await, None),

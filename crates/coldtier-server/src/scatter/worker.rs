@@ -18,6 +18,7 @@ use coldtier_storage::{LoadPolicy, StorageError};
 use serde::de::DeserializeOwned;
 
 use super::assignment::is_warm;
+use super::long_tasks::LongTasks;
 use super::{EngineWorker, ScatterMetrics};
 use crate::rpc::{
     ObjectDemand, ObjectReport, ObjectRequest, TaskFailure, TaskLimits, TaskMessage, TaskReply,
@@ -25,6 +26,9 @@ use crate::rpc::{
 
 /// Turns the tenant of a namespace into that of its tasks.
 const WORKER_TENANT_MASK: u64 = 0x5555_5555_5555_5555;
+/// Long tasks are a further tenant, with threads and memory of its own. Otherwise one hard query would
+/// hold its namespace's threads, and make the whole namespace a slow tenant.
+const LONG_TASK_TENANT_MASK: u64 = 0x3333_3333_3333_3333;
 
 /// A list element of 2 bytes takes 32 when it is decoded.
 const REQUEST_BYTES_PER_ENCODED_BYTE: u64 = 16;
@@ -46,6 +50,7 @@ pub(crate) struct Worker {
     engine_worker: EngineWorker,
     /// By the key of an object.
     usages: ExpiringMap<String, ObjectUsage>,
+    long_tasks: LongTasks,
     metrics: Arc<ScatterMetrics>,
 }
 
@@ -87,6 +92,7 @@ impl Worker {
             admission: admission.clone(),
             engine_worker: EngineWorker::new(),
             usages: ExpiringMap::new(runtime, USAGE_LIFETIME, USAGE_COUNT_MAX),
+            long_tasks: LongTasks::new(runtime, admission.get_config().core_count),
             metrics: metrics.clone(),
         }
     }
@@ -160,19 +166,26 @@ impl Worker {
 
     async fn run_with_ticket(
         &self,
-        holder: Holder,
-        TaskLimits { is_continued, timeout, .. }: TaskLimits,
+        mut holder: Holder,
+        TaskLimits { is_continued, is_long, timeout, .. }: TaskLimits,
         reserved_bytes: u64,
         create_task: impl FnOnce() -> Result<UnitTask>,
     ) -> (Result<TaskOutput>, ReadStatistics) {
         self.metrics.task_count.fetch_add(1, Ordering::Relaxed);
         let phase = if is_continued { UnitPhase::Continued } else { UnitPhase::First };
+        if is_long {
+            holder.tenant ^= LONG_TASK_TENANT_MASK;
+        }
         let ticket = self.admission.issue_unit_ticket(holder, phase, timeout);
         let (mut statistics, mut usage) = (ReadStatistics::default(), None);
         let handler = async {
             if reserved_bytes > UNRESERVED_REQUEST_BYTES_MAX {
                 ticket.reserve_miss_memory(reserved_bytes).await?;
             }
+            let _turn = match is_long {
+                true => Some(self.long_tasks.wait_for_turn(holder).await?),
+                false => None,
+            };
             let task = create_task()?;
             let is_query =
                 task.task.starts_search() && task.part.is_none_or(|part| part.index == 0);

@@ -76,6 +76,7 @@ impl<'a> ApproximateSearch<'a> {
             unscored,
             trusts_estimates: progress.trusts_estimates(),
             is_settled: verified_distance >= distance_max,
+            has_remaining_clusters: probes.iter().flatten().any(|p| p.has_remaining_clusters()),
         };
         let foreign = peers.exchange_distances(report).await;
         progress.neighbors.extend((0..).zip(foreign.neighbors).map(Neighbor::create_foreign));

@@ -77,6 +77,8 @@ pub(super) struct UnitDistances {
     pub(super) trusts_estimates: bool,
     /// Whether `verified_distance` is the greatest that the estimates of all units make probable.
     pub(super) is_settled: bool,
+    /// Whether a further step would scan all the codes that the unit has not read.
+    pub(super) has_remaining_clusters: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -95,6 +97,8 @@ pub struct SearchBounds {
     step: Option<SearchStep>,
     thresholds: Thresholds,
     foreign_rows: ForeignRows,
+    /// See [`Task::is_long`](crate::query::Task::is_long).
+    pub(in crate::query) starts_whole_scan: bool,
 }
 
 impl SearchBounds {

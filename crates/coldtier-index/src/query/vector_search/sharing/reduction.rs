@@ -167,7 +167,7 @@ impl Reduction {
                 || !(are_negligible
                     || test.are_excluded(&create_foreign_candidates(&report.unscored)))
         };
-        let create_bounds = |(index, _)| {
+        let create_bounds = |(index, report): (usize, &UnitDistances)| {
             let neighbors = rows.iter().filter(|row| row.0 != index).map(|(_, row)| {
                 let digest = row.digest.filter(|d| is_unreliable && repeated_digests.contains(d));
                 (row.distance, digest)
@@ -177,7 +177,8 @@ impl Reduction {
                 unscored: list_unscored(Some(index)),
                 error_factor: error_factor.unwrap_or(1.0),
             };
-            (index, SearchBounds { foreign_rows, ..self.bounds.clone() })
+            let starts_whole_scan = report.has_remaining_clusters;
+            (index, SearchBounds { foreign_rows, starts_whole_scan, ..self.bounds.clone() })
         };
         reports.clone().filter(must_continue).map(create_bounds).collect()
     }

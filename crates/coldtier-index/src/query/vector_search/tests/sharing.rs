@@ -7,6 +7,7 @@ use std::task::Poll;
 use super::recall::generate_routed_topics;
 use super::*;
 use crate::query::rank::RankedRow;
+use crate::query::vector_search::probe::get_batch_length_max;
 use crate::query::vector_search::{Peers, Reduction, SearchBounds, UnitProgress};
 
 /// What a search has found and read.
@@ -17,6 +18,7 @@ struct Outcome {
     /// The ranges after the round of the codes.
     row_count: usize,
     task_count: usize,
+    whole_scan_count: usize,
 }
 
 impl Outcome {
@@ -86,6 +88,7 @@ impl Fixture {
         while let answers @ [_, ..] = &reduction.answer_step(&units)[..] {
             outcome.task_count += answers.len();
             for (index, bounds) in answers.iter().cloned() {
+                outcome.whole_scan_count += usize::from(bounds.starts_whole_scan);
                 (units[index], rounds[index]) =
                     self.run_unit((search, matches), index, Some(bounds));
             }
@@ -152,6 +155,19 @@ fn units_that_share_their_bounds_read_about_as_much_as_one_search() {
     fixture.assert_shared_recall("all rows", (&queries, 10), None);
     fixture.assert_shared_recall("one in 30", (&queries, 10), Some(&|row| row % 30 == 0));
     fixture.assert_shared_recall("one unit", (&queries, 10), Some(&|row| row < 24_000));
+}
+
+#[test]
+fn only_the_task_that_scans_the_remaining_clusters_is_long() {
+    let fixture = build_units(generate_topical(1, 12_000, 1.0), &[6000; 2]);
+    let query = &generate_topical(2, 1, 1.0)[0];
+    let search =
+        VectorSearch { depth: SearchDepth::WHOLE_SCAN, ..fixture.create_search(query, 10) };
+    let count_whole_scans = || fixture.search_units(&search, None, true).whole_scan_count;
+    assert_eq!(count_whole_scans(), 0);
+    let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
+    let divisor = 4 * get_batch_length_max() / index.get_clusters_length();
+    assert_eq!(run_with_divided_thresholds(divisor as usize, count_whole_scans), 2);
 }
 
 #[test]
