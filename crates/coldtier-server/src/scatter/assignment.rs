@@ -70,10 +70,26 @@ pub(super) fn is_hot(query_rate: f32) -> bool {
     query_rate >= HOT_QUERY_RATE_MIN
 }
 
-/// Returns the copies of an object whose tasks keep `load` cores busy.
-pub(super) fn count_copies(is_hot: bool, load: f32, target_load: f64) -> usize {
-    let needed_count = (f64::from(load) / target_load).ceil() as usize;
-    (needed_count.max(1) + usize::from(is_hot)).min(COPY_COUNT_MAX)
+/// The use of one object, according to the reports of all its workers.
+#[derive(Clone, Copy)]
+pub(super) struct ObjectLoad {
+    /// The cores that its tasks keep busy.
+    pub(super) load: f32,
+    /// The nodes that search it or load it.
+    pub(super) copy_count: usize,
+    /// Its share of the namespace's load, times the number of nodes.
+    pub(super) node_share: f32,
+}
+
+/// Returns the copies that an object should have. Each further one costs a load of gigabytes, so a copy
+/// stays until half of the load would not need it, and none is added once all nodes have their share.
+pub(super) fn count_copies(is_hot: bool, usage: ObjectLoad, target_load: f64) -> usize {
+    let count_for_load =
+        |load: f32| ((f64::from(load) / target_load).ceil() as usize).max(1) + usize::from(is_hot);
+    let retained_count = usage.copy_count.min(count_for_load(2.0 * usage.load));
+    let useful_count =
+        (usage.node_share.ceil() as usize).clamp(count_for_load(0.0), COPY_COUNT_MAX);
+    count_for_load(usage.load).max(retained_count).min(useful_count)
 }
 
 /// Returns how many nodes of the rendezvous order are eligible for `copy_count` copies.
@@ -211,6 +227,16 @@ mod tests {
     fn list_assigned_nodes(routes: &[ObjectRoute]) -> Vec<Incarnation> {
         let candidates = routes.iter().flat_map(|route| &route.candidates);
         candidates.filter(|c| c.is_assigned).map(|c| c.member.incarnation).collect()
+    }
+
+    #[test]
+    fn copies_follow_the_load_with_hysteresis_and_only_up_to_the_share_of_the_nodes() {
+        let count = |load, copy_count, node_share| {
+            count_copies(true, ObjectLoad { load, copy_count, node_share }, 1.0)
+        };
+        assert_eq!([count(0.0, 0, f32::NAN), count(0.9, 2, 8.0), count(1.1, 2, 8.0)], [2, 2, 3]);
+        assert_eq!([count(0.6, 3, 8.0), count(0.4, 3, 8.0)], [3, 2]);
+        assert_eq!([count(4.0, 2, 1.2), count(4.0, 2, 3.5), count(20.0, 2, 50.0)], [2, 4, 8]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 
 use super::assignment::{
-    Candidate, ObjectRoute, assign_objects, count_choices, count_copies, is_hot,
+    Candidate, ObjectLoad, ObjectRoute, assign_objects, count_choices, count_copies, is_hot,
 };
 use super::health::WorkerHealth;
 use super::worker::Worker;
@@ -29,6 +29,9 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The longest wait of a query for the first reports on an object: a LAN round trip with a new
 /// connection. Without them, its tasks go where a cold cluster would have the object.
 const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(10);
+
+/// A node that runs fewer subqueries a second on an object has stopped serving it.
+const SERVING_QUERY_RATE_MIN: f32 = 0.5;
 
 const PLACEMENT_LIFETIME: Duration = Duration::from_secs(10);
 const PLACEMENT_COUNT_MAX: u64 = 256;
@@ -340,14 +343,23 @@ impl Placements {
         };
         let mut tracked_objects = placement.objects.values();
         let is_hot = tracked_objects.any(|tracked| is_hot(sum_reports(tracked, |r| r.query_rate)));
+        let node_count = map.list_eligible_members().len();
+        let total_load: f32 = placement.objects.values().map(|t| sum_reports(t, |r| r.load)).sum();
         let create_route = |tracked: &TrackedObject| {
-            let copy_count =
-                count_copies(is_hot, sum_reports(tracked, |r| r.load), self.target_load);
+            let is_copy =
+                |r: &&ObjectReport| r.is_loading || r.query_rate >= SERVING_QUERY_RATE_MIN;
+            let load = sum_reports(tracked, |r| r.load);
+            let usage = ObjectLoad {
+                load,
+                copy_count: tracked.reports.values().filter(is_copy).count(),
+                node_share: load / total_load * node_count as f32,
+            };
+            let copy_count = count_copies(is_hot, usage, self.target_load);
             let candidates = self.list_candidates(&map, tracked, count_choices(copy_count));
             ObjectRoute { length: tracked.object.object.length, copy_count, candidates }
         };
         let mut routes = Vec::from_iter(placement.objects.values().map(create_route));
-        assign_objects(&mut routes, map.list_eligible_members().len());
+        assign_objects(&mut routes, node_count);
         for (tracked, ObjectRoute { candidates, .. }) in placement.objects.values_mut().zip(routes)
         {
             tracked
