@@ -26,6 +26,29 @@ if placeholders and real segments are mixed, or if an object's name disagrees wi
 
 All primitives are those of `aws-lc-rs`, which TLS already uses. KMS takes two JSON calls, signed by `object_store`; the test's mock checks each signature with `botocore`. No real KMS was called.
 
+## Cost
+
+One node with two threads on two cores of a loaded machine, a release build without LTO, and two namespaces with the same 50,000 rows of 768 `f16` dimensions and 80 words (102 MB).
+Six alternating runs of 3,000 hybrid queries over four connections. The figure is the node's CPU time, since the machine was shared. All answers of the last run were equal.
+
+| | Plaintext | Encrypted | Median change |
+|---|--:|--:|--:|
+| From memory, µs a query | 690-740 | 700-740 | none measurable: -4% to +4% by pair |
+| From the disk cache with 16 MiB of memory, µs a query | 1,330-1,530 | 1,427-1,610 | +7%; +2% to +11% by pair |
+| The load and its merges, s; two runs, plaintext first | 8.6, 9.0 | 9.3, 10.1 | +8% and +12% |
+
+Memory holds plaintext, so a query from there only checks its key's age. A cold query has the same storage rounds, and one call of the key service between the first two.
+
+## What the simulation found
+
+`experiments/encrypted-simulation.patch` encrypts every namespace, with a key lifetime of 0.5 to 10 s and up to 60% of the service's calls failing. Of 1,200 seeds, 18 failed:
+
+- Two hit the encoder's check for mixed segments. `load_deletions` shares the known head's segments, and so put decrypted ones into a sealed head. The decoder had been changed for that, and this second place was missed.
+  Without the check, their roots and keys would have been stored in plaintext. Both places now keep placeholders, and a test has the sequence.
+- Sixteen got the injected error after the faults had ended. A node caches an error for a second, which bounds its calls, whereas the simulation expects success at once. That stays.
+
+An independent test found no plaintext in 7 GB of store, backup, cache and scratch files under 35 faults.
+
 ## Not built
 
 - Authenticated segments. A writer of the bucket can also replace the routing map or roll a head back, so a tag alone would not exclude one.
@@ -33,4 +56,5 @@ All primitives are those of `aws-lc-rs`, which TLS already uses. KMS takes two J
 - Removing plaintext from memory at a revocation. A head that is open may also still be compacted.
 - Limiting an API key to some encryption keys. A tenant can name any key that the nodes may use, which gives it none of that key's data.
 - Keyed hashes in receipts. A reader of the bucket can test a guess of a whole recent request.
+- A clean answer to `read_only` while the key is revoked. It commits, so that the namespace can be deleted, but the metadata of its response is unreadable: a 503.
 - Merges, purges and the erasure of overdue rows wait while the key is revoked. Deleting the namespace works.

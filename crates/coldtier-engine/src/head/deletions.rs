@@ -155,6 +155,7 @@ impl Head {
             // The known segment keeps what queries have derived from its deletions.
             if let Some(other) = known.get_segments().iter().find(|other| other.id == segment.id)
                 && other.live.deleted == segment.live.deleted
+                && other.is_placeholder() == segment.is_placeholder()
             {
                 segment.live = other.live.clone();
             }

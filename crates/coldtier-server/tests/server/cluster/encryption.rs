@@ -427,6 +427,38 @@ async fn revocation_refuses_every_route_and_loses_no_row() {
     assert_eq!(fixture.update_metadata(json!({"pinning": null})).await.1["read_only"], true);
 }
 
+/// The load of a deletion object put the known, decrypted segments into the sealed head.
+#[tokio::test(start_paused = true)]
+async fn sealed_head_shares_no_segment_with_the_open_head_that_it_replaces() {
+    let mut fixture = Fixture::start_configured(|config| {
+        configure_units(config);
+        config.engine.inline_deletion_count_max = 0;
+        config.engine.garbage_grace_period = Duration::from_secs(120);
+        config.engine.key_lifetime = Duration::from_secs(1);
+    })
+    .await;
+    for start in [0, 200, 400] {
+        fixture.client.send_write(create_upserts(start..start + 200)).await.unwrap();
+    }
+    for ids in [[0, 200], [1, 400]] {
+        fixture.client.send_write(json!({"deletes": ids})).await.unwrap();
+    }
+    let name = coldtier_engine::NamespaceName::parse(&fixture.name).unwrap();
+    for index in 1..NODE_COUNT {
+        fixture.cluster.get_node(index).get_engine().get_verified_metadata(&name).await.unwrap();
+    }
+    fixture.update_metadata(json!({"read_only": true})).await;
+    fixture.set_key_fault("a", Some(KeyFault::Revoked));
+    fixture.cluster.kill_node(0);
+    fixture.cluster.wait_until_converged().await;
+    fixture.update_metadata(json!({"read_only": false})).await;
+
+    fixture.set_key_fault("a", None);
+    sleep(Duration::from_secs(2)).await;
+    fixture.client.send_write(json!({"deletes": [2]})).await.unwrap();
+    assert_eq!(send_count_query(&fixture.client).await, Ok(595.into()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn backup_deletion_and_collection_need_no_key() {
     let mut fixture = Fixture::start_configured(|config| {
