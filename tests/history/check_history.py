@@ -49,7 +49,8 @@ def load_lines(directory: Path) -> dict[str, list[bytes]]:
 
 def list_attempts(record: Json) -> Iterator[Attempt]:
     category = "write" if record["kind"] in WRITE_KINDS else record.get("level")
-    if category is None:
+    # A restore from the backup store fails while that is unreachable.
+    if category is None or record.get("route") == "/restore_from_backup":
         return
     attempts = record["attempts"]
     # Only the result of a call with polls counts. It may have used any node.

@@ -357,7 +357,7 @@ class NamespaceWorkload:
             recorded_body["upsert_rows"] = [row | {"vector": None} for row in body["upsert_rows"]]
         content.pop("performance", None)
         record = {"namespace": self.name, "kind": kind, "is_keyed": is_keyed, "attempts": attempts}
-        record |= {"mode": mode, "poll_count": poll_count, "abandons_polls": self.abandons_polls}
+        record |= {"route": route, "mode": mode, "poll_count": poll_count, "abandons_polls": self.abandons_polls}
         recorder.write_record(record | {"body": recorded_body, "response": content, "copy_count": self.copy_count} | details)
         if attempts[-1][3] == 200:
             self.latest_version = max(self.latest_version, content["snapshot_version"])
