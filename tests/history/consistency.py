@@ -52,8 +52,9 @@ class Configuration(NamedTuple):
 
 
 def may_have_applied(attempt: list[object]) -> bool:
+    """The 202 of a poll leaves the outcome unknown, unlike that of the write itself."""
     status, code = attempt[3:5]
-    return status != 202 and status not in range(400, 500) and code not in ("unavailable", "connect")
+    return (status != 202 or code == "polled") and status not in range(400, 500) and code not in ("unavailable", "connect")
 
 
 def is_key_refusal(attempt: list[object]) -> bool:

@@ -204,7 +204,7 @@ class Recorder:
             assert location
             choice = self.generator.uniform(0, 0.5) if may_abandon else 1
             if choice < 0.03:
-                return [*attempts, [attempt[0], start, attempt[2], 202, "", ""]], {}, poll_count
+                return [*attempts, [attempt[0], start, attempt[2], 202, "polled" if poll_count else "", ""]], {}, poll_count
             if choice < 0.15:
                 task = asyncio.create_task(self.send_late_poll(location))
                 self.late_polls.add(task)
