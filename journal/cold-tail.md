@@ -9,7 +9,7 @@ which read 0.56 MB, had a p99 of 370 to 425 ms, and half of one run's 40 slowest
 
 ## Method
 
-`experiments/cold-reads` runs the benchmark's sources and query classes in process, with a copy of the planner, and prints each round. Its fleet has 24 sizes, every third one edited.
+The example `cold_reads` of `coldtier-bench` runs the benchmark's sources and query classes in process, with a copy of the planner, and prints each round. Its fleet has 24 sizes, every third one edited.
 For the build before this work it gave 14.1 GETs and 1.49 MB, where 240 queries through a node gave 14.8 and 1.44.
 
 The 200 prose queries of a real corpus could not separate the variants, so Django (49,875 rows) and the large corpus (320,000 rows, 384 dimensions) got 2,500 more each. Both were tuned on.

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 const PAGE_SIZE: u64 = 4096;
 
-pub fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
+pub(crate) fn sum_lengths(ranges: &[Range<u64>]) -> u64 {
     ranges.iter().map(|range| range.end - range.start).sum()
 }
 
-pub fn align_ranges(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+pub(crate) fn align_ranges(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
     let align = |r: &Range<u64>| r.start / PAGE_SIZE * PAGE_SIZE..r.end.next_multiple_of(PAGE_SIZE);
     let mut ranges = Vec::from_iter(ranges.iter().filter(|r| !r.is_empty()).map(align));
     ranges.sort_by_key(|range| range.start);
@@ -20,9 +20,9 @@ pub fn align_ranges(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
     ranges
 }
 
-pub fn plan_round(ranges: &[Range<u64>], object_length: u64) -> Vec<Range<u64>> {
+pub(crate) fn plan_round(ranges: &[Range<u64>], object_length: u64) -> Vec<Range<u64>> {
     if !ranges.is_empty() && object_length <= 330 * PAGE_SIZE {
-        return vec![0..object_length];
+        return Vec::from_iter(std::iter::once(0..object_length));
     }
     let needed_bytes = sum_lengths(ranges);
     let max_length = (needed_bytes * 340_000).isqrt().clamp(1 << 20, 8 << 20);

@@ -17,7 +17,7 @@ fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
 }
 
 /// Returns the sorted distances of the neighbors of each vector query.
-pub fn compute_distances(source: &dyn Source, queries: &[&Query]) -> Vec<Vec<f32>> {
+pub(crate) fn compute_distances(source: &dyn Source, queries: &[&Query]) -> Vec<Vec<f32>> {
     let create_lists = || vec![Vec::new(); queries.len()];
     let insert = |list: &mut Vec<f32>, distance: f32, count: usize| {
         if list.len() < count || distance < list[count - 1] {

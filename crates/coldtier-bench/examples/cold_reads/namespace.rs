@@ -10,15 +10,17 @@ use bytes::Bytes;
 use coldtier_bench::corpus::Source;
 use coldtier_bench::model as bench;
 use coldtier_bench::random::Random;
+use coldtier_index::build::SegmentBuilder;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::*;
 use coldtier_index::plan::{DataLocation, SegmentName};
-use coldtier_index::segment::{FormatVersion, LiveSegment, Segment, SegmentBuilder, Snapshot};
+use coldtier_index::segment::{LiveSegment, Segment, SegmentId, Snapshot};
 use rayon::prelude::*;
 
-pub struct Namespace {
-    pub snapshot: Snapshot,
-    pub data: Vec<Bytes>,
-    pub head_length: u64,
+pub(crate) struct Namespace {
+    pub(crate) snapshot: Snapshot,
+    pub(crate) data: Vec<Bytes>,
+    pub(crate) head_length: u64,
 }
 
 fn create_schema(dimension_count: u32) -> Schema {
@@ -39,18 +41,7 @@ fn create_schema(dimension_count: u32) -> Schema {
         ),
     ];
     let create_attribute = |((name, value_type), id): ((&str, ValueType), u32)| {
-        let full_text = (name == "text").then(|| FullTextOptions {
-            tokenizer: TokenizerKind::Code,
-            k1: 1.2,
-            b: 0.75,
-            k3: 8.0,
-            case_sensitive: false,
-            stemming: false,
-            remove_stopwords: false,
-            ascii_folding: false,
-            language: Language::English,
-            max_token_length: 128,
-        });
+        let full_text = (name == "text").then(|| FullTextOptions::new(TokenizerKind::CodeV3));
         (
             name.to_owned(),
             Attribute {
@@ -60,6 +51,7 @@ fn create_schema(dimension_count: u32) -> Schema {
                 full_text,
                 glob: false,
                 regex: false,
+                fuzzy: false,
             },
         )
     };
@@ -96,22 +88,23 @@ fn build_segment(
                     Value::String(row.text),
                     Value::Vector(Vector::F16(row.vector)),
                 ];
-                builder.add(&Document {
+                builder.add_document(&Document {
                     id: Id::Uint(row.id),
                     attributes: (0..).map(AttributeId).zip(values).collect(),
                 })?;
             }
         }
-        let built = builder
-            .finish(&mut BufWriter::with_capacity(1 << 20, File::create(get_path("data"))?))?;
+        let built = builder.write_segment(&mut BufWriter::with_capacity(
+            1 << 20,
+            File::create(get_path("data"))?,
+        ))?;
         fs::write(
             get_path("ordinals"),
             Vec::from_iter(built.ordinals.iter().flat_map(|x| x.to_le_bytes())),
         )?;
         fs::write(get_path("root"), built.root)?;
     }
-    // SAFETY: Nothing changes the file once its root exists.
-    let data = Bytes::from_owner(unsafe { memmap2::Mmap::map(&File::open(get_path("data"))?)? });
+    let data = Bytes::from(fs::read(get_path("data"))?);
     let ordinals = fs::read(get_path("ordinals"))?
         .as_chunks()
         .0
@@ -124,7 +117,7 @@ fn build_segment(
 
 impl Namespace {
     /// Builds a base segment. The rows of `edit_count` files move to a small object and the tail.
-    pub fn build(source: &dyn Source, edit_count: usize, prefix: &str) -> Result<Self> {
+    pub(crate) fn build(source: &dyn Source, edit_count: usize, prefix: &str) -> Result<Self> {
         let (row_count, schema) =
             (source.get_row_count(), Arc::new(create_schema(source.get_dimension_count() as u32)));
         let sample_file = |index| {
@@ -160,6 +153,7 @@ impl Namespace {
             };
             let deleted = edited.iter().filter(|_| index == 0).map(|&row| ordinals[row]).collect();
             namespace.snapshot.segments.push(LiveSegment::new(
+                SegmentId(name.nonce),
                 Arc::new(Segment::open(root, location)?),
                 Arc::new(deleted),
             ));
@@ -201,11 +195,12 @@ fn convert_filter(filter: &bench::Filter) -> Filter {
     }
 }
 
-pub fn convert_query(query: &bench::Query, is_exact: bool) -> QueryRequest {
+pub(crate) fn convert_query(query: &bench::Query, is_exact: bool, depth: f32) -> QueryRequest {
     let rank_vector = |vector: &Vec<f32>| {
         (if is_exact { Ranking::ExactNearest } else { Ranking::ApproximateNearest })(VectorQuery {
             attribute: "vector".into(),
             vector: vector.clone(),
+            depth: SearchDepth(depth),
         })
     };
     let rank_text = |text: &String| {

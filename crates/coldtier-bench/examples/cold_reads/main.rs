@@ -16,9 +16,8 @@ use coldtier_bench::corpus::{DirectorySource, Source, SyntheticSource};
 use coldtier_bench::model::Query;
 use coldtier_bench::queries::{PathCatalog, QueryArgs, QueryClass, Search};
 use coldtier_bench::random::Random;
-use coldtier_index::model::QueryResult;
 use coldtier_index::plan::{EmptyCache, Plan};
-use coldtier_index::query::execute_query;
+use coldtier_index::query::{QueryResult, execute_query};
 use rayon::prelude::*;
 
 use crate::namespace::{Namespace, convert_query};
@@ -43,6 +42,9 @@ struct Arguments {
     /// Keeps the built segments.
     #[arg(long, default_value = "segments")]
     segment_directory: String,
+    /// The factor of the search depth.
+    #[arg(long, default_value_t = 1.0)]
+    depth: f32,
     /// Ranks by kNN.
     #[arg(long)]
     exact: bool,
@@ -68,13 +70,13 @@ fn measure_query(
     namespace: &Namespace,
     query: &Query,
     distances: &[f32],
-    is_exact: bool,
+    arguments: &Arguments,
 ) -> Result<Sample> {
-    let (request, start) = (convert_query(query, is_exact), Instant::now());
+    let (request, start) = (convert_query(query, arguments.exact, arguments.depth), Instant::now());
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
         execute_query(&namespace.snapshot, &reader, &request).await
     });
-    let (response, requested) = plan.run(|name, range| {
+    let (response, requested) = plan.run_synchronously(|name, range| {
         namespace.data[name.nonce as usize].slice(range.start as usize..range.end as usize)
     });
     let milliseconds = start.elapsed().as_secs_f64() * 1e3;
@@ -187,7 +189,7 @@ fn main() -> Result<()> {
         }
         let results: Vec<_> = queries
             .par_iter()
-            .map(|(_, key, query)| measure_query(&namespace, query, &truth[key], arguments.exact))
+            .map(|(_, key, query)| measure_query(&namespace, query, &truth[key], &arguments))
             .collect();
         for ((class, key, query), sample) in queries.iter().zip(results) {
             let sample = sample?;
