@@ -22,6 +22,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Cheap saves](cheap-saves.md)
 - [Checkpoints](checkpoints.md)
 - [Components and health states of the cluster crate](cluster-components.md)
+- [Fewer bytes in a cold vector query](cluster-refinement.md)
 - [The second revision of the code tokenizer](code-tokenizer.md)
 - [Code width and noise shaping](code-width.md)
 - [Cold queries in large and edited namespaces](cold-queries.md)

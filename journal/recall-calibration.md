@@ -9,6 +9,7 @@ once each query's nearest rows were deleted. The statistics were proxies for wha
 ## Design
 
 The build measures that (`vector/build/calibration.rs`). It makes 80 queries of each class: a row, the mean of two rows, a random vector with the rows' covariance, an isotropic one and, under the Euclidean distance, a short row.
+[Larger columns](cluster-refinement.md) have since got more of them, and all columns [residual queries](bugs/recall-is-low-for-query-without-dominant-factor.md).
 One pass of byte products finds their ten neighbors among all rows, every 12th and every 144th. The sparser samples stand for filters and a greater `top_k`. The root stores ten numbers:
 
 | Number | Measurement | Use |

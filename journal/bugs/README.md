@@ -261,6 +261,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A purge skipped the cache of an evicted node](purge-skips-absent-node.md)
 - [Rank fusion ordered ties by rounding error](rank-fusion-ties.md)
 - [Recall was low for a query with a rare and a common topic](recall-is-low-for-query-with-rare-and-common-topic.md)
+- [Recall was low for a query without the rows' dominant factor](recall-is-low-for-query-without-dominant-factor.md)
 - [Nearly equal outliers had a recall of 0.8](recall-of-outliers.md)
 - [Neighbors in unrelated clusters were missed](recall-of-scattered-rows.md)
 - [`_debug/recall` exceeded the memory bound with a long filter, a high `top_k` or a large row](recall-route-with-large-inputs.md)

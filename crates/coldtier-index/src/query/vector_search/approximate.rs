@@ -298,7 +298,7 @@ impl<'a> ApproximateSearch<'a> {
                 dropped.extend(match shared.map(|(_, thresholds)| thresholds.row_price) {
                     Some(Some(price)) => price.drop_candidates(&mut candidates, rows),
                     Some(None) => Vec::new(),
-                    None => drop_costly_candidates(&mut candidates, rows, goal),
+                    None => drop_costly_candidates(&mut candidates, rows, &probes, goal),
                 });
             }
             self.request_digests(&probes, &candidates, &progress);

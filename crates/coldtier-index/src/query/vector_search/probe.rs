@@ -197,6 +197,11 @@ impl Probe<'_> {
         Some((model, counts))
     }
 
+    /// Reports whether a model chooses the clusters, which may miss neighbors.
+    pub(super) fn is_modeled(&self) -> bool {
+        self.get_model().is_some()
+    }
+
     /// Gives a model its exact counts.
     fn count_matches(&mut self, rows: &MatchingRows<'_>) {
         if let Scope::Modeled(_, counts) = &mut self.scope

@@ -4,9 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use super::candidates::Candidate;
 use super::column::MatchingRows;
+use super::probe::Probe;
 use super::selection::Goal;
+use crate::model::SearchDepth;
+use crate::vector::VectorIndex;
+use crate::vector::calibration::compute_typical_value;
 use crate::vector::chance::{EXPONENT_MAX, NORMAL_SLOPE, compute_logistic, find_distance};
-use crate::vector::extents::{Prices, WeightedRange, select_ranges};
+use crate::vector::extents::{Prices, REQUEST_COST, WeightedRange, select_ranges};
 
 /// A row is worth a request of its own at this probability of being a neighbor.
 const REQUEST_CHANCE: f32 = 0.15;
@@ -109,9 +113,14 @@ pub(super) fn price_separate_rows(
 pub(super) fn drop_costly_candidates(
     candidates: &mut Vec<Candidate>,
     rows: &[MatchingRows<'_>],
+    probes: &[Option<Probe<'_>>],
     goal: Goal,
 ) -> Vec<Candidate> {
     let is_filtered = rows.iter().any(|rows| rows.column.is_filtered);
+    let modeled =
+        probes.iter().zip(rows).filter(|(p, _)| p.as_ref().is_some_and(Probe::is_modeled));
+    let ratios = modeled.map(|(_, rows)| compute_relative_value(rows.column.index));
+    let goal = Goal { depth: SearchDepth(goal.depth.0 * ratios.fold(1.0, f32::max)), ..goal };
     let Some((mut price, dropped_weight_max)) = RowPrice::new(candidates, goal, is_filtered) else {
         return Vec::new();
     };
@@ -124,6 +133,13 @@ pub(super) fn drop_costly_candidates(
         price.chance /= 2.0;
     }
     Vec::new()
+}
+
+/// Returns the requests that a neighbor is worth in `index`, relative to a small column. A probe of a large
+/// one pays more for its last neighbors, so an unlikely row is the cheaper way to the same recall.
+fn compute_relative_value(index: &VectorIndex) -> f32 {
+    let value = compute_typical_value(index.get_clusters_length()) / index.get_request_cost();
+    value / (compute_typical_value(0) / REQUEST_COST)
 }
 
 fn extract_unselected(candidates: &mut Vec<Candidate>, selection: &[bool]) -> Vec<Candidate> {

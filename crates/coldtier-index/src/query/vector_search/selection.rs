@@ -257,8 +257,9 @@ fn select_by_mass(
     mut price: f32,
     missed_mass_max: f32,
 ) -> Vec<Selection> {
-    const ATTEMPT_COUNT_MAX: usize = 12;
-    const PRICE_GROWTH_FACTOR: f32 = 1.6;
+    const ATTEMPT_COUNT_MAX: usize = 23;
+    // The last step reads more than the bound needs, and these are the longest probes.
+    const PRICE_GROWTH_FACTOR: f32 = 1.26;
     for _ in 0..ATTEMPT_COUNT_MAX {
         let choices = columns.iter().zip(masses).zip(factors).map(|((column, masses), factors)| {
             let (selection, unread_mass) =

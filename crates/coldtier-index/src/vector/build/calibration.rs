@@ -20,22 +20,55 @@ use crate::vector::calibration::{
 use crate::vector::chance::{compute_logarithm, find_distance};
 use crate::vector::cluster_model::{ClusterModel, Lanes, MASS_PER_NEIGHBOR};
 use crate::vector::cluster_selection::{Selection, select_at_price};
-use crate::vector::directory::{pack_key, unpack_key};
+use crate::vector::directory::{ClusterRanking, pack_key, unpack_key};
 use crate::vector::index::VectorIndex;
 use crate::vector::prepared::PreparedQuery;
 use crate::vector::rotation::hash_integer;
 use crate::vector::routing::{Routing, RoutingHeader};
 use crate::vector::space::{add_scaled, normalize_vector};
 
-/// The weights of the rows of each class of query: a row, two subjects, and a random vector with the
-/// rows' covariance. The next row gets random signs, which make it isotropic. The last is a short row, which
-/// is near the short rows of every cluster. Only the Euclidean distance has it.
-const CLASS_WEIGHTS: [&[f32]; 5] =
-    [&[1.0], &[0.5, 0.5], &[0.5, -0.35, 0.5, -0.35, 0.7], &[1.0], &[0.1]];
+/// How a sample query is made.
+#[derive(Clone, Copy, PartialEq)]
+enum QueryClass {
+    /// A sum of random rows with these weights. Only these classes set the value.
+    Sum(&'static [f32]),
+    /// A row with random signs. It needs most clusters, and has a miss ratio of its own.
+    Isotropic,
+    /// A row minus the mean of this share of the rows, from its nearest clusters. It lacks the subject
+    /// by which the row was clustered, so its neighbors are in the clusters of other subjects.
+    Residual(f32),
+}
 
-/// This class needs most clusters, so it sets no value, and its miss ratio protects it.
-const ISOTROPIC_CLASS_INDEX: usize = 3;
-const QUERIES_PER_CLASS: usize = 80;
+/// The sums are a row, two subjects, a random vector with the rows' covariance, and a short row, which is
+/// near the short rows of every cluster. Only the Euclidean distance has the last.
+const MAIN_CLASSES: [QueryClass; 5] = [
+    QueryClass::Sum(&[1.0]),
+    QueryClass::Sum(&[0.5, 0.5]),
+    QueryClass::Sum(&[0.5, -0.35, 0.5, -0.35, 0.7]),
+    QueryClass::Isotropic,
+    QueryClass::Sum(&[0.1]),
+];
+
+/// A share must be below that of the removed subject, and above that of the remaining ones within it.
+const RESIDUAL_CLASSES: [QueryClass; 3] = [
+    QueryClass::Residual(1.0 / 25.0),
+    QueryClass::Residual(1.0 / 80.0),
+    QueryClass::Residual(1.0 / 250.0),
+];
+
+/// The rows from which the mean of a residual query is estimated.
+const MEAN_ROW_COUNT: usize = 16;
+
+/// The miss ratios of residual queries on embeddings are below these, for each stride. Above them, many
+/// neighbors are missed together at a share that varies between queries. The ratio is then multiplied by
+/// the square of its excess, as a margin.
+const RESIDUAL_MISS_RATIOS_MAX: [f32; CALIBRATED_STRIDES.len()] = [0.4, 0.6, 0.8];
+
+/// The queries of each class. A main class gets one for each this many rows, since a large column
+/// pays many bytes for an estimate that is too high.
+const QUERY_COUNT_MIN: usize = 80;
+const QUERY_COUNT_MAX: usize = 320;
+const ROWS_PER_QUERY: usize = 800;
 
 /// The candidate temperatures are this times a power of the step.
 const TEMPERATURE_MIN: f32 = 0.0325;
@@ -75,6 +108,7 @@ pub(super) struct Calibrator<'a> {
 }
 
 struct SampleQuery {
+    class: QueryClass,
     vector: Vec<f32>,
     /// The rows that it is made from.
     positions: Vec<u32>,
@@ -93,6 +127,23 @@ struct Requirement {
     value_index: usize,
 }
 
+impl QueryClass {
+    /// Returns what the column's factors must at least be, given the measured `factors` of this class.
+    fn adapt_factors(self, factors: MassFactors, stride_index: usize) -> MassFactors {
+        let miss_ratio = factors.miss_ratio;
+        match self {
+            Self::Sum(_) => factors,
+            Self::Isotropic => {
+                MassFactors { isotropic_miss_ratio: miss_ratio, ..MassFactors::default() }
+            }
+            Self::Residual(_) => {
+                let margin = (miss_ratio / RESIDUAL_MISS_RATIOS_MAX[stride_index]).max(1.0);
+                MassFactors { miss_ratio: margin * margin * miss_ratio, ..MassFactors::default() }
+            }
+        }
+    }
+}
+
 impl Calibrator<'_> {
     /// Returns the header of the routing with its calibration.
     pub(super) fn calibrate_routing(&self) -> Result<Option<RoutingHeader>> {
@@ -106,8 +157,10 @@ impl Calibrator<'_> {
     fn measure_calibration(&self, routing: &Routing<'_>) -> Result<Calibration> {
         let groups = self.list_groups(routing);
         let is_cosine = self.index.header.vector_type.metric == DistanceMetric::CosineDistance;
-        let class_count = CLASS_WEIGHTS.len() - usize::from(is_cosine);
-        let queries = self.sample_queries(class_count)?;
+        let main_classes = &MAIN_CLASSES[..MAIN_CLASSES.len() - usize::from(is_cosine)];
+        let count = (self.clustered.len() / ROWS_PER_QUERY).clamp(QUERY_COUNT_MIN, QUERY_COUNT_MAX);
+        let classes = [main_classes.repeat(count), RESIDUAL_CLASSES.repeat(QUERY_COUNT_MIN)];
+        let queries = self.sample_queries(classes.concat())?;
         let mut neighbors = vec![Neighbors::default(); queries.len()];
         for (index, stride) in CALIBRATED_STRIDES.into_iter().enumerate() {
             let keys = self.find_neighbors(&queries, stride)?;
@@ -116,8 +169,8 @@ impl Calibrator<'_> {
         let samples = Vec::from_iter(queries.iter().zip(&neighbors));
         let parallelism = self.loader.parallelism;
 
-        let fitted = (0..FITTED_QUERY_COUNT).filter(|i| i % class_count != ISOTROPIC_CLASS_INDEX);
-        let fitted = Vec::from_iter(fitted.map(|index| samples[index]));
+        let mut fitted = samples[..FITTED_QUERY_COUNT].to_vec();
+        fitted.retain(|(query, _)| query.class != QueryClass::Isotropic);
         let likelihoods = parallelism.map_items(&fitted, |(query, neighbors)| {
             self.compute_likelihoods(routing, &groups, query, &neighbors[FITTED_STRIDE_INDEX])
         });
@@ -131,24 +184,19 @@ impl Calibrator<'_> {
         });
         let typical_value = compute_typical_value(self.index.get_clusters_length());
         let factors = std::array::from_fn(|stride_index| {
-            let compute_class_factors = |class_index: usize| {
-                let queries = requirements[class_index..].iter().step_by(class_count);
-                let requirements = queries.flat_map(|query| &query[stride_index]).copied();
-                let factors = compute_factors(requirements.collect(), typical_value);
-                match class_index {
-                    ISOTROPIC_CLASS_INDEX => MassFactors {
-                        isotropic_miss_ratio: factors.miss_ratio,
-                        ..MassFactors::default()
-                    },
-                    _ => factors,
-                }
+            let compute_class_factors = |&class: &QueryClass| {
+                let samples = queries.iter().zip(&requirements).filter(|(q, _)| q.class == class);
+                let requirements = samples.flat_map(|(_, strides)| &strides[stride_index]).copied();
+                class.adapt_factors(
+                    compute_factors(requirements.collect(), typical_value),
+                    stride_index,
+                )
             };
-            (0..class_count).map(compute_class_factors).fold(MassFactors::default(), |a, b| {
-                MassFactors {
-                    value: a.value.max(b.value),
-                    miss_ratio: a.miss_ratio.max(b.miss_ratio),
-                    isotropic_miss_ratio: a.isotropic_miss_ratio.max(b.isotropic_miss_ratio),
-                }
+            let classes = main_classes.iter().chain(&RESIDUAL_CLASSES);
+            classes.map(compute_class_factors).fold(MassFactors::default(), |a, b| MassFactors {
+                value: a.value.max(b.value),
+                miss_ratio: a.miss_ratio.max(b.miss_ratio),
+                isotropic_miss_ratio: a.isotropic_miss_ratio.max(b.isotropic_miss_ratio),
             })
         });
         Ok(Calibration { temperature, factors })
@@ -167,31 +215,51 @@ impl Calibrator<'_> {
         clusters.zip(self.residual_rows).map(|(cluster, &row)| [cluster, get_list(row)]).collect()
     }
 
-    /// Returns the queries of `class_count` classes in turn.
-    fn sample_queries(&self, class_count: usize) -> Result<Vec<SampleQuery>> {
-        let vector_type = self.index.header.vector_type;
-        let mut positions =
+    /// Returns a query of each of `classes`.
+    fn sample_queries(&self, classes: Vec<QueryClass>) -> Result<Vec<SampleQuery>> {
+        let header = &self.index.header;
+        let mut all_positions =
             (0..).map(|index| (hash_integer(index) % self.clustered.len() as u64) as u32);
-        let create_query = |class_index: usize| {
-            let weights = CLASS_WEIGHTS[class_index];
-            let positions = Vec::from_iter(positions.by_ref().take(weights.len()));
+        let create_query = |class: QueryClass| {
+            let weights = if let QueryClass::Sum(weights) = class { weights } else { &[1.0] };
+            let positions = Vec::from_iter(all_positions.by_ref().take(weights.len()));
             let mut vector = vec![0.0; self.loader.bit_count];
             for (&position, &weight) in positions.iter().zip(weights) {
-                let index = self.clustered[position as usize];
-                self.loader
-                    .visit_vectors(&[index], &[], |row| add_scaled(&mut vector, weight, row))?;
+                self.add_row(&mut vector, weight, position)?;
             }
-            if class_index == ISOTROPIC_CLASS_INDEX {
+            if let QueryClass::Residual(share) = class {
+                for position in self.sample_near_positions(&vector, share) {
+                    self.add_row(&mut vector, -1.0 / MEAN_ROW_COUNT as f32, position)?;
+                }
+                add_scaled(&mut vector, 1.0, &header.center);
+            }
+            if class == QueryClass::Isotropic {
                 let seed = u64::from(positions[0]) << 32;
                 let inverted = (vector.iter_mut().zip(seed..))
                     .filter(|(_, key)| hash_integer(*key) >> 63 == 1);
                 inverted.for_each(|(element, _)| *element = -*element);
             }
-            normalize_vector(vector_type.metric, &mut vector);
-            Ok(SampleQuery { vector, positions })
+            normalize_vector(header.vector_type.metric, &mut vector);
+            Ok(SampleQuery { class, vector, positions })
         };
-        let classes = (0..class_count).cycle();
-        classes.take(class_count * QUERIES_PER_CLASS).map(create_query).collect()
+        classes.into_iter().map(create_query).collect()
+    }
+
+    /// Adds `weight` times the row at `position` to `vector`.
+    fn add_row(&self, vector: &mut [f32], weight: f32, position: u32) -> Result<()> {
+        let index = self.clustered[position as usize];
+        self.loader.visit_vectors(&[index], &[], |row| add_scaled(vector, weight, row))
+    }
+
+    /// Returns [`MEAN_ROW_COUNT`] evenly spaced ones among the `share` of the positions whose clusters are
+    /// nearest to `vector`.
+    fn sample_near_positions(&self, vector: &[f32], share: f32) -> Vec<u32> {
+        let query = PreparedQuery::new(self.index, self.directory.clone(), vector);
+        let (directory, ranking) =
+            (query.get_directory(), ClusterRanking::new(&query.cluster_scores));
+        let step = (share * self.clustered.len() as f32) as usize / MEAN_ROW_COUNT;
+        let positions = ranking.flat_map(|(index, _)| directory.get_unchecked_positions(index));
+        positions.step_by(step.max(1)).take(MEAN_ROW_COUNT).collect()
     }
 
     /// Returns the neighbors of each of `queries` among the positions that are multiples of `stride`.
@@ -319,6 +387,10 @@ impl Calibrator<'_> {
                     cluster,
                     Simd::detect().sum_terms(&masses, &chances, select_mass) / total_mass,
                 ));
+            }
+            if !matches!(query.class, QueryClass::Sum(_)) {
+                let omit_value = |(_, unread_share)| Requirement { unread_share, value_index: 0 };
+                requirements.extend(unread.drain(..).map(omit_value));
             }
             let mut price = VALUE_MIN / mass;
             for value_index in 0..VALUE_COUNT {

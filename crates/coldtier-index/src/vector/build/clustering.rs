@@ -4,7 +4,7 @@
 //! partition is then loaded, split recursively into clusters, and refined as a whole.
 
 use super::cluster_order::order_clusters;
-use super::kmeans::{Centroids, refine_clusters, trim_clusters};
+use super::kmeans::{Centroids, Refinement, refine_clusters, trim_clusters};
 use super::loader::{VectorLoader, select_sample};
 use super::points::Points;
 use super::reassignment::Clustering;
@@ -24,6 +24,20 @@ const UNROUTED_CLUSTER_COUNT_MAX: usize = 2400;
 
 /// A column of at most this many rows is one cluster.
 const SINGLE_CLUSTER_SIZE_MAX: usize = 512;
+
+/// The refinement within a partition, and that across partitions. The splits leave many rows in a cluster
+/// that is far from their best one, and a probe misses those. See `journal/cluster-refinement.md`.
+const WIDE_REFINEMENTS: [Refinement; 2] = [
+    Refinement { iteration_count: 4, candidate_count: 256 },
+    Refinement { iteration_count: 3, candidate_count: 1024 },
+];
+const NARROW_REFINEMENTS: [Refinement; 2] = [
+    Refinement { iteration_count: 5, candidate_count: 48 },
+    Refinement { iteration_count: 2, candidate_count: 256 },
+];
+
+/// A smaller column saves few bytes, and during a load it is soon merged again.
+const WIDE_REFINEMENT_ROW_COUNT_MIN: usize = 40_000;
 
 const BRANCH_COUNT_MAX: usize = 16;
 
@@ -58,10 +72,14 @@ pub(super) fn cluster_vectors(
         UNROUTED_CLUSTER_SIZE.max(indexes.len() / UNROUTED_CLUSTER_COUNT_MAX)
     };
     let cluster_size = cluster_size.min(CLUSTER_SIZE_MAX);
+    let is_wide = is_routed && indexes.len() >= WIDE_REFINEMENT_ROW_COUNT_MIN;
+    let [refinement, global_refinement] =
+        if is_wide { WIDE_REFINEMENTS } else { NARROW_REFINEMENTS };
     let center = &loader.compute_center(&indexes)?;
-    let mut clustering = Splitter { loader, center, cluster_size }.split_vectors(&indexes, 0)?;
+    let mut clustering =
+        Splitter { loader, center, cluster_size, refinement }.split_vectors(&indexes, 0)?;
     if !is_provisional {
-        clustering.refine_across_partitions()?;
+        clustering.refine_across_partitions(global_refinement)?;
     }
     let order = order_clusters(&clustering.centroids.points);
     let mut clusters = clustering.clusters;
@@ -72,6 +90,7 @@ struct Splitter<'a> {
     loader: &'a VectorLoader<'a>,
     center: &'a [f32],
     cluster_size: usize,
+    refinement: Refinement,
 }
 
 impl<'a> Splitter<'a> {
@@ -108,12 +127,13 @@ impl<'a> Splitter<'a> {
     }
 
     fn cluster_partition(&self, indexes: &[u32], level: usize) -> Result<Clustering<'a>> {
-        let Self { loader, center, cluster_size } = *self;
+        let Self { loader, center, cluster_size, refinement } = *self;
         let points = loader.load_points(indexes, center)?;
         let mut groups = self.split_points(&points, &points.list_indexes(), 0);
         let centroids = refine_clusters(
             &points,
             &mut groups,
+            refinement,
             cluster_size / 3,
             2 * cluster_size,
             loader.parallelism,

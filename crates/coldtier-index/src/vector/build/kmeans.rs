@@ -8,10 +8,9 @@ use crate::vector::directory::pack_key;
 
 const TRAINING_POINTS_PER_CENTROID: usize = 64;
 const TRAINING_ITERATION_COUNT: usize = 6;
-const REFINEMENT_ITERATION_COUNT: usize = 5;
 
-/// The number of nearest clusters to which refinement may move a point.
-const REFINEMENT_NEIGHBOR_COUNT: usize = 48;
+/// The number of nearest clusters to which trimming may move a point.
+const TRIMMING_CANDIDATE_COUNT: usize = 48;
 
 /// The fraction of a group's variance that is added to the distances of its centroid.
 const VARIANCE_WEIGHT: f32 = 0.3;
@@ -23,6 +22,14 @@ const TRIMMED_DISTANCE_INCREASE_MAX: f32 = 0.15;
 
 /// The number of clusters of one parallel task.
 pub(super) const TASK_CLUSTER_COUNT: usize = 16;
+
+/// The effort with which points are moved to nearer clusters.
+#[derive(Clone, Copy)]
+pub(super) struct Refinement {
+    pub(super) iteration_count: usize,
+    /// A point may move to this many of the clusters that are nearest to its own; at most 1,024.
+    pub(super) candidate_count: usize,
+}
 
 /// The means of groups of points.
 pub(super) struct Centroids {
@@ -145,14 +152,12 @@ impl Centroids {
         groups
     }
 
-    /// Returns the [`REFINEMENT_NEIGHBOR_COUNT`] nearest centroids of each one, itself included.
-    fn list_neighbors(&self, parallelism: Parallelism) -> Vec<Vec<u32>> {
+    /// Returns the `count` nearest centroids of each one, itself included.
+    fn list_neighbors(&self, count: usize, parallelism: Parallelism) -> Vec<Vec<u32>> {
         let labels = self.points.list_indexes();
         let matrix = PointMatrix::new(&self.points, &labels);
         let tasks: Vec<_> = labels.chunks(TASK_CLUSTER_COUNT).collect();
-        let parts = parallelism.map_items(&tasks, |task| {
-            self.find_neighbors(&matrix, task, REFINEMENT_NEIGHBOR_COUNT)
-        });
+        let parts = parallelism.map_items(&tasks, |task| self.find_neighbors(&matrix, task, count));
         parts.into_iter().flatten().collect()
     }
 
@@ -217,14 +222,15 @@ impl Centroids {
 pub(super) fn refine_clusters(
     points: &Points,
     clusters: &mut Vec<Vec<u32>>,
+    refinement: Refinement,
     size_min: usize,
     size_max: usize,
     parallelism: Parallelism,
 ) -> Centroids {
     let mut centroids = Centroids::compute_in_parallel(points, clusters, parallelism);
-    for iteration in 0..REFINEMENT_ITERATION_COUNT {
+    for iteration in 0..refinement.iteration_count {
         let labels = centroids.points.list_indexes();
-        let all_neighbors = centroids.list_neighbors(parallelism);
+        let all_neighbors = centroids.list_neighbors(refinement.candidate_count, parallelism);
         let targets = parallelism.map_items(&labels, |&label| {
             let mut neighbors = all_neighbors[label as usize].clone();
             neighbors.retain(|&other| {
@@ -299,7 +305,9 @@ pub(super) fn trim_clusters(
     parallelism: Parallelism,
 ) {
     let simd = Simd::detect();
-    for (label, mut neighbors) in (0..).zip(centroids.list_neighbors(parallelism)) {
+    for (label, mut neighbors) in
+        (0..).zip(centroids.list_neighbors(TRIMMING_CANDIDATE_COUNT, parallelism))
+    {
         let cluster = &clusters[label as usize];
         let excess_count = cluster.len() % BLOCK_ROW_COUNT;
         if !(1..=TRIMMED_COUNT_MAX).contains(&excess_count) || excess_count == cluster.len() {

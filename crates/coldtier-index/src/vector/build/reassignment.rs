@@ -1,13 +1,10 @@
 //! Passes that compare every vector of a column with the centroids near its own.
 
-use super::kmeans::{Centroids, ClusterChange, TASK_CLUSTER_COUNT, move_points};
+use super::kmeans::{Centroids, ClusterChange, Refinement, TASK_CLUSTER_COUNT, move_points};
 use super::loader::VectorLoader;
 use super::matrix::PointMatrix;
 use super::points::Points;
 use crate::model::Result;
-
-const ITERATION_COUNT: usize = 2;
-const CANDIDATE_COUNT: usize = 256;
 
 /// No move makes a cluster larger than this multiple of the mean.
 const SIZE_RATIO_MAX: usize = 2;
@@ -27,14 +24,15 @@ pub(super) struct Clustering<'a> {
 
 impl Clustering<'_> {
     /// Moves vectors to nearer clusters, which their partitions did not include.
-    pub(super) fn refine_across_partitions(&mut self) -> Result<()> {
+    pub(super) fn refine_across_partitions(&mut self, refinement: Refinement) -> Result<()> {
         if self.partition.is_some() {
             return Ok(());
         }
         let vector_count: usize = self.clusters.iter().map(Vec::len).sum();
         let size_max = SIZE_RATIO_MAX * vector_count / self.clusters.len();
-        for _ in 0..ITERATION_COUNT {
-            let targets = self.visit_clusters(CANDIDATE_COUNT, Centroids::find_nearest)?;
+        for _ in 0..refinement.iteration_count {
+            let targets =
+                self.visit_clusters(refinement.candidate_count, Centroids::find_nearest)?;
             let changes = move_points(&mut self.clusters, targets, size_max);
             self.clusters.iter_mut().for_each(|members| members.sort_unstable());
             self.centroids = self.update_centroids(&changes)?;
