@@ -20,7 +20,10 @@ def check_recall(cluster: Cluster, is_control: bool) -> str | None:
     factors = generator.standard_normal((3, VALUE_COUNT, DIMENSION_COUNT)) / np.sqrt(DIMENSION_COUNT)
 
     def generate_vectors(count: int, weights: list[float]) -> np.ndarray:
-        terms = [weight * values[generator.integers(VALUE_COUNT, size=count)] for weight, values in zip(weights, factors, strict=True)]
+        terms = [
+            weight * values[generator.integers(VALUE_COUNT, size=count)]
+            for weight, values in zip(weights, factors, strict=True)
+        ]
         return (sum(terms) + 0.02 * generator.standard_normal((count, DIMENSION_COUNT))).astype(np.float32)
 
     vectors = generate_vectors(ROW_COUNT, [1, 0.8, 0.6])
