@@ -57,3 +57,20 @@ One node with 2,667 namespaces from six sources, at `31cb561b`, for 30 s after a
 | The latency baseline keeps its samples sorted | 30 |
 
 These three were not timed alone; [query-cpu.md](query-cpu.md#results) has the whole. Not built: vectored disk writes (55), heads whose roots are not copied twice (100), and one checksum for the store and the disk (60).
+
+## A third profile
+
+Three release nodes of `a305253f` on the fleet after a cache loss, on a loaded machine: 8.4 ms for each query, against 6.5 to 7.2 on a quiet one. The disk cache was in memory.
+
+| Part, by leaf function | Share | Grows with |
+|---|--:|---|
+| Kernel: disk cache writes; socket reads; socket writes; page faults; the rest | 7.5%; 5.8%; 3.3%; 3%; 8% | Bytes and requests |
+| Copies and other parts of libc | 9.6% | Bytes |
+| Checksums | 6.3% | Bytes |
+| Allocator; containers and iterators | 5.5%; 8% | |
+| Tokio and futures; HTTP | 7%; 5% | Requests |
+| Search and index builds | About 13% | |
+| Scheduler, cache and loader | About 3.5% | Requests |
+| A scrape of the metrics, which checks the leases of 16,384 slots; the benchmark sends one a second | 1.5% | |
+
+The target needs a quarter less, and no function has over 7%. Bytes cost about 30%, and half of them are loads, without which later queries miss their median of 15 ms. Nothing was changed for it.

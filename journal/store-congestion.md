@@ -87,6 +87,13 @@ answered queries used 76% of the bandwidth, and 92% with the last row. They use 
 **Refusals alone keep a node cold.** The busiest namespaces lose most queries, and a load gets only one connection's share. So a segment whose queries have read as many bytes as it has
 is read in units, and those queries are not refused. That halves the refusals.
 
+Real processes do collapse. These are command 1 of `docs/performance.md` for 40 s with `--store-arg=--bucket-bandwidth=120`, one run each on a loaded machine.
+
+| Three nodes | Failed queries | Errors | MB/s that the store sent and received |
+|---|--:|---|--:|
+| `a305253f` | 7,824 of 7,921 | Mostly 503 after timeouts, and failed reads of the routing map | 16 |
+| `df54c7f4` | 3,904 of 7,837 | 429; no node logged a 503 | 127 |
+
 ## Loads
 
 **Wrong guess:** that loads should stop in a congested bucket. `contended-100` has about the bandwidth that cold queries need.
