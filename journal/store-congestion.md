@@ -77,12 +77,15 @@ Each row is one seed of 40 s in virtual time. The model loses no packets, so it 
 | The same without units for hot segments | 4,047; 0 | 2,807, 7,365 | 1,559, 2,612 |
 | After 1 s, and with the final rule for loads | 1,833; 0 | 1,992, 4,685 | |
 | Unfinished bodies count too | 1,757; 0 | 1,944, 4,503 | |
-| **A relapse within 2 s counts at once** | 1,852; 0 | 1,881, 4,470 | |
+| A relapse within 2 s counts at once | 1,852; 0 | 1,881, 4,470 | |
+| **The state lapses after 2 s without a slow body, instead of 10** | 1,791; 0 | 1,947, 4,943 | |
 
 The bucket sent 85% to 90% of its limit in every row. Further refusals gain a fifth of the latency for a seventh more errors and more state, and were not kept.
 
-The last two rows matter in a severe overload. At 20 times the bandwidth, no body ended before its deadline, so no evidence arrived. At 6 times, each fast body admitted another second of demand:
-answered queries used 76% of the bandwidth, and 92% with the last row. They use 91% to 99% at 2 to 4 times. At 6 times, 31 of 7,200 queries still exceed a deadline of 10 s.
+Unfinished bodies and relapses matter in a severe overload. At 20 times the bandwidth, no body ended before its deadline, so no evidence arrived. At 6 times, each fast body admitted another second of demand:
+answered queries used 76% of the bandwidth, and 92% with the rule for relapses. They use 91% to 99% at 2 to 4 times. At 6 times, 31 of 7,200 queries still exceed a deadline of 10 s.
+
+An independent test found the need for the last row. Short bodies cannot end the state, so a node with namespaces of 10 rows refused 297 of 400 queries after its bucket had recovered.
 
 **Refusals alone keep a node cold.** The busiest namespaces lose most queries, and a load gets only one connection's share. So a segment whose queries have read as many bytes as it has
 is read in units, and those queries are not refused. That halves the refusals.

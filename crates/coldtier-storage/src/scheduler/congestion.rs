@@ -22,6 +22,8 @@ const TOLERATED_BYTES: u64 = 256 << 10;
 const FAST_BODY_BYTES_MIN: u64 = 64 << 10;
 /// Slow bodies are forgotten this long after the last one.
 const EVIDENCE_DURATION: Duration = Duration::from_secs(10);
+/// A state lapses this long after the last slow body, since all later ones may be too short to end it.
+const STATE_DURATION: Duration = Duration::from_secs(2);
 /// A state that returns this soon needs no duration, in which the excess would queue again.
 const RELAPSE_INTERVAL: Duration = Duration::from_secs(2);
 /// Just below the lowest rate that S3 is reported to give one request.
@@ -101,6 +103,6 @@ impl SlowBodies {
         let is_relapse = self.first_recorded_at - self.recovered_at < RELAPSE_INTERVAL;
         self.count >= threshold.body_count
             && (is_relapse || self.last_recorded_at - self.first_recorded_at >= threshold.duration)
-            && now - self.last_recorded_at <= EVIDENCE_DURATION
+            && now - self.last_recorded_at <= STATE_DURATION
     }
 }

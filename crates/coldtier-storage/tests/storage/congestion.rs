@@ -214,6 +214,23 @@ async fn congested_bucket_refuses_the_excess_at_once_and_recovers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn short_reads_are_admitted_soon_after_a_congestion() {
+    let fixture = Fixture::new(MIB).await;
+    fixture.store.limit_bandwidth(6);
+    let results = send_cold_queries(std::slice::from_ref(&fixture.client), 20, 3).await;
+    assert!(
+        results.iter().any(|(result, _)| matches!(result, Err(StorageError::Overloaded { .. })))
+    );
+    fixture.store.limit_bandwidth(1000);
+    sleep(Duration::from_secs(2) + LATENCY).await;
+    let send_query = async |index: u32| {
+        sleep(LATENCY / 4 * index).await;
+        time_rounds(&fixture.client, index.into(), &[(1, 10_000)]).await.0
+    };
+    try_join_all((0..100).map(send_query)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn hot_object_becomes_cached_in_a_congested_bucket() {
     let fixture = Fixture::new(24 * MIB).await;
     fixture.store.limit_bandwidth(20);
