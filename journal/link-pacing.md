@@ -57,7 +57,7 @@ Command 1 of `docs/performance.md` on a quiet machine, four clusters at once on 
 | Only queries are paced | 365, 362 | 305, 304 | 6.82; 2.00 |
 | Both, with chunks of 4 MiB | 370, 358 | 307, 300 | 6.94; 2.00 |
 | 3 MiB | 361, 354 | 301, 297 | 7.04; 1.99 |
-| **2 MiB** | 360, 348, 348 | 301, 295, 291 | 7.24; 1.98 |
+| 2 MiB | 360, 348, 348 | 301, 295, 291 | 7.24; 1.98 |
 | 1 MiB | 347 | 289 | 7.79; 1.93 |
 | 2 MiB, and loads have 40% of the link | 347 | 288 | 7.32; 1.88 |
 | 2 MiB, 10% below the estimate, and half the lead | 351, 355 | 291, 297 | 7.25; 1.97 |
@@ -65,4 +65,5 @@ Command 1 of `docs/performance.md` on a quiet machine, four clusters at once on 
 | 3 MiB and 300 KB | 375 | 301 | 6.65; 2.08 |
 
 In the second row, loads no longer yielded to a backlog, since only paced queries show one. The pacer replaces that rule.
-Short chunks trade the target of 7 requests for the main number. A dearer request returns the first and loses that of 2 MB.
+Short chunks exceed the target of 7 requests, and a dearer request that of 2 MB, which slower loads return. So the choice is 2 MiB, 300 KB, 45% of the link, and 10% below the estimate with the longest GET first.
+It was measured [only as a whole](where-the-time-goes.md).
