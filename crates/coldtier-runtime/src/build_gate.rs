@@ -1,4 +1,4 @@
-//! Suspends builds while reads have a backlog. See `journal/reads-before-builds.md`.
+//! Suspends builds for the reads of a failover. See `journal/reads-before-builds.md`.
 //!
 //! A thread cannot return from a lower priority, so builds have one that gives them a third of a
 //! saturated core each. That suits a lasting overload. A short backlog should get all of it.

@@ -93,7 +93,7 @@ pub trait Platform: Send + Sync + 'static {
     fn wait_for_exclusive_turn(&self, _position: u64) -> BoxFuture<'static, ()> {
         self.yield_to_ready_tasks()
     }
-    /// Records that a read has waited long for a core.
+    /// Records that a read has waited long for a core during a failover.
     fn record_read_backlog(&self) {}
     /// Blocks the calling thread during a short backlog of reads.
     fn wait_for_read_backlog(&self) {}

@@ -22,8 +22,8 @@
 //! - A query that misses the cache waits up to 3 s for memory while none has been refused, so that
 //!   a cache loss fails no query. It keeps none for what other queries have cached meanwhile.
 //! - For 15 s after a read has left a failed owner, every read waits as long for a thread. After
-//!   150 ms it counts as started, so the oldest goes first.
-//! - While reads wait over 20 ms for a thread, builds of low priority are suspended, for up to 2 s.
+//!   150 ms it counts as started, so the oldest goes first. While such reads wait over 20 ms, builds
+//!   of low priority are suspended, for up to 2 s.
 //! - A write waits as long for the memory of its head, and then up to 7 s for that of its rows.
 //!   Once a patch of over 8 MiB of rows has that, it waits for more until its deadline.
 //! - A body above 512 KiB waits up to 45 s, which paces a bulk load by its decompressed size. Its

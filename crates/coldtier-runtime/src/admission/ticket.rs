@@ -23,7 +23,8 @@ use crate::runtime::CURRENT_SCHEDULER;
 /// which takes up to about this long. Such a queue drains by itself, so nothing is refused.
 const CACHE_MISS_BURST_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A longer wait for a core is a backlog. Below the objective of a warm query, builds may cause it.
+/// During a failover, a longer wait for a core suspends builds. At other times that gained no
+/// latency, and seemed to delay the bulk writes of saturated nodes by seconds.
 const BACKLOG_DELAY: Duration = Duration::from_millis(20);
 
 /// During a failover, a read that has waited this long for a core passes all newer ones.
@@ -412,7 +413,8 @@ impl Ticket {
         if get_burst_timeout().is_zero() {
             self.state.lock().queued_time += delay;
         }
-        if is_thread_queue && delay > BACKLOG_DELAY {
+        if is_thread_queue && delay > BACKLOG_DELAY && self.admission.is_in_failover(runtime.now())
+        {
             runtime.0.record_read_backlog();
         }
         self.state.lock().is_refused |= !is_granted;
