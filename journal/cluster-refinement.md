@@ -48,6 +48,32 @@ Near a recall of 0.97, each 0.01 costs 30% more codes.
 The wider refinement adds 800 byte products for each row, and 2,600 more and one pass over the vectors from 87,000 rows.
 Smaller columns keep the earlier one. At 30,000 rows it also gave a query of `ordered_copy.rs` a further round for its rows; the cause was not traced.
 
+## All changes together
+
+One build each. Cells are before → after.
+
+| Rows | GETs of the mix | Mean MB | p99 MB | Recall of vector queries, prose / code | Target |
+|---|---|---|---|---|---|
+| 50,000 | 14.5 → 13.9 | 1.64 → **1.61** | 4.2 → 4.0 | 0.981 / 0.989 → 0.987 / 0.991 | 16 GETs, 1.5 MB |
+| 120,000 | 20.6 → 20.8 | 2.71 → 2.65 | 7.5 → 6.7 | 0.961 / 0.982 → 0.976 / 0.990 | |
+| 250,000 | 26.1 → **27.1** | 5.16 → **4.61** | 17.6 → 12.9 | 0.978 / 0.986 → 0.976 / 0.987 | 24, 4 |
+| 1M | 38.2 → **38.5** | 17.09 → **16.06** | 46 → 53 | 0.978 / 0.979 → 0.982 / 0.981 | 36, 12 |
+
+| Real corpus, without the head | Prose: recall, MB | Code | Lowest of 8 kinds; of 33 filters, after |
+|---|---|---|---|
+| Python, mpnet | 0.976, 2.76 → 0.979, 2.31 | 0.977, 0.95 → 0.975, 0.87 | 0.963; 0.953 |
+| Python, MiniLM | 0.972, 2.41 → 0.974, 2.42 | 0.983, 0.93 → 0.985, 0.91 | 0.974; 0.960 |
+| Crates, e5 | 0.995, 8.30 → 0.984, 6.52 | 0.995, 2.15 → 0.995, 1.67 | 0.984; 0.974 |
+
+## What stands in the way
+
+**The byte targets are missed.** At 1M rows, prose reads a fifth of the codes for a recall of 0.98, because the calibration prices the column for its hardest class of samples.
+That margin is needed elsewhere: the drifting vectors of `recall_holds_at_production_size` are within 0.01 of their threshold at the same prices.
+A code has about 120 bytes, of which 24 are its two `f32` factors, padding and its share of a centroid. Half-precision factors, packed blocks and four-bit centroids would save a calculated 14%, and need new kernels.
+
+A warm vector plan at 50,000 rows takes 371 microseconds on a busy machine, for 8,000 codes. The scan and the centroids' distances are under a third of its profile, and no other function has over 4%.
+So fewer codes alone cannot bring a query to 200 microseconds, and no change was made for it.
+
 ## What gained too little
 
 Cells are MB of prose at 250,000 rows, interpolated to a recall of 0.973, against 5.90 in 22.2 GETs.

@@ -15,3 +15,14 @@
 | **Wrong guess:** that the misses have a long tail, which the quantile of 2% or 3% would show. Many neighbors are instead missed together, at a share that varies between queries | 0.69 to 0.74, 0.83, 0.82 to 0.86 |
 | Adjacent positions, and a margin of the excess over 0.6 | 0.89, 0.94, 0.97 |
 | The nearest clusters, with that margin | 0.94, 0.92, 0.96 |
+
+## Still open: such rows as a minority
+
+If they are 20,000 of 120,000 rows, three data sets have a recall of 0.59, 0.78 and 0.82. Two remedies were measured, and neither suffices.
+
+| Attempt | Result |
+|---|---|
+| A second probe if the nearest estimates are in at least five read clusters, and the model's mass there is under a quarter of that number (`experiments/cold-reads/refuted-model.patch`) | It detects 44%, 80% and 68% of these queries. It would also give a further round to 1% of real queries, and to 2.9% on 250,000 synthetic rows |
+| 320 residual queries in each class, a class for an 800th of the rows, and a quantile of their worst neighbors | The further samples alone give 0.85, 0.91 and 0.82. In the third data set, at most 0.2% of the samples' neighbors are in the least likely 3% of the mass, which is fewer than in real corpora. So no quantile separates it |
+
+A mean over a column cannot protect every region of it. A miss ratio for each range of clusters could, with samples from each range and a few bytes of root. It is not built.
