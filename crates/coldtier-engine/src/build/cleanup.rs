@@ -44,6 +44,8 @@ pub(crate) struct ObjectCleaner {
     storage: Storage,
     block_cache: BlockCache,
     cleanups: Cleanups,
+    /// The cleanups that wait for another node. That node may be waiting for this one's `cleanups`.
+    remote_cleanups: Cleanups,
 }
 
 impl ObjectCleaner {
@@ -53,6 +55,7 @@ impl ObjectCleaner {
             storage: storage.clone(),
             block_cache: block_cache.clone(),
             cleanups: Cleanups::default(),
+            remote_cleanups: Cleanups::default(),
         })
     }
 
@@ -61,11 +64,6 @@ impl ObjectCleaner {
         let token = Arc::new(());
         self.cleanups.register_token(name, &token);
         token
-    }
-
-    /// Waits for the tokens of [`Self::register_upload`], and for the running cleanups.
-    pub(crate) async fn wait_for_uploads(&self, name: &NamespaceName) {
-        self.cleanups.wait_for_tokens(name, &self.runtime).await
     }
 
     /// Deletes the objects `keys` of namespace `name` after `delay`. No head may ever reference
@@ -77,16 +75,28 @@ impl ObjectCleaner {
         delay: Duration,
         token: Arc<()>,
     ) {
-        self.start_cleanup_after(name, keys, std::future::ready(()), delay, token);
+        self.cleanups.register_token(name, &token);
+        self.spawn_deletion(name, keys, std::future::ready(()), delay, token);
     }
 
-    /// Waits for the running cleanups of namespace `name`.
+    /// Waits for the uploads and cleanups of namespace `name` that depend on no other node.
     pub(crate) async fn wait_for_cleanups(&self, name: &NamespaceName) {
         self.cleanups.wait_for_tokens(name, &self.runtime).await;
     }
 
-    /// Like [`Self::start_cleanup`], with `delay` counted from the end of `upload_end`.
-    pub(crate) fn start_cleanup_after(
+    /// Like [`Self::start_cleanup`], for the output of another node's job, which `cancellation` ends.
+    pub(crate) fn start_remote_cleanup(
+        &self,
+        name: &NamespaceName,
+        keys: Vec<String>,
+        cancellation: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let token = Arc::new(());
+        self.remote_cleanups.register_token(name, &token);
+        self.spawn_deletion(name, keys, cancellation, Duration::ZERO, token);
+    }
+
+    fn spawn_deletion(
         &self,
         name: &NamespaceName,
         keys: Vec<String>,
@@ -94,7 +104,6 @@ impl ObjectCleaner {
         delay: Duration,
         token: Arc<()>,
     ) {
-        self.cleanups.register_token(name, &token);
         keys.iter().for_each(|key| self.block_cache.evict_object(key));
         let (storage, runtime, name) = (self.storage.clone(), self.runtime.clone(), name.clone());
         self.runtime.spawn(async move {
@@ -146,7 +155,11 @@ impl SegmentWriter {
             if self.ownership.get_activation_time(namespace.slot).is_none() {
                 prebuilds.wait_for_tokens(&namespace.name, &self.runtime).await;
             }
-            cleanups.wait_for_tokens(&namespace.name, &self.runtime).await;
+            let remote_cleanups = &self.cleaner.remote_cleanups;
+            futures::join!(
+                cleanups.wait_for_tokens(&namespace.name, &self.runtime),
+                remote_cleanups.wait_for_tokens(&namespace.name, &self.runtime),
+            );
         };
         let message = "a cancelled compaction of the namespace has not ended; repeat the purge";
         let result = self.runtime.run_until(deadline, wait).await;

@@ -151,8 +151,7 @@ impl SegmentWriter {
             keys.dedup();
             let OutputName { namespace, segment } = output_name.clone();
             let cancellation = async move { builder.cancel_job(&namespace, segment).await };
-            let (name, token) = (&output_name.namespace, Arc::new(()));
-            self.cleaner.start_cleanup_after(name, keys, cancellation, Duration::ZERO, token);
+            self.cleaner.start_remote_cleanup(&output_name.namespace, keys, cancellation);
         })
     }
 

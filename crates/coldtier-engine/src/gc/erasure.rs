@@ -196,7 +196,7 @@ impl Collector {
     ) -> Result<()> {
         Ok(self
             .runtime
-            .run_until(deadline, self.segment_writer.cleaner.wait_for_uploads(name))
+            .run_until(deadline, self.segment_writer.cleaner.wait_for_cleanups(name))
             .await?)
     }
 

@@ -21,6 +21,7 @@ mod oracle;
 mod recall_audit;
 mod receipts;
 mod refusals;
+mod remote_jobs;
 mod repeated_swaps;
 mod replication;
 mod restore_points;

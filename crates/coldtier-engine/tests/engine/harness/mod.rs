@@ -80,12 +80,28 @@ impl TestNode {
         config: EngineConfig,
         disk: Option<DiskCacheConfig>,
     ) -> Self {
-        Self::start_engine(store, runtime, config, disk, false)
+        Self::start_engine(store, runtime, config, disk, false, None)
     }
 
     /// Like [`Self::start_peer`], and leaves the units of large namespaces to absent workers.
     pub(crate) fn start_coordinator(&self, config: EngineConfig) -> Self {
-        Self::start_engine(self.store.clone(), self.runtime.clone(), config, None, true)
+        Self::start_engine(self.store.clone(), self.runtime.clone(), config, None, true, None)
+    }
+
+    /// Like [`Self::start_peer`], and delegates merges through `client`.
+    pub(crate) fn start_delegator(
+        &self,
+        config: EngineConfig,
+        client: Arc<dyn BuildClient>,
+    ) -> Self {
+        Self::start_engine(
+            self.store.clone(),
+            self.runtime.clone(),
+            config,
+            None,
+            false,
+            Some(client),
+        )
     }
 
     fn start_engine(
@@ -94,13 +110,14 @@ impl TestNode {
         config: EngineConfig,
         disk: Option<DiskCacheConfig>,
         is_scattered: bool,
+        build_client: Option<Arc<dyn BuildClient>>,
     ) -> Self {
         let storage = Storage::new(store.clone(), runtime.clone(), StorageConfig::default());
         let cache =
             BlockCache::new(storage.clone(), CacheConfig { memory_capacity: 64 << 20, disk });
         let ownership = TestOwnership::default();
         let unit_client = is_scattered.then(|| Arc::new(ownership.clone()) as _);
-        let services = ClusterServices { unit_client, ..ownership.create_services() };
+        let services = ClusterServices { unit_client, build_client, ..ownership.create_services() };
         let engine = Engine::start(
             config,
             runtime.clone(),
