@@ -48,6 +48,25 @@ impl Lifecycle {
         source: &NamespaceName,
         selector: Option<SnapshotSelector>,
         name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let restore = self.run_backup_restore(backup, source, selector, name, options.clone());
+        match Box::pin(restore).await {
+            // An earlier attempt may have read another copy. A commit follows its swap, and finds its receipt.
+            Err(refusal) if refusal.is_refusal() => {
+                let result = self.refuse_write(name, refusal.clone(), options).await;
+                result.map_err(|error| if is_damaged_head(&error) { refusal } else { error })
+            }
+            result => result,
+        }
+    }
+
+    async fn run_backup_restore(
+        &self,
+        backup: &Backup,
+        source: &NamespaceName,
+        selector: Option<SnapshotSelector>,
+        name: &NamespaceName,
         mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let (namespace, storage) = (&self.registry.open_namespace(name), &backup.storage);

@@ -485,6 +485,24 @@ async fn purge_of_a_deleted_namespace_erases_its_lost_commits() {
     fixture.wait_for_backup().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn repeat_of_an_applied_restore_succeeds_after_the_backup_has_dropped_its_source() {
+    let fixture = Fixture::start().await;
+    let (node, source) = (&fixture.node, fixture.node.select_namespace("source"));
+    source.write_rows(create_upsert(0..10)).await.unwrap();
+    fixture.wait_for_backup().await;
+    let commit_id = node.create_options().commit_id;
+    let restore = |commit_id| {
+        let options = WriteOptions { commit_id, ..node.create_options() };
+        node.engine.restore_from_backup(&source.name, None, &node.name, options)
+    };
+    let version = restore(commit_id).await.unwrap().snapshot_version;
+    source.delete_namespace().await.unwrap();
+    fixture.wait_for_backup().await;
+    assert_eq!(restore(commit_id).await.unwrap().snapshot_version, version);
+    assert!(matches!(restore(commit_id ^ 1).await, Err(EngineError::NamespaceNotFound(_))));
+}
+
 /// Returns a fixture whose head was repaired after a restore of `row_count` rows had stored its
 /// objects and its marker. Their counters come from the clock, and the head's do not.
 async fn start_after_interrupted_restore(row_count: u64, is_deleted: bool) -> Fixture {
