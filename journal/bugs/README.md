@@ -27,6 +27,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A recall test had a floor of 0.9](check-4-recall-floor.md)
 - [The fault checks left promises out](check-5-gaps-of-the-fault-checks.md)
 - [Fixes had no test](check-6-fixes-without-tests.md)
+- [The simulation's check of an unreachable bucket failed under overload](check-of-buckets-fails-under-overload.md)
 - [One wrong clock made retries apply twice](clock-step-expires-receipts.md)
 - [A clock step during a failover hid a newer write](clock-step-hides-newer-write.md)
 - [A clock step hid the time that a forwarded write had spent in transit](clock-step-hides-transit-time.md)
@@ -59,6 +60,7 @@ Each entry has a bug's trigger, cause and fix.
 - [crash-8: the result limit ignored empty values and names](crash-8-result-overhead.md)
 - [One Greek word panicked the stemmer](crash-9-greek-stemmer-panic.md)
 - [Write faults of two nodes in different buckets left no ready node](crossed-bucket-faults-leave-no-ready-node.md)
+- [Two nodes waited for each other's cancellation](crossed-cancellations-of-remote-builds.md)
 - [One damaged segment stalled the sweep, and made a purge a 429](damaged-segment-stalls-sweep.md)
 - [A delayed challenge backdated the newer write](delayed-challenge-backdates-newer-write.md)
 - [An abandoned write recreated a deleted namespace](delayed-write-recreates-namespace.md)
@@ -272,6 +274,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A merge leaked its output every 2 s while the store refused swaps](refused-merge-leaks-its-output.md)
 - [One regular expression exhausted the memory of several nodes](repeated-alternatives-exhaust-memory.md)
 - [The keyed repeat of a metadata update returned a later state](repeated-metadata-update.md)
+- [A restore from the backup was refused, and then applied](repeated-restore-is-refused-while-it-commits.md)
 - [A node deleted the segment of a swap that conflicted with itself](repeated-swap-conflicts-with-itself.md)
 - [A repeated swap got `unavailable` and applied](repeated-swap-reported-as-unavailable.md)
 - [A node deleted the segment of an applied swap whose head it could not read](repeated-swap-with-unreadable-head.md)

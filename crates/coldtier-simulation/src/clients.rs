@@ -1,6 +1,7 @@
 //! The traffic: writers that retry as the SDKs do, and readers at every consistency level.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_cluster::TransportError;
@@ -311,8 +312,21 @@ pub(crate) async fn send_read(world: &Arc<World>, target: Target, read: Read) ->
     Some(reply)
 }
 
+/// Like [`send_probe_write`], unless the writers are paused.
+async fn send_write(
+    world: &Arc<World>,
+    target: Target,
+    write: &Write,
+    idempotency_key: Option<&str>,
+) -> Option<Reply> {
+    if world.are_writers_paused.load(Ordering::Relaxed) {
+        return None;
+    }
+    send_probe_write(world, target, write, idempotency_key).await
+}
+
 /// Sends `write` once and checks the reply. Returns `None` if there is none.
-pub(crate) async fn send_write(
+pub(crate) async fn send_probe_write(
     world: &Arc<World>,
     target: Target,
     write: &Write,

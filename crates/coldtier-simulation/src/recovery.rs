@@ -10,7 +10,7 @@ use coldtier_storage::keys::{
 };
 use futures::future::{join_all, try_join_all};
 
-use crate::clients::{Target, send_read, send_write};
+use crate::clients::{Target, send_probe_write, send_read};
 use crate::faults::start_sweep;
 use crate::model::{Query, Read, Reply, RowWrite, Write};
 use crate::violation::{Check, ViolationKind};
@@ -83,7 +83,7 @@ pub(crate) async fn wait_for_write(
     loop {
         let target =
             Target::new(namespace_index, world.random.choose_item(&world.list_running_nodes()));
-        match send_write(world, target, &write, None).await {
+        match send_probe_write(world, target, &write, None).await {
             Some(Reply::Success(_)) => return Ok(()),
             reply if world.executor.get_time() >= deadline => {
                 return ViolationKind::NoRecovery.fail(format!("a write still gets {reply:?}"));

@@ -2,6 +2,7 @@
 //! because among overlapping faults almost any eviction can be justified.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_cluster::LEASE_DURATION;
@@ -22,6 +23,26 @@ const DEMOTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A write that begins after the leases of the map's bucket have expired ends within this time.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Exceeds the deadline of the writes that are in flight.
+const DRAIN_DURATION: Duration = Duration::from_secs(12);
+
+/// Waits for a write. With the tiny limits of a run, the other writers can overload a namespace. So if
+/// theirs have committed meanwhile, the probe is repeated without them, and has the same timeout.
+async fn probe_namespace(world: &Arc<World>, index: usize, deadline: Duration) -> Check {
+    let get_version = || world.checker.lock().get_head(index).snapshot_version;
+    let initial_version = get_version();
+    let result = wait_for_write(world, index, deadline).await;
+    if result.is_ok() || get_version() == initial_version {
+        return result;
+    }
+    world.count_event("probes without other writers");
+    world.are_writers_paused.store(true, Ordering::Relaxed);
+    world.executor.sleep_for(DRAIN_DURATION).await;
+    let result = wait_for_write(world, index, world.executor.get_time() + WRITE_TIMEOUT).await;
+    world.are_writers_paused.store(false, Ordering::Relaxed);
+    result
+}
 
 /// In some runs, stops one bucket, and checks that the nodes stay ready and write to the others. A
 /// striped segment depends on every bucket, and a branch on its source's.
@@ -51,7 +72,7 @@ pub(crate) async fn check_bucket_independence(world: &Arc<World>) -> Check {
                 // A client may make the namespace a branch at any time.
                 let is_branch = || world.checker.lock().get_head(index).shares_segments;
                 let was_branch = is_branch();
-                result = wait_for_write(world, index, deadline).await;
+                result = probe_namespace(world, index, deadline).await;
                 if was_branch || is_branch() {
                     result = Ok(());
                 }

@@ -52,6 +52,8 @@ pub(crate) struct World {
     pub(crate) checker: Mutex<Checker>,
     /// False once faults and background traffic have stopped.
     pub(crate) is_fault_phase: AtomicBool,
+    /// While it is true, only probes send writes.
+    pub(crate) are_writers_paused: AtomicBool,
     pub(crate) violation: Mutex<Option<Violation>>,
     pub(crate) event_counts: Mutex<BTreeMap<&'static str, u64>>,
     store_reader: StoreReader,
@@ -78,6 +80,7 @@ impl World {
                 scenario.engine.receipt_count_max,
             )),
             is_fault_phase: AtomicBool::new(true),
+            are_writers_paused: AtomicBool::new(false),
             violation: Mutex::default(),
             event_counts: Mutex::default(),
             scenario,
