@@ -34,6 +34,7 @@ was never throttled or congested. A reviewer who wrote none of the product liste
 | A throttled or congested store costs only time | Guarantees | **Both: every safety verdict in `throttled_store` and `congested_store`, and the recovery after them** |
 | One failed node costs queries at most 750 ms and writes 5 s; a deploy fails no request | Guarantees; operations | History: `FailoverTime`, `Availability`. These need idle cores |
 | An empty or old disk costs only time | Guarantees | Both: `kill`, `cache_loss` |
+| An encrypted namespace keeps every promise, and a revocation refuses requests within the key's lifetime | Operations | **History with `--encryption`: every verdict, and `Revocation`** |
 | A rolling upgrade loses nothing | Guarantees | `rolling_upgrade.py` |
 
 No record checks these, which have tests of their own: recall, the latency targets, a write's time limit, erasure, corrupt objects and disks,
@@ -55,3 +56,19 @@ excused every expiry.
 
 **Remote builds** need a body of 4 MiB with three others in flight, or a merge of 16 MiB in a scattered namespace. `--max-segment-rows` of a few hundred scatters almost everything, but
 then no merge reaches that size. So the history uses 6,000, with 9,000 rows of 3 KB, and the queries use 500. Each run prints the nodes' counters, summed over restarts.
+
+`test_checker.py` detected all 20 falsifications of a record, four or ten times each. On a record from a starved machine it once missed a write that was moved by 4 s.
+
+## Findings
+
+| Finding | Outcome |
+|---|---|
+| **Recall was 0.60 to 0.82** if each row is the sum of three independent factors and the query lacks the strongest. Release 0.3.0 passes. One of nine new data sets showed it; the others had at least 0.95 in 11 classes of queries | RECALL |
+| After congestion had ended, a node whose cold reads were all below 64 KiB refused 297 of 400 queries for 10 s, since no body was large enough to count as fast | CONGESTION |
+| A client polled once, got another 202 during packet loss, and left. Its write had applied during that poll | The check was wrong. The manual excludes that only without a poll, and now says that this 202 leaves the outcome unknown |
+| The search that tells `NoReplay` from `Linearizability` did not end within minutes on a falsified record | It now gives up, and reports the latter |
+| With a revoked key, a change of `read_only` commits, and answers `unknown_outcome` | Left: the message says that it is committed |
+| An encrypted namespace's deleted ordinals are readable | Documented |
+
+**Plaintext.** A scan of the store, the backup, the disk caches and the open scratch files read 7 GB during a run with encryption and faults. It searched for attribute names and values, and tested every
+fourth page for biased bytes. It found only deletion bitmaps. Without encryption, it flagged over 98% of the pages of each kind. After a rotation and a revocation, 21 kinds of request behaved as documented on each of three nodes.

@@ -125,6 +125,13 @@ A third reviewer, who wrote none of these changes, read each diff.
 | `tests/history/unions.py` in `058fc984` | Acceptable. The manual refuses an overlay of over 10,000 values, so the former request was invalid. The hot namespace stays an overlay by `group`, and the checker is unchanged |
 | `processes/security.rs` in `035a11aa` | Stricter for `/v1/tokens` and `/v2/query`, which now name a foreign namespace and must get a 403. `/v1/usage` may answer 200, and must not depend on the foreign namespace's existence. The test does not wait for a usage report, so that comparison can be vacuous |
 | `check_pins` of `tests/history` | Changed by this reviewer: [stricter during faults](promises-and-their-checks.md#choices), and it now permits a move for load |
+| `may_have_applied` of `tests/history` | Changed by this reviewer after a failure: [the 202 of a poll](promises-and-their-checks.md#findings) is an unknown outcome. Weaker than before, and equal to the manual |
+| Simulation: `objects_of_a_later_generation_than_the_head_are_collected` | The expected failure was deleted with its bug. Tests in the engine's `backup.rs` and `garbage.rs` replace it, and do not depend on a seed's schedule |
+| server `remote_merges.rs` | Stricter: the load of 6,000 rows is back, with four writers, beside that of 12,000 |
+| Tests that encryption touched, and two mutation patches | Equally strict: a new field, or an `await` |
+| `backlog_of_two_seconds_is_served_only_during_a_failover` | Same assertions. Its wait follows `FAILOVER_DURATION`, which rose from 5 to 15 s, so it no longer bounds how long a node accepts waits of 3 s |
+| storage `congestion.rs`, new | **Weaker** than its first version: the burst of `burst_on_a_full_link_does_not_delay_an_older_query` may take 345 ms instead of 330, after the pacer's rate fell by 5%. The older query keeps its 300 ms. The test of a congested bucket has a higher load |
+| `bench run cold` | Omits the warm repeats above 2.5M rows. The cold queries and their checks are unchanged |
 
 ## Weaker checks that were restored
 
