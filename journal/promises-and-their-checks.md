@@ -63,8 +63,9 @@ then no merge reaches that size. So the history uses 6,000, with 9,000 rows of 3
 
 | Finding | Outcome |
 |---|---|
-| **Recall was 0.60 to 0.82** if each row is the sum of three independent factors and the query lacks the strongest. Release 0.3.0 passes. One of nine new data sets showed it; the others had at least 0.95 in 11 classes of queries | RECALL |
-| After congestion had ended, a node whose cold reads were all below 64 KiB refused 297 of 400 queries for 10 s, since no body was large enough to count as fast | CONGESTION |
+| **Recall was 0.60 to 0.82** if each row is the sum of three independent factors and the query lacks the strongest. Release 0.3.0 passes. One of nine new data sets showed it; the others had at least 0.95 in 11 classes of queries | Fixed by a further class in the [calibration](recall-calibration.md). Four variants that its author had not seen rose from 0.60 to 0.69 to at least 0.94 |
+| **With that fix, recall was 0.70 to 0.89 if such rows are a sixth of 120,000**, and 0.59 to 0.83 with a filter that keeps half of the rows, in six builds. Probably the other rows dilute the calibration's samples | Open: `recall_is_low_for_minority_without_dominant_factor.py` |
+| After congestion had ended, a node whose cold reads were all below 64 KiB refused 297 of 400 queries for 10 s, since no body was large enough to count as fast | Fixed: the state ends 2 s after the last slow body |
 | A client polled once, got another 202 during packet loss, and left. Its write had applied during that poll | The check was wrong. The manual excludes that only without a poll, and now says that this 202 leaves the outcome unknown |
 | The search that tells `NoReplay` from `Linearizability` did not end within minutes on a falsified record | It now gives up, and reports the latter |
 | With a revoked key, a change of `read_only` commits, and answers `unknown_outcome` | Left: the message says that it is committed |

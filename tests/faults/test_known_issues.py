@@ -18,6 +18,7 @@ TIMEOUT_SECONDS = 240
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
     "incomplete_listing_hides_objects.py",
+    "recall_is_low_for_minority_without_dominant_factor.py",
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
