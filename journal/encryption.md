@@ -47,7 +47,10 @@ Memory holds plaintext, so a query from there only checks its key's age. A cold 
   Without the check, their roots and keys would have been stored in plaintext. Both places now keep placeholders, and a test has the sequence.
 - Sixteen got the injected error after the faults had ended. A node caches an error for a second, which bounds its calls, whereas the simulation expects success at once. That stays.
 
+With the fix, 2,000 seeds had no failure but 24 of the second kind.
+
 An independent test found no plaintext in 7 GB of store, backup, cache and scratch files under 35 faults.
+The SDK test looks for a vector in a plaintext namespace as its control. A page checksum split the only copy in 5 of 600 trials; with 30 copies, none of 600 was missed.
 
 ## Not built
 

@@ -138,6 +138,8 @@ def write_secrets(namespace: Namespace, **options: Any) -> list[bytes]:
     """Writes an object and a tail. Returns a name, a value of the tail, and two vectors."""
     name, value = f"name_{os.urandom(8).hex()}", os.urandom(8).hex()
     vectors = [[byte / 7 for byte in os.urandom(DIMENSION_COUNT)] for _ in range(ROW_COUNT)]
+    # The checksum of a page may split any one copy of a vector.
+    vectors[1::100] = [vectors[1]] * (ROW_COUNT // 100)
     rows: Any = [{"id": index, "vector": vector} for index, vector in enumerate(vectors)]
     namespace.write(upsert_rows=rows[1:], distance_metric="euclidean_squared", **options)
     namespace.write(upsert_rows=[rows[0] | {name: value}])
