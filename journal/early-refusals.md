@@ -72,6 +72,26 @@ The collapse is gone, and the target is still missed, for two reasons.
 
 So 80% needs refusals before the node, as by a rate limit in the load balancer. In the node, the next steps are early refusals of writes, and polling the socket outside hyper's future.
 
+## Not a regression
+
+Release 0.3.0 was known for 91% to 67%. That was one run with 12 namespaces of 50,000 rows and a capacity of 865 queries a second. With two namespaces, as here, [one node](figures-until-0.3.0.md#faults-and-overload)
+had already kept only 61% to 82% and 25% to 35%. A lower capacity means fewer refusals, and with more namespaces each gains segments more slowly. The two releases have not alternated on one command.
+
+Three [later runs](reads-before-builds.md#outside-a-failover) of the command above, without any change to refusals, kept 59% to 81% and **18% to 66%**. Their final capacity was 65% to 93% of the first.
+The generator had cores of its own, and its send delay had a p99 under 10 ms.
+
+One profile at factor 8 on a Xeon with other load, at about 5,400 refusals and 300 answers a second:
+
+| Part | Share of the node's CPU time |
+|---|--:|
+| Answers, without HTTP | 37% |
+| Merges, builds and commits | About 23% |
+| Sockets in the kernel, mostly for refusals | 16% |
+| The stream that refuses, and hyper | About 7% |
+
+So a refusal took about 35 microseconds there, over two thirds of it in the kernel, and not the 60 that were inferred above. After the first second, over 95% of the finally refused queries were refused on arrival. An answer took 1.0 ms, where the first second of the run
+had needed 0.8 ms for everything. The segments that edits add, and the writes themselves, cost more goodput than the refusals do.
+
 ## The node-loss test
 
 `node_loss_workload_writes_a_record_that_check_accepts` gets 429s beside other jobs. It sends 1,000 operations a second, which take about 5 CPU seconds on each node.

@@ -45,6 +45,10 @@ One run on a quiet machine, with a Zipf exponent of 1. When 34 nodes were killed
 **The busiest node had 2.82 times the mean CPU time**, and four were above 1.3; the fifth had 1.27. The first namespace has 13 nodes' share of the traffic. Which nodes those were was not recorded.
 The likely cause is what an owner cannot pass on: 32 saves a second to that namespace, and the head checks of its replicas. Exchanges do not even measure those checks or merges.
 
+Two later runs of 36 nodes, with 530 namespaces and 900 queries a second, support that. The busiest node had 1.75 and 1.79 times the mean, and no other was above 1.3.
+In the second, **it answered no query**, and received 6 of the 45 saves a second, where others received up to 2. Placement has nothing left to move.
+Only cheaper commits and fewer head checks would help, as by leases for replicas that are shorter than a swap. That was not built.
+
 `slot_pin.rs` stays. It keeps the rebalancing of slot *counts* after a join from moving a node's busiest slot, and exchanges do not take part in that.
 
 ## Throttling

@@ -125,3 +125,23 @@ That is **1.3 to 1.4 times** the best index with at least coldtier's mean recall
 - **Writes cost more than the whole target.** They take 480 microseconds for each query, and their small segments about double a plan. Merges that reuse postings and codes, and a commit that does not send the whole head, would remove most of that.
 - **The rest is flat.** Outside the plans, no function but SHA-256 has over 1.2%, and trivial steps are slow: binding a query takes 9 microseconds. Cache misses in the code are the likely cause, which this machine cannot count.
   Profile-guided optimization is the one remedy that has not had a valid trial.
+
+## A later profile
+
+`a305253f`, on three saturated nodes of the Xeon with other load, at 456 queries a second and core. Three runs on a quiet EPYC gave 734 to 772.
+
+| Part | Share |
+|---|--:|
+| Plans, of which vector search has 24% | 46% |
+| The rest of a query in the process: JSON, HTTP, routing, admission and signatures | 14% |
+| Reading and writing sockets in the kernel | 5% |
+| Threads of builds, merges and uploads | 16% |
+| Writes and commits on the request thread, with the SHA-256 of heads | 7% |
+| Replicas and the disk cache | 4% |
+| Other | 8% |
+
+The plans alone take about 900 microseconds, so no change outside them reaches the target, and none was made. Functions that only pass a call on have up to 0.35%, and the allocator's empty marker function 0.08%.
+That supports the guess of instruction misses.
+
+`experiments/build_with_profile.sh` is a complete pipeline for profile-guided optimization, with the same Cargo profile in both builds. In its one full run, rustc 1.95 ended with SIGSEGV in a build with thin LTO, probably the
+optimized one. A build without LTO, or with a larger `RUST_MIN_STACK`, is the next thing to try. Profiles need LLVM 22's `llvm-profdata`, and a node that exits by itself: the continuous mode wrote truncated files.
