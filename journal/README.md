@@ -77,6 +77,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Past figures](past-figures.md)
 - [Regular expressions, globs and substrings](pattern-search.md)
 - [Channels between peers](peer-channels.md)
+- [Cold queries beside LanceDB and Infino](peers.md)
 - [Checking the promises from recorded histories](promise-check.md)
 - [Each promise, and the recorded check of it](promises-and-their-checks.md)
 - [Four fixes narrowed another promise](promises-that-fixes-narrowed.md)
@@ -116,6 +117,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Striping large segments](striping.md)
 - [The outcome of a swap](swap-outcomes.md)
 - [The synthetic corpus](synthetic-corpus.md)
+- [Namespaces of 10M and 20M rows](ten-million-rows.md)
 - [Tokens, usage and cluster-wide limits](tenant-control.md)
 - [Invisible and equivalent characters](text-normalization.md)
 - [Membership at 1,000 nodes](thousand-nodes.md)

@@ -57,7 +57,7 @@ The same 5M rows. Recall is of 50 queries, so 0.002 is one neighbor.
 
 The mass costs a third task in each unit. It gains little where every segment has every topic, and 20% to 38% where they differ. It is not in the product, because it has run on no large cluster,
 and its first version gave a query a further round: a unit that reads without waiting for the plan delays the plan of all others. The patch also divides the scan of a pattern
-without literals behind `ANN`, and lets a unit whose root excludes a filter skip it. Measure its recall at 5M rows and its cost to a query of many namespaces, and then apply it.
+without literals behind `ANN`, and lets a unit whose root excludes a filter skip it. At 10M rows it [gained nothing](ten-million-rows.md#what-was-rejected).
 
 Three further changes have no figure of their own:
 
@@ -79,7 +79,7 @@ Three further changes have no figure of their own:
 The 5M rows on 4 nodes with about 3 effective cores, before the rule on hedges. Each is one run, and says little about latency. `monorepo` at 16 queries a second and 3 saves took 116 ms of CPU for each query,
 and 6% got a 429. An unrelated vector took 2 to 5 s. At 32 queries a second without hard ones, pausing a worker for 12 s gave 7% of the queries a 429, and none waited longer than before the pause, since each segment had a spare copy.
 
-Loading 10M rows took over 8 minutes on 32 cores, before builds moved to other nodes. So there is still no figure at that size.
+Loading 10M rows took over 8 minutes on 32 cores, before builds moved to other nodes. [A later entry](ten-million-rows.md) has the figures at that size.
 
 One run of `monorepo --fault kill` on a quiet machine of 32 cores, with all changes: 2M rows in segments of at most 375,000, 8 nodes, 400 queries and 30 saves a second, and phases of 12 s.
 No query through a live node failed, and 22 sampled answers agreed with the oracle. The branch switch of 50,000 rows took 18 s.
