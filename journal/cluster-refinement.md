@@ -65,6 +65,28 @@ One build each. Cells are before → after.
 | Python, MiniLM | 0.972, 2.41 → 0.974, 2.42 | 0.983, 0.93 → 0.985, 0.91 | 0.974; 0.960 |
 | Crates, e5 | 0.995, 8.30 → 0.984, 6.52 | 0.995, 2.15 → 0.995, 1.67 | 0.984; 0.974 |
 
+## Through a node
+
+Single runs of `b37eb59b` at a load average of 115 to 135, with 120 to 200 queries and other data than above. The earlier build is `88309ec1`. Only 1M rows had a link of 200 MB/s.
+
+```sh
+coldtier bench run cold --nodes 1 --rows ROWS --cold-only --classes vector,keyword,filtered,hybrid --node-arg=--threads=4
+```
+
+| Rows | Most rounds | p99 ms | GETs of the mix | MB | Before: p99 ms; GETs; MB |
+|---|--:|--:|--:|--:|---|
+| 100 | 1 | 89 | 1.0 | 0.22 | |
+| 1,000 | 2 | 181 | 3.0 | 2.08 | |
+| 50,000 | 3 | **277** | 14.4 | **1.64** | |
+| 250,000 | 3 | 295 | **25.4** | **4.09** | 326; 25.2; 4.87 |
+| 1M | **5** | **657** | **41.8** | **19.8** | 587; 39.9; 17.0 |
+
+**At 1M rows this build reads more than the earlier one,** for a recall of 0.993 instead of 0.960 for prose. Its stored calibration was not inspected.
+In process, the miss ratios of residual queries at that size were up to 0.18, above the 0.14 of the other classes, so their bound is the likely cause.
+
+Both builds also ran side by side at 50,000 rows. Ingest had 6,076 and 6,109 rows/s per core, against 6,238 and 6,191. Its cost in larger namespaces was not measured.
+Warm vector queries had 1,669, 1,974 and 1,526 a second and core, against 1,650, 1,937 and 1,425.
+
 ## What stands in the way
 
 **The byte targets are missed.** At 1M rows, prose reads a fifth of the codes for a recall of 0.98, because the calibration prices the column for its hardest class of samples.
