@@ -1,10 +1,10 @@
-//! The structures of large segments stay readable. The fixtures have projected codes, which no
-//! current code writes.
+//! The structures of large segments stay readable. A `segment` fixture has projected codes, which
+//! no current code writes, and a `routed` one has the routing of version 4.
 
 use twox_hash::XxHash3_64;
 
 use super::*;
-use crate::fixture_file::read_fixtures;
+use crate::fixture_file::{read_fixtures, store_fixture};
 
 /// Enough for a neighbor model, and a multiple of 64, as the sample of a projection must be.
 const ROW_COUNT: usize = 3072;
@@ -59,18 +59,42 @@ fn check_header(segment: &Segment) {
     assert_eq!(header.bit_count, 128, "the codes are projected from 192 dimensions");
 }
 
+fn assert_recall(fixture: &Fixture) {
+    let (query_count, top_k, mut found_count) = (100, 10, 0);
+    for query in (ROW_COUNT..).take(query_count).map(generate_vector) {
+        let search = fixture.create_search(&query, top_k);
+        let expected = &fixture.rank_rows(&search, |_| true)[..top_k];
+        let rows = fixture.search_rows(&search, None);
+        found_count += expected.iter().filter(|row| rows.contains(row)).count();
+    }
+    let recall = found_count as f64 / (query_count * top_k) as f64;
+    assert!(recall >= 0.95, "recall {recall}");
+}
+
 #[test]
 fn every_fixture_can_be_read_and_searched() {
     for fixture in read_fixtures("segment").map(load_fixture) {
         check_header(&fixture.snapshot.segments[0].segment);
-        let (query_count, top_k, mut found_count) = (100, 10, 0);
-        for query in (ROW_COUNT..).take(query_count).map(generate_vector) {
-            let search = fixture.create_search(&query, top_k);
-            let expected = &fixture.rank_rows(&search, |_| true)[..top_k];
-            let rows = fixture.search_rows(&search, None);
-            found_count += expected.iter().filter(|row| rows.contains(row)).count();
-        }
-        let recall = found_count as f64 / (query_count * top_k) as f64;
-        assert!(recall >= 0.95, "recall {recall}");
+        assert_recall(&fixture);
     }
+}
+
+#[test]
+fn every_routed_fixture_can_be_read_and_searched() {
+    for fixture in read_fixtures("routed").map(load_fixture) {
+        let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
+        assert!(index.header.routing.is_some());
+        assert_recall(&fixture);
+    }
+}
+
+#[test]
+#[ignore = "replaces the fixture of the current version"]
+fn write_fixture() {
+    let VectorType { metric, element_type, .. } = VECTOR_TYPE;
+    let vectors = (0..ROW_COUNT).map(generate_vector).collect();
+    let fixture = run_with_divided_thresholds(usize::MAX, || {
+        Fixture::build_with(metric, element_type, FIRST_COLUMN, vectors, &[ROW_COUNT])
+    });
+    store_fixture("routed", &fixture.snapshot.segments[0].segment, &fixture.data[0]);
 }

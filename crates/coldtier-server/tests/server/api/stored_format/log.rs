@@ -1,4 +1,4 @@
-//! The log of a head: a tombstone with garbage, and a read-only namespace with a receipt and UUID ids.
+//! The log of a head: a tombstone with garbage or a restore point, and a read-only namespace with a receipt and UUID ids.
 
 use coldtier_engine::{HeadSummary, NamespaceName};
 use coldtier_storage::keys::get_head_key;
@@ -26,7 +26,7 @@ pub(super) async fn write_contents(node: &TestNode) {
     node.send_request("DELETE", DELETED_PATH, &[], ()).await.expect_json();
 }
 
-pub(super) async fn check_contents(node: &TestNode) {
+pub(super) async fn check_contents(node: &TestNode, has_restore_point: bool) {
     node.post(READ_ONLY_PATH, json!({"deletes": [ID]})).await.assert_error(403, "read-only");
     let repeat = send_idempotent_write(node).await;
     assert_eq!([&repeat["snapshot_version"], &repeat["rows_upserted"]], [1, 1]);
@@ -37,7 +37,13 @@ pub(super) async fn check_contents(node: &TestNode) {
     let objects = node.get_objects();
     let head = objects.get_object(&get_head_key("deleted")).unwrap();
     let summary = HeadSummary::decode(&NamespaceName::parse("deleted").unwrap(), &head).unwrap();
-    let [segment_key, marker_key] = &summary.garbage_keys[..] else { panic!("{summary:?}") };
+    let keys = [&summary.restore_point_keys[..], &summary.garbage_keys].concat();
+    let [segment_key, marker_key] = &keys[..] else { panic!("{summary:?}") };
+    if has_restore_point {
+        let query = json!({"rank_by": ["id", "desc"], "top_k": 1});
+        let response = node.post(&format!("{DELETED_PATH}/query?as_of=1"), query).await;
+        assert_eq!(response.expect_json()["rows"], json!([{"id": 1499}]));
+    }
     assert!(objects.get_object(segment_key).is_some(), "{segment_key}");
     assert!(marker_key.ends_with("deleted!0"), "{marker_key}");
     let recreated = node.post(DELETED_PATH, json!({"upsert_rows": [{"id": "a"}]})).await;

@@ -1,6 +1,8 @@
 //! Every released format stays readable. A fixture is a store, with one file for each key.
 
 mod branch;
+mod encrypted;
+mod large;
 mod log;
 mod tokens;
 mod values;
@@ -12,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_engine::EngineConfig;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::{Backend, MemoryBackend, verify_store};
 use serde_json::json;
@@ -23,13 +26,17 @@ fn get_fixtures_directory() -> PathBuf {
 }
 
 /// Also writes or checks the store's identity.
-async fn start_node(objects: Arc<MemoryBackend>, sweep_interval: Option<Duration>) -> TestNode {
+async fn start_node(
+    objects: Arc<MemoryBackend>,
+    configure: impl FnOnce(&mut EngineConfig),
+) -> TestNode {
     let bucket: Arc<dyn Backend> = objects.clone();
     verify_store(&[bucket], &Runtime::new(VirtualPlatform::new(0))).await.unwrap();
     TestNode::start_on_store(objects, |config, _| {
         config.cluster.slot_count = NonZeroU16::new(16).unwrap();
         config.engine.tail_bytes = 16 << 10;
-        config.engine.sweep_interval = sweep_interval.unwrap_or(config.engine.sweep_interval);
+        config.engine.key_service = Some(Arc::new(encrypted::FixedKeyService));
+        configure(&mut config.engine);
     })
     .await
 }
@@ -53,17 +60,23 @@ async fn every_fixture_can_be_queried_and_written() {
         let (directory, objects) = (entry.unwrap().path(), Arc::<MemoryBackend>::default());
         println!("checking {}", directory.display());
         load_objects(&directory, "", &objects);
-        let node = start_node(objects, None).await;
+        let node = start_node(objects, |_| {}).await;
         let listing = node.get("/v1/namespaces").await.expect_json();
         let mut expected = vec!["documents", "read-only", "tokens", "vectors"];
-        let is_version_1 = directory.ends_with("0.1.0");
-        if !is_version_1 {
+        let release = directory.file_name().unwrap().to_str().unwrap();
+        if release != "0.1.0" {
             expected.insert(0, "branch");
             branch::check_contents(&node).await;
         }
+        let has_version_4 = !["0.1.0", "0.2.0", "0.3.0"].contains(&release);
+        if has_version_4 {
+            expected.splice(2..2, ["encrypted"].into_iter().chain(large::NAMES));
+            encrypted::check_contents(&node).await;
+            large::check_contents(&node).await;
+        }
         assert_eq!(collect_ids(&listing["namespaces"]), json!(expected));
-        log::check_contents(&node).await;
-        let code_tokenizer = match directory.file_name().unwrap().to_str().unwrap() {
+        log::check_contents(&node, has_version_4).await;
+        let code_tokenizer = match release {
             "0.1.0" => "code_v1",
             "0.2.0" => "code_v2",
             _ => "code_v3",
@@ -80,7 +93,8 @@ async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
     for (release, code_tokenizer) in [("0.1.0", "code_v1"), ("0.2.0", "code_v2")] {
         let objects = Arc::<MemoryBackend>::default();
         load_objects(&get_fixtures_directory().join(release), "", &objects);
-        let node = start_node(objects.clone(), Some(SWEEP_INTERVAL)).await;
+        let node =
+            start_node(objects.clone(), |config| config.sweep_interval = SWEEP_INTERVAL).await;
         let read_progress = async || {
             let status = node.get("/admin/status").await.expect_json();
             ["unchecked_slot_count", "outdated_namespace_count", "outdated_bytes"]
@@ -113,12 +127,14 @@ async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
 #[ignore = "replaces the fixture of the current version"]
 async fn write_fixture() {
     let objects = Arc::<MemoryBackend>::default();
-    let node = start_node(objects.clone(), None).await;
+    let node = start_node(objects.clone(), large::lower_thresholds).await;
     log::write_contents(&node).await;
     tokens::write_contents(&node).await;
     values::write_contents(&node).await;
     vectors::write_contents(&node).await;
     branch::write_contents(&node).await;
+    encrypted::write_contents(&node).await;
+    large::write_contents(&node).await;
 
     let directory = get_fixtures_directory().join(env!("CARGO_PKG_VERSION"));
     fs::remove_dir_all(&directory).ok();
