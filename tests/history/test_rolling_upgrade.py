@@ -5,6 +5,7 @@ format versions 1 and 2. COLDTIER_VERSION_1_BINARY and COLDTIER_VERSION_2_BINARY
 """
 
 import os
+import random
 import re
 import signal
 import subprocess
@@ -12,6 +13,7 @@ import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -145,3 +147,56 @@ def test_purge_clears_the_cache_of_an_earlier_release_after_a_refused_upgrade(cl
     assert node.send_request("DELETE", "/v2/namespaces/a")[0] == 200
     assert node.send_request("POST", "/v2/namespaces/a/purge")[0] == 200
     assert find_files_with_rows() == []
+
+
+def create_rows(ids: range) -> list[dict[str, Any]]:
+    return [
+        {
+            "id": i,
+            "vector": random.Random(i).choices(range(-99, 100), k=32),
+            "text": f"word{i % 7} word{i % 97} name{i}",
+            "tags": [f"tag{i % 3}", f"tag{i % 5}"],
+            "size": i / 4,
+        }
+        for i in ids
+    ]
+
+
+def read_exact_answers(node: Server, namespace: str) -> list[Any]:
+    queries: list[dict[str, Any]] = [
+        {"rank_by": ["id", "asc"], "filters": ["id", "Gte", first_id], "top_k": 1000, "include_attributes": True}
+        for first_id in range(0, 12_000, 1000)
+    ]
+    for filters in (["text", "ContainsAllTokens", "word3 word11"], ["tags", "Contains", "tag4"], ["size", "Lt", 99.5]):
+        queries.append({"rank_by": ["id", "desc"], "filters": filters, "top_k": 1000})
+    responses = [node.send_query(namespace, query) for query in queries]
+    assert all(status == 200 for status, _ in responses), responses
+    return [body["rows"] for _, body in responses]
+
+
+@pytest.mark.parametrize("format_version", [1, 2, 3])
+def test_stopped_store_of_an_earlier_release_opens_whole(cluster: Cluster, format_version: int) -> None:
+    earlier_nodes = start_earlier_nodes(cluster, format_version)
+    options = {"distance_metric": "euclidean_squared", "schema": {"text": {"type": "string", "full_text_search": True}}}
+    writes: list[tuple[str, dict[str, Any]]] = [
+        ("small", options | {"upsert_rows": create_rows(range(20))}),
+        ("large", options | {"upsert_rows": create_rows(range(9000))}),
+        ("branch", {"branch_from_namespace": "large"}),
+        ("large", options | {"upsert_rows": create_rows(range(8000, 12_000))}),
+        ("large", {"deletes": list(range(0, 12_000, 50)), "patch_rows": [{"id": 1, "size": 0.5}]}),
+        ("branch", {"deletes": [3]}),
+    ]
+    for namespace, write in writes:
+        assert earlier_nodes[0].send_write(namespace, write)[0] == 200
+    expected = {namespace: read_exact_answers(earlier_nodes[1], namespace) for namespace, _ in writes[:3]}
+    for earlier_node in earlier_nodes:
+        earlier_node.stop_process(signal.SIGKILL)
+
+    (node,) = cluster.start_nodes(1)
+    assert [entry["id"] for entry in node.send_request("GET", "/v1/namespaces")[1]["namespaces"]] == sorted(expected)
+    (row,) = create_rows(range(7, 8))
+    for namespace, answers in expected.items():
+        assert read_exact_answers(node, namespace) == answers
+        for rank_by in (["vector", "ANN", row["vector"]], ["text", "BM25", "name7"]):
+            assert node.send_query(namespace, {"rank_by": rank_by, "top_k": 1})[1]["rows"][0]["id"] == 7
+        assert node.send_write(namespace, {"deletes": [7]})[1]["rows_deleted"] == 1
