@@ -23,3 +23,6 @@ It requires the newer value for each SDK behind the defaults, and for every clie
 | promise-2 | It starts the release with `--max-format-version=1`, which is now refused | `test_purge_clears_the_cache_of_an_earlier_release_after_a_refused_upgrade`, with `COLDTIER_VERSION_1_BINARY` |
 | promise-8 | The same | `test_node_stores_nothing_until_the_earlier_cluster_has_stopped` sends the same write, and requires that no object changes |
 | hang-1 | It waits for one segment, and the merge policy settles at two | `rebuild_that_computes_for_long_commits`, whose build takes 200 s of virtual time |
+
+A copy of the script for hang-1 that accepts two segments, of 210,000 and 10,000 rows, was run twice on a machine with a load of about 90. The first run had not committed after the script's 500 s,
+in which it got 320 s of CPU. The second had no such limit: it committed within 402 s of CPU, and logged no failed attempt. About two thirds of that time are in the Turkish stemmer.
