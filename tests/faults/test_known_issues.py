@@ -22,6 +22,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
+    "former_owner_expires_pin.py",
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
     "copy_on_slow_link_fails_queries.py",
