@@ -217,6 +217,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A purge left the objects of an interrupted restore](objects-above-the-counters-of-their-head.md)
 - [One of two nodes that could not write to the store was never evicted](one-of-two-nodes-cannot-write.md)
 - [Writes stayed blocked if half of the nodes accepted no connections](one-way-majority-vetoes-takeovers.md)
+- [Open findings of the simulation](open-findings-of-the-simulation.md)
 - [A code index of 0.2.0 mishandled an operand with two symbols](operand-with-two-symbols.md)
 - [An attribute named `Attribute` or `Highlight` could not be ordered by](operator-named-attribute.md)
 - [A query that is nearly orthogonal to all rows reads most of them](orthogonal-query-reads-most-rows.md)

@@ -89,6 +89,23 @@ async fn rebuild_that_computes_for_long_commits() {
     assert!(is_index_ready(&node, "path").await);
 }
 
+/// A known issue: the fence of an orphan also makes the output of a running merge stale.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no merge has committed")]
+async fn merge_commits_although_each_sweep_finds_an_orphan() {
+    let (node, _) = start_slow_owner(200).await;
+    node.write_rows(create_upsert(0..300)).await.unwrap();
+    set_full_text(&node, "path", true).await;
+    for generation in 0..20 {
+        let orphan = format!("{generation}-{:032x}", 1);
+        let key = coldtier_storage::keys::get_object_key(node.name.as_str(), &orphan);
+        node.store.objects.put_object(&key, "orphan".into());
+        node.engine.sweep_slot(node.name.compute_slot()).await.unwrap();
+        sleep_seconds(100).await;
+    }
+    assert!(is_index_ready(&node, "path").await, "no merge has committed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn tail_is_rebuilt_after_an_interrupted_merge() {
     for deleted_count in [1, 10] {

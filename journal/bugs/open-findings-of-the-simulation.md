@@ -1,0 +1,21 @@
+# Open findings of the simulation
+
+Both replay at commit `2ea392fe`, and neither loses a write or gives a wrong answer. They were found after the format and the protocols were frozen for the release's checks.
+
+## Sweeps restart a merge without end (seed 23786)
+
+The run sweeps about once a second, and a merge takes 1.3 s. Each sweep lists an uncommitted output and raises the upload generation, which makes every running merge stale.
+Its output is the next sweep's orphan. No merge commits, and writes get a 429. The default interval is 23 hours, so a merge there restarts at most once. An `--erasure-deadline` of 6 minutes gives 22 s.
+`merge_commits_although_each_sweep_finds_an_orphan` is the expected failure.
+
+| Option | Verdict |
+|---|---|
+| No fence while the owner merges | A namespace that always merges would keep its orphans beyond the erasure deadline |
+| The sweep waits for the running merges | Its wait is bounded by a 256th of the interval, which is too short exactly where this happens |
+| The owner's commit accepts an output of an earlier generation if it has made every fence since, and has spared that name | Probably right. It changes the rule on which the safety of collection rests, so it needs a full run of seeds |
+
+## A shared fault evicts one node (seed 7441)
+
+A second bucket is unreachable for 4 s. As it returns, three of five nodes lose the routing map. The first of them is evicted 1.6 s later, and the coordinator reports the other two leases as expired 0.24 s after that.
+So it had counted one expired lease, which is no shared fault. The node was probably still a suspect from the first outage, and so was examined before the usual delay; that is not confirmed.
+Counting the members that have missed several polls, and not only expired leases, should close it. The evicted node had no lease, and could serve nothing anyway.
