@@ -63,9 +63,9 @@ then no merge reaches that size. So the history uses 6,000, with 9,000 rows of 3
 
 | Finding | Outcome |
 |---|---|
-| **Recall was 0.60 to 0.82** if each row is the sum of three independent factors and the query lacks the strongest. Release 0.3.0 passes. One of nine new data sets showed it; the others had at least 0.95 in 11 classes of queries | Fixed by a further class in the [calibration](recall-calibration.md). Four variants that its author had not seen rose from 0.60 to 0.69 to at least 0.94 |
+| **Recall was 0.60 to 0.82** if each row is the sum of three independent factors and the query lacks the strongest. Release 0.3.0 passes. One of nine new data sets showed it; the others had at least 0.95 in 11 classes of queries | Fixed by a further class in the [calibration](recall-calibration.md). Four variants that its author had not seen had 0.60 to 0.69 before, and at least 0.97 after |
 | **With that fix, recall was 0.70 to 0.89 if such rows are a sixth of 120,000**, and 0.59 to 0.83 with a filter that keeps half of the rows, in six builds. Probably the other rows dilute the calibration's samples | Open: `recall_is_low_for_minority_without_dominant_factor.py` |
-| After congestion had ended, a node whose cold reads were all below 64 KiB refused 297 of 400 queries for 10 s, since no body was large enough to count as fast | Fixed: the state ends 2 s after the last slow body |
+| After congestion had ended, a node whose cold reads were all below 64 KiB refused 297 of 400 queries for 10 s, since no body was large enough to count as fast | The state now ends 2 s after the last slow body, and 57 were refused |
 | A client polled once, got another 202 during packet loss, and left. Its write had applied during that poll | The check was wrong. The manual excludes that only without a poll, and now says that this 202 leaves the outcome unknown |
 | The search that tells `NoReplay` from `Linearizability` did not end within minutes on a falsified record | It now gives up, and reports the latter |
 | With a revoked key, a change of `read_only` commits, and answers `unknown_outcome` | Left: the message says that it is committed |
@@ -73,3 +73,29 @@ then no merge reaches that size. So the history uses 6,000, with 9,000 rows of 3
 
 **Plaintext.** A scan of the store, the backup, the disk caches and the open scratch files read 7 GB during a run with encryption and faults. It searched for attribute names and values, and tested every
 fourth page for biased bytes. It found only deletion bitmaps. Without encryption, it flagged over 98% of the pages of each kind. After a rotation and a revocation, 21 kinds of request behaved as documented on each of three nodes.
+
+## The record of `b37eb59b`
+
+A release build ran on 16 cores of one machine, whose load average was 37 to 135 from other work. The first five runs overlapped, four at a time; the last had no other beside it.
+Each was run once. All but the first and the fourth had `--drain-delay=1s`. A query of several namespaces counts as one call.
+
+| Seed | Options | Calls | Faults | Violations |
+|--:|---|--:|--:|---|
+| 101 | Defaults, and an outage of 70 s | 381,410 | 62 | 1 `Pin`, 1 `UnexpectedStatus`, 4 `FailoverTime` |
+| 102 | `--encryption`, a sweep each minute | 326,385 | 74 | 1 `Pin`, 5 `FailoverTime`, 2 `Availability` |
+| 103 | Two buckets, stripes, segments of 600 rows | 318,070 | 72 | 2 `FailoverTime`, 2 `Availability` |
+| 104 | `run_query_history.py --scatter` | 27,384 | 39 | None |
+| 105 | `--tls`, four nodes | 218,012 | 23 | 1 `FailoverTime` |
+| 106 | Only single failures and deploys | 212,604 | 13 | None |
+| | | **1,483,865** | **283** | |
+
+**No write was lost, reordered or applied twice, and no query was stale or wrong.** Seeds 101 to 103 and 105 had 1,046,609 successful calls. Their calls include 151,311 writes, 18,830 SDK calls behind a proxy,
+41,270 unions, 41,216 queries with an overlay, 2,108 restores, 1,909 snapshots read from the backup and 6,048 reads after a promotion. Their nodes counted at least 87,461 scattered queries, 258 remote upserts,
+106 remote merges and 22,061 throttled requests. `verify` found no damage in any promoted backup. Those were complete until 35 to 42 s before the nodes stopped, which includes the final outage, so the check of their age is that coarse.
+
+| Violation | Cause |
+|---|---|
+| `Pin`, twice | **A bug.** An evicted node with an old map answered 410 for a pin that the new owner had. `former_owner_expires_pin.py` reproduces it. The earlier check excused it |
+| `UnexpectedStatus` | **Unexplained.** The fifth poll of an SDK call behind a proxy got `unavailable` from a node that had just resumed. The write changed no row. The record does not tell a repeated poll, which must get `unknown_outcome`, from one after a further 202 |
+| `FailoverTime`, in 12 of 18 single failures | Reads of up to 2.1 s, none of which failed. Probably a lack of CPU time: in the 9 failures of seed 106 the slowest took 0.48 s |
+| `Availability`, in 2 of 5 deploys | Four writes got the 429 of an unconfirmed write that is delayed behind a newer one, which is a known issue. None did in the 4 deploys of seed 106 |
