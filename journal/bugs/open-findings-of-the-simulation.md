@@ -1,6 +1,6 @@
 # Open findings of the simulation
 
-Both replay at commit `2ea392fe`, and neither loses a write or gives a wrong answer. They were found after the format and the protocols were frozen for the release's checks.
+These replay at commit `2ea392fe`, and none loses a write or gives a wrong answer. They were found after the format and the protocols were frozen for the release's checks.
 
 ## Sweeps restart a merge without end (seed 23786)
 
@@ -19,3 +19,8 @@ Its output is the next sweep's orphan. No merge commits, and writes get a 429. T
 A second bucket is unreachable for 4 s. As it returns, three of five nodes lose the routing map. The first of them is evicted 1.6 s later, and the coordinator reports the other two leases as expired 0.24 s after that.
 So it had counted one expired lease, which is no shared fault. The node was probably still a suspect from the first outage, and so was examined before the usual delay; that is not confirmed.
 Counting the members that have missed several polls, and not only expired leases, should close it. The evicted node had no lease, and could serve nothing anyway.
+
+## The first read after the faults gets a 429 (seed 15890)
+
+The namespace is absent, so the check has no write or collection to wait for, and reads in the same instant as the traffic stops. The node permits 8 storage requests,
+and was refusing the other readers too. The check should probably wait for the requests in flight. It is unchanged.

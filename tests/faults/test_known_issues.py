@@ -22,7 +22,6 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
-    "former_owner_expires_pin.py",
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
     "copy_on_slow_link_fails_queries.py",
@@ -45,6 +44,7 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "former_owner_expires_pin.py",
     "abandoned_writes_under_random_faults.py",
     "sdk_call_loses_its_response.py",
     "sdk_call_loses_its_response.py --unconfirmed",

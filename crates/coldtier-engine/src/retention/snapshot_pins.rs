@@ -148,11 +148,8 @@ impl Retention {
     /// Fails unless this node is the one that holds the pins of namespace `name`. Returns the
     /// activation of its ownership term.
     pub(crate) fn check_pin_ownership(&self, name: &NamespaceName) -> Result<Instant> {
-        let message = "the namespace's owner, which holds its pinned snapshots, does not answer";
-        match self.ownership.get_confirmed_period(name.compute_slot()) {
-            Some(period) => Ok(period.start),
-            None => Err(OwnershipError::Unavailable(message.into()).into()),
-        }
+        let period = self.ownership.get_confirmed_period(name.compute_slot());
+        period.map(|period| period.start).ok_or_else(create_absent_owner_error)
     }
 
     /// Returns a head of snapshot `version`, and renews its pin. While the `current` head has that
@@ -169,6 +166,15 @@ impl Retention {
             result => result?,
         };
         (self.snapshot_pins.insert_pin(name, version, current, activated_at, self.runtime.now()))
-            .ok_or(EngineError::SnapshotExpired(version))
+            // Without a lease, a later owner may have the pin.
+            .ok_or_else(|| match self.ownership.get_activation_time(name.compute_slot()) {
+                Some(_) => EngineError::SnapshotExpired(version),
+                None => create_absent_owner_error(),
+            })
     }
+}
+
+fn create_absent_owner_error() -> EngineError {
+    let message = "the namespace's owner, which holds its pinned snapshots, does not answer";
+    OwnershipError::Unavailable(message.into()).into()
 }
