@@ -100,6 +100,7 @@ Each entry has a bug's trigger, cause and fix.
 - [An abandoned write undid one that extended the schema](footprint-under-changed-schema.md)
 - [Under `--max-format-version 2`, another server could still acknowledge a write](foreign-server-under-older-format-version.md)
 - [A former owner's clock hid a write, or failed one](former-owner-clock-offset.md)
+- [An evicted owner answered 410 for a pin of its successor](former-owner-expires-pin.md)
 - [Forwarded results exceeded the memory bound](forwarded-results-exceed-memory-bound.md)
 - [A full cache disk failed every purge](full-cache-disk-blocks-purge.md)
 - [A full cache disk repeated the load of a segment](full-cache-disk-repeats-loads.md)
