@@ -95,7 +95,7 @@ Each was run once. All but the first and the fourth had `--drain-delay=1s`. A qu
 
 | Violation | Cause |
 |---|---|
-| `Pin`, twice | **A bug.** An evicted node with an old map answered 410 for a pin that the new owner had. `former_owner_expires_pin.py` reproduces it. The earlier check excused it |
+| `Pin`, twice | **A bug.** An evicted node with an old map answered 410 for a pin that the new owner had. `former_owner_expires_pin.py` reproduces it, and `6aedae65` has a fix, which no record covers. The earlier check excused it |
 | `UnexpectedStatus` | **Unexplained.** The fifth poll of an SDK call behind a proxy got `unavailable` from a node that had just resumed. The write changed no row. The record does not tell a repeated poll, which must get `unknown_outcome`, from one after a further 202 |
 | `FailoverTime`, in 12 of 18 single failures | Reads of up to 2.1 s, none of which failed. Probably a lack of CPU time: in the 9 failures of seed 106 the slowest took 0.48 s |
 | `Availability`, in 2 of 5 deploys | Four writes got the 429 of an unconfirmed write that is delayed behind a newer one, which is a known issue. None did in the 4 deploys of seed 106 |

@@ -133,7 +133,8 @@ A third reviewer, who wrote none of these changes, read each diff.
 | storage `congestion.rs`, new | **Weaker** than its first version: the burst of `burst_on_a_full_link_does_not_delay_an_older_query` may take 345 ms instead of 330, after the pacer's rate fell by 5%. The older query keeps its 300 ms. The test of a congested bucket has a higher load |
 | Simulation: `probe_namespace` in `2ea392fe` | **Weaker** in one respect, and accepted. A namespace that commits nothing while another bucket is unreachable still fails at once. One that commits slowly now passes if a lone write then takes under 5 s, so a slowdown under load is not detected. Three seeds showed that load alone fails the first probe |
 | server `stored_format/{log,mod}.rs` | Equally strict for earlier releases, whose heads have no restore point. The fixture of version 4 must also answer from its restore point |
-| `test_rolling_upgrade.py`; `recall_is_low_for_query_without_dominant_factor.py` | New tests only. The second has the reviewer's data and threshold. No existing recall test changed |
+| `test_rolling_upgrade.py`; `recall_is_low_for_query_without_dominant_factor.py` | New tests only. The second has the reviewer's data and threshold. |
+| index `vector_search/tests/stored_format.rs`; `test_encryption.py` | Stricter: the same recall of 0.95 also applies to a routed fixture, and the searched vector has 30 copies, so that no page's checksum hides it |
 | `bench run cold` | Omits the warm repeats above 2.5M rows. The cold queries and their checks are unchanged |
 
 ## Weaker checks that were restored
