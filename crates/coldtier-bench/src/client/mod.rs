@@ -29,6 +29,8 @@ use crate::random::Random;
 
 /// The SDKs' default.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A copy of 10M rows, behind others, takes minutes.
+const COPY_TIMEOUT: Duration = Duration::from_secs(1800);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -284,11 +286,17 @@ impl Client {
         source: &str,
     ) -> Result<(), RequestError> {
         let body = serde_json::json!({"copy_from_namespace": source}).to_string();
-        if self.send_write(self.choose_node(), namespace, body.clone().into()).await.is_ok() {
+        let route = format!("/v2/namespaces/{namespace}");
+        let send_copy = || {
+            let node_index = self.choose_node();
+            let request = self.build_request(node_index, Method::POST, &route, body.clone().into());
+            self.send_and_confirm(node_index, request, COPY_TIMEOUT)
+        };
+        if send_copy().await.is_ok() {
             return Ok(());
         }
         self.delete_namespace(namespace).await?;
-        self.send_write(self.choose_node(), namespace, body.into()).await.map(drop)
+        send_copy().await.map(drop)
     }
 
     /// Reports whether a namespace has no compaction pending.
