@@ -76,6 +76,22 @@ Six vector queries a second beside 0.75 unrelated ones, on one node with 8 threa
 `monorepo` on that node, at 24 queries a second, refused 182 of 556 ordinary queries before, 109 with the first three changes, and 6 with all. Its medians were 860, 333 and 166 ms. Those are single runs.
 The cold mix on 8 nodes then had a median of 528 ms and a maximum of 1,121, with 240 GETs, 179 MB and a recall of 0.995, in one run on that busy machine. The quiet runs were not repeated.
 
+## The skewed fleet
+
+`bench run cache-loss --corpus skewed-fleet --warmup 5s`, with all changes, on 8 nodes instead of the target's 16: 21,336 namespaces, and 536 queries a second. Each node had 4 threads, 2 GiB of memory cache, 1.5 GiB of disk cache and 200 MB/s.
+They shared 24 cores of a machine with a load average of 45 to 125. No checked answer was wrong.
+
+| Measurement | Three runs | Target |
+|---|---|---|
+| First queries: p99 ms | **472, 553, 546** | 450 |
+| Later queries: p99 ms | **485, 527, 528** | 450 |
+| For each query: CPU ms; requests; MB | 5.0, 5.2, 5.4; 4.3; 1.3 to 1.5 | |
+
+In the first run, 35 of the slowest 43 first queries went to namespaces above 100,000 rows, and read 32 MB on average. The slowest later ones were bursts on namespaces of 3M and 10M rows, at up to 1,344 ms. So the bytes above are the cause here too.
+
+The load failed at first, since 32 copies of 3M and 10M rows exceeded the client's timeout of 60 s. In these runs they are branches instead. The timeout of a copy is now 30 minutes, with which the load has not been repeated.
+The second run began while the first still restored one namespace, and two of its queries got a 404 for that reason. No other query failed.
+
 ## What was rejected
 
 - **The shared probe** (`experiments/shared-probe.patch`). In three alternating pairs at 10M rows, the cold mix read 179.8 MB in 219 GETs with it, and 179.0 in 226 without. On 150 warm queries it scanned 2.29M codes
