@@ -15,8 +15,8 @@ coldtier bench run monorepo $corpus $caches --monorepo-rate 200 --warmup 20s --d
 
 ## The first figures
 
-These precede the changes below. 10M rows are 7 segments on 8 nodes that share a quiet machine of 32 EPYC cores, in three runs. 20M rows are one run on 16 machines of 4 cores, whose 8 buckets were on two further machines.
-That run had the [shared probe](#what-was-rejected), and its bytes are those that the responses state: the stores' clocks differed, and their log also has hedges.
+These precede the changes below. 10M rows are 7 segments on 8 nodes that share a quiet machine of 32 EPYC cores, in three runs. 20M rows are one run on 16 machines of 4 cores, with links of 200 MB/s and six stores on further machines.
+Its nodes ran `a305253f`, and its bytes are those that the responses state: the stores' clocks differed, and their log also has hedges.
 
 | Cold query | 10M: median ms | GETs; MB | 20M: median ms | GETs; MB |
 |---|---|---|--:|---|

@@ -61,6 +61,8 @@ One of the 24 generators' reports at full size was lost. The others have 1,140,4
 
 A plain HTTP client's floor was measured only on the 12 machines, while those loads ran, so it is not usable: p50 345 to 591 ms, p99 638 to 1,771 ms.
 
+A later table for 300 nodes is in [the run with the scaled corpus](full-scale-version-4.md#where-the-time-went).
+
 ## After the changes
 
 Three reference nodes on one quiet machine, in release builds, alternating. The changes of `cc079de9` that matter here are the [calibration](recall-calibration.md) and its fewer fourth rounds.
