@@ -65,5 +65,20 @@ Command 1 of `docs/performance.md` on a quiet machine, four clusters at once on 
 | 3 MiB and 300 KB | 375 | 301 | 6.65; 2.08 |
 
 In the second row, loads no longer yielded to a backlog, since only paced queries show one. The pacer replaces that rule.
-Short chunks exceed the target of 7 requests, and a dearer request that of 2 MB, which slower loads return. So the choice is 2 MiB, 300 KB, 45% of the link, and 10% below the estimate with the longest GET first.
-It was measured [only as a whole](where-the-time-goes.md).
+Short chunks exceed the target of 7 requests, and a dearer request that of 2 MB, which slower loads return.
+
+The combinations below have chunks of 2 MiB, the longest GET first, and a later vector index. They ran as in [the final figures](where-the-time-goes.md#with-paced-reads); the last two alternated with each other.
+
+| Price of a request; share of the estimate; lead; share of loads | First queries' p99, ms | Requests; MB a query |
+|---|---|---|
+| 300 KB; 90%; 6 ms; 45% | 356, 361, 358 | 6.80; 2.05 |
+| **200 KB; 90%; 6 ms; 45%** | 352, 341, 344 | 7.16; 1.96 |
+| 200 KB; 95%; 8 ms; 40% | 345, 344, 342 | 7.19; 1.93 |
+
+**Wrong guess:** that 300 KB would meet all three targets. It adds 0.24 MB to a first query, and 14 ms to their p99. The last row is within the noise of the second, and was not adopted.
+
+## What stands in the way
+
+- **7 requests:** short chunks add 0.35 to each query, and both ways to save them cost more than the main number's margin.
+- **A node must fill its link four times** before it paces. A cache loss by restart was not measured.
+- **One traffic seed** was used for all runs, also to choose the constants.

@@ -84,3 +84,24 @@ The run at full size has not been repeated.
 
 The typical query is at 1.1 times its limit, and the slowest 1% at 1.6 times. They wait about 150 ms for a link that other queries fill, so what stands in the way is
 [the bytes of large namespaces](recall-calibration.md#what-stands-in-the-way-of-fewer-bytes).
+
+## With paced reads
+
+The same commands on one quiet machine, before and after [pacing](link-pacing.md). `a305253f` alternated with a build that differs from `c439adf0` by a request price of 300 KB.
+`c439adf0` ran 18 minutes later on another such machine. The corpus was loaded beforehand by each version, on the `instant` profile. No query failed, and no checked answer was wrong.
+
+| | `a305253f` | `c439adf0` |
+|---|---|---|
+| First queries' p99; p99.9, ms | 390, 389, 385; 478, 475, 479 | **352, 341, 344**; 416, 398, 401 |
+| Later queries' p99; p50, ms | 307, 305, 305; 4.8, 4.1, 4.1 | 293, 289, 292; 4.9, 3.9, 4.0 |
+| Node CPU time for each query, ms | 8.1, 6.5, 6.4 | 10.3, 6.6, 6.8 |
+| Requests; MB, for each query | 6.99, 7.01, 7.01; 1.98, 2.00, 1.99 | 7.19, 7.12, 7.16; 1.95, 1.96, 1.97 |
+| Typical first query, ms; its limit | 275, 274, 273; 250 | 271, 268, 268; 249 |
+| ... head; two rounds; computing; outside the node | 88; 184; 0.7; 2 | 87; 180; 0.7; 2 |
+| Slowest 1%, ms; their limit | 429, 427, 428; 275 | 375, 363, 368; 277 |
+| ... head; two rounds; computing; outside the node | 108; 315 to 318; 1.7; 2 | 93 to 97; 266 to 274; 2; 2 |
+| ... their MB; MB of other queries meanwhile; of loads | 6.9 to 7.3; 58 to 60; 10 to 11 | 6.7 to 7.9; 33 to 41; 12 to 17 |
+| Cold p99 of one query at a time, ms | 268, 269, 268 | 270, 268, 272 |
+| Warm p99; a save's p99, ms | 4.7, 4.3, 4.2; 182, 180, 180 | 5.0, 4.4, 4.3; 190, 181, 180 |
+
+The slowest 1% are now at 1.3 times their limit. The first run on a new machine has the most CPU time in both columns; the cause was not examined.

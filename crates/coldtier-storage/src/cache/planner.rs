@@ -6,7 +6,7 @@
 //! The planner merges the ranges of a round into GETs. It reads up to 100 KB of unneeded bytes to
 //! save one request, and more in a round above 3.2 MB. The longest GET grows with the round: 1 MB
 //! of up to 3 MB, and 4 MB of 50 MB. Concurrent queries share their GETs. On a busy node, a request of a
-//! round of up to 4 MB is worth 300 KB.
+//! round of up to 4 MB is worth 200 KB.
 //!
 //! At about 300 queries a second, a cold segment of up to 345 MB is cheaper to read whole. Its
 //! queries then read and share aligned units of 1.35 MB, and any part of its load that is in
@@ -122,7 +122,7 @@ pub(super) struct CostModel {
 
 impl CostModel {
     /// A busy node's requests cost CPU time and the store's capacity, and its link is shared anyway.
-    const BUSY: Self = Self { max_length: 384 * PAGE_SIZE, request_cost: 3 * REQUEST_COST_BYTES };
+    const BUSY: Self = Self { max_length: 384 * PAGE_SIZE, request_cost: 2 * REQUEST_COST_BYTES };
     pub(super) const BULK: Self =
         Self { max_length: READ_LENGTH_MAX, request_cost: READ_LENGTH_MAX / 4 };
 
