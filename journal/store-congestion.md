@@ -111,8 +111,25 @@ Real processes do collapse. These are command 1 of `docs/performance.md` for 40 
 
 Loads are the only way out of the overload, and most of all those of indexes, which come first. Chunks are short only when the node's own link is full.
 
+## A slow link of the node
+
+[300 nodes with about 40 MB/s each](full-scale-version-4.md) never became warm: their loads got 1 MB/s. The suspect was the pacer.
+One node with a link of 40 MB/s got 67 queries a second for 80 s after a cache loss, on 24 namespaces of 30,000 rows. Each cell is one run on a loaded machine.
+
+| Buckets | Version | Failed of 5,305 | Median latency in the first four periods of 10 s, ms | MB loaded for each query |
+|--:|---|--:|---|--:|
+| 1 | `a305253f` | 0 | 2,469; 101; 84; 2 | 0.33 |
+| 1 | `b37eb59b` | 202 | 568; 101; 8; 2 | 0.32 |
+| 8 | `a305253f` | 339 | Failed; 1,231; 95; 2 | 0.34 |
+| 8 | `b37eb59b` | 261 | 1,025; 94; 86; 2 | 0.33 |
+
+Both become warm after 20 to 30 s, so this shows no regression of loads, and does not reproduce that failure. With one bucket, the new version refuses queries that the old one answered within 7.6 s.
+
+The likely cause is untested. The limit of one query applies to each bucket, so with 64 it does not relieve the node's own link, and a load's one connection gets an equal share among dozens.
+The pacer does not help there, since it takes no sample below 40 MB/s. A congestion state for the whole node would be the next step.
+
 ## What stands in the way
 
-- **Answered queries take 2 s** in a bucket with half of the needed bandwidth. One query for each node is still 300 in a bucket at full size. None of this has run on real machines.
+- **Answered queries take 2 s** in a bucket with half of the needed bandwidth. One query for each node is still 300 in a bucket at full size. Real machines have not shown a gain of these rules.
 - **The first loss on `throttled`** stays above 600 ms. [No reaction to a 503 can give under 1.1 s](request-limit.md#roofline), so that path is unchanged.
 - **The test network.** A store machine carries 290 to 550 MB/s, so the fleet on 300 nodes needs about 130 of them. With the nodes, that exceeds the 2,048 cores that were available.
