@@ -8,8 +8,9 @@ commit=$(git rev-parse --verify "${1:-HEAD}^{commit}")
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
+# In a used target directory, Cargo takes the build of another commit for this one.
 cargo install --locked --git "file://$PWD" --rev "$commit" --root "$staging_directory" \
-  --target-dir "${CARGO_TARGET_DIR:-target}" coldtier
+  --target-dir "$staging_directory/target" coldtier
 binary=$staging_directory/bin/coldtier
 name=$("$binary" --version | tr ' ' -)-$(rustc --print host-tuple)
 

@@ -274,6 +274,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The recovery of a rolled-back source deleted the last copy of its branch](recovery-of-a-source-deletes-the-copy-of-its-branch.md)
 - [Refused branch operations made each purge of their source fail](refused-branches-block-purge.md)
 - [A merge leaked its output every 2 s while the store refused swaps](refused-merge-leaks-its-output.md)
+- [The release archive had the binary of an earlier commit](release-archive-has-stale-binary.md)
 - [One regular expression exhausted the memory of several nodes](repeated-alternatives-exhaust-memory.md)
 - [The keyed repeat of a metadata update returned a later state](repeated-metadata-update.md)
 - [A restore from the backup was refused, and then applied](repeated-restore-is-refused-while-it-commits.md)
