@@ -157,3 +157,8 @@ A third reviewer, who wrote none of these changes, read each diff.
 | With calibrated probes, near copies under a correlated filter had a recall of 0.86, against 0.95 before | `recall_is_low_for_near_copies_under_correlated_filter.py` |
 
 Both recall classes came from a search of 15 data sets and 29 classes of queries, and each fix was tuned on its test. Other such classes probably remain.
+
+## The wait for a balanced cluster
+
+`isolated_node_locks_out_majority.py` once failed in its set-up, at a load average of 160: five nodes behind the Python proxies were not balanced within 30 s.
+Its logs were not kept; a node that is marked slow stays so for at least 20 s. `wait_until_balanced` now waits for 90 s. No limit of a checked promise changed. This change has had no independent review.

@@ -1,6 +1,6 @@
 # Open findings of the simulation
 
-These replay at commit `2ea392fe`, and none loses a write or gives a wrong answer. They were found after the format and the protocols were frozen for the release's checks.
+These replay at commit `2ea392fe`, among seeds 0 to 99,999. None is known to lose a write or give a wrong answer. They were found after the format and the protocols were frozen for the release's checks.
 
 ## Sweeps restart a merge without end (seed 23786)
 
@@ -24,3 +24,9 @@ Counting the members that have missed several polls, and not only expired leases
 
 The namespace is absent, so the check has no write or collection to wait for, and reads in the same instant as the traffic stops. The node permits 8 storage requests,
 and was refusing the other readers too. The check should probably wait for the requests in flight. It is unchanged.
+
+## A repeated poll commits again (seed 58370)
+
+The check reports `DuplicateWrite`. A poll was repeated 13 s after its write, whose receipt had expired. The manual permits that if the write changes nothing, and no write had touched its row since the first commit.
+It then shared a swap with two later upserts of that row, and the head lists it first. The check infers the order within a swap, trying keyed writes first, and probably put it second, where it would change the row.
+That is read from the log and not confirmed. The check is unchanged.

@@ -11,6 +11,9 @@ from pathlib import Path
 
 from harness import Cluster, Server, allocate_port, wait_until
 
+# On a busy machine a starting node can be marked slow, which lasts 20 s or more.
+BALANCE_TIMEOUT_SECONDS = 90
+
 
 class PeerNetwork:
     """Each node advertises a proxy. Clients use the nodes' own ports, so no link fault affects them."""
@@ -82,7 +85,7 @@ def wait_until_balanced(nodes: Sequence[Server]) -> None:
         return get_node_status(node)["is_balanced"] and len(list_member_names(node)) >= len(nodes)
 
     for node in nodes:
-        assert wait_until(functools.partial(is_balanced, node))
+        assert wait_until(functools.partial(is_balanced, node), BALANCE_TIMEOUT_SECONDS)
     time.sleep(1)
 
 
