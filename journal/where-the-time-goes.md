@@ -105,3 +105,14 @@ The same commands on one quiet machine, before and after [pacing](link-pacing.md
 | Warm p99; a save's p99, ms | 4.7, 4.3, 4.2; 182, 180, 180 | 5.0, 4.4, 4.3; 190, 181, 180 |
 
 The slowest 1% are now at 1.3 times their limit. The first run on a new machine has the most CPU time in both columns; the cause was not examined.
+
+## With paced reads, on other traffic
+
+The pacing was tuned on traffic seed 0, where first queries had a p99 of 352, 341 and 344 ms. These runs alternate, have seed 7, and had the machine to themselves. No query failed, and no checked answer was wrong.
+
+| | `a305253f` | `e986196f` |
+|---|---|---|
+| First queries' p99; p99.9, ms | 374, 377, 370; 439, 430, 429 | **340, 343, 344**; 392, 386, 381 |
+| Later queries' p99, ms | 306, 307, 304 | 293, 291, 290 |
+| Node CPU time for each query, ms | 12.9, 6.6, 7.1 | 6.8, 7.2, 7.0 |
+| Requests; MB, for each query | 7.02, 6.93, 6.94; 1.91, 1.99, 1.99 | 7.20, 7.19, 7.21; 1.97 |
