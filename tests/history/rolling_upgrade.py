@@ -1,7 +1,7 @@
 """Deploys a sequence of coldtier binaries one node at a time under load, and checks every response against a model.
 
     rolling_upgrade.py --ports 24000-24199 OLD NEW                 # upgrade
-    rolling_upgrade.py --ports 24000-24199 OLD NEW:3 OLD NEW       # rollback under --max-format-version 3, then upgrade
+    rolling_upgrade.py --ports 24000-24199 OLD NEW:4 OLD NEW       # rollback under --max-format-version 4, then upgrade
 
 A stage is BINARY[:MAX_FORMAT_VERSION]. After the last one, all nodes restart with empty caches and every namespace
 is read back. Exits with 1 and "BROKEN" for a wrong answer or a failed request, and with 2 if the set-up failed.

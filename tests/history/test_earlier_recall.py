@@ -1,6 +1,6 @@
 """Recall on segments of format versions 1 and 2 that are too large for a frozen fixture.
 
-Release 0.3.0 (COLDTIER_PREVIOUS_BINARY) builds them. A pin keeps them readable while the current release rewrites them.
+Release 0.3.0 (COLDTIER_VERSION_3_BINARY) builds them. A pin keeps them readable while the current release rewrites them.
 """
 
 import base64
@@ -71,7 +71,7 @@ def compute_distances(metric: str, rows: Matrix, queries: Matrix) -> Matrix:
 def test_recall_holds_before_the_rewrite(cluster: Cluster, format_version: int) -> None:  # noqa: F811
     rows, query_classes = generate_data()
     options = [f"--max-format-version={format_version}"]
-    (earlier_node,) = cluster.start_nodes(1, options, os.environ["COLDTIER_PREVIOUS_BINARY"])
+    (earlier_node,) = cluster.start_nodes(1, options, os.environ["COLDTIER_VERSION_3_BINARY"])
     for metric in METRICS:
         load_rows(earlier_node, metric, rows)
     versions = {metric: read_settled_version(earlier_node, metric) for metric in METRICS}

@@ -1,7 +1,8 @@
 """Upgrades from earlier releases, on real processes.
 
-COLDTIER_BINARY names the current executable, and COLDTIER_PREVIOUS_BINARY that of release 0.3.0, which also writes
-format versions 1 and 2. COLDTIER_VERSION_1_BINARY and COLDTIER_VERSION_2_BINARY may name releases 0.1.0 and 0.2.0 instead.
+COLDTIER_BINARY names the current executable, COLDTIER_VERSION_4_BINARY that of release 0.4.0, and COLDTIER_VERSION_3_BINARY
+that of 0.3.0, which also writes format versions 1 and 2.
+COLDTIER_VERSION_1_BINARY and COLDTIER_VERSION_2_BINARY may name releases 0.1.0 and 0.2.0 instead.
 """
 
 import os
@@ -49,7 +50,7 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 def start_earlier_nodes(cluster: Cluster, format_version: int) -> list[Server]:
     if binary := os.environ.get(f"COLDTIER_VERSION_{format_version}_BINARY"):
         return cluster.start_nodes(2, binary=binary)
-    return cluster.start_nodes(2, [f"--max-format-version={format_version}"], os.environ["COLDTIER_PREVIOUS_BINARY"])
+    return cluster.start_nodes(2, [f"--max-format-version={format_version}"], os.environ["COLDTIER_VERSION_3_BINARY"])
 
 
 def select_current_binary(node: Server) -> None:
@@ -74,9 +75,9 @@ def read_namespace_objects(cluster: Cluster) -> dict[str, bytes]:
 
 
 def test_rolling_upgrade_and_rollback_fail_no_request() -> None:
-    previous = os.environ["COLDTIER_PREVIOUS_BINARY"]
+    previous = os.environ["COLDTIER_VERSION_4_BINARY"]
     options = [f"--ports={FIRST_PORT}-{LAST_PORT}", "--workers=4", "--hot-readers=1", "--step-seconds=1.5"]
-    stages = [previous, f"{BINARY}:3", previous, BINARY]
+    stages = [previous, f"{BINARY}:4", previous, BINARY]
     subprocess.run([sys.executable, DIRECTORY / "rolling_upgrade.py", *options, *stages], check=True)
 
 
@@ -84,7 +85,7 @@ def test_rolling_upgrade_and_rollback_fail_no_request() -> None:
 def test_earlier_format_version_is_not_an_option(format_version: int) -> None:
     command = [BINARY, "serve", "--store=s3://bucket", f"--max-format-version={format_version}", "--help"]
     result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 2 and f"{format_version} is not in 3..=4" in result.stderr
+    assert result.returncode == 2 and f"{format_version} is not in 3..=5" in result.stderr
 
 
 @pytest.mark.parametrize("format_version", [1, 2])
@@ -174,7 +175,7 @@ def read_exact_answers(node: Server, namespace: str) -> list[Any]:
     return [body["rows"] for _, body in responses]
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_stopped_store_of_an_earlier_release_opens_whole(cluster: Cluster, format_version: int) -> None:
     earlier_nodes = start_earlier_nodes(cluster, format_version)
     options = {"distance_metric": "euclidean_squared", "schema": {"text": {"type": "string", "full_text_search": True}}}

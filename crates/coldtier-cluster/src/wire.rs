@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Rises with each release that adds a message or a field.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 
 const VERSION_HEADER: HeaderName = HeaderName::from_static("x-coldtier-peer-version");
 

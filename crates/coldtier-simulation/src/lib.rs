@@ -8,8 +8,8 @@
 //! One to five nodes serve one to four namespaces of up to 24 rows. The tail, the caches and the
 //! grace period are tiny and sweeps and purges are frequent, so maintenance races with every
 //! request. In most runs, a head also holds only a few swap ids or receipts. In half of them, some
-//! processes permit only format version 3, so the cluster upgrades under faults. A third write
-//! striped segments.
+//! processes permit only format version 3 or 4, so the cluster upgrades under faults. A third
+//! write striped segments.
 //!
 //! Clients send upserts, patches, deletes, conditional and by-filter writes, changes of an index,
 //! namespace deletions, copies, branches and replacements through random nodes. They time out, with or without

@@ -44,7 +44,7 @@ pub(crate) struct Scenario {
     pub(crate) zone_count: usize,
     /// The capacities that a process may have. With the lowest, a few queries cause an exchange.
     capacities: [u32; 2],
-    /// The share of the processes that permit only format version 3, until the cluster has left it.
+    /// The share of the processes that permit only an earlier format version, until the cluster has left it.
     pub(crate) old_version_probability: f64,
     /// Whether all the first processes do so, unless that share is 0.
     pub(crate) starts_with_old_version: bool,

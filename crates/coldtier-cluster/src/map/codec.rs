@@ -13,7 +13,7 @@ use super::{
 };
 use crate::wire::encode_message;
 
-const LATEST_FORMAT_VERSION: u8 = 4;
+const LATEST_FORMAT_VERSION: u8 = 5;
 
 /// The failure of [`RoutingMap::decode`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

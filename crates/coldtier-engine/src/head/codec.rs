@@ -17,7 +17,7 @@ use super::descriptor::{DecodeResult, SegmentRecord, decode_segment, encode_segm
 use super::encryption::SealedRecord;
 use super::{
     Ancestry, BranchPath, Contents, ContentsExtension, Head, HeadSegment, IndexRecord, Log,
-    LogExtension, RequestHistory,
+    LogExtension, LogExtensionV5, RequestHistory,
 };
 use crate::NamespaceName;
 
@@ -49,6 +49,7 @@ struct ExtensionRecord {
 /// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, which
 /// version 3 omits if it is empty. Version 4 then has the [`LogExtension`] and the search depth level,
 /// and the [`ContentsExtension`] unless that has its defaults and no [`SealedRecord`] follows.
+/// Version 5 has a [`LogExtensionV5`] before the [`HeadRecord`].
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
@@ -100,6 +101,10 @@ impl Head {
         });
         let record = HeadRecord { log: Cow::Borrowed(&self.log), contents };
         let mut header = [MAGIC, &u32::from(version.get_number()).to_le_bytes()].concat();
+        if version >= FormatVersion::V5 {
+            header = postcard::to_extend(&self.log.extension_v5, header)
+                .expect("a Vec accepts any record");
+        }
         let record_size = postcard::serialize_with_flavor(&record, Size::default()).unwrap_or(0);
         let extension =
             [self.encode_extension(), self.encode_log_extension(name, version)].concat();
@@ -181,6 +186,10 @@ impl Head {
             let latest = FormatVersion::LATEST;
             return Err(format!("format version is {number}, expected 1 to {latest}").into());
         };
+        let (extension_v5, body) = match version >= FormatVersion::V5 {
+            true => postcard::take_from_bytes(body)?,
+            false => (LogExtensionV5::default(), body),
+        };
         let (mut index_record, mut contents_extension) = Default::default();
         let mut sealed_record = None::<SealedRecord>;
         let (mut latest_extension, mut search_depth_level) = (LogExtension::default(), 0);
@@ -197,7 +206,7 @@ impl Head {
                     }
                     records
                 }
-                FormatVersion::V4 => {
+                FormatVersion::V4 | FormatVersion::V5 => {
                     let (records, mut remainder);
                     ((records, index_record, latest_extension, search_depth_level), remainder) =
                         postcard::take_from_bytes(body)?;
@@ -241,6 +250,7 @@ impl Head {
             request_history,
             index_record,
             extension: latest_extension,
+            extension_v5,
             format_version: version,
             ..record.log.into_owned()
         };

@@ -80,6 +80,9 @@ pub(crate) struct Log {
     /// Stored since version 4.
     #[serde(skip)]
     pub(crate) extension: LogExtension,
+    /// Stored since version 5.
+    #[serde(skip)]
+    pub(crate) extension_v5: LogExtensionV5,
     /// The version in which the head was last decoded or encoded. No successor has a lower one.
     #[serde(skip)]
     pub(crate) format_version: FormatVersion,
@@ -95,6 +98,10 @@ pub(crate) struct LogExtension {
     pub(crate) is_backup_copy: bool,
     pub(crate) ancestry: Ancestry,
 }
+
+/// The fields that format version 5 adds to the log. A head of an earlier version has the defaults.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LogExtensionV5 {}
 
 /// The result of a recent write, so that a repeat of it is not applied again.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -16,15 +16,18 @@ pub enum FormatVersion {
     V3 = 3,
     /// The format of release 0.4. It extends heads and the indexes of large segments.
     V4 = 4,
+    /// The format of release 0.5.
+    V5 = 5,
 }
 
 impl FormatVersion {
     /// The newest version that this build reads and writes.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
     /// Returns the version with `number`, or `None` if this build does not know it.
     pub fn from_number(number: u8) -> Option<Self> {
-        [Self::V1, Self::V2, Self::V3, Self::V4].into_iter().find(|v| v.get_number() == number)
+        let versions = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
+        versions.into_iter().find(|version| version.get_number() == number)
     }
 
     /// Returns the version of the segments that a cluster of this version builds.

@@ -112,7 +112,8 @@ impl Host {
         let starts_with_old_version = world.scenario.starts_with_old_version && probability > 0.0;
         if random.sample_bool(probability) || starts_with_old_version && world.read_map().is_none()
         {
-            config.cluster.format_version_max = world.read_format_version();
+            config.cluster.format_version_max =
+                world.read_format_version().max(world.old_format_version);
         }
         let timing = world.scenario.sample_timing(random);
         tracing::info!(node_index, ?disk_state, ?timing, "starting a node");

@@ -39,6 +39,8 @@ use crate::world::store::{FaultRule, is_mirror_key};
 pub(crate) struct World {
     pub(crate) random: Random,
     pub(crate) scenario: Scenario,
+    /// The format version of the earlier release that some processes imitate.
+    old_format_version: u8,
     pub(crate) executor: Executor,
     /// Runs the clients, the faults and the requests in transit. It is never paused.
     pub(crate) environment: Arc<Process>,
@@ -66,6 +68,7 @@ impl World {
         let store = Arc::new(MemoryBackend::new());
         let create_host = |index| Host::new(index, scenario.has_disks);
         Arc::new(Self {
+            old_format_version: 3 + (seed % 2) as u8,
             executor: Executor::new(random.clone()),
             environment: Process::new("environment".into()),
             hosts: (0..scenario.node_count).map(create_host).collect(),

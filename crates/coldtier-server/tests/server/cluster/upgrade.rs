@@ -34,11 +34,11 @@ async fn format_version_rises_when_the_last_node_is_upgraded() {
         cluster.kill_node(index);
         cluster.start_nodes(index..index + 1);
         cluster.wait_until_converged().await;
-        expected_versions[index] = Some(4);
+        expected_versions[index] = Some(5);
         assert_eq!(list_member_versions(&cluster), expected_versions);
         assert_eq!(client.read_value().await, Ok(1));
         client.write_value(2).await.unwrap();
-        let expected_version = if index == 0 { 4 } else { 3 };
+        let expected_version = if index == 0 { 5 } else { 3 };
         assert_eq!(cluster.read_map().get_format_version(), expected_version);
         let head = cluster.environment.store.get_object(&get_head_key(&name)).unwrap();
         assert_eq!(head[4], expected_version);
@@ -52,7 +52,7 @@ async fn older_node_does_not_join_an_upgraded_cluster_and_reports_why() {
     cluster.start_nodes(2..3);
     cluster.assert_stable(Duration::from_secs(25)).await;
     let reason = cluster.get_cluster(2).check_readiness().unwrap_err().to_string();
-    assert!(reason.contains("format version 4"), "{reason}");
+    assert!(reason.contains("format version 5"), "{reason}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -86,7 +86,7 @@ async fn node_joins_a_cluster_below_format_version_3_only_after_its_members_have
         assert_eq!(cluster.list_data_keys(), [""; 0]);
 
         cluster.wait_until_converged().await;
-        assert_eq!(cluster.read_map().get_format_version(), 4);
+        assert_eq!(cluster.read_map().get_format_version(), 5);
         client.write_value(1).await.unwrap();
     }
 }
@@ -101,6 +101,6 @@ async fn unknown_message_gets_an_explicit_reply() {
         let response = node.send_request(&map.get_members()[0], request).await.unwrap();
         let body: serde_json::Value = serde_json::from_slice(response.body()).unwrap();
         assert_eq!(response.status(), StatusCode::NOT_IMPLEMENTED);
-        assert_eq!(body["error"], "unknown message of protocol version 4; this node has version 4");
+        assert_eq!(body["error"], "unknown message of protocol version 5; this node has version 5");
     }
 }

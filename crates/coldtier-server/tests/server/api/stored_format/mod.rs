@@ -112,10 +112,10 @@ async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
         for name in ["documents", "read-only", "tokens", "vectors"] {
             let inspection =
                 node.get(&format!("/admin/namespaces/{name}/inspect")).await.expect_json();
-            assert_eq!(inspection["segments"][0]["format_version"], 4, "{release} {name}");
+            assert_eq!(inspection["segments"][0]["format_version"], 5, "{release} {name}");
         }
         for key in objects.list_keys().iter().filter(|key| key.ends_with("/head")) {
-            assert_eq!(objects.get_object(key).unwrap()[4], 4, "{release} {key}");
+            assert_eq!(objects.get_object(key).unwrap()[4], 5, "{release} {key}");
         }
         tokens::check_contents(&node, code_tokenizer).await;
         values::check_contents(&node).await;
