@@ -255,19 +255,23 @@ impl CachedObject {
         let (scheduler, length) = (self.tiers.storage.get_scheduler(), self.object.get_length());
         let (is_resident, request_cost) =
             (self.is_resident(), scheduler.compute_request_cost(&self.object.stored_keys));
-        let is_busy = scheduler.is_busy();
-        let is_urgent = scheduler.is_congested(&self.object.stored_keys[0])
+        let (is_busy, stored_key) = (scheduler.is_busy(), &self.object.stored_keys[0]);
+        let is_retained = is_resident && (is_request_limited || self.are_ranges_retained(ranges));
+        let is_congested = scheduler.is_congested(stored_key);
+        let is_urgent = is_congested
+            && is_retained
             && self.object.demand.lock().has_reached_break_even(scheduler.runtime.now());
+        let has_slow_bodies = scheduler.has_slow_bodies(stored_key);
         let mut pending = self.object.pending_reads.lock();
         let grid = UnitGrid::select(
             &self.object,
             &mut pending,
             is_request_limited,
-            is_resident,
-            is_urgent,
+            is_retained,
+            has_slow_bodies,
         );
-        if (is_urgent || is_request_limited && is_resident) && grid.is_some() {
-            // These few GETs end the object's demand, which a refusal would only postpone.
+        if is_urgent || is_request_limited && is_retained && grid.is_some() {
+            // The load has begun, and these GETs read parts of it. A refusal would save no bytes.
             context.counters.exempt_from_refusal();
         }
         // Only a round that reads units waits for a load. A throttled round joins no short read,
@@ -284,7 +288,10 @@ impl CachedObject {
         // A GET may have completed since the first look at memory.
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
         let reads = match grid {
-            None => plan_round(&self.object, &missing, is_request_limited, request_cost, is_busy),
+            None => {
+                let saves_requests = is_busy && !is_congested;
+                plan_round(&self.object, &missing, is_request_limited, request_cost, saves_requests)
+            }
             Some(grid) => {
                 let units =
                     self.find_missing(&pending.join_reads(&grid.align_ranges(&missing), kind..).0);

@@ -10,8 +10,10 @@
 //!
 //! At about 300 queries a second, a cold segment of up to 345 MB is cheaper to read whole. Its
 //! queries then read and share aligned units of 1.35 MB, and any part of its load that is in
-//! flight. In a congested bucket they do so as soon as they have read as many bytes as the segment
-//! has, and are not refused. Otherwise a query waits for a load only under throttling.
+//! flight. Otherwise a query waits for a load only under throttling.
+//!
+//! A slow link or store never raises the bytes of a query. It lengthens the queue of a segment's
+//! GETs, but while bodies are slow, that selects units only within the ranges that stay cached.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -181,13 +183,14 @@ impl UnitGrid {
         Self { stripe_length, stripes_per_unit, object_length }
     }
 
-    /// Returns a grid if all its units take fewer requests than ranges would.
+    /// Returns a grid if all its units take fewer requests than ranges would. Only the units of a
+    /// round that `is_retained` are read once, so no others sustain themselves.
     pub(super) fn select(
         object: &Object,
         pending: &mut PendingReads,
         is_request_limited: bool,
-        is_resident: bool,
-        is_urgent: bool,
+        is_retained: bool,
+        has_slow_bodies: bool,
     ) -> Option<Self> {
         let unit_length = if is_request_limited {
             select_chunk_length(object, true)
@@ -200,8 +203,9 @@ impl UnitGrid {
         let has_unit_reads = pending.count_reads(ReadKind::Unit..=ReadKind::Unit) > 0;
         let is_popular = match is_request_limited {
             // The pending GETs are of one round, and as many follow.
-            true => is_resident || 2 * pending_count >= unit_count,
-            false => is_urgent || has_unit_reads || pending_count >= UNIT_COUNT_MAX,
+            true => is_retained || 2 * pending_count >= unit_count,
+            false if is_retained => has_unit_reads || pending_count >= UNIT_COUNT_MAX,
+            false => !has_slow_bodies && pending_count >= UNIT_COUNT_MAX,
         };
         (object_length <= FOREGROUND_READ_LENGTH || (is_popular && unit_count <= UNIT_COUNT_MAX))
             .then(|| Self::new(object, unit_length))

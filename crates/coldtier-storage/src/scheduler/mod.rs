@@ -68,6 +68,8 @@ const READS_PER_QUERY: u64 = 4;
 const PACING_DURATION: Duration = Duration::from_secs(10);
 /// Loads stay paced meanwhile.
 const LOAD_PACING_DURATION: Duration = Duration::from_secs(60);
+/// A bottleneck serves connections equally, so under congestion the least bulk window has eight.
+const CONGESTED_LOAD_LENGTH: u64 = WINDOW_BYTES_MIN / 8;
 /// One of 300 nodes' share of the reads of 16 partitions.
 const NODE_READS_PER_SECOND: f64 = 300.0;
 /// The mean wait of a throttled request for the store's next second.
@@ -177,10 +179,15 @@ impl Scheduler {
         keys.iter().any(|key| self.select_read_limiter(key).is_saturated(key))
     }
 
-    /// Returns whether this node is busy, and its bodies from the bucket of `key` wait for others.
-    pub(crate) fn is_contended(&self, key: &str) -> bool {
+    /// Returns whether the bodies from the bucket of `key` wait for others.
+    pub(crate) fn has_slow_bodies(&self, key: &str) -> bool {
         let bucket = &self.buckets[self.backend.select_bucket(key)];
-        self.is_busy() && bucket.congestion.lock().is_contended(self.runtime.now())
+        bucket.congestion.lock().is_contended(self.runtime.now())
+    }
+
+    /// Returns whether this node is busy, and the bucket of `key` has slow bodies.
+    pub(crate) fn is_contended(&self, key: &str) -> bool {
+        self.is_busy() && self.has_slow_bodies(key)
     }
 
     /// Returns whether this node is busy, and refuses new callers of the bucket of `key`.
@@ -264,7 +271,12 @@ impl Scheduler {
         let is_short = is_link_shared
             && window >= 2 * WINDOW_BYTES_MIN
             && !self.buckets[bucket_index].reads.is_throttled(key);
-        let length = max_length.min(if is_short { pacer::LOAD_LENGTH } else { window });
+        let length = match self.is_congested(key) {
+            true => CONGESTED_LOAD_LENGTH,
+            false if is_short => pacer::LOAD_LENGTH,
+            false => window,
+        };
+        let length = max_length.min(length);
         (bucket.has_capacity(length) && node.has_capacity(length)).then_some(length)
     }
 

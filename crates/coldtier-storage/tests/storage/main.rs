@@ -18,6 +18,7 @@ mod outage;
 mod s3_connections;
 mod s3_faults;
 mod s3_responses;
+mod scarce_bandwidth;
 mod scheduler;
 mod stripes;
 mod support;

@@ -184,6 +184,13 @@ impl CachedObject {
         self.tiers.loader.residents.contains_object(self.object.id)
     }
 
+    /// Returns whether the object is resident, and its load covers a part of each of `ranges`.
+    pub(super) fn are_ranges_retained(&self, ranges: &[Range<u64>]) -> bool {
+        let (residents, now) =
+            (&self.tiers.loader.residents, self.tiers.storage.get_runtime().now());
+        ranges.iter().all(|range| residents.is_retained(self.object.id, range, now))
+    }
+
     fn try_make_resident(&self, now: Instant) -> bool {
         let capacity = self.tiers.get_resident_capacity();
         self.tiers.loader.residents.try_insert_object(&self.object, capacity, now)
