@@ -105,7 +105,7 @@ async fn query_write_or_clone_starts_the_upgrade_before_the_sweep() {
         copy.clone_namespace(&queried.select_namespace("large-1"), CloneMode::Copy).await.unwrap();
         sleep_seconds(20).await;
         for (node, expected) in
-            [(&queried, 4), (&written, 4), (&branch, 4), (&copy, 4), (&idle, version)]
+            [(&queried, 5), (&written, 5), (&branch, 5), (&copy, 5), (&idle, version)]
         {
             assert_eq!(list_segment_versions(node).await, [expected], "{}", node.name);
         }
@@ -128,7 +128,7 @@ async fn upgrades_keep_to_their_byte_rate_and_prefer_namespaces_in_use() {
         "{namespace_count} {byte_count}"
     );
     sleep_seconds(3).await;
-    assert_eq!(list_segment_versions(&queried).await, [4]);
+    assert_eq!(list_segment_versions(&queried).await, [5]);
     assert_eq!(get_progress(&queried)[1..], [0, 0]);
 }
 
@@ -179,7 +179,7 @@ async fn node_with_an_outdated_map_does_not_lower_the_version_of_a_head() {
     let node = node.fail_over().await;
     node.set_write_version(FormatVersion::V3);
     node.write_rows(create_upsert(1..2)).await.unwrap();
-    assert_eq!(get_head_version(&node), 4);
+    assert_eq!(get_head_version(&node), 5);
 }
 
 #[tokio::test(start_paused = true)]
