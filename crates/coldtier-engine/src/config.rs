@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::Backend;
+use coldtier_storage::{Backend, StoreLocation};
 use serde::{Deserialize, Serialize};
 
 const KIB: u64 = 1024;
@@ -84,6 +84,10 @@ pub struct EngineConfig {
     pub restore_point_interval: Option<Duration>,
     /// The store that receives a copy of every namespace.
     pub backup_store: Option<BackupStore>,
+    /// The location of the primary store, by which a backup tells that from a copy of it.
+    pub store_location: StoreLocation,
+    /// The location of `backup_store`, by which a purge tells that from the backup of other nodes.
+    pub backup_location: StoreLocation,
     /// The time for which a change waits for its copy, so that later changes share that.
     pub backup_interval: Duration,
     /// In a promoted backup, a version that its former primary store has not reached; otherwise 0.
@@ -172,6 +176,8 @@ impl Default for EngineConfig {
             restore_point_retention: Duration::from_hours(24),
             restore_point_interval: None,
             backup_store: None,
+            store_location: StoreLocation::default(),
+            backup_location: StoreLocation::default(),
             backup_interval: Duration::from_secs(5),
             version_floor: 0,
         }

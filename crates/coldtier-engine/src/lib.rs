@@ -61,6 +61,7 @@ mod unit;
 mod write;
 
 pub use backup::promotion::{promote_backup, read_backup_status, read_version_floor};
+pub use backup::source::ForeignCause;
 pub use backup::store::SLOT_GROUP_COUNT;
 pub use backup::verification::{VerificationOptions, Verifier};
 pub use build::local::documents::SPLIT_UPSERTS_HINT;

@@ -104,6 +104,8 @@ pub struct RestorePointList {
 /// The state of a backup. Times are milliseconds since the Unix epoch, on the primary store's clock.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BackupStatus {
+    /// Identifies the backup, if this node has found that it belongs to its store.
+    pub backup_id: Option<u64>,
     /// The backup has every write that was acknowledged before this time. `None` during its first copy.
     pub complete_until_ms: Option<i64>,
     /// The time since then, or since the start of the first copy.
@@ -163,6 +165,8 @@ pub enum DamageKind {
     Corrupt,
     /// It is a head that lacks commits which the backup has.
     Outdated,
+    /// It is a head of a backup that lacks a write from before the time which the backup reports.
+    Incomplete,
 }
 
 impl fmt::Display for DamageKind {
@@ -171,6 +175,7 @@ impl fmt::Display for DamageKind {
             Self::Missing => "missing",
             Self::Corrupt => "corrupt",
             Self::Outdated => "older than its backup",
+            Self::Incomplete => "older than the backup's reported time",
         })
     }
 }

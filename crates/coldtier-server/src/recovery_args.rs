@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coldtier_engine::{BackupStore, EngineConfig};
-use coldtier_storage::StoreArgs;
+use coldtier_storage::{SetupError, StoreArgs};
 use humantime::format_duration;
 
 const BACKUP_INTERVAL_MIN: Duration = Duration::from_millis(100);
@@ -55,11 +55,15 @@ impl RecoveryArgs {
                 spare_connections: 0,
                 ..store.clone()
             };
-            let buckets =
-                args.check_separate_backup(store).and_then(|()| args.open_backup_buckets());
-            let buckets =
-                buckets.map_err(|error| RecoveryError(format!("--backup-store: {error}")))?;
-            config.backup_store = Some(BackupStore(buckets));
+            let mut configure_backup = || {
+                args.check_separate_backup(store)?;
+                config.backup_store = Some(BackupStore(args.open_backup_buckets()?));
+                config.store_location = store.parse_location()?;
+                config.backup_location = args.parse_backup_location()?;
+                Ok::<_, SetupError>(())
+            };
+            configure_backup()
+                .map_err(|error| RecoveryError(format!("--backup-store: {error}")))?;
         }
         let deadline = config.erasure_deadline;
         let mut default_retention = config.restore_point_retention.min(deadline / 16);

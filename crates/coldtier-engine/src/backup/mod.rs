@@ -16,6 +16,8 @@
 //! |---|---|
 //! | `records` | The state, the nodes' progress and the links of new branches, in the backup |
 //! | `store` | Reads of heads and listings, in either store |
+//! | `source`, `attachment` | Whether the backup belongs to this store |
+//! | `activity` | The backups that the nodes of this store write |
 //! | `rounds` | The clock, the lease and the watermarks |
 //! | `transfer` | The task of one namespace |
 //! | `divergence` | Copies whose commits the primary store has lost |
@@ -23,12 +25,15 @@
 //! | `purge` | Purges |
 //! | `promotion`, `verification` | Work on stores, without a node |
 
+mod activity;
+mod attachment;
 pub(crate) mod divergence;
 pub(crate) mod promotion;
 mod purge;
 mod reconcile;
 pub(crate) mod records;
 mod rounds;
+pub(crate) mod source;
 pub(crate) mod store;
 mod transfer;
 pub(crate) mod verification;
@@ -41,8 +46,9 @@ use coldtier_storage::{Backend, ObjectCopier, Storage};
 use futures::future::{FutureExt, RemoteHandle};
 use parking_lot::Mutex;
 
-pub(crate) use self::purge::check_absent_backup;
+pub(crate) use self::activity::check_absent_backup;
 use self::records::BackupState;
+use self::source::{ForeignCause, Source};
 use crate::backup_queue::BackupQueue;
 use crate::catalog::Catalog;
 use crate::commit::Committer;
@@ -55,8 +61,9 @@ use crate::{ClusterFormat, EngineConfig, EngineError, Ownership};
 /// What the latest rounds have found.
 #[derive(Default)]
 struct View {
-    /// Identifies the primary store.
-    source_id: Option<u128>,
+    source: Option<Source>,
+    /// Why the backup is only read, according to its latest answer.
+    foreign_cause: Option<ForeignCause>,
     is_store_verified: bool,
     state: Option<Arc<BackupState>>,
     /// The latest reading of the primary store's clock, and the start of its round.

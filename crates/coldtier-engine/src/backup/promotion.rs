@@ -16,8 +16,8 @@ use coldtier_storage::{Backend, Storage, SwapOutcome, keys};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::records::{
-    BackupState, BranchLink, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, Phase, STATE_KEY,
-    read_record, read_records, update_state,
+    BackupState, BranchLink, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, PROMOTION_KEY, Phase,
+    STATE_KEY, read_intact_record, read_record, read_records, update_state,
 };
 use super::rounds::LEASE_DURATION;
 use super::store::{create_store_context, open_storage, read_head};
@@ -51,9 +51,9 @@ pub async fn read_backup_status(
     runtime: &Runtime,
 ) -> Result<Option<BackupStatus>> {
     let (storage, context) = (open_storage(buckets, runtime), create_store_context(runtime));
-    let state = read_record::<BackupState>(&storage, STATE_KEY, &context).await?;
-    let state = state.filter(|(state, _)| !matches!(state.phase, Phase::Promoted { .. }));
-    Ok(state.map(|(state, _)| state.describe_state()))
+    let state = read_intact_record::<BackupState>(&storage, STATE_KEY, &context).await?;
+    let state = state.filter(|state| !matches!(state.phase, Phase::Promoted { .. }));
+    Ok(state.map(|state| state.describe_state()))
 }
 
 /// Promotes the backup in `buckets`, and describes it. A repeat completes an interrupted promotion.
@@ -83,6 +83,7 @@ pub async fn promote_backup(
     if state.phase != Phase::Fenced {
         return Ok(state.describe_state());
     }
+    storage.put_object(PROMOTION_KEY, Default::default(), &create_store_context(runtime)).await?;
     runtime.sleep(LEASE_DURATION + LEASE_MARGIN).await;
 
     let context = &create_store_context(runtime);

@@ -5,14 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_index::format::FormatVersion;
-use coldtier_runtime::Runtime;
-use coldtier_storage::Storage;
 
 use super::Backup;
-use super::records::CLOCK_KEY;
 use super::rounds::create_error;
 use crate::backup_queue::Task;
-use crate::context::{compute_remaining_time, create_sweep_context};
+use crate::context::create_sweep_context;
 use crate::error::CommitError;
 use crate::head::{Head, ObjectName};
 use crate::{EngineError, NamespaceName, PurgeOutcome, Result};
@@ -20,25 +17,6 @@ use crate::{EngineError, NamespaceName, PurgeOutcome, Result};
 /// Covers the rounds that a shared object waits for, and is below the SDKs' timeout.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(45);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A backup counts as abandoned if no node has run a round for this long.
-const ABANDONMENT_DELAY: Duration = Duration::from_secs(600);
-
-/// Fails if other nodes keep a backup of `primary`, which a purge on this node would not reach.
-pub(crate) async fn check_absent_backup(primary: &Storage, runtime: &Runtime) -> Result<()> {
-    let context = create_sweep_context(runtime);
-    if !primary.contains_object(CLOCK_KEY, &context).await? {
-        return Ok(());
-    }
-    let entries = primary.list_objects(CLOCK_KEY, None, 1, &context).await?;
-    let is_old = |ms| compute_remaining_time(runtime, ms, ABANDONMENT_DELAY).is_zero();
-    if entries.iter().all(|entry| entry.modified_at_ms.is_some_and(is_old)) {
-        return Ok(());
-    }
-    Err(create_error(
-        "the cluster has kept a backup within the last 10 minutes, but the namespace's owner has no \
-         --backup-store; repeat the purge",
-    ))
-}
 
 /// Returns the namespaces whose objects `head` uses, or has recently used.
 fn list_origins(head: &Head) -> impl Iterator<Item = NamespaceName> {
@@ -57,6 +35,7 @@ impl Backup {
             self.catalog.read_uncached_head(name, &create_sweep_context(&self.runtime)).await?;
         let mut names = BTreeSet::from_iter(list_origins(&stored.head).chain([name.clone()]));
         let mut outcome = self.collector.purge_namespace(name).await?;
+        self.check_other_backups().await?;
         // A cluster that writes version 3 has copied nothing.
         if self.is_foreign() || self.format.get_write_version() < FormatVersion::V4 {
             return Ok(outcome);

@@ -5,6 +5,9 @@
 //! |---|---|---|
 //! | primary | `backup-source` | Random bits that identify the store |
 //! | primary | `backup-clock` | Empty; its time of modification is the clock |
+//! | primary | `backup-clock-<hash>`, `backup-probe` | Empty; see [`super::activity`] |
+//! | backup | `backup-location` | [`super::source::Source`] |
+//! | backup | `backup-promotion` | Empty; shows a promotion although the state is damaged |
 //! | backup | `backup-state` | [`BackupState`] |
 //! | backup | `backup-progress/<node>` | [`NodeProgress`] |
 //! | backup | `backup-links/<time>-<random>` | [`BranchLink`] |
@@ -18,12 +21,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use super::source::ForeignCause;
 use crate::backup_queue::NO_WATERMARK_MS;
 use crate::{EngineError, NamespaceName, Result};
 
 pub(super) const SOURCE_KEY: &str = "store/backup-source";
 pub(super) const CLOCK_KEY: &str = "store/backup-clock";
 pub(super) const STATE_KEY: &str = "store/backup-state";
+pub(super) const LOCATION_KEY: &str = "store/backup-location";
+pub(super) const PROMOTION_KEY: &str = "store/backup-promotion";
 pub(super) const PROGRESS_PREFIX: &str = "store/backup-progress/";
 pub(super) const LINK_PREFIX: &str = "store/backup-links/";
 
@@ -43,6 +49,32 @@ pub(crate) struct BackupState {
     /// The merged progress of all nodes.
     pub(super) progress: Progress,
     pub(super) phase: Phase,
+}
+
+impl BackupState {
+    pub(super) fn new(id: u128, source_id: u128, source_version_floor: u64, now_ms: i64) -> Self {
+        Self {
+            id,
+            source_id,
+            source_version_floor,
+            created_at_ms: now_ms,
+            flush_ms: NO_WATERMARK_MS,
+            progress: Progress::default(),
+            phase: Phase::Active,
+        }
+    }
+
+    pub(super) fn get_backup_id(&self) -> u64 {
+        (self.id >> 64) as u64
+    }
+
+    pub(super) fn check_active(&self, source_id: u128) -> Result<()> {
+        match self.phase {
+            _ if self.source_id != source_id => Err(ForeignCause::OtherStore.into()),
+            Phase::Active => Ok(()),
+            _ => Err(ForeignCause::Promoted.into()),
+        }
+    }
 }
 
 /// Whether the store is still a backup.
@@ -111,6 +143,11 @@ impl Watermarks {
         self.times_ms.first().copied().filter(|&time_ms| time_ms != NO_WATERMARK_MS)
     }
 
+    /// Returns the greatest watermark, if any slot has one.
+    pub(super) fn get_latest_time(&self) -> Option<i64> {
+        self.times_ms.last().copied().filter(|&time_ms| time_ms != NO_WATERMARK_MS)
+    }
+
     pub(super) fn iter_times(&self) -> impl Iterator<Item = i64> {
         (0..SLOT_COUNT as u16).map(|slot| self.get_slot_time(slot))
     }
@@ -168,6 +205,18 @@ pub(super) async fn read_record<T: DeserializeOwned>(
         }
     }
     Err(EngineError::CorruptHead { key: key.into(), reason: "it is no record of a backup".into() })
+}
+
+/// Returns the record `key`, unless it is absent or damaged.
+pub(super) async fn read_intact_record<T: DeserializeOwned>(
+    storage: &Storage,
+    key: &str,
+    context: &RequestContext,
+) -> Result<Option<T>> {
+    match read_record(storage, key, context).await {
+        Err(EngineError::CorruptHead { .. }) => Ok(None),
+        result => Ok(result?.map(|(value, _)| value)),
+    }
 }
 
 /// Applies `update` to the state, and returns the result. It may be applied more than once.

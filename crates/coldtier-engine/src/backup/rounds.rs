@@ -10,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Instant;
-use coldtier_storage::{RequestClass, RequestContext, keys, verify_store};
+use coldtier_storage::{RequestClass, RequestContext, keys};
 use futures::future::{try_join, try_join_all};
 
 use super::Backup;
+use super::attachment::Attachment;
 use super::records::{
-    BackupState, CLOCK_KEY, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, Phase, Progress,
-    SOURCE_KEY, STATE_KEY, Watermarks, encode_record, read_record, read_records, update_state,
+    BackupState, CLOCK_KEY, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, Progress, Watermarks,
+    encode_record, read_records, update_state,
 };
 use crate::backup_queue::{CLOCK_MARGIN_MS, NO_WATERMARK_MS};
 use crate::{BackupStatus, EngineError, OwnershipError, Result};
@@ -33,18 +34,6 @@ const LINK_COUNT_MAX: usize = 1000;
 
 pub(super) fn create_error(message: impl Into<String>) -> EngineError {
     OwnershipError::Unavailable(message.into()).into()
-}
-
-impl BackupState {
-    fn check_active(&self, source_id: u128) -> Result<()> {
-        match self.phase {
-            _ if self.source_id != source_id => Err(EngineError::InvalidRequest(
-                "the backup belongs to another primary store, so this cluster only reads it".into(),
-            )),
-            Phase::Active => Ok(()),
-            _ => Err(EngineError::InvalidRequest("the backup has been promoted".into())),
-        }
-    }
 }
 
 impl Backup {
@@ -73,19 +62,27 @@ impl Backup {
         }
         let lease_end = started_at + LEASE_DURATION;
         let context = &RequestContext::new(RequestClass::Foreground, 0, lease_end);
-        let (source_id, clock_ms) =
-            try_join(self.read_source_id(context), self.read_clock(context)).await?;
-        self.view.lock().clock = Some((clock_ms, started_at));
-        let state = Arc::new(self.read_state(source_id, clock_ms, context).await?);
+        let state = match self.attach_backup(context).await {
+            Ok(Attachment::Own(state)) => Arc::new(state),
+            Ok(Attachment::Foreign(state, cause)) => {
+                let mut view = self.view.lock();
+                (view.state, view.foreign_cause) = (state.map(Arc::new), Some(cause.clone()));
+                (view.clock, view.lease_end) = (None, started_at);
+                self.queue.invalidate_slots(None);
+                return Err(cause.into());
+            }
+            Err(error) => return self.renew_activity().await.and(Err(error)),
+        };
+        let (clock_ms, ()) =
+            try_join(self.read_clock(context), self.record_activity(context)).await?;
         {
             let mut view = self.view.lock();
             if view.state.replace(state.clone()).is_none_or(|known| known.id != state.id) {
                 self.queue.invalidate_slots(None);
                 view.attached_at_ms = clock_ms;
             }
-            let result = state.check_active(source_id);
-            view.lease_end = if result.is_ok() { lease_end } else { started_at };
-            result?;
+            (view.clock, view.lease_end) = (Some((clock_ms, started_at)), lease_end);
+            (view.foreign_cause, view.error) = (None, None);
         }
         self.queue.record_clock(clock_ms, started_at);
         self.queue.flush_tasks(state.flush_ms);
@@ -112,24 +109,6 @@ impl Backup {
         Ok(())
     }
 
-    /// A primary store that has lost or changed its id may be an empty replacement, whose new
-    /// namespaces must not overwrite the backup.
-    async fn read_source_id(&self, context: &RequestContext) -> Result<u128> {
-        let known_id = self.view.lock().source_id;
-        let mut record = read_record::<u128>(&self.primary, SOURCE_KEY, context).await?;
-        if record.is_none() && known_id.is_none() {
-            let body = encode_record(&self.runtime.generate_u128());
-            self.primary.put_if_absent(SOURCE_KEY, || body.clone(), context).await?;
-            record = read_record(&self.primary, SOURCE_KEY, context).await?;
-        }
-        match record {
-            Some((id, _)) if known_id.is_none_or(|known_id| known_id == id) => {
-                Ok(*self.view.lock().source_id.insert(id))
-            }
-            _ => Err(create_error(format!("the primary store has lost {SOURCE_KEY}"))),
-        }
-    }
-
     /// Returns a time of the primary store from during this call.
     pub(super) async fn read_clock(&self, context: &RequestContext) -> Result<i64> {
         let wall_ms = self.runtime.get_unix_time_ms();
@@ -137,40 +116,6 @@ impl Backup {
         let entries = self.primary.list_objects(CLOCK_KEY, None, 1, context).await?;
         let entry = entries.first().ok_or_else(|| create_error("a listing omits the clock"))?;
         Ok(entry.modified_at_ms.unwrap_or(wall_ms))
-    }
-
-    /// Creates the state in a store without one.
-    async fn read_state(
-        &self,
-        source_id: u128,
-        clock_ms: i64,
-        context: &RequestContext,
-    ) -> Result<BackupState> {
-        loop {
-            let state = read_record(&self.storage, STATE_KEY, context).await?;
-            if state.is_none() && self.storage.contains_object(keys::MAP_KEY, context).await? {
-                let message = "--backup-store names the store of a cluster, expected an empty store or a backup";
-                return Err(EngineError::InvalidRequest(message.into()));
-            }
-            if state.is_none() || !self.view.lock().is_store_verified {
-                let result = verify_store(&self.buckets, &self.runtime).await;
-                result.map_err(|error| create_error(format!("--backup-store: {error}")))?;
-                self.view.lock().is_store_verified = true;
-            }
-            if let Some((state, _)) = state {
-                return Ok(state);
-            }
-            let body = encode_record(&BackupState {
-                id: self.runtime.generate_u128(),
-                source_id,
-                source_version_floor: self.config.version_floor,
-                created_at_ms: clock_ms,
-                flush_ms: NO_WATERMARK_MS,
-                progress: Progress::default(),
-                phase: Phase::Active,
-            });
-            self.storage.put_if_absent(STATE_KEY, || body.clone(), context).await?;
-        }
     }
 
     pub(super) fn list_leased_slots(
@@ -253,7 +198,7 @@ impl Backup {
         }
         let context = &self.create_write_context()?;
         let flush_ms = self.read_clock(context).await? + CLOCK_MARGIN_MS;
-        let source_id = self.view.lock().source_id.unwrap_or_default();
+        let source_id = self.view.lock().source.as_ref().map_or(0, |source| source.id);
         let request = |state: &mut BackupState| {
             state.check_active(source_id)?;
             state.flush_ms = state.flush_ms.max(flush_ms);
@@ -266,9 +211,7 @@ impl Backup {
     /// Reports whether the latest round has found that the backup belongs to another primary store,
     /// or has been promoted.
     pub(crate) fn is_foreign(&self) -> bool {
-        let view = self.view.lock();
-        let state = view.state.as_ref().zip(view.source_id);
-        state.is_some_and(|(state, source_id)| state.check_active(source_id).is_err())
+        self.view.lock().foreign_cause.is_some()
     }
 
     /// Describes the backup as of this node's latest round.
@@ -282,6 +225,8 @@ impl Backup {
             }
             None => now - self.started_at,
         };
+        let own_state = view.state.as_ref().filter(|_| view.foreign_cause.is_none());
+        status.backup_id = own_state.map(|state| state.get_backup_id());
         status.error = view.error.as_ref().map(EngineError::to_string);
         status.node_copied_bytes = self.copied_bytes.load(Ordering::Relaxed);
         status

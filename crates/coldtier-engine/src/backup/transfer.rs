@@ -20,7 +20,7 @@ use crate::backup_queue::Task;
 use crate::catalog::markers::CONFIRMED_BODY;
 use crate::context::{MAINTENANCE_TIMEOUT, create_context, create_sweep_context};
 use crate::error::{CommitError, CommitResult};
-use crate::head::{Head, IndexRecord, ObjectName, StoredHead, has_valid_checksum};
+use crate::head::{CheckpointPage, Head, IndexRecord, ObjectName, StoredHead};
 use crate::{EngineError, NamespaceName, Result};
 
 /// The sum of the heads of the running tasks. Each task holds about three times its head.
@@ -31,6 +31,26 @@ const OBJECT_CONCURRENCY: usize = 4;
 /// Exceeds any copy. Each of its requests fails by itself if it makes no progress.
 const COPY_TIMEOUT: Duration = Duration::from_hours(24);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Head {
+    /// Reports whether `bytes` are `object` of this head: a restore point's record or a page of
+    /// checkpoints. A checksum does not tell it from another one.
+    pub(super) fn is_intact_object(
+        &self,
+        name: &NamespaceName,
+        object: &ObjectName,
+        bytes: &[u8],
+    ) -> bool {
+        let mut points = self.log.get_restore_points().get_points().iter();
+        match points.find(|point| point.get_record() == *object) {
+            Some(point) => Self::decode(name, bytes, &[]).is_ok_and(|record| {
+                record.log.snapshot_version == point.snapshot_version && record.contents.is_some()
+            }),
+            None => CheckpointPage::decode(bytes)
+                .is_some_and(|(page, _)| ObjectName::CheckpointPage(page) == *object),
+        }
+    }
+}
 
 impl Backup {
     pub(super) async fn run_tasks(self: Arc<Self>) {
@@ -233,10 +253,10 @@ impl Backup {
         objects.retain(|object, _| needs_check || !copied.contains_key(object));
         let copy_object = |(object, length): (ObjectName, _)| async move {
             match self.copy_object(name, head, object.clone(), length).await {
-                Err(EngineError::Storage(StorageError::NotFound { key }))
-                    if self.is_lost_restore_point_object(name, head, &object).await? =>
-                {
-                    tracing::warn!(key, "a restore point is backed up without a lost object");
+                Err(EngineError::Storage(
+                    StorageError::NotFound { key } | StorageError::Corrupt { key, .. },
+                )) if self.is_lost_restore_point_object(name, head, &object).await? => {
+                    tracing::warn!(key, "a restore point is backed up without a damaged object");
                     Ok(())
                 }
                 result => result,
@@ -272,7 +292,7 @@ impl Backup {
         Ok(())
     }
 
-    /// Reports whether the absent `object` is lost, and `head` needs it only for restore points. A restore
+    /// Reports whether the absent or corrupt `object` is lost, and `head` needs it only for restore points. A restore
     /// of a damaged snapshot leaves such a point, which must not stop the backup until it expires.
     async fn is_lost_restore_point_object(
         &self,
@@ -375,7 +395,7 @@ impl Backup {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         self.collector.wait_for_uploads(name, deadline).await?;
         match self.primary.get_object(&key, None, &create_sweep_context(&self.runtime)).await? {
-            GetOutcome::Found { bytes, .. } if has_valid_checksum(&bytes) => {
+            GetOutcome::Found { bytes, .. } if head.is_intact_object(name, &object, &bytes) => {
                 self.copied_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                 Ok(self.storage.put_object(&key, bytes, &self.create_write_context()?).await?)
             }

@@ -10,18 +10,22 @@ use std::time::Duration;
 
 use coldtier_runtime::{MemoryBudgets, Runtime};
 use coldtier_storage::{
-    Backend, GetOutcome, ObjectCopier, RequestClass, RequestContext, Storage, StorageError, keys,
+    Backend, GetOutcome, ObjectCopier, RequestClass, RequestContext, Storage, StorageError,
+    StoreLocation, keys,
 };
+use futures::future::try_join3;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use twox_hash::XxHash3_128;
 
+use super::records::{BackupState, LOCATION_KEY, STATE_KEY, Watermarks, read_intact_record};
+use super::source::{ForeignCause, Source, read_modification_time};
 use super::store::{
     SLOT_GROUP_COUNT, SlotLister, create_store_context, list_group_slots, open_storage, read_head,
 };
 use crate::catalog::markers::MarkerState;
 use crate::catalog::objects::LIST_PAGE_SIZE;
-use crate::head::{Divergence, Head, ObjectName, has_valid_checksum};
+use crate::head::{Divergence, Head, ObjectName};
 use crate::{Damage, DamageKind, EngineError, NamespaceName, Result, VerifiedNamespace};
 
 const GROUP_CONCURRENCY: usize = 32;
@@ -29,6 +33,9 @@ const NAMESPACE_CONCURRENCY: usize = 8;
 const OBJECT_CONCURRENCY: usize = 4;
 /// Exceeds any read of an object. Each of its requests fails by itself if it makes no progress.
 const OBJECT_TIMEOUT: Duration = Duration::from_hours(24);
+
+/// Exceeds the usual time from a write to its copy.
+const COPY_DELAY: Duration = Duration::from_secs(15);
 
 /// Checks one store.
 pub struct Verifier {
@@ -53,6 +60,14 @@ pub struct VerificationOptions {
     pub repairs_objects: bool,
     /// Whether the other store is the backup of this one, so that none of its heads may be newer.
     pub is_other_backup: bool,
+    /// The location of the store that is not the backup.
+    pub store_location: StoreLocation,
+}
+
+/// The backup of the two stores, which belongs to the other one.
+struct OwnBackup {
+    id: Option<u64>,
+    watermarks: Watermarks,
 }
 
 impl Verifier {
@@ -74,9 +89,48 @@ impl Verifier {
         }
     }
 
-    /// Calls `report` for each namespace, including deleted ones, in no particular order.
+    /// Returns why the heads of the two stores cannot be compared, if they cannot.
+    async fn identify_backup(&self) -> Result<Result<OwnBackup, ForeignCause>> {
+        let (primary, backup) = match &self.other {
+            Some(other) if self.options.is_other_backup => (&self.storage, other),
+            Some(other) => (other, &self.storage),
+            None => return Ok(Err(ForeignCause::OtherStore)),
+        };
+        let context = &create_store_context(&self.runtime);
+        let (source, state, recorded) = try_join3(
+            Source::read_store(primary, &self.options.store_location, 0, context),
+            read_intact_record::<BackupState>(backup, STATE_KEY, context),
+            read_intact_record::<Source>(backup, LOCATION_KEY, context),
+        )
+        .await?;
+        let Some(source) = source.filter(|_| state.is_some() || recorded.is_some()) else {
+            return Ok(Err(ForeignCause::OtherStore));
+        };
+        let cause = source.find_foreign_cause(primary, state.as_ref(), recorded.as_ref(), context);
+        Ok(match cause.await? {
+            Some(cause) => Err(cause),
+            None => Ok(OwnBackup {
+                id: state.as_ref().map(BackupState::get_backup_id),
+                watermarks: state.map(|state| state.progress.watermarks).unwrap_or_default(),
+            }),
+        })
+    }
+
+    /// Calls `report` for each namespace, including deleted ones, in no particular order. It compares
+    /// heads only if the backup belongs to the other store, and then returns its
+    /// [`crate::BackupStatus::backup_id`], unless its state is damaged.
     pub async fn verify_namespaces(
         &self,
+        report: &(dyn Fn(VerifiedNamespace) + Sync),
+    ) -> Result<Result<Option<u64>, ForeignCause>> {
+        let backup = self.identify_backup().await?;
+        self.verify_stores(backup.as_ref().ok(), report).await?;
+        Ok(backup.map(|backup| backup.id))
+    }
+
+    async fn verify_stores(
+        &self,
+        backup: Option<&OwnBackup>,
         report: &(dyn Fn(VerifiedNamespace) + Sync),
     ) -> Result<()> {
         let visited = &Mutex::new(BTreeSet::new());
@@ -87,11 +141,10 @@ impl Verifier {
             };
             let names = stream::iter(Vec::from_iter(names.into_iter().filter(is_new))).map(Ok);
             names.try_for_each_concurrent(NAMESPACE_CONCURRENCY, move |name| async move {
-                self.verify_namespace(name).await.map(report)
+                self.verify_namespace(name, backup).await.map(report)
             })
         };
-        let backup = self.other.iter().filter(|_| self.options.is_other_backup);
-        for storage in [&self.storage].into_iter().chain(backup) {
+        for storage in [&self.storage].into_iter().chain(backup.and(self.other.as_ref())) {
             let verify_group = |group| async move {
                 let (mut lister, mut names) = (SlotLister::new(storage), Vec::new());
                 for slot in list_group_slots(group) {
@@ -129,7 +182,11 @@ impl Verifier {
         prefixes.try_for_each_concurrent(GROUP_CONCURRENCY, verify_markers).await
     }
 
-    async fn verify_namespace(&self, name: NamespaceName) -> Result<VerifiedNamespace> {
+    async fn verify_namespace(
+        &self,
+        name: NamespaceName,
+        backup: Option<&OwnBackup>,
+    ) -> Result<VerifiedNamespace> {
         let mut result = VerifiedNamespace {
             name,
             exists: true,
@@ -138,7 +195,7 @@ impl Verifier {
             damages: Vec::new(),
         };
         let name = &result.name.clone();
-        let head = match self.verify_head(name).await? {
+        let head = match self.verify_head(name, backup).await? {
             Ok(head) => head,
             Err(kind) => {
                 let key = keys::get_head_key(name.as_str());
@@ -146,12 +203,16 @@ impl Verifier {
                 return Ok(result);
             }
         };
-        let objects = head.list_required_objects();
+        if let Some(kind) = self.check_completeness(name, &head, backup).await? {
+            let key = keys::get_head_key(name.as_str());
+            result.damages.push(Damage { key, kind, is_current: true, is_repaired: false });
+        }
+        let (head, objects) = (&head, head.list_required_objects());
         result.exists = head.contents.is_some();
         result.object_count += objects.len() as u64;
         result.byte_count = objects.values().flatten().sum();
         let verify_object = |(object, length)| async move {
-            let kind = self.verify_object(name, &object, length).await?;
+            let kind = self.verify_object(name, head, &object, length).await?;
             Ok::<_, EngineError>(kind.map(|kind| (object, length, kind)))
         };
         let checks = stream::iter(objects).map(verify_object).buffered(OBJECT_CONCURRENCY);
@@ -159,7 +220,7 @@ impl Verifier {
         if failures.is_empty() {
             return Ok(result);
         }
-        let head = self.verify_head(name).await?.unwrap_or(head);
+        let head = self.verify_head(name, backup).await?.unwrap_or_else(|_| head.clone());
         let (required, live) =
             (head.list_required_objects(), Vec::from_iter(head.list_live_objects()));
         for (object, length, kind) in failures {
@@ -169,8 +230,8 @@ impl Verifier {
                 continue;
             }
             let key = object.get_key(name);
-            let is_repaired =
-                self.options.repairs_objects && self.repair_object(&key, length).await?;
+            let is_repaired = self.options.repairs_objects
+                && self.repair_object(name, &head, &object, length).await?;
             if is_repaired || !is_unstored {
                 result.damages.push(Damage {
                     key,
@@ -183,11 +244,58 @@ impl Verifier {
         Ok(result)
     }
 
+    /// If the checked store is the `backup`, returns what is wrong with its `copy` of namespace `name`
+    /// according to the primary store.
+    async fn check_completeness(
+        &self,
+        name: &NamespaceName,
+        copy: &Head,
+        backup: Option<&OwnBackup>,
+    ) -> Result<Option<DamageKind>> {
+        let primary = self.other.as_ref().filter(|_| !self.options.is_other_backup);
+        let Some((primary, backup)) = primary.zip(backup) else { return Ok(None) };
+        let context = &create_store_context(&self.runtime);
+        let stored = match read_head(primary, name, &[], context).await {
+            Err(EngineError::CorruptHead { .. }) => return Ok(None),
+            result => result?,
+        };
+        let lacks_write = |copy: &Head| {
+            copy.log.snapshot_version < stored.head.log.snapshot_version
+                && copy.log.find_divergence(&stored.head.log).is_some()
+        };
+        if !lacks_write(copy) {
+            return Ok(None);
+        }
+        let watermark_ms = backup.watermarks.get_slot_time(name.compute_slot());
+        let modified_at_ms =
+            read_modification_time(primary, &keys::get_head_key(name.as_str()), context).await?;
+        let written_at_ms = stored.head.contents.as_ref().map(|contents| contents.updated_at_ms);
+        let is_old = |time_ms: Option<i64>| time_ms.is_some_and(|ms| ms < watermark_ms);
+        match (is_old(modified_at_ms), is_old(written_at_ms)) {
+            (false, false) => return Ok(None),
+            (true, true) => {}
+            // One clock may be behind, and a recent write then awaits its copy.
+            _ => self.runtime.sleep(COPY_DELAY).await,
+        }
+        let context = &create_store_context(&self.runtime);
+        Ok(match read_head(&self.storage, name, &[], context).await {
+            Ok(copy) if !lacks_write(&copy.head) => None,
+            Ok(copy) if copy.etag.is_none() => Some(DamageKind::Missing),
+            Ok(_) => Some(DamageKind::Incomplete),
+            Err(EngineError::CorruptHead { .. }) => Some(DamageKind::Corrupt),
+            Err(error) => return Err(error),
+        })
+    }
+
     /// Returns the head of namespace `name`, or what is wrong with it.
-    async fn verify_head(&self, name: &NamespaceName) -> Result<Result<Head, DamageKind>> {
+    async fn verify_head(
+        &self,
+        name: &NamespaceName,
+        backup: Option<&OwnBackup>,
+    ) -> Result<Result<Head, DamageKind>> {
         let context = &create_store_context(&self.runtime);
         // What proves a head is read before it.
-        let copy = match self.other.as_ref().filter(|_| self.options.is_other_backup) {
+        let copy = match backup.and(self.other.as_ref()).filter(|_| self.options.is_other_backup) {
             None => Arc::default(),
             Some(backup) => match read_head(backup, name, &[], context).await {
                 Err(EngineError::CorruptHead { .. }) => Arc::default(),
@@ -201,10 +309,8 @@ impl Verifier {
                 result => result?,
             };
             let is_absent = stored.etag.is_none();
-            // A head that a promoted store has not rewritten may be older than that of its former primary.
-            let log = &stored.head.log;
-            let is_outdated = log.find_divergence(&copy.head.log) == Some(Divergence::Proven)
-                && !log.extension.is_backup_copy;
+            let divergence = stored.head.log.find_divergence(&copy.head.log);
+            let is_outdated = divergence == Some(Divergence::Proven);
             match is_absent {
                 true if has_marker || is_outdated => return Ok(Err(DamageKind::Missing)),
                 true if self.has_confirmed_marker(name, context).await? => has_marker = true,
@@ -242,6 +348,7 @@ impl Verifier {
     async fn verify_object(
         &self,
         name: &NamespaceName,
+        head: &Head,
         object: &ObjectName,
         length: Option<u64>,
     ) -> Result<Option<DamageKind>> {
@@ -257,7 +364,7 @@ impl Verifier {
             Some(length) => {
                 self.copier.verify_object(&key, length, &self.create_object_context()).await
             }
-            None => self.read_checked_object(&self.storage, &key).await.map(drop),
+            None => self.read_checked_object(&self.storage, name, head, object).await.map(drop),
         };
         if result.is_ok() && matches!(object, ObjectName::Shared(..)) {
             self.verified_keys.lock().insert(key_hash);
@@ -265,16 +372,21 @@ impl Verifier {
         classify_damage(result)
     }
 
-    /// Reads an object that ends with its checksum.
+    /// Reads an `object` of `head` that is not in the page format.
     async fn read_checked_object(
         &self,
         storage: &Storage,
-        key: &str,
+        name: &NamespaceName,
+        head: &Head,
+        object: &ObjectName,
     ) -> Result<bytes::Bytes, StorageError> {
+        let key = &object.get_key(name);
         // The first response may have been damaged in transit.
         for _ in 0..2 {
             match storage.get_object(key, None, &create_store_context(&self.runtime)).await? {
-                GetOutcome::Found { bytes, .. } if has_valid_checksum(&bytes) => return Ok(bytes),
+                GetOutcome::Found { bytes, .. } if head.is_intact_object(name, object, &bytes) => {
+                    return Ok(bytes);
+                }
                 GetOutcome::Found { .. } => {}
                 _ => return Err(StorageError::NotFound { key: key.into() }),
             }
@@ -283,13 +395,20 @@ impl Verifier {
     }
 
     /// Returns false if the other store has no intact copy.
-    async fn repair_object(&self, key: &str, length: Option<u64>) -> Result<bool> {
+    async fn repair_object(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        object: &ObjectName,
+        length: Option<u64>,
+    ) -> Result<bool> {
+        let key = &object.get_key(name);
         let (Some(other), context) = (&self.other, &self.create_object_context()) else {
             return Ok(false);
         };
         let result = match length {
             Some(length) => self.copier.transfer_object(other, key, key, length, context).await,
-            None => match self.read_checked_object(other, key).await {
+            None => match self.read_checked_object(other, name, head, object).await {
                 Ok(bytes) => self.storage.put_object(key, bytes, context).await,
                 Err(error) => Err(error),
             },

@@ -55,6 +55,11 @@ impl Engine {
         self.get_backup()?.request_flush().await
     }
 
+    /// Makes the backup belong to this store, which has replaced the one of which it is a copy.
+    pub async fn adopt_backup(&self) -> Result<()> {
+        self.get_backup()?.adopt_backup().await
+    }
+
     /// Atomically gives namespace `name` a snapshot of `source` in the backup: the one that `selector`
     /// names, or else the newest. Its deadline is extended by the size of that snapshot.
     pub async fn restore_from_backup(

@@ -1,5 +1,8 @@
 //! The backup: its copies, collection and purges, restores from it, its promotion and verification.
 
+mod source;
+mod verification;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,17 +12,50 @@ use coldtier_engine::*;
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::backend::{Operation, PutCondition, Request, Response};
-use coldtier_storage::{Backend, BackendError, RequestClass, keys};
+use coldtier_storage::{Backend, BackendError, RequestClass, StoreLocation, keys};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
+
+/// Gives the listings of a store their times of modification.
+#[derive(Default)]
+struct StoreClock {
+    times_ms: BTreeMap<String, i64>,
+    /// Added to the time of a write of a head, and of any other object.
+    head_offset_ms: i64,
+    offset_ms: i64,
+}
+
+impl StoreClock {
+    fn install(store: &TestStore, runtime: &Runtime) -> Arc<Mutex<Self>> {
+        let result = Arc::<Mutex<Self>>::default();
+        let (clock, runtime) = (result.clone(), runtime.clone());
+        store.set_handler(move |objects, request| {
+            let (key, mut response) = (request.key.clone(), objects.apply_request(request)?);
+            let Self { times_ms, head_offset_ms, offset_ms } = &mut *clock.lock();
+            let offset_ms = if key.ends_with("/head") { *head_offset_ms } else { *offset_ms };
+            match &mut response {
+                Response::Stored(_) => {
+                    times_ms.insert(key, runtime.get_unix_time_ms() + offset_ms);
+                }
+                Response::Listing { entries, .. } => entries.iter_mut().for_each(|entry| {
+                    entry.modified_at_ms = Some(times_ms.get(&entry.key).copied().unwrap_or(0))
+                }),
+                _ => {}
+            }
+            Ok(response)
+        });
+        result
+    }
+}
 
 /// A node with a backup. Its listings have times of modification.
 struct Fixture {
     node: TestNode,
     backup: Arc<TestStore>,
     config: EngineConfig,
+    clock: Arc<Mutex<StoreClock>>,
 }
 
 impl Fixture {
@@ -31,21 +67,17 @@ impl Fixture {
         let backup = Arc::<TestStore>::default();
         let backup_store = Some(BackupStore(vec![backup.clone()]));
         let config = EngineConfig { backup_store, ..create_config() };
-        let (clock, mut times_ms) = (runtime.clone(), BTreeMap::new());
-        store.set_handler(move |objects, request| {
-            let (key, mut response) = (request.key.clone(), objects.apply_request(request)?);
-            match &mut response {
-                Response::Stored(_) => drop(times_ms.insert(key, clock.get_unix_time_ms())),
-                Response::Listing { entries, .. } => entries.iter_mut().for_each(|entry| {
-                    entry.modified_at_ms = Some(times_ms.get(&entry.key).copied().unwrap_or(0))
-                }),
-                _ => {}
-            }
-            Ok(response)
-        });
+        let clock = StoreClock::install(&store, &runtime);
         let node = TestNode::start(store, runtime, config.clone(), None).activate().await;
-        let fixture = Self { node, backup, config };
+        let fixture = Self { node, backup, config, clock };
         fixture.wait_for_backup().await;
+        fixture
+    }
+
+    async fn start_with_restore_points() -> Self {
+        let mut fixture = Self::start().await;
+        fixture.config.restore_point_retention = Duration::from_hours(24);
+        fixture.fail_over().await;
         fixture
     }
 
@@ -123,6 +155,7 @@ impl Fixture {
         let options = VerificationOptions {
             repairs_objects,
             is_other_backup: !is_backup,
+            store_location: self.config.store_location.clone(),
             ..Default::default()
         };
         let damages = Mutex::new(Vec::new());
@@ -131,7 +164,7 @@ impl Fixture {
             damages.lock().extend(namespace.damages.iter().map(describe))
         };
         let verifier = Verifier::new(checked, Some(other), options, self.node.runtime.clone());
-        verifier.verify_namespaces(&report).await.unwrap();
+        drop(verifier.verify_namespaces(&report).await.unwrap());
         let mut damages = damages.into_inner();
         damages.sort_by_key(|(name, ..)| name.clone());
         damages
@@ -712,7 +745,7 @@ async fn verification_lists_each_group_once_in_each_bucket() {
     let runtime = Runtime::new(VirtualPlatform::new(0));
     let names = Mutex::new(Vec::new());
     let verifier = Verifier::new(buckets, None, Default::default(), runtime);
-    verifier.verify_namespaces(&|namespace| names.lock().push(namespace.name)).await.unwrap();
+    drop(verifier.verify_namespaces(&|found| names.lock().push(found.name)).await.unwrap());
     assert_eq!(names.into_inner().len(), 500);
     for store in stores {
         let listing_count = store.take_requests().iter().filter(|r| r.key.len() == 2).count();

@@ -34,6 +34,25 @@ pub struct StoreArgs {
     pub spare_connections: u8,
 }
 
+/// Where the buckets of a store are.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoreLocation {
+    /// `BUCKET/PREFIX` of each one.
+    pub buckets: Vec<String>,
+    /// The normalized endpoint of each one, which is empty for AWS.
+    pub endpoints: Vec<String>,
+}
+
+impl StoreLocation {
+    fn new(configs: &[S3Config]) -> Self {
+        let describe_bucket = |(endpoint, bucket, prefix): (Option<Url>, _, _)| {
+            (format!("{bucket}/{prefix}"), endpoint.map(String::from).unwrap_or_default())
+        };
+        let (buckets, endpoints) = configs.iter().map(get_location).map(describe_bucket).unzip();
+        Self { buckets, endpoints }
+    }
+}
+
 impl StoreArgs {
     /// Builds the backend and checks it with [`verify_store`].
     pub async fn connect(&self, runtime: &Runtime) -> Result<Arc<dyn Backend>, SetupError> {
@@ -51,6 +70,16 @@ impl StoreArgs {
     /// `BACKUP_AWS_ACCESS_KEY_ID`, no part of the other credentials is used.
     pub fn open_backup_buckets(&self) -> Result<Vec<Arc<dyn Backend>>, SetupError> {
         build_buckets(self.parse_backup_configs()?)
+    }
+
+    /// Returns the location of [`Self::open_buckets`].
+    pub fn parse_location(&self) -> Result<StoreLocation, SetupError> {
+        Ok(StoreLocation::new(&self.parse_configs(|name| std::env::var(name).ok())?))
+    }
+
+    /// Returns the location of [`Self::open_backup_buckets`].
+    pub fn parse_backup_location(&self) -> Result<StoreLocation, SetupError> {
+        Ok(StoreLocation::new(&self.parse_backup_configs()?))
     }
 
     /// Builds a client of AWS KMS with the store's credentials, without a request.

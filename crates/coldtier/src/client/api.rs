@@ -78,6 +78,11 @@ impl ApiClient {
         parse_response(&self.send_request(self.build_request(Method::POST, path)?).await?)
     }
 
+    pub(super) async fn adopt_backup(&self) -> Result<Value> {
+        let request = self.build_request(Method::POST, &["admin", "backup"])?;
+        parse_response(&self.send_request(request.query(&[("adopt", true)])).await?)
+    }
+
     /// Returns the names in `partition`, including deleted ones, and the number of partitions.
     pub(super) async fn list_stored_namespaces(
         &self,

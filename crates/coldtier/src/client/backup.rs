@@ -25,6 +25,9 @@ pub(crate) struct BackupArgs {
     /// First let this namespace replace its copy, which has commits that the store has lost. Repeatable.
     #[arg(long, value_name = "NAMESPACE", conflicts_with = "status")]
     overwrite: Vec<String>,
+    /// First take over the backup from the store that this cluster's store is a copy of, and has replaced.
+    #[arg(long, conflicts_with = "status")]
+    adopt: bool,
     /// Print the state as JSON instead of text.
     #[arg(long)]
     json: bool,
@@ -34,12 +37,20 @@ pub(crate) struct BackupArgs {
 
 pub(super) async fn run_backup(args: BackupArgs) -> Result<()> {
     let client = ApiClient::new(args.connection)?;
+    let adoption = if args.adopt { Some(client.adopt_backup().await?) } else { None };
     for name in &args.overwrite {
         client.post_write(name, &["overwrite_backup"], &json!({})).await?;
     }
     let status = match args.status {
         true => client.get_document(&BACKUP_PATH).await?,
-        false => wait_for_backup(&client).await?,
+        false => {
+            // Other nodes learn of an adoption in their next round.
+            let request = match adoption.filter(|_| args.overwrite.is_empty()) {
+                Some(request) => request,
+                None => client.post_document(&BACKUP_PATH).await?,
+            };
+            wait_for_backup(&client, &request).await?
+        }
     };
     let text = match (args.json, args.status) {
         (true, _) => format!("{status:#}\n"),
@@ -57,8 +68,7 @@ fn get_text(value: &Value) -> &str {
 }
 
 /// Interrupting it does not stop the backup.
-async fn wait_for_backup(client: &ApiClient) -> Result<Value> {
-    let request = client.post_document(&BACKUP_PATH).await?;
+async fn wait_for_backup(client: &ApiClient, request: &Value) -> Result<Value> {
     let bar = create_progress_bar(None)?;
     let (mut reported_at, mut progress) = (Instant::now(), (Instant::now(), Value::Null));
     loop {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use coldtier_runtime::{Runtime, SystemPlatform};
-use coldtier_storage::{Backend, StoreArgs};
+use coldtier_storage::{Backend, StoreArgs, StoreLocation};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Stores")]
@@ -42,6 +42,10 @@ impl BackupStoreArgs {
             backup.check_separate_backup(&self.create_args(stores))?;
         }
         self.open_buckets(stores, false, runtime).await.context("cannot open --store")
+    }
+
+    pub(super) fn parse_location(&self, stores: &[String]) -> Result<StoreLocation> {
+        Ok(self.create_args(stores).parse_location()?)
     }
 
     fn create_args(&self, stores: &[String]) -> StoreArgs {

@@ -2,16 +2,19 @@
 
 use std::io::{self, Write};
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
-use coldtier_engine::{VerificationOptions, VerifiedNamespace, Verifier};
+use coldtier_engine::{ForeignCause, VerificationOptions, VerifiedNamespace, Verifier};
 use coldtier_index::model::format_datetime;
 
 use super::api::{ApiClient, ConnectionArgs};
 use super::restore::RestoreSource;
 use super::stores::{BackupStoreArgs, start_runtime};
 use super::{create_progress_bar, print_notice};
+
+const ATTACHMENT_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub(crate) struct VerifyArgs {
@@ -46,6 +49,29 @@ struct Totals {
     damaged: Vec<VerifiedNamespace>,
 }
 
+/// Fails unless the cluster of `client` runs on the checked store, and has its `backup`.
+async fn check_cluster(
+    client: &ApiClient,
+    backup: &Result<Option<u64>, ForeignCause>,
+) -> Result<()> {
+    let id = backup.as_ref().map_err(|cause| anyhow!("{cause}"))?;
+    let id = id.context("the state of the backup is damaged")?;
+    let deadline = Instant::now() + ATTACHMENT_TIMEOUT;
+    loop {
+        let status = client.get_document(&["admin", "backup"]).await?;
+        // A node that has just started has no result of a round.
+        if status["backup_id"].is_null() && status["error"].is_null() && Instant::now() < deadline {
+            tokio::time::sleep(ATTACHMENT_TIMEOUT / 100).await;
+            continue;
+        }
+        ensure!(
+            status["backup_id"] == format!("{id:016x}"),
+            "the cluster at --url does not write --backup-store, or runs an earlier release"
+        );
+        return Ok(());
+    }
+}
+
 pub(super) async fn verify_store(args: VerifyArgs) -> Result<()> {
     let runtime = start_runtime()?;
     let primary = args.backup.open_store(&args.stores, &runtime).await?;
@@ -55,7 +81,9 @@ pub(super) async fn verify_store(args: VerifyArgs) -> Result<()> {
     let checked = checked.context("expected --store or --backup-store")?;
     let status = coldtier_engine::read_backup_status(checked.clone(), &runtime).await?;
     let (prefix, is_quick, repairs_objects) = (args.prefix, args.quick, args.repair);
-    let options = VerificationOptions { prefix, is_quick, repairs_objects, is_other_backup };
+    let (store_location, has_other) = (args.backup.parse_location(&args.stores)?, other.is_some());
+    let options =
+        VerificationOptions { prefix, is_quick, repairs_objects, is_other_backup, store_location };
 
     let (bar, totals) = (create_progress_bar(None)?, Mutex::new(Totals::default()));
     let report = |namespace: VerifiedNamespace| {
@@ -83,8 +111,11 @@ pub(super) async fn verify_store(args: VerifyArgs) -> Result<()> {
             totals.damaged.push(namespace);
         }
     };
-    Verifier::new(checked, other, options, runtime).verify_namespaces(&report).await?;
+    let backup = Verifier::new(checked, other, options, runtime).verify_namespaces(&report).await?;
     drop(bar);
+    if let Some(cause) = backup.as_ref().err().filter(|_| has_other) {
+        print_notice(format_args!("No head was compared with the other store: {cause}"));
+    }
     let Totals { namespace_count, object_count, byte_count, damaged } = totals.into_inner()?;
 
     let (client, mut unrepaired_count) = (ApiClient::new(args.connection)?, 0);
@@ -92,7 +123,11 @@ pub(super) async fn verify_store(args: VerifyArgs) -> Result<()> {
         let mut unrepaired = damages.iter().filter(|damage| !damage.is_repaired);
         if args.repair && is_other_backup && unrepaired.clone().any(|damage| damage.is_current) {
             let source = RestoreSource { from_backup: true, ..RestoreSource::default() };
-            match source.restore_namespace(&client, name.as_str(), name.as_str()).await {
+            let restore = async {
+                check_cluster(&client, &backup).await?;
+                source.restore_namespace(&client, name.as_str(), name.as_str()).await
+            };
+            match restore.await {
                 Ok(()) => continue,
                 Err(error) => print_notice(format_args!("Cannot restore {name}: {error:#}")),
             }

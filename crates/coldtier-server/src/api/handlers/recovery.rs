@@ -10,7 +10,7 @@ use super::tenant::find_quota_error;
 use super::write::build_write_options;
 use super::{RequestScope, encode_json};
 use crate::api::auth::Permission;
-use crate::api::error::{ApiError, Result};
+use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::wire::{AsOf, parse_json};
 use crate::api::{Api, AuditEntry};
 
@@ -103,6 +103,7 @@ pub(super) fn get_backup(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
         .filter(|(name, _)| grant.check_permission(Permission::Admin, Some(name)).is_ok())
         .map(|(name, error)| json!({"namespace": name, "error": error}));
     encode_json(&json!({
+        "backup_id": status.backup_id.map(|id| format!("{id:016x}")),
         "complete_until": status.complete_until_ms.map(format_datetime),
         "lag_ms": status.lag.as_millis() as u64,
         "copied_slot_count": status.copied_slot_count,
@@ -116,8 +117,22 @@ pub(super) fn get_backup(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
     }))
 }
 
-pub(super) async fn request_backup(api: &Api) -> Result<Vec<u8>> {
-    encode_json(&json!({"requested_until": format_datetime(api.engine.request_backup().await?)}))
+#[derive(Deserialize)]
+struct BackupParameters {
+    #[serde(default)]
+    adopt: bool,
+}
+
+pub(super) async fn request_backup(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
+    let (engine, BackupParameters { adopt }) = (&scope.api.engine, scope.parse_parameters()?);
+    if adopt {
+        if scope.get_grant()?.get_prefixes() != [""] {
+            let message = "adopt needs an API key for all namespaces";
+            return Err(ApiError::new(ErrorKind::Forbidden, message));
+        }
+        engine.adopt_backup().await?;
+    }
+    encode_json(&json!({"requested_until": format_datetime(engine.request_backup().await?)}))
 }
 
 #[derive(Deserialize)]

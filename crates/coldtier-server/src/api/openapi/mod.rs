@@ -114,6 +114,9 @@ fn list_parameters(route: &Route) -> Vec<Value> {
         parameters.push(describe("query", "partition", describe_integer()));
         parameters.push(describe("query", "from_backup", describe_type("boolean")));
     }
+    if *route == Route::RequestBackup {
+        parameters.push(describe("query", "adopt", describe_type("boolean")));
+    }
     if *route == Route::GetUsage {
         parameters.push(describe("query", "prefix", describe_type("string")));
     }

@@ -32,6 +32,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     let source = json!({"source_namespace": string, "as_of": refer_to("AsOf")});
     let failure = describe_object(json!({"namespace": string, "error": string}), json!({}));
     let status = json!({
+        "backup_id": describe_union(&[&string, &null]),
         "complete_until": describe_union(&[&time, &null]),
         "lag_ms": integer,
         "copied_slot_count": integer,

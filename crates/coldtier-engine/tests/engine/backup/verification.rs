@@ -1,0 +1,57 @@
+//! Damage that no checksum shows.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn verification_names_what_the_backup_lacks_before_its_reported_time() {
+    let fixture = Fixture::start().await;
+    let [lost, outdated, pending] =
+        ["lost", "outdated", "pending"].map(|name| fixture.node.select_namespace(name));
+    for node in [&lost, &outdated] {
+        node.write_rows(create_upsert(0..10)).await.unwrap();
+    }
+    fixture.wait_for_backup().await;
+    let key = keys::get_head_key("outdated");
+    let earlier_copy = fixture.backup.objects.get_object(&key);
+    outdated.write_rows(create_upsert(10..20)).await.unwrap();
+    sleep_seconds(300).await;
+    replace_object(&fixture.backup, &key, earlier_copy);
+    for key in fixture.backup.objects.list_keys().iter().filter(|key| key.contains("/lost")) {
+        replace_object(&fixture.backup, key, None);
+    }
+    fixture.refuse_head(&pending);
+    pending.write_rows(create_upsert(0..10)).await.unwrap();
+    let expected = [("lost", DamageKind::Missing), ("outdated", DamageKind::Incomplete)];
+    let expected = expected.map(|(name, kind)| (name.into(), kind, false));
+    assert_eq!(fixture.verify_store(true, false).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn verification_repairs_a_record_that_another_one_has_replaced() {
+    let fixture = Fixture::start_with_restore_points().await;
+    let node = &fixture.node;
+    for request in [create_upsert(0..1000), create_delete(0..500), create_delete(500..800)] {
+        node.write_rows(request).await.unwrap();
+    }
+    fixture.wait_for_backup().await;
+    let mut record_keys = list_objects(&node.store);
+    record_keys.retain(|key| key.contains("checkpoints-"));
+    replace_object(&node.store, &record_keys[0], node.store.objects.get_object(&record_keys[1]));
+    let expected = [("repository".into(), DamageKind::Corrupt, true)];
+    assert_eq!(fixture.verify_store(false, true).await, expected);
+    assert_eq!(fixture.verify_store(false, false).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_point_with_a_corrupt_object_does_not_stop_the_backup() {
+    let fixture = Fixture::start_with_restore_points().await;
+    let node = &fixture.node;
+    node.write_rows(create_upsert(0..10)).await.unwrap();
+    fixture.wait_for_backup().await;
+    node.write_rows(create_upsert(10..3000)).await.unwrap();
+    list_objects(&node.store).iter().for_each(|key| flip_bit(&node.store, key));
+    fixture.restore_from_backup(node, node).await.unwrap();
+    node.write_rows(create_upsert(10..15)).await.unwrap();
+    fixture.wait_for_backup().await;
+    fixture.assert_copy_ids(0..15).await;
+}
