@@ -24,7 +24,7 @@ Only the last one was built.
 | Under format version 3, collect nothing that may be shared | A cluster that is held at that version would miss its erasure deadline |
 | **The source's owner commits a checkpoint, and returns that snapshot** | Chosen. Branching now waits for the source's failover |
 
-`retention/mod.rs` has the safety argument. Details that took thought:
+`retention/mod.rs` has the safety argument, and [a later entry](retention-rule.md) its present rule. Details that took thought:
 
 - **The snapshot is the base of the commit group.** The head after the group may have segments that the checkpoint does not name, and no query sees a state inside a group.
   The owner has installed a successor before it replies, so a branch cannot [show a write before its source](bugs/branch-shows-write-before-its-source.md).

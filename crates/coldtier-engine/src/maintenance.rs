@@ -200,7 +200,7 @@ impl MaintenanceScheduler {
                 let Some(scheduler) = scheduler.upgrade() else { return };
                 let collection = catch_panic(async {
                     let (namespace, stored) = scheduler.load_owned_head(&name).await?;
-                    scheduler.collector.collect_due_garbage(&namespace, &stored.head.log).await
+                    scheduler.collector.collect_due_garbage(&namespace, &stored.head).await
                 });
                 match collection.await.unwrap_or_else(|error| Err(error.into())) {
                     Ok(()) | Err(CommitError::Failed(EngineError::Ownership(OwnershipError::NotOwner))) => {

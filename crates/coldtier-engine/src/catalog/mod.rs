@@ -5,6 +5,7 @@ mod listing;
 pub(crate) mod lost_head;
 pub(crate) mod markers;
 pub(crate) mod objects;
+pub(crate) mod slot_lister;
 
 use std::sync::Arc;
 

@@ -80,7 +80,7 @@ impl Collector {
         }
         let limits = CollectionLimits::create_unbounded(Duration::ZERO);
         let stored = namespace.get_cached_head().stored;
-        self.collect_garbage(namespace, &stored.head.log, limits).await?;
+        self.collect_garbage(namespace, &stored.head, limits).await?;
 
         let mut retained = self.purge_orphans(namespace).await?;
         if retained.values().any(Vec::is_empty) {
@@ -93,15 +93,15 @@ impl Collector {
             return Err(EngineError::from(OwnershipError::Unavailable(message.into())).into());
         }
         // The removal of checkpoints replaces their pages.
-        let mut log = namespace.get_cached_head().stored.head.log.clone();
-        log.garbage.retain(|garbage| matches!(garbage.object, ObjectName::CheckpointPage(_)));
-        if !log.garbage.is_empty() {
-            self.collect_garbage(namespace, &log, limits).await?;
+        let mut head = namespace.get_cached_head().stored.head.clone();
+        head.log.garbage.retain(|garbage| matches!(garbage.object, ObjectName::CheckpointPage(_)));
+        if !head.log.garbage.is_empty() {
+            self.collect_garbage(namespace, &head, limits).await?;
         }
         Ok(PurgeOutcome {
             retained_object_count: retained.len(),
             retaining_branches: retained.into_values().flatten().collect(),
-            snapshot_version: log.snapshot_version,
+            snapshot_version: head.log.snapshot_version,
         })
     }
 

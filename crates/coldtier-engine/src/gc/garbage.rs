@@ -36,17 +36,17 @@ impl Collector {
         log.garbage.iter().map(get_delay).chain(expiry_delay).min()
     }
 
-    /// Collects the garbage of `log`, if that is due.
+    /// Collects the garbage of `head`, if that is due.
     pub(crate) async fn collect_due_garbage(
         &self,
         namespace: &Arc<Namespace>,
-        log: &Log,
+        head: &Head,
     ) -> CommitResult<()> {
-        if self.get_collection_delay(&namespace.name, log) != Some(Duration::ZERO) {
+        if self.get_collection_delay(&namespace.name, &head.log) != Some(Duration::ZERO) {
             return Ok(());
         }
         let limits = CollectionLimits::create_prompt(self.config.garbage_grace_period);
-        self.collect_garbage(namespace, log, limits).await
+        self.collect_garbage(namespace, head, limits).await
     }
 
     /// Deletes the garbage that has outlived its grace period, and then removes it from the head.
@@ -55,10 +55,11 @@ impl Collector {
     pub(crate) async fn collect_garbage(
         &self,
         namespace: &Arc<Namespace>,
-        log: &Log,
+        head: &Head,
         limits: CollectionLimits,
     ) -> CommitResult<()> {
         let (name, context) = (&namespace.name, create_sweep_context(&self.runtime));
+        let log = &head.log;
         let pinned =
             self.retention.snapshot_pins.list_objects(name, log.incarnation, self.runtime.now());
         let mut collected = log.garbage.clone();
@@ -91,7 +92,7 @@ impl Collector {
         if !own_segments.is_empty()
             && let Err(error) = self
                 .retention
-                .delete_own_segments(name, log, own_segments, BTreeSet::new(), limits)
+                .delete_own_segments(name, head, own_segments, BTreeSet::new(), limits)
                 .await
         {
             collected.retain(|garbage| !matches!(garbage.object, ObjectName::Segment(_)));

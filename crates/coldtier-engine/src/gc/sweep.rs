@@ -183,7 +183,8 @@ impl Collector {
         let (orphans, fenced_head) =
             self.select_orphans(name, head, segments.chain(pages).collect()).await?;
         // Only the head that lacks a segment is certain to have its checkpoints.
-        let log = &fenced_head.as_deref().unwrap_or(head).log;
+        let head = fenced_head.as_deref().unwrap_or(head);
+        let log = &head.log;
         let (mut segments, mut page_keys) = (Vec::new(), Vec::new());
         for orphan in orphans {
             match orphan {
@@ -200,7 +201,7 @@ impl Collector {
             return Ok(RetainedSegments::new());
         }
         let limits = CollectionLimits::create_unbounded(grace_period);
-        self.retention.delete_own_segments(name, log, segments, references, limits).await
+        self.retention.delete_own_segments(name, head, segments, references, limits).await
     }
 
     pub(crate) async fn delete_orphaned_markers(

@@ -131,11 +131,6 @@ impl CheckpointPage {
 }
 
 impl Checkpoint {
-    /// Returns the element that stands for the checkpoint `id` in a [`super::BranchPath`].
-    pub(crate) fn get_path_entry(id: u128) -> u32 {
-        id as u32
-    }
-
     pub(crate) fn contains_segment(&self, segment: SegmentName) -> bool {
         self.segments.as_ref().is_none_or(|segments| segments.contains(&segment))
     }

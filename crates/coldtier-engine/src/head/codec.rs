@@ -16,8 +16,8 @@ use twox_hash::XxHash3_64;
 use super::descriptor::{DecodeResult, SegmentRecord, decode_segment, encode_segment};
 use super::encryption::SealedRecord;
 use super::{
-    Ancestry, BranchPath, Contents, ContentsExtension, Head, HeadSegment, IndexRecord, Log,
-    LogExtension, LogExtensionV5, RequestHistory,
+    Ancestry, Contents, ContentsExtension, Head, HeadSegment, IndexRecord, Log, LogExtension,
+    LogExtensionV5, RequestHistory,
 };
 use crate::NamespaceName;
 
@@ -55,7 +55,8 @@ struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
     /// Identifies the namespace, so that a head at the key of another one is detected.
     name_hash: [u8; 8],
-    branch_paths: BTreeMap<u128, BranchPath>,
+    /// Only releases 0.3 and 0.4 store any.
+    branch_paths: BTreeMap<u128, Vec<u32>>,
     has_only_inherited_rows: bool,
 }
 
@@ -143,7 +144,7 @@ impl Head {
         let record = LogExtensionRecord {
             request_history,
             name_hash: hash_name(name),
-            branch_paths: contents.map(|c| c.branch_paths.clone()).unwrap_or_default(),
+            branch_paths: BTreeMap::new(),
             has_only_inherited_rows: contents.is_some_and(|c| c.has_only_inherited_rows),
         };
         let bytes = match &self.log.index_record {
@@ -238,7 +239,7 @@ impl Head {
         }
         if let Some(contents) = &mut contents {
             contents.has_only_inherited_rows = has_only_inherited_rows;
-            contents.branch_paths = branch_paths;
+            contents.has_branch_paths = !branch_paths.is_empty();
             contents.search_depth_level = search_depth_level;
             contents.extension = contents_extension;
             sealed_record.into_iter().for_each(|record| contents.set_sealed_record(record));
@@ -276,7 +277,7 @@ fn decode_contents(
         updated_at_ms: record.updated_at_ms,
         read_only: record.read_only,
         deletion_times_ms,
-        branch_paths: BTreeMap::new(),
+        has_branch_paths: false,
         has_only_inherited_rows: false,
         search_depth_level: 0,
         extension: ContentsExtension::default(),

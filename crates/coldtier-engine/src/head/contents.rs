@@ -10,10 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::{Encryption, ObjectName};
 use crate::NamespaceName;
 
-/// Identifies the references through which a shared segment has come from its origin. Two with the
-/// same element only keep each other from being collected.
-pub(crate) type BranchPath = Vec<u32>;
-
 /// The rows and settings of a namespace that exists.
 #[derive(Clone)]
 pub(crate) struct Contents {
@@ -25,8 +21,8 @@ pub(crate) struct Contents {
     pub(crate) read_only: bool,
     /// By the id of each segment with deleted rows, the time of its first deletion.
     pub(crate) deletion_times_ms: BTreeMap<u128, i64>,
-    /// By the id of a shared segment, its path if that is known. Stored since version 3.
-    pub(crate) branch_paths: BTreeMap<u128, BranchPath>,
+    /// Whether release 0.3 or 0.4 has stored the checkpoints through which a shared segment has come.
+    pub(crate) has_branch_paths: bool,
     /// Whether this is a branch whose own writes have changed no row. Stored since version 3.
     pub(crate) has_only_inherited_rows: bool,
     /// How far the recall audit has deepened vector search. Stored since version 4.
@@ -63,7 +59,7 @@ impl Contents {
             updated_at_ms: now_ms,
             read_only: false,
             deletion_times_ms: BTreeMap::new(),
-            branch_paths: BTreeMap::new(),
+            has_branch_paths: false,
             has_only_inherited_rows: false,
             search_depth_level: 0,
             extension: ContentsExtension::default(),

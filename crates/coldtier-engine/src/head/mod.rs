@@ -30,7 +30,7 @@ pub(crate) use checkpoints::{
     BranchAttempt, Checkpoint, CheckpointPage, CheckpointTable, Holder, Recovery, ScanPosition,
 };
 pub(crate) use codec::{MisplacedHead, has_valid_checksum};
-pub(crate) use contents::{BranchPath, Contents, ContentsExtension, CopyRecord, HeadSegment};
+pub(crate) use contents::{Contents, ContentsExtension, CopyRecord, HeadSegment};
 pub(crate) use deletions::{DeletionObject, LOST_DELETIONS_REASON};
 pub(crate) use descriptor::SegmentDescriptor;
 pub(crate) use encryption::Encryption;
@@ -216,7 +216,6 @@ impl Head {
     ) {
         let Some(contents) = &mut self.contents else { return };
         for segment in contents.segments.extract_if(.., |segment| is_removed(segment)) {
-            contents.branch_paths.remove(&segment.id);
             if let Some(object) = segment.get_object() {
                 self.log.add_garbage(object, now_ms);
             }

@@ -21,9 +21,8 @@ pub struct HeadSummary {
     pub live_keys: Vec<String>,
     /// Whether a branch operation added one of the segment objects.
     pub shares_segments: bool,
-    /// For each such segment, the low 32 bits of the id of each checkpoint that it has passed
-    /// through, if the head has them. It has none for the shared objects of a restore point.
-    pub branch_paths: Vec<Option<Vec<u32>>>,
+    /// The origin and the name of each shared segment, including those of the restore points.
+    pub shared_segments: Vec<(NamespaceName, String)>,
     /// The checkpoints that the head holds itself.
     pub inline_checkpoints: Vec<CheckpointSummary>,
     /// The keys of the objects with its other checkpoints.
@@ -50,15 +49,20 @@ pub struct HeadSummary {
 pub struct CheckpointSummary {
     /// The name of the branch.
     pub branch: NamespaceName,
-    /// Its element in [`HeadSummary::branch_paths`]. `None` if it replaces a lost checkpoint.
-    pub path_entry: Option<u32>,
+    /// The segments that it names. `None` stands for any.
+    pub segments: Option<Vec<String>>,
+    /// Whether it replaces a lost checkpoint.
+    pub is_recovered: bool,
 }
 
 impl CheckpointSummary {
     fn new(checkpoint: &Checkpoint) -> Self {
-        let is_original = matches!(checkpoint.holder, Holder::Branch(_));
-        let path_entry = is_original.then_some(Checkpoint::get_path_entry(checkpoint.id));
-        Self { branch: checkpoint.get_branch_name().clone(), path_entry }
+        Self {
+            branch: checkpoint.get_branch_name().clone(),
+            segments: (checkpoint.segments.as_ref())
+                .map(|segments| segments.iter().map(ToString::to_string).collect()),
+            is_recovered: matches!(checkpoint.holder, Holder::RecoveredBranch(_)),
+        }
     }
 
     /// Decodes `bytes`, the object of one of [`HeadSummary::checkpoint_page_keys`], unless it is damaged.
@@ -82,10 +86,11 @@ impl HeadSummary {
             let length = segment.map_or(0, |segment| segment.live.segment.get_data_length());
             keys::list_stored_keys(&object.get_key(name), length)
         };
-        let branch_paths = (head.get_segments().iter().filter(|segment| segment.origin.is_some()))
-            .map(|segment| head.contents.as_ref()?.branch_paths.get(&segment.id).cloned());
-        let retained = table.restore_points.list_objects();
-        let retained_paths = retained.filter(|o| matches!(o, ObjectName::Shared(..))).map(|_| None);
+        let used = head.list_live_objects().chain(table.restore_points.list_objects());
+        let shared_segments = Vec::from_iter(used.filter_map(|object| match object {
+            ObjectName::Shared(origin, segment) => Some((origin, segment.to_string())),
+            _ => None,
+        }));
         Ok(Self {
             sequence: log.sequence,
             snapshot_version: log.snapshot_version,
@@ -95,7 +100,7 @@ impl HeadSummary {
                 .flat_map(list_stored_keys)
                 .collect(),
             shares_segments: head.get_segments().iter().any(|segment| segment.origin.is_some()),
-            branch_paths: branch_paths.chain(retained_paths).collect(),
+            shared_segments,
             inline_checkpoints: table.inline.iter().map(CheckpointSummary::new).collect(),
             checkpoint_page_keys: table.list_pages().map(|page| page.get_key(name)).collect(),
             restore_point_keys: (table.restore_points.list_data_objects())

@@ -10,13 +10,9 @@ use super::Lifecycle;
 use super::clone::{DestinationRule, PreparedClone, replace_segments};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
-use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, ObjectName, StoredHead};
+use crate::head::{BranchAttempt, Contents, Head, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
-use crate::retention::RetainedSnapshot;
 use crate::{NamespaceName, Result, SnapshotSelector, WriteOptions, WriteOutcome};
-
-/// Bounds the head. A segment with a longer path keeps every checkpoint that it may have passed.
-const PATH_LENGTH_MAX: usize = 256;
 
 impl Lifecycle {
     pub(super) async fn branch_namespace(
@@ -82,24 +78,12 @@ impl Lifecycle {
         Ok(self.share_segments(&source.name, &marker_result.and(snapshot)?))
     }
 
-    fn share_segments(&self, source: &NamespaceName, snapshot: &RetainedSnapshot) -> Contents {
-        let RetainedSnapshot { checkpoint_id, contents } = snapshot;
+    fn share_segments(&self, source: &NamespaceName, contents: &Contents) -> Contents {
         let share_segment = |segment: &HeadSegment| {
             let origin = segment.origin.as_ref().unwrap_or(source);
             let origin = (!segment.is_inline()).then(|| origin.clone());
             HeadSegment { id: self.runtime.generate_u128(), live: segment.live.clone(), origin }
         };
-        let segments = Vec::from_iter(contents.segments.iter().map(share_segment));
-        let extend_path = |(old, new): (&HeadSegment, &HeadSegment)| {
-            let mut path = match old.get_object()? {
-                ObjectName::Shared(..) => contents.branch_paths.get(&old.id)?.clone(),
-                _ => Vec::new(),
-            };
-            path.push(Checkpoint::get_path_entry(*checkpoint_id));
-            (path.len() <= PATH_LENGTH_MAX).then_some((new.id, path))
-        };
-        let branch_paths =
-            contents.segments.iter().zip(&segments).filter_map(extend_path).collect();
-        Contents { branch_paths, ..replace_segments(contents, segments) }
+        replace_segments(contents, contents.segments.iter().map(share_segment).collect())
     }
 }

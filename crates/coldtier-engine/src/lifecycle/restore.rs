@@ -53,9 +53,6 @@ impl Lifecycle {
             if let Some(time_ms) = renewed.deletion_times_ms.remove(&old_id) {
                 renewed.deletion_times_ms.insert(*id, time_ms);
             }
-            if let Some(path) = renewed.branch_paths.remove(&old_id) {
-                renewed.branch_paths.insert(*id, path);
-            }
         }
         renewed
     }

@@ -23,12 +23,6 @@ use crate::{NamespaceName, OwnershipError, Result, SnapshotSelector, WriteOutcom
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// A committed snapshot whose segment objects are retained.
-pub(crate) struct RetainedSnapshot {
-    pub(crate) checkpoint_id: u128,
-    pub(crate) contents: Contents,
-}
-
 impl Retention {
     /// Caches the head of `source` where [`Self::retain_snapshot`] needs it. That reports any error.
     pub(crate) async fn prefetch_source(&self, source: &Arc<Namespace>, context: &RequestContext) {
@@ -54,7 +48,7 @@ impl Retention {
         selector: Option<SnapshotSelector>,
         attempt: &BranchAttempt,
         context: &RequestContext,
-    ) -> Result<RetainedSnapshot> {
+    ) -> Result<Contents> {
         if self.format.get_write_version() < FormatVersion::V4
             && selector.is_none()
             && let Some(snapshot) = self.create_reference(source, attempt, context).await?
@@ -72,7 +66,7 @@ impl Retention {
                 None => self.send_creation(source, checkpoint_id, attempt, context).await,
             };
             let cause = match result {
-                Ok(contents) => return Ok(RetainedSnapshot { checkpoint_id, contents }),
+                Ok(contents) => return Ok(contents),
                 Err(cause) => cause,
             };
             // A read tells an absent or damaged source from an owner that is unavailable.

@@ -1,16 +1,27 @@
 //! Protects the objects that branches, pins and copies still use. See `journal/checkpoints.md`.
 //!
-//! A branch names its source's segments in its own head. The source's owner first commits a
-//! [`Checkpoint`](crate::head::Checkpoint) for it, so the head that replaces a segment also has
-//! every checkpoint of that segment. Collection keeps a segment that a checkpoint names until the
-//! holder no longer needs it. For a branch, it follows heads:
+//! A head *uses* a segment that is live, in a restore point, pinned, or within its grace period. A
+//! namespace starts to use another one's segment only by a branch operation. For that, the owner of a
+//! source that uses the segment first commits a [`Checkpoint`](crate::head::Checkpoint), which names
+//! the segment and the branch. So each use has a *chain* of branch operations from the segment's
+//! *origin*. Without its loops, a chain visits no namespace twice.
 //!
-//! 1. It fences the attempt that the checkpoint was created for. Afterwards the branch's head shows
-//!    all that this attempt will ever add.
-//! 2. That head either references the segment, or has a checkpoint for each branch that it has
-//!    passed the segment to. A checkpoint is removed only once no segment has come through it.
-//! 3. A namespace that is restored from its branch treats its own old segments as shared. So the
-//!    checkpoints on that cycle stay, and a paused collector still finds the segments in use.
+//! A *search* starts from some checkpoints. It fences the attempt of each checkpoint that it finds, and
+//! then reads the holder's head, which shows all that this attempt will ever add.
+//!
+//! **Rule.** A checkpoint of X stays while a search from it finds a use of a segment that it names,
+//! without following the checkpoints of X or of that segment's origin. A newer checkpoint with the same
+//! holder can stand in for it. A segment is deleted if a search from the origin's checkpoints finds no
+//! use, and the origin's head then shows neither a use nor a further checkpoint of it.
+//!
+//! **Proof.** By induction over time, each step of a chain without loops has its checkpoint.
+//!
+//! 1. A search from a step finds a use. Each head that it reads either is the end of the chain at that
+//!    time, or has the checkpoint of a later step. A stand-in fences the attempt that it replaces.
+//! 2. The steps after one from X leave neither X nor the origin, so the search that decides about
+//!    that step may follow them all, and the rule keeps its checkpoint.
+//! 3. So a search from the origin misses a use only if the segment has returned to the origin meanwhile.
+//!    The origin then uses it, or has passed it on under a further checkpoint.
 //!
 //! A damaged head, and a table that has lost checkpoints, may use any segment. A retained segment is
 //! an ordinary orphan, which each sweep examines again.
@@ -38,7 +49,6 @@ use std::sync::Arc;
 use coldtier_runtime::Runtime;
 use coldtier_storage::Storage;
 
-pub(crate) use self::creation::RetainedSnapshot;
 use self::recovery::RecoveryQueue;
 use self::snapshot_pins::SnapshotPins;
 use crate::backup_queue::BackupQueue;

@@ -20,7 +20,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use super::Retention;
-use super::graph::{BranchState, CheckpointSet};
+use super::graph::BranchState;
 use super::references::parse_references;
 use super::shared_segments::CollectionLimits;
 use super::traversal::{UnreadBranches, add_holder};
@@ -44,7 +44,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct RecoveryQueue {
     names: Mutex<BTreeSet<NamespaceName>>,
     /// Held during a step.
-    step_lock: tokio::sync::Mutex<()>,
+    step_lock: tokio::sync::Mutex<UnaffectedOrigins>,
+}
+
+/// The origins whose checkpoints lead to none of some recoveries. That lasts, since no checkpoint that
+/// leads to a recovery is removed, and a later one is not lost.
+#[derive(Default)]
+struct UnaffectedOrigins {
+    recovery_ids: BTreeSet<u128>,
+    names: BTreeSet<NamespaceName>,
 }
 
 /// What one step has found.
@@ -54,10 +62,10 @@ struct Findings {
     visited: BTreeSet<Checkpoint>,
     /// The namespaces that may use any segment.
     unknown_holders: BTreeSet<NamespaceName>,
-    /// By origin, the namespaces that have received a segment from it.
-    direct_holders: BTreeMap<NamespaceName, BTreeSet<NamespaceName>>,
-    /// By origin, the namespaces whose segment may have passed through a third one.
-    indirect_holders: BTreeMap<NamespaceName, BTreeSet<NamespaceName>>,
+    /// By origin, the namespaces that use a segment of it.
+    users: BTreeMap<NamespaceName, BTreeSet<NamespaceName>>,
+    /// The origins whose segments can have passed through a lost checkpoint.
+    affected_origins: BTreeSet<NamespaceName>,
 }
 
 impl Findings {
@@ -72,10 +80,7 @@ impl Findings {
             self.unknown_holders.insert(name.clone());
         }
         for segment in state.iter_segments() {
-            let is_direct = segment.path.as_ref().is_some_and(|path| path.len() == 1);
-            let holders =
-                if is_direct { &mut self.direct_holders } else { &mut self.indirect_holders };
-            holders.entry(segment.origin.clone()).or_default().insert(name.clone());
+            self.users.entry(segment.origin.clone()).or_default().insert(name.clone());
         }
         self.add_checkpoints(&state.table.checkpoints, unread);
     }
@@ -102,11 +107,11 @@ impl Retention {
         let (weak_retention, name) = (Arc::downgrade(self), name.clone());
         self.runtime.spawn(async move {
             while let Some(retention) = weak_retention.upgrade() {
-                let _guard = retention.recoveries.step_lock.lock().await;
+                let mut unaffected = retention.recoveries.step_lock.lock().await;
                 if !retention.is_recovering(&name) {
                     return;
                 }
-                retention.run_recovery_step().await;
+                retention.run_recovery_step(&mut unaffected).await;
             }
         });
     }
@@ -130,7 +135,7 @@ impl Retention {
     }
 
     /// Advances the recoveries with the lowest position, at most to that of the next ones.
-    async fn run_recovery_step(self: &Arc<Self>) {
+    async fn run_recovery_step(self: &Arc<Self>, unaffected: &mut UnaffectedOrigins) {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         let names = self.recoveries.names.lock().clone();
         for name in names {
@@ -142,7 +147,11 @@ impl Retention {
             }
         }
         let Some((start, group)) = groups.pop_first() else { return };
-        let step = &self.scan_store(start, groups.into_keys().next()).await;
+        let recovery_ids = BTreeSet::from_iter(group.iter().map(|(_, recovery)| recovery.id));
+        if !recovery_ids.is_subset(&unaffected.recovery_ids) {
+            *unaffected = UnaffectedOrigins { recovery_ids, names: BTreeSet::new() };
+        }
+        let step = &self.scan_store(start, groups.into_keys().next(), &mut unaffected.names).await;
         let commit_step = |(name, recovery): (NamespaceName, Recovery)| async move {
             match self.commit_recovery_step(&name, recovery, step).await {
                 Ok(()) | Err(CommitError::Stale) => {}
@@ -169,10 +178,9 @@ impl Retention {
         step: &Result<(Findings, Option<ScanPosition>)>,
     ) -> CommitResult<()> {
         let (findings, position) = step.as_ref().map_err(Clone::clone)?;
-        let holders = (findings.direct_holders.get(name).into_iter())
-            .chain(findings.indirect_holders.values())
-            .flatten()
-            .chain(&findings.unknown_holders);
+        let origins = findings.affected_origins.iter().chain([name]);
+        let holders = origins.flat_map(|origin| findings.users.get(origin)).flatten();
+        let holders = holders.chain(&findings.unknown_holders);
         let id = recovery.id;
         let checkpoints = Vec::from_iter(holders.filter(|holder| *holder != name).map(|holder| {
             Checkpoint { id, holder: Holder::RecoveredBranch(holder.clone()), segments: None }
@@ -197,6 +205,7 @@ impl Retention {
         &self,
         start: ScanPosition,
         end: Option<ScanPosition>,
+        unaffected_origins: &mut BTreeSet<NamespaceName>,
     ) -> Result<(Findings, Option<ScanPosition>)> {
         let (findings, ends_at) = (Mutex::default(), self.runtime.now() + STEP_DURATION);
         let position = match start {
@@ -229,7 +238,8 @@ impl Retention {
             },
         };
         let mut findings: Findings = findings.into_inner();
-        let origins = stream::iter(Vec::from_iter(findings.indirect_holders.keys().cloned()));
+        let origins = findings.users.keys().filter(|origin| !unaffected_origins.contains(origin));
+        let origins = stream::iter(Vec::from_iter(origins.cloned()));
         let check_origin = |origin: NamespaceName| async move {
             self.retry_read(|| self.reaches_unknown_branch(&origin))
                 .await
@@ -237,7 +247,12 @@ impl Retention {
         };
         let results: BTreeMap<_, _> =
             origins.map(check_origin).buffered(SCAN_CONCURRENCY).try_collect().await?;
-        findings.indirect_holders.retain(|origin, _| results[origin]);
+        for (origin, is_affected) in results {
+            match is_affected {
+                true => findings.affected_origins.insert(origin),
+                false => unaffected_origins.insert(origin),
+            };
+        }
         Ok((findings, position))
     }
 
@@ -247,9 +262,11 @@ impl Retention {
         let Some(state) = self.read_branch_state(origin, &[], limits).await? else {
             return Ok(true);
         };
+        if state.is_unknown() {
+            return Ok(true);
+        }
         let graph = self.read_branch_graph(&state.table.checkpoints, limits).await?;
-        Ok(state.is_unknown()
-            || graph.is_none_or(|graph| graph.states.values().any(BranchState::is_unknown)))
+        Ok(graph.is_none_or(|graph| graph.states.values().any(BranchState::is_unknown)))
     }
 
     async fn retry_read<T, F: Future<Output = Result<T>>>(
@@ -319,12 +336,11 @@ impl Retention {
             let stored =
                 self.catalog.read_uncached_head(name, &create_sweep_context(&self.runtime)).await?;
             let segments = Ok(self.list_shared_segments(name, &stored.head, limits).await);
-            Ok(BranchState { segments, table: self.read_table(name, &stored.head.log).await? })
+            let table = self.read_table(name, &stored.head.log).await?;
+            Ok(BranchState { segments, table, needs_every_checkpoint: false })
         };
         let state = match self.retry_read(read_state).await {
-            Err(error) if is_damaged_head(&error) => {
-                BranchState { segments: Err(error), table: CheckpointSet::default() }
-            }
+            Err(error) if is_damaged_head(&error) => BranchState::create_damaged(error),
             result => result?,
         };
         let mut unread = UnreadBranches::new();

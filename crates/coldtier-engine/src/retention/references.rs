@@ -14,11 +14,10 @@ use futures::future::try_join;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::Retention;
-use super::creation::RetainedSnapshot;
 use super::graph::CheckpointSet;
 use crate::catalog::objects::create_listing_error;
 use crate::context::create_sweep_context;
-use crate::head::{BranchAttempt, Checkpoint, Holder, Log};
+use crate::head::{BranchAttempt, Checkpoint, Contents, Holder, Log};
 use crate::namespace::Namespace;
 use crate::{EngineError, NamespaceName, Result};
 
@@ -58,7 +57,7 @@ impl Retention {
         source: &Namespace,
         attempt: &BranchAttempt,
         context: &RequestContext,
-    ) -> Result<Option<RetainedSnapshot>> {
+    ) -> Result<Option<Contents>> {
         let read_source = || async {
             self.head_cache.read_head(source, context).await?;
             let stored = self.head_cache.get_newest_head(source).wait_until_visible().await;
@@ -78,7 +77,7 @@ impl Retention {
         let add_entry = self.add_index_entry(&source.name, &key, context);
         let ((contents, version), ()) = try_join(store_reference, add_entry).await?;
         let is_protected = version.max(self.format.get_write_version()) < FormatVersion::V4;
-        Ok(is_protected.then_some(RetainedSnapshot { checkpoint_id, contents }))
+        Ok(is_protected.then_some(contents))
     }
 
     /// Returns the listed and the indexed references of `source`, whose head has `log`, or `None` if

@@ -62,7 +62,10 @@ impl Retention {
             return Err(StorageError::NotFound { key: keys::get_head_key(origin.as_str()) }.into());
         }
         let used = self.list_used_objects(origin, &stored.head, limits.grace_period).await;
-        segments.retain(|&segment| !used.contains(&ObjectName::Segment(segment)));
+        segments.retain(|&segment| {
+            !used.contains(&ObjectName::Segment(segment))
+                && !used.contains(&ObjectName::Shared(origin.clone(), segment))
+        });
         if !segments.is_empty()
             && let Some(set) =
                 self.read_checkpoints(origin, &stored.head.log, limits.checkpoint_count_max).await?
@@ -76,19 +79,24 @@ impl Retention {
         Ok(())
     }
 
-    /// Deletes those `segments` of the owned namespace `name` that no branch uses, and removes its unused
-    /// checkpoints. `log` is that of a head which has replaced or fenced `segments`. The caller has
-    /// found `listed_references` in storage.
+    /// Deletes those `segments` of the owned namespace `name` that no namespace uses, and removes its
+    /// unused checkpoints. `head` has replaced or fenced `segments`. The caller has found
+    /// `listed_references` in storage.
     pub(crate) async fn delete_own_segments(
         self: &Arc<Self>,
         name: &NamespaceName,
-        log: &Log,
-        segments: Vec<SegmentName>,
+        head: &Head,
+        mut segments: Vec<SegmentName>,
         listed_references: BTreeSet<Checkpoint>,
         limits: CollectionLimits,
     ) -> CommitResult<RetainedSegments> {
-        let imported = self.import_references(name, log, listed_references).await?;
-        let log = imported.as_ref().map_or(log, |head| &head.log);
+        let imported = self.import_references(name, &head.log, listed_references).await?;
+        let head = imported.as_deref().unwrap_or(head);
+        let log = &head.log;
+        // A namespace that was restored from a branch shares its own segments.
+        for shared in self.list_shared_segments(name, head, limits).await {
+            segments.retain(|&segment| shared.origin != *name || shared.name != segment);
+        }
         // Pages take few requests, and show which segments are newer than every checkpoint.
         let has_imported = log.extension.checkpoints.has_imported_references;
         let count_max = if has_imported { usize::MAX } else { limits.checkpoint_count_max };
@@ -135,10 +143,13 @@ impl Retention {
             retained.extend(
                 named.into_iter().map(|segment| (segment, graph.list_users(name, segment))),
             );
+            if retained.values().any(Vec::is_empty) {
+                self.add_returned_uses(name, set, &mut retained, limits).await?;
+            }
             unused.extend(
                 retained.extract_if(.., |_, users| users.is_empty()).map(|(segment, _)| segment),
             );
-            unused_checkpoints = graph.select_unused_checkpoints(&followed);
+            unused_checkpoints = graph.select_unused_checkpoints(name, &followed);
             branches.extend(graph.states.into_keys());
         }
         let keys = unused.into_iter().map(|segment| ObjectName::Segment(segment).get_key(name));
@@ -147,6 +158,27 @@ impl Retention {
         self.backup_queue.release_keys(name, log, &keys, users);
         self.catalog.delete_objects(keys, || create_sweep_context(&self.runtime)).await?;
         Ok((retained, unused_checkpoints, branches))
+    }
+
+    /// Reads `origin` again after a search from its checkpoints in `set`. Adds the users of each of
+    /// `segments` that the search has found unused, but that has returned to `origin` meanwhile.
+    async fn add_returned_uses(
+        &self,
+        origin: &NamespaceName,
+        set: &CheckpointSet,
+        segments: &mut RetainedSegments,
+        limits: CollectionLimits,
+    ) -> Result<()> {
+        let limits = CollectionLimits::create_unbounded(limits.grace_period);
+        let state = self.read_branch_state(origin, &[], limits).await?;
+        let state = state.expect("an unbounded read has no limit of checkpoints");
+        for (&segment, users) in segments.iter_mut().filter(|(_, users)| users.is_empty()) {
+            let further = state.table.checkpoints.difference(&set.checkpoints);
+            let further = further.filter(|checkpoint| checkpoint.contains_segment(segment));
+            users.extend(further.map(|checkpoint| checkpoint.get_branch_name().clone()));
+            users.extend(state.may_use_segment(origin, segment).then(|| origin.clone()));
+        }
+        Ok(())
     }
 
     pub(crate) fn is_expired(&self, garbage: &Garbage, grace_period: Duration) -> bool {

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use coldtier_index::format::FormatVersion;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::Retention;
-use super::graph::{BranchGraph, BranchState, CheckpointSet, SharedSegment};
+use super::graph::{BranchGraph, BranchState, SharedSegment};
 use super::shared_segments::CollectionLimits;
 use crate::context::create_sweep_context;
 use crate::error::is_damaged_head;
@@ -78,17 +79,16 @@ impl Retention {
     ) -> Result<Option<BranchState>> {
         let stored = match self.read_fenced_head(name, attempts).await {
             Err(error) if is_damaged_head(&error) => {
-                return Ok(Some(BranchState {
-                    segments: Err(error),
-                    table: CheckpointSet::default(),
-                }));
+                return Ok(Some(BranchState::create_damaged(error)));
             }
             result => result?,
         };
         let segments = Ok(self.list_shared_segments(name, &stored.head, limits).await);
         let table =
             self.read_checkpoints(name, &stored.head.log, limits.checkpoint_count_max).await?;
-        Ok(table.map(|table| BranchState { segments, table }))
+        let needs_every_checkpoint = self.format.get_write_version() < FormatVersion::V5
+            && stored.head.contents.as_ref().is_some_and(|contents| contents.has_branch_paths);
+        Ok(table.map(|table| BranchState { segments, table, needs_every_checkpoint }))
     }
 
     /// Fences the `attempts` that have not committed, which makes them start again if they still run.
@@ -120,15 +120,8 @@ impl Retention {
         limits: CollectionLimits,
     ) -> Vec<SharedSegment> {
         let objects = self.list_used_objects(name, head, limits.grace_period).await.into_iter();
-        let find_path = |name| {
-            let contents = head.contents.as_ref()?;
-            let segment = contents.segments.iter().find(|s| s.get_name() == Some(name))?;
-            contents.branch_paths.get(&segment.id).cloned()
-        };
         Vec::from_iter(objects.filter_map(|object| match object {
-            ObjectName::Shared(origin, name) => {
-                Some(SharedSegment { origin, name, path: find_path(name) })
-            }
+            ObjectName::Shared(origin, name) => Some(SharedSegment { origin, name }),
             _ => None,
         }))
     }

@@ -22,6 +22,7 @@ mod recall_audit;
 mod receipts;
 mod refusals;
 mod remote_jobs;
+mod repeated_branches;
 mod repeated_swaps;
 mod replication;
 mod restore_points;

@@ -1,6 +1,6 @@
 //! Decides which checkpoints and branch references are still in use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use coldtier_engine::{CheckpointSummary, NamespaceName};
@@ -14,7 +14,16 @@ struct BranchRecord {
     label: String,
     source_index: usize,
     branch_index: usize,
-    path_entry: u32,
+    /// `None` stands for any segment.
+    segments: Option<Vec<String>>,
+    /// Whether one record of its kind suffices for each branch and segment.
+    is_exclusive: bool,
+}
+
+impl BranchRecord {
+    fn contains_segment(&self, segment: &String) -> bool {
+        self.segments.as_ref().is_none_or(|segments| segments.contains(segment))
+    }
 }
 
 fn find_index(names: &[NamespaceName], name: &str) -> Option<usize> {
@@ -23,18 +32,19 @@ fn find_index(names: &[NamespaceName], name: &str) -> Option<usize> {
 
 fn parse_reference(key: &str, names: &[NamespaceName]) -> Option<BranchRecord> {
     let (source, object_name) = parse_object_key(key)?;
-    let (branch, id) = object_name.strip_prefix("branch!")?.split_once('!')?;
+    let (branch, _) = object_name.strip_prefix("branch!")?.split_once('!')?;
     Some(BranchRecord {
         label: key.into(),
         source_index: find_index(names, source)?,
         branch_index: find_index(names, branch)?,
-        path_entry: u128::from_str_radix(id.split_once('-')?.1.get(..32)?, 16).ok()? as u32,
+        segments: None,
+        is_exclusive: false,
     })
 }
 
 impl Checker {
     /// Leaves in `keys` only the unused references, and adds the unused checkpoints. Either is used if
-    /// its branch, or a descendant of it, has a shared segment that may have passed through it.
+    /// a segment that it names can have passed through it to a user, by a chain without loops.
     pub(crate) fn record_unused_checkpoints(
         &self,
         keys: &mut BTreeSet<String>,
@@ -55,25 +65,55 @@ impl Checker {
                     source_index,
                     branch_index: find_index(names, checkpoint.branch.as_str())
                         .expect("a client has sent the name"),
-                    path_entry: checkpoint.path_entry.expect("the store loses no checkpoint"),
+                    is_exclusive: !checkpoint.is_recovered && checkpoint.segments.is_some(),
+                    segments: checkpoint.segments,
                 }
             }));
         }
+        let mut uses_by_edge = BTreeMap::<_, Vec<_>>::new();
         for record in &records {
+            let used = self.list_passed_segments(record, &records, names);
+            if used.is_empty() {
+                keys.insert(record.label.clone());
+                continue;
+            }
+            keys.remove(&record.label);
+            if record.is_exclusive {
+                let edge = (record.source_index, record.branch_index);
+                uses_by_edge.entry(edge).or_default().push(used);
+            }
+        }
+        for (edge, uses) in uses_by_edge {
+            if uses.len() > BTreeSet::from_iter(uses.iter().flatten()).len() {
+                keys.insert(format!("{edge:?} has more checkpoints than segments: {uses:?}"));
+            }
+        }
+    }
+
+    /// Returns the segments in use that can have passed through `record`, and then through `records`.
+    fn list_passed_segments(
+        &self,
+        record: &BranchRecord,
+        records: &[BranchRecord],
+        names: &[NamespaceName],
+    ) -> BTreeSet<String> {
+        let is_passed = |shared @ (origin, segment): &&(NamespaceName, String)| {
             let (mut reachable, mut stack) = (BTreeSet::new(), vec![record.branch_index]);
             while let Some(index) = stack.pop() {
-                if reachable.insert(index) {
-                    let outgoing = records.iter().filter(|other| other.source_index == index);
+                if reachable.insert(index)
+                    && index != record.source_index
+                    && names[index] != *origin
+                {
+                    let outgoing = (records.iter()).filter(|other| {
+                        other.source_index == index && other.contains_segment(segment)
+                    });
                     stack.extend(outgoing.map(|other| other.branch_index));
                 }
             }
-            let mut paths = reachable.iter().flat_map(|&index| &self.get_head(index).branch_paths);
-            if paths.any(|path| path.as_ref().is_none_or(|path| path.contains(&record.path_entry)))
-            {
-                keys.remove(&record.label);
-            } else {
-                keys.insert(record.label.clone());
-            }
-        }
+            record.contains_segment(segment)
+                && reachable.iter().any(|&i| self.get_head(i).shared_segments.contains(shared))
+        };
+        let shared = (0..names.len()).flat_map(|index| &self.get_head(index).shared_segments);
+        shared.filter(is_passed).map(|(_, segment)| segment.clone()).collect()
     }
 }

@@ -46,6 +46,8 @@ pub(crate) struct TestStore {
     pub(crate) router: Option<BucketRouter>,
     /// Whether the second bucket of `router` answers no request.
     pub(crate) is_second_bucket_hanging: Mutex<bool>,
+    /// Requests for this key wait before their evaluation, until it is reset.
+    pub(crate) paused_key: Mutex<Option<String>>,
     requests: Mutex<Vec<Request>>,
     handler: Mutex<Option<RequestHandler>>,
 }
@@ -57,6 +59,11 @@ impl TestStore {
         handler: impl FnMut(&MemoryBackend, Request) -> Outcome + Send + 'static,
     ) {
         *self.handler.lock() = Some(Box::new(handler));
+    }
+
+    /// Returns another connection to the same objects, without faults.
+    pub(crate) fn share_objects(&self) -> Arc<Self> {
+        Arc::new(Self { objects: self.objects.clone(), ..Self::default() })
     }
 
     /// Returns and forgets the requests so far.
@@ -104,6 +111,9 @@ impl Backend for TestStore {
         }
         if *self.is_unreachable.lock() {
             return Err(BackendError::NotSent("connection refused".into()));
+        }
+        while self.paused_key.lock().as_ref() == Some(&request.key) {
+            sleep(ONE_WAY_LATENCY).await;
         }
         let is_swap =
             request.key.ends_with("/head") && matches!(request.operation, Operation::Put { .. });
