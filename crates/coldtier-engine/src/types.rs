@@ -398,3 +398,11 @@ pub struct EngineMetrics {
     /// Live bytes of their outdated segments.
     pub outdated_bytes: u64,
 }
+
+/// Identifies a head. A sequence alone does not, since it repeats after a rollback of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct HeadId {
+    /// The `confirmed_sequence` of a read that this head may answer.
+    pub sequence: u64,
+    pub(crate) swap_id: Option<u64>,
+}

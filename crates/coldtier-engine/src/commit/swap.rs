@@ -48,10 +48,12 @@ impl Committer {
             confirmation,
         )
         .await;
+        // Any successor of `base` decides the swap, also one with a lower sequence than `head`.
+        let next_sequence = base.head.log.sequence + 1;
         if matches!(result, Err(EngineError::UnknownOutcome(_)))
-            && namespace.record_unknown_swap(head.log.sequence)
+            && namespace.record_unknown_swap(next_sequence)
         {
-            self.runtime.spawn(self.clone().fence_swap(namespace.clone(), head.log.sequence));
+            self.runtime.spawn(self.clone().fence_swap(namespace.clone(), next_sequence));
         }
         *namespace.swap_state.lock() = SwapState::Finished;
         if let Some(mut guard) = backup_guard {

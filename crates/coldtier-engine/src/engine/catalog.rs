@@ -1,6 +1,7 @@
 //! Lists namespaces and their objects.
 
-use crate::{Engine, NamespaceName, NamespacePage, Result};
+use crate::context::create_sweep_context;
+use crate::{Engine, NamespaceName, NamespacePage, NamespaceSize, Result};
 
 impl Engine {
     /// Returns up to `page_size` names that start with `prefix` and sort after `cursor`.
@@ -16,5 +17,11 @@ impl Engine {
     /// Returns the keys of the objects, striped or not, that the store has under namespace `name`.
     pub async fn list_stored_keys(&self, name: &NamespaceName) -> Result<Vec<String>> {
         self.catalog.list_stored_keys(name).await
+    }
+
+    /// Returns the size of the stored head of namespace `name`, whatever this node has cached.
+    pub async fn read_stored_size(&self, name: &NamespaceName) -> Result<NamespaceSize> {
+        let context = create_sweep_context(&self.environment.runtime);
+        Ok(NamespaceSize::from_head(&self.catalog.read_uncached_head(name, &context).await?.head))
     }
 }

@@ -3,7 +3,7 @@
 use coldtier_runtime::Instant;
 
 use crate::{
-    ActiveNamespace, Engine, HeadRequest, HeadUpdate, HeadVersion, NamespaceName, Result,
+    ActiveNamespace, Engine, HeadId, HeadRequest, HeadUpdate, HeadVersion, NamespaceName, Result,
     WorkingSet,
 };
 
@@ -13,14 +13,15 @@ impl Engine {
         self.head_cache.fence_namespace(name).await
     }
 
-    /// Like [`crate::Engine::confirm_head`], but returns `None` instead of reading storage.
-    pub fn confirm_leased_head(&self, name: &NamespaceName) -> Option<u64> {
+    /// Returns a head for the reads that arrived before this call, unless that needs storage.
+    pub fn confirm_leased_head(&self, name: &NamespaceName) -> Option<HeadId> {
         self.head_cache.confirm_leased_head(name)
     }
 
-    /// Reports whether a read with this `confirmed_sequence` needs no head from storage.
-    pub fn has_cached_head(&self, name: &NamespaceName, confirmed_sequence: u64) -> bool {
-        self.head_cache.has_cached_head(name, confirmed_sequence)
+    /// Reports whether this node has the head `id` of namespace `name`, or a successor.
+    pub fn has_cached_head(&self, name: &NamespaceName, id: HeadId) -> bool {
+        let cached = self.environment.registry.open_namespace(name).get_cached_head();
+        cached.confirmed_at.is_some() && cached.stored.head.log.includes_head(id)
     }
 
     /// Starts a request for the head of namespace `name`.

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::{Deserialize, Serialize};
 
 use super::{Head, Log};
+use crate::HeadId;
 
 /// The runs that a head keeps while the backup has all its earlier commits, or there is no backup.
 pub(crate) const RUN_COUNT_MIN: usize = 16;
@@ -102,14 +103,23 @@ impl Ancestry {
 }
 
 impl Log {
+    pub(crate) fn get_head_id(&self) -> HeadId {
+        HeadId { sequence: self.sequence, swap_id: self.get_swap_id(self.sequence) }
+    }
+
+    /// Reports whether this log is that of head `id`, or is known to be that of a successor.
+    pub(crate) fn includes_head(&self, id: HeadId) -> bool {
+        self.sequence >= id.sequence && self.get_swap_id(id.sequence) == id.swap_id
+    }
+
     /// Returns `None` if this log has every commit of `other`.
     pub(crate) fn find_divergence(&self, other: &Self) -> Option<Divergence> {
         self.extension.ancestry.find_divergence(&other.extension.ancestry)
     }
 }
 
-/// What [`Head::supersede_copy`] adds to the upload generation, which tells the backup's queued
-/// deletions of that commit. It exceeds the sweeps and branch operations during their wait.
+/// What [`Head::supersede_copy`] adds to the counters. It exceeds the lost swaps that the copy lacks too,
+/// and the sweeps and branch operations while the backup's queued deletions wait.
 pub(crate) const SUPERSESSION_STEP: u64 = 1 << 32;
 
 impl Head {
@@ -120,10 +130,15 @@ impl Head {
             return;
         }
         log.extension.ancestry.merge_ancestry(&copy.extension.ancestry);
-        // No version repeats, and collection finds the objects and the branches of the lost commits.
-        log.snapshot_version = log.snapshot_version.max(copy.snapshot_version + 1);
-        log.upload_generation =
-            log.upload_generation.max(copy.upload_generation) + SUPERSESSION_STEP;
+        // No version repeats, every cached head is older, and collection finds the objects and the
+        // branches of the lost commits.
+        for (counter, copied) in [
+            (&mut log.sequence, copy.sequence),
+            (&mut log.snapshot_version, copy.snapshot_version),
+            (&mut log.upload_generation, copy.upload_generation),
+        ] {
+            *counter = copied.max(*counter) + SUPERSESSION_STEP;
+        }
         if copy.may_have_branches() {
             log.extension.checkpoints.record_loss(recovery_id);
         }

@@ -5,27 +5,36 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_index::format::FormatVersion;
+use coldtier_index::segment::LiveSegment;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use super::{DeletionObject, Head, HeadSegment};
 use crate::NamespaceName;
 use crate::key_ring::KeyRing;
 
-/// The id of each segment of a head and the number of its deleted rows. Deletions only accumulate, so
-/// that number identifies them.
+/// The id of each segment of a head, and a digest of its deletions. Their number would not identify
+/// them, since a store that is rolled back lets a segment id have other deletions.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct KnownSegments(Vec<(u128, u64)>);
 
 impl KnownSegments {
     pub(crate) fn new(segments: &[HeadSegment]) -> Self {
         let segments = segments.iter().filter(|segment| !segment.is_placeholder());
-        Self(segments.map(|segment| (segment.id, segment.live.deleted.len())).collect())
+        Self(segments.map(|segment| (segment.id, compute_deletion_digest(segment))).collect())
     }
 
-    fn find_deleted_count(&self, segment: &HeadSegment) -> Option<u64> {
-        self.0.iter().find(|(id, _)| *id == segment.id).map(|&(_, count)| count)
+    fn find_deletion_digest(&self, segment: &HeadSegment) -> Option<u64> {
+        self.0.iter().find(|(id, _)| *id == segment.id).map(|&(_, digest)| digest)
     }
+}
+
+fn compute_deletion_digest(segment: &HeadSegment) -> u64 {
+    if segment.live.deleted.is_empty() {
+        return 0;
+    }
+    XxHash3_64::oneshot(&segment.encode_deletions())
 }
 
 /// A head without the segments and deletions that its receiver has.
@@ -45,13 +54,14 @@ impl HeadDelta {
         version: FormatVersion,
     ) -> Self {
         let describe_segment = |segment: &HeadSegment| {
-            let known_count = known.find_deleted_count(segment);
-            let has_changed = known_count.is_some_and(|count| count != segment.live.deleted.len());
+            let digest = known.find_deletion_digest(segment);
+            let has_changed =
+                digest.is_some_and(|digest| digest != compute_deletion_digest(segment));
             (segment.id, has_changed.then(|| segment.encode_deletions()))
         };
         let segments = head.get_segments().iter().map(describe_segment).collect();
         if let Some(contents) = &mut head.contents {
-            contents.segments.retain(|segment| known.find_deleted_count(segment).is_none());
+            contents.segments.retain(|segment| known.find_deletion_digest(segment).is_none());
         }
         head.log.extension.deletions.iter_mut().for_each(DeletionObject::clear_bitmaps);
         Self { encoded: head.encode(name, version), segments }
@@ -75,7 +85,13 @@ impl HeadDelta {
                 .find(|s| s.id == *id && !s.is_placeholder());
             let mut segment = segment.ok_or("the update names an unknown segment")?.clone();
             if let Some(deleted) = deleted {
-                segment.delete_rows(&RoaringBitmap::deserialize_from(&deleted[..])?);
+                let (deleted, live) =
+                    (RoaringBitmap::deserialize_from(&deleted[..])?, &segment.live);
+                // What queries have derived stays valid if rows were only deleted.
+                segment.live = match live.deleted.is_subset(&deleted) {
+                    true => live.without_rows(&deleted),
+                    false => LiveSegment::new(live.id, live.segment.clone(), Arc::new(deleted)),
+                };
             }
             contents.segments.push(segment);
         }

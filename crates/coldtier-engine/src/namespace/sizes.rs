@@ -24,6 +24,18 @@ pub struct NamespaceSize {
     pub live_bytes: u64,
 }
 
+impl NamespaceSize {
+    pub(crate) fn from_head(head: &Head) -> Self {
+        let contents = head.contents.as_ref();
+        Self {
+            head_sequence: head.log.sequence,
+            exists: contents.is_some(),
+            row_count: contents.map_or(0, Contents::count_rows),
+            live_bytes: contents.map_or(0, Contents::estimate_live_bytes),
+        }
+    }
+}
+
 /// It collects nothing before the first call of [`Self::take_sizes`].
 #[derive(Default)]
 pub(crate) struct SizeLog(Mutex<Option<BTreeMap<NamespaceName, NamespaceSize>>>);
@@ -35,14 +47,7 @@ impl SizeLog {
             return;
         };
         if head.log.sequence > sizes.get(name).map_or(0, |size| size.head_sequence) {
-            let contents = head.contents.as_ref();
-            let size = NamespaceSize {
-                head_sequence: head.log.sequence,
-                exists: contents.is_some(),
-                row_count: contents.map_or(0, Contents::count_rows),
-                live_bytes: contents.map_or(0, Contents::estimate_live_bytes),
-            };
-            sizes.insert(name.clone(), size);
+            sizes.insert(name.clone(), NamespaceSize::from_head(head));
         }
     }
 

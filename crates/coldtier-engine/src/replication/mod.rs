@@ -10,6 +10,7 @@ pub(crate) mod working_set;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::{BlockCache, ETag};
@@ -23,7 +24,9 @@ use crate::namespace::registry::Registry;
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
-use crate::{ClusterFormat, EngineConfig, EngineError, NamespaceName, Result, SegmentObject};
+use crate::{
+    ClusterFormat, EngineConfig, EngineError, HeadId, NamespaceName, Result, SegmentObject,
+};
 
 /// The most bytes of objects in one update. They are those that were not staged, as when a commit
 /// itself flushes the tail, and would stall the receiver's queries for a storage round trip.
@@ -47,7 +50,16 @@ impl HeadVersion {
 
 /// What a receiver lacks of the current head.
 #[derive(Serialize, Deserialize)]
-pub struct HeadUpdate(Option<NewerHead>);
+pub struct HeadUpdate(UpdateKind);
+
+#[derive(Serialize, Deserialize)]
+enum UpdateKind {
+    /// Stands for [`Self::NotNewer`] before format version 5.
+    Unidentified,
+    Newer(NewerHead),
+    /// The sender has this head, whose sequence is not above the receiver's.
+    NotNewer(HeadId),
+}
 
 #[derive(Serialize, Deserialize)]
 struct NewerHead {
@@ -60,7 +72,8 @@ struct NewerHead {
 impl HeadUpdate {
     /// Returns the objects whose contents the update carries.
     pub fn list_object_names(&self) -> Vec<SegmentName> {
-        self.0.iter().flat_map(|newer| &newer.objects).map(|&(name, _)| name).collect()
+        let UpdateKind::Newer(newer) = &self.0 else { return Vec::new() };
+        newer.objects.iter().map(|&(name, _)| name).collect()
     }
 }
 
@@ -159,9 +172,14 @@ impl Replicator {
         known: &HeadVersion,
     ) -> HeadUpdate {
         let etag = stored.etag.as_ref().filter(|_| stored.head.log.sequence > known.sequence);
-        let Some(etag) = etag else { return HeadUpdate(None) };
         let version = self.format.get_write_version();
-        HeadUpdate(Some(NewerHead {
+        let Some(etag) = etag else {
+            return HeadUpdate(match version >= FormatVersion::V5 {
+                true => UpdateKind::NotNewer(stored.head.log.get_head_id()),
+                false => UpdateKind::Unidentified,
+            });
+        };
+        HeadUpdate(UpdateKind::Newer(NewerHead {
             delta: HeadDelta::new(name, stored.head.clone(), &known.segments, version),
             stored_length: stored.encoded_length,
             etag: etag.to_string(),
@@ -218,10 +236,22 @@ impl HeadRequest<'_> {
     /// Caches the head and the objects of `update`. Returns a `confirmed_sequence` for
     /// the [`Consistency`](crate::Consistency) of reads that arrived before this request's creation.
     pub async fn apply_update(self, update: HeadUpdate) -> Result<u64> {
-        let stored = match update.0 {
-            Some(newer) => self.decode_head(newer).await?,
-            None => self.known.clone(),
+        let (stored, sender_id) = match update.0 {
+            UpdateKind::Newer(newer) => {
+                let stored = self.decode_head(newer).await?;
+                (stored.clone(), Some(stored.head.log.get_head_id()))
+            }
+            UpdateKind::NotNewer(id) => (self.known.clone(), Some(id)),
+            UpdateKind::Unidentified => (self.known.clone(), None),
         };
+        let log = &self.namespace.get_cached_head().stored.head.log;
+        if sender_id.is_some_and(|id| log.sequence >= id.sequence && !log.includes_head(id)) {
+            // The store may have lost commits of the cached head, whose sequences the sender has reused.
+            let head_cache = &self.replicator.head_cache;
+            let context = head_cache.create_query_context(&self.namespace.name);
+            let stored = Box::pin(head_cache.reload_head(&self.namespace, &context)).await?;
+            return Ok(stored.head.log.sequence);
+        }
         Ok(self.namespace.install_head(stored, self.created_at).head.log.sequence)
     }
 

@@ -14,7 +14,7 @@ use crate::context::create_context;
 use crate::head::StoredHead;
 use crate::namespace::observer::MaintenanceEvent;
 use crate::namespace::{CachedHead, Namespace};
-use crate::{Consistency, EngineError, NamespaceName, Result, STALENESS_MAX};
+use crate::{Consistency, EngineError, HeadId, NamespaceName, Result, STALENESS_MAX};
 
 /// This node's clock may run 10% slower than the one on which a client measures staleness.
 pub(crate) const CLOCK_RATE_MIN: f64 = 0.9;
@@ -71,14 +71,14 @@ impl HeadCache {
     }
 
     /// Implements [`crate::Engine::confirm_leased_head`].
-    pub(crate) fn confirm_leased_head(&self, name: &NamespaceName) -> Option<u64> {
+    pub(crate) fn confirm_leased_head(&self, name: &NamespaceName) -> Option<HeadId> {
         let namespace = self.registry.open_namespace(name);
         let activated_at = self.get_fenced_activation(&namespace)?;
         let CachedHead { stored, confirmed_at } = namespace.get_cached_head();
-        (confirmed_at? > activated_at).then_some(stored.head.log.sequence)
+        (confirmed_at? > activated_at).then(|| stored.head.log.get_head_id())
     }
 
-    /// Implements [`crate::Engine::has_cached_head`].
+    /// Reports whether a read with this `confirmed_sequence` needs no head from storage.
     pub(crate) fn has_cached_head(&self, name: &NamespaceName, confirmed_sequence: u64) -> bool {
         let cached = self.registry.open_namespace(name).get_cached_head();
         cached.confirmed_at.is_some() && cached.stored.head.log.sequence >= confirmed_sequence

@@ -52,6 +52,18 @@ impl HeadCache {
         Ok(self.confirm_key(namespace, namespace.install_head(stored, sent_at)).await)
     }
 
+    /// Like [`Self::read_head`], but accepts a store that has lost commits of the cached head.
+    pub(crate) async fn reload_head(
+        &self,
+        namespace: &Namespace,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let (known, sent_at) = (namespace.get_cached_head().stored, self.runtime.now());
+        let stored = self.catalog.read_uncached_head(&namespace.name, context).await?;
+        namespace.replace_lost_head(&known, &stored);
+        Ok(namespace.install_head(stored, sent_at))
+    }
+
     /// Makes [`crate::head::Head::check_key`] of the result fail unless the key of `stored` is confirmed.
     pub(super) async fn confirm_key(
         &self,

@@ -1,5 +1,7 @@
 //! Heads that pass between nodes.
 
+mod forked_heads;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;

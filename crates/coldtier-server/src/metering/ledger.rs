@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_engine::{
-    Consistency, Engine, EngineError, Idempotency, NamespaceName, Result, WriteOptions,
+    Consistency, Engine, EngineError, Idempotency, NamespaceName, NamespaceSize, Result,
+    WriteOptions,
 };
 use coldtier_index::model::{
     Aggregate, AggregateQuery, AttributeChange, DeclaredType, Filter, ID_ATTRIBUTE, Id,
@@ -16,7 +17,8 @@ use coldtier_index::model::{
     SortKey, UntypedRow, Value, WriteRequest,
 };
 use coldtier_index::query::QueryResult;
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Instant, Runtime};
+use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use twox_hash::XxHash3_128;
 
@@ -27,6 +29,9 @@ const NAME_ATTRIBUTE: &str = "namespace";
 const SEQUENCE_ATTRIBUTE: &str = "head_sequence";
 
 const CACHED_PREFIX_COUNT_MAX: usize = 50_000;
+const SIZE_READ_CONCURRENCY: usize = 64;
+/// A size that is not confirmed in time is left to its next report.
+const SIZE_READ_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) struct Ledger {
@@ -50,19 +55,24 @@ impl Ledger {
         let ids = Vec::from_iter(batch.changes.iter().map(|(name, _)| compute_row_id(name)));
         let (version, stored_rows) = self.read_rows(&ids).await?;
         let (mut upserts, mut differences) = (Vec::new(), Vec::new());
-        for ((name, change), id) in batch.changes.into_iter().zip(ids) {
-            let (mut sequence, previous) =
-                stored_rows.get(&Id::Uuid(id)).copied().unwrap_or_default();
+        let get_row = |id: &u128| stored_rows.get(&Id::Uuid(*id)).copied().unwrap_or_default();
+        let read_deadline = self.runtime.now() + SIZE_READ_TIMEOUT;
+        let sizes = Vec::from_iter(batch.changes.iter().zip(&ids).map(|((name, change), id)| {
+            self.confirm_size(name, change.size, get_row(id), read_deadline)
+        }));
+        let sizes: Vec<_> = stream::iter(sizes).buffered(SIZE_READ_CONCURRENCY).collect().await;
+        for (((name, change), id), size) in batch.changes.into_iter().zip(ids).zip(sizes) {
+            let (mut sequence, previous) = get_row(&id);
             let mut usage = previous;
             usage.add_usage(&change.counters, 1.0);
-            if let Some(size) = change.size.filter(|size| size.head_sequence > sequence) {
+            if let Some(size) = size {
                 sequence = size.head_sequence;
                 usage.namespace_count = u8::from(size.exists).into();
                 (usage.row_count, usage.stored_bytes) =
                     (size.row_count as f64, size.live_bytes as f64);
             }
             // A later size must fence an earlier one, also if it equals the stored size.
-            if (sequence, usage) != stored_rows.get(&Id::Uuid(id)).copied().unwrap_or_default() {
+            if (sequence, usage) != get_row(&id) {
                 upserts.push(create_row(id, &name, sequence, usage));
                 usage.add_usage(&previous, -1.0);
                 differences.push((name, usage));
@@ -89,6 +99,26 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// Returns the size that replaces the one of `row`. A `reported` size whose sequence is not higher is
+    /// outdated, or else the row is from another store or from lost commits. The stored head decides.
+    async fn confirm_size(
+        &self,
+        name: &NamespaceName,
+        reported: Option<NamespaceSize>,
+        (sequence, row): (u64, Usage),
+        deadline: Instant,
+    ) -> Option<NamespaceSize> {
+        let size = reported?;
+        if size.head_sequence > sequence {
+            return reported;
+        }
+        let row_size = (sequence, row.row_count, row.stored_bytes);
+        if (size.head_sequence, size.row_count as f64, size.live_bytes as f64) == row_size {
+            return None;
+        }
+        self.runtime.run_until(deadline, self.engine.read_stored_size(name)).await.ok()?.ok()
     }
 
     /// Returns the version, and the head sequence and the usage in each row of `ids`.

@@ -35,9 +35,9 @@ pub(super) struct ForwardHeader {
     pub(super) is_fallback: bool,
     /// The time that was left until a read's deadline.
     pub(super) read_timeout: Option<Duration>,
-    /// The sequence of a head that was current after a read arrived, if the forwarder holds the lease.
+    /// A head that was current after a read arrived, if the forwarder holds the lease.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) confirmed_sequence: Option<u64>,
+    pub(super) confirmed_head: Option<coldtier_engine::HeadId>,
     pub(super) write: Option<ForwardedWrite>,
     /// The request is a write that the receiver does not get as its owner.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -337,7 +337,7 @@ impl<'a> Read<'a> {
             is_relayed: self.received.is_some(),
             is_fallback,
             read_timeout: Some(request.get_ticket().get_deadline() - routing.runtime.now()),
-            confirmed_sequence: self
+            confirmed_head: self
                 .is_owner()
                 .then(|| routing.engine.confirm_leased_head(&request.name))
                 .flatten(),
@@ -433,9 +433,9 @@ impl<'a> Read<'a> {
 
     /// Returns the sequence that the owner sent with this read, if that saves this replica a check.
     fn get_forwarded_sequence(&self) -> Option<u64> {
-        let (Self { routing, request, .. }, sequence) = (self, self.received?.confirmed_sequence?);
+        let (Self { routing, request, .. }, id) = (self, self.received?.confirmed_head?);
         let is_listed = self.get_server_list()?.has_server(routing.cluster.get_incarnation());
-        (is_listed && routing.engine.has_cached_head(&request.name, sequence)).then_some(sequence)
+        (is_listed && routing.engine.has_cached_head(&request.name, id)).then_some(id.sequence)
     }
 
     /// Answers as the owner or in its place, once this node has seen the sender's ownership term.

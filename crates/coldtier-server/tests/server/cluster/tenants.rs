@@ -258,6 +258,22 @@ async fn usage_sums_the_billing_of_a_prefix_and_survives_failures() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn usage_follows_a_namespace_whose_row_has_the_sequence_of_another_store() {
+    let tenants = Tenants::start().await;
+    let write_row = async |id: u64| {
+        let write = json!({"upsert_rows": [{"id": id}]});
+        tenants.request_json(0, "acme", "POST /v2/namespaces/acme-0", write).await;
+        tenants.read_usage(0, "acme").await["row_count"].clone()
+    };
+    assert_eq!(write_row(1).await, 1);
+    let filters = json!(["namespace", "Eq", "acme-0"]);
+    let patch = json!({"patch_by_filter": {"filters": filters, "patch": {"head_sequence": 500}}});
+    let response = tenants.request_json(0, "root", "POST /v2/namespaces/usage", patch).await;
+    assert_eq!(response["rows_patched"], 1);
+    assert_eq!(write_row(2).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn quota_holds_on_every_node_and_permits_deletions_and_repeats() {
     let tenants = Tenants::start().await;
     let random = &mut StdRng::seed_from_u64(0);
