@@ -1,8 +1,8 @@
 //! Computes the write set of a write that is queued behind builds, so that disjoint writes need not
 //! wait for its preparation.
 
-use coldtier_index::model::WriteRequest;
 use coldtier_index::model::bind::bind_write;
+use coldtier_index::model::{PatternPermit, WriteRequest};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestClass;
 
@@ -36,8 +36,9 @@ impl Committer {
         let version = self.format.get_write_version();
         let compute = move || {
             let (_parse_guard, base_schema) = (parse_guard, base_schema.as_deref());
+            let permit = &PatternPermit::assume_pool_thread();
             if let Some(request) = parse()
-                && let Ok((schema, bound)) = bind_write(base_schema, &request, version)
+                && let Ok((schema, bound)) = bind_write(base_schema, &request, version, permit)
             {
                 position.initialize_write_set(WriteSet::new(
                     &request,

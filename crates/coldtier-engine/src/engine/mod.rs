@@ -78,7 +78,7 @@ impl Engine {
         let backup_delay = config.backup_store.as_ref().map(|_| config.backup_interval);
         let environment = Environment {
             backup_queue: BackupQueue::new(&runtime, backup_delay),
-            registry: Arc::new(Registry::new(config.head_cache_bytes)),
+            registry: Arc::new(Registry::new(config.head_cache_bytes, &runtime)),
             key_ring: KeyRing::new(&config, &runtime),
             config: Arc::new(config),
             runtime,
@@ -115,6 +115,7 @@ impl Engine {
             &retention,
             &compactor,
             &committer,
+            &unit_worker,
         );
         let writer = Writer::new(
             &environment,

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use coldtier_index::model::{QueryRequest, Value};
-use coldtier_index::query::BoundRequest;
+use coldtier_index::model::{Filter, PatternPermit, QueryRequest, Value};
+use coldtier_index::query::{BoundRequest, HiddenRows};
 
+use crate::query::parsing::run_parser;
 use crate::{
     Consistency, Engine, EngineError, HeldSnapshot, NamespaceMetadata, NamespaceName, QueryOutcome,
     ReadStatistics, RecallRequest, RecallSample, Result, ScatteredHead, UnitWorker,
@@ -44,7 +45,36 @@ impl Engine {
         request: QueryRequest,
         consistency: Consistency,
     ) -> Result<QueryOutcome> {
-        self.query_service.execute_query(name, request, consistency).await
+        self.query_visible_rows(name, request, None, consistency).await
+    }
+
+    /// Like [`Self::execute_query`], as if the rows that fail `visible_rows` were deleted.
+    pub async fn query_visible_rows(
+        &self,
+        name: &NamespaceName,
+        request: QueryRequest,
+        visible_rows: Option<&Filter>,
+        consistency: Consistency,
+    ) -> Result<QueryOutcome> {
+        self.query_service.execute_query(name, request, visible_rows, consistency).await
+    }
+
+    /// Runs `parse` on the pool if it `is_expensive`, or if one of its patterns needs that.
+    pub async fn run_parser<T: Send + 'static>(
+        &self,
+        is_expensive: bool,
+        parse: impl Fn(&PatternPermit) -> T + Send + 'static,
+    ) -> T {
+        run_parser(&self.environment.runtime, is_expensive, parse).await
+    }
+
+    /// Binds the `filter` of the rows of `held` that a query must treat as deleted.
+    pub async fn bind_hidden_rows(
+        &self,
+        held: &HeldSnapshot,
+        filter: Filter,
+    ) -> Result<HiddenRows> {
+        self.query_service.bind_hidden_rows(held, filter).await
     }
 
     /// Loads the snapshot of namespace `name` for a query of several namespaces. Unless that
@@ -82,7 +112,7 @@ impl Engine {
         &self,
         held: &HeldSnapshot,
         attribute: &str,
-        filter: Option<&coldtier_index::model::Filter>,
+        filter: Option<&Filter>,
         statistics: &mut ReadStatistics,
     ) -> Result<Arc<[Value]>> {
         self.query_service.read_shadow_values(held, (attribute, filter), statistics).await

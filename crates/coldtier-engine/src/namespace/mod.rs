@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use coldtier_index::segment::INLINE_DERIVED_DIVISOR;
-use coldtier_runtime::{Instant, MovingRate};
+use coldtier_runtime::{Instant, MovingRate, Runtime};
 use coldtier_storage::{ETag, keys};
 use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
@@ -38,7 +38,10 @@ const ATTRIBUTE_OVERHEAD_BYTES: u64 = 768;
 pub(crate) struct Namespace {
     pub(crate) name: NamespaceName,
     pub(crate) slot: u16,
+    runtime: Runtime,
     cached: Mutex<CachedHead>,
+    /// When the snapshot version of `cached` last changed. It is accessed under that lock.
+    version_installed_at: Mutex<Instant>,
     invalidation_count: AtomicU64,
     /// The sequence that this node's latest swap with an unknown outcome produces, or 0.
     unknown_sequence: AtomicU64,
@@ -133,12 +136,14 @@ impl Namespace {
         self.query_rate.lock().get_rate(now) > UNQUERIED_RATE_MAX
     }
 
-    pub(crate) fn new(name: NamespaceName, total_bytes: Arc<AtomicU64>) -> Self {
+    pub(crate) fn new(name: NamespaceName, total_bytes: Arc<AtomicU64>, runtime: &Runtime) -> Self {
         total_bytes.fetch_add(estimate_memory(&StoredHead::default()), Ordering::Relaxed);
         Self {
             slot: name.compute_slot(),
             name,
+            runtime: runtime.clone(),
             cached: Mutex::default(),
+            version_installed_at: Mutex::default(),
             invalidation_count: AtomicU64::new(0),
             unknown_sequence: AtomicU64::new(0),
             swap_state: Mutex::default(),
@@ -170,6 +175,13 @@ impl Namespace {
 
     pub(crate) fn get_cached_head(&self) -> CachedHead {
         self.cached.lock().clone()
+    }
+
+    /// If the cached head has `snapshot_version`, returns when that was installed and last confirmed.
+    pub(crate) fn find_version_times(&self, snapshot_version: u64) -> Option<(Instant, Instant)> {
+        let cached = self.cached.lock();
+        (cached.stored.head.log.snapshot_version == snapshot_version)
+            .then(|| (*self.version_installed_at.lock(), cached.confirmed_at.unwrap_or_default()))
     }
 
     /// Records that `stored` was current at some time after `sent_at`, and returns the newest head.
@@ -213,6 +225,9 @@ impl Namespace {
     fn replace_head(&self, cached: &mut CachedHead, stored: Arc<StoredHead>) {
         self.total_bytes.fetch_add(estimate_memory(&stored), Ordering::Relaxed);
         self.total_bytes.fetch_sub(estimate_memory(&cached.stored), Ordering::Relaxed);
+        if stored.head.log.snapshot_version != cached.stored.head.log.snapshot_version {
+            *self.version_installed_at.lock() = self.runtime.now();
+        }
         cached.stored = stored;
         self.head_changed.notify_waiters();
     }

@@ -4,6 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use coldtier_runtime::Runtime;
 use parking_lot::Mutex;
 
 use super::Namespace;
@@ -14,6 +15,7 @@ const EVICTION_STEPS_MAX: usize = 256;
 
 /// A CLOCK cache of namespaces that never evicts one with an outside reference.
 pub(crate) struct Registry {
+    runtime: Runtime,
     capacity_bytes: AtomicU64,
     total_bytes: Arc<AtomicU64>,
     entries: Mutex<Entries>,
@@ -28,8 +30,9 @@ struct Entries {
 }
 
 impl Registry {
-    pub(crate) fn new(capacity_bytes: u64) -> Self {
+    pub(crate) fn new(capacity_bytes: u64, runtime: &Runtime) -> Self {
         Self {
+            runtime: runtime.clone(),
             capacity_bytes: capacity_bytes.into(),
             total_bytes: Arc::default(),
             entries: Mutex::default(),
@@ -44,7 +47,8 @@ impl Registry {
             namespace.was_accessed.store(true, Ordering::Relaxed);
             namespace.clone()
         } else {
-            let namespace = Arc::new(Namespace::new(name.clone(), self.total_bytes.clone()));
+            let namespace =
+                Arc::new(Namespace::new(name.clone(), self.total_bytes.clone(), &self.runtime));
             entries.by_name.insert(name.clone(), namespace.clone());
             entries.eviction_order.push_back(name.clone());
             namespace

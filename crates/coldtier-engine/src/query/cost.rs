@@ -4,7 +4,7 @@
 
 use coldtier_index::model::{
     Aggregate, Comparison, ComputedAttribute, Filter, Predicate, Projection, Query, QueryRequest,
-    Ranking, RowQuery, Score, TextInput, TextQuery,
+    Ranking, RowQuery, Score, TextInput, TextQuery, is_simple_glob,
 };
 
 /// A longer query would delay the other tasks of an async thread noticeably. A handoff to the pool
@@ -176,15 +176,6 @@ impl Estimate {
             }
         }
     }
-}
-
-/// Reports whether `pattern` is a prefix and a suffix around one wildcard.
-fn is_simple_glob(pattern: &str) -> bool {
-    let literal = pattern.replacen("**/*", "", 1);
-    let (prefix, suffix) = literal.split_once('*').unwrap_or((&literal, ""));
-    ![prefix, suffix.trim_start_matches('*')]
-        .iter()
-        .any(|part| part.contains(['*', '?', '[', '{', '\\']))
 }
 
 #[cfg(test)]

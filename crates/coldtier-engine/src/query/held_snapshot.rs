@@ -1,5 +1,6 @@
 //! Holds one namespace's snapshot for a query whose coordinator also reads other namespaces.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,13 +11,15 @@ use coldtier_index::model::{
     Query, QueryRequest, Schema, Value,
 };
 use coldtier_index::query::{BoundRequest, HiddenRows, QueryResult};
-use coldtier_runtime::{ExpiringMap, Runtime};
+use coldtier_runtime::{ExpiringMap, Instant, Runtime};
 use serde::{Deserialize, Serialize};
 
 use super::QueryService;
 use super::audit::apply_depth_level;
 use super::hidden_rows::bind_hidden_rows;
+use super::parsing::run_parser;
 use crate::head::{Contents, StoredHead};
+use crate::namespace::Namespace;
 use crate::namespace::observer::MaintenanceEvent;
 use crate::{
     Consistency, EngineError, NamespaceName, ReadMode, ReadStatistics, Result, ScatteredHead,
@@ -32,6 +35,16 @@ pub struct HeldSnapshot {
     name: NamespaceName,
     stored: Arc<StoredHead>,
     visibility_delay: Duration,
+    validity: Validity,
+}
+
+/// When a snapshot was the current one, as far as this node knew at `observed_at`.
+struct Validity {
+    observed_at: Instant,
+    installed_at: Instant,
+    confirmed_at: Instant,
+    /// The last read of the routing map that has leased the namespace to this node.
+    leased_at: Option<Instant>,
 }
 
 /// What a coordinator knows about a [`HeldSnapshot`].
@@ -82,9 +95,12 @@ impl HeldSnapshot {
         }
     }
 
-    /// Binds the `filter` of the rows that the query must treat as deleted.
-    pub fn bind_hidden_rows(&self, filter: &Filter) -> Result<HiddenRows> {
-        bind_hidden_rows(&self.get_contents().schema, filter)
+    /// Returns a time by which each write of the snapshot had begun, and one before which no other write
+    /// was acknowledged. The range is reversed if the second is earlier.
+    pub fn get_validity(&self, lease_duration: Duration) -> Range<Instant> {
+        let Validity { observed_at, installed_at, confirmed_at, leased_at } = self.validity;
+        let lease_end = leased_at.map(|time| observed_at.min(time + lease_duration));
+        installed_at..confirmed_at.max(lease_end.unwrap_or_default())
     }
 }
 
@@ -114,6 +130,7 @@ impl QueryService {
             self.head_cache.load_head(&namespace, consistency, &context).await?;
         let (visible, visible_at) = loaded.delegate_wait();
         let (stored, visible_at) = (visible.clone(), visible_at.unwrap_or_default());
+        let validity = self.observe_validity(&namespace, &stored);
         if stored.head.contents.is_none() {
             self.runtime.sleep_until(visible_at).await;
         }
@@ -123,7 +140,28 @@ impl QueryService {
         self.segment_reader.record_segment_use(segments, &executor, is_owner && expects_reuse);
         let statistics = ReadStatistics::new(round_trip_count, &context.counters);
         let visibility_delay = visible_at.max(self.runtime.now()) - self.runtime.now();
-        Ok((HeldSnapshot { name: name.clone(), stored, visibility_delay }, statistics))
+        Ok((HeldSnapshot { name: name.clone(), stored, visibility_delay, validity }, statistics))
+    }
+
+    fn observe_validity(&self, namespace: &Namespace, stored: &StoredHead) -> Validity {
+        // An owner installs a head before it acknowledges its writes, so read the head last.
+        let observed_at = self.runtime.now();
+        let period = self.ownership.get_confirmed_period(namespace.slot);
+        let version = stored.head.log.snapshot_version;
+        let (installed_at, confirmed_at) = (namespace.find_version_times(version))
+            .unwrap_or((self.runtime.now(), Instant::default()));
+        let leased_at =
+            period.filter(|period| confirmed_at > period.start).map(|period| period.end);
+        Validity { observed_at, installed_at, confirmed_at, leased_at }
+    }
+
+    /// Implements [`crate::Engine::bind_hidden_rows`].
+    pub(crate) async fn bind_hidden_rows(
+        &self,
+        held: &HeldSnapshot,
+        filter: Filter,
+    ) -> Result<HiddenRows> {
+        bind_hidden_rows(&self.runtime, &held.get_contents().schema, filter).await
     }
 
     /// Implements [`crate::Engine::bind_held_query`].
@@ -169,17 +207,25 @@ impl QueryService {
         if let Some(values) = cache.visit_value(&key, find_values).flatten() {
             return Ok(values);
         }
-        bind_filter(&stored.head.get_contents(name)?.schema, &create_value_filter(attribute, None))
+        let schema = stored.head.get_contents(name)?.schema.clone();
+        let value_filter = create_value_filter(attribute, None);
+        run_parser(&self.runtime, false, move |permit| bind_filter(&schema, &value_filter, permit))
+            .await
             .map_err(|error| EngineError::InvalidRequest(format!("overlay.shadow_by: {error}")))?;
         let context = self.head_cache.create_query_context(name);
         let (mut values, mut byte_count) = (Vec::new(), 0);
         // A full page is followed by another, which must be empty.
         while values.len().is_multiple_of(SHADOWED_VALUE_COUNT_MAX) {
-            let mut request = create_value_query(attribute, values.last());
-            filter.iter().for_each(|filter| request.add_filter(filter));
-            let request = Arc::new(request);
+            let request = Arc::new(create_value_query(attribute, values.last()));
             let mode = ReadMode::Foreground;
-            let query = self.run_query(name, stored, &request, mode, &context, statistics);
+            let query = self.run_visible_query(
+                name,
+                stored,
+                (&request, filter),
+                mode,
+                &context,
+                statistics,
+            );
             let Some(QueryResult::Groups(groups)) = query.await?.results.pop() else {
                 unreachable!("a query with group_by returns groups")
             };

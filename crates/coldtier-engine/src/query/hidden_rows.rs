@@ -1,4 +1,6 @@
-//! Removes the rows that an overlay hides from the snapshot of a task.
+//! Removes the rows that a token or an overlay hides from a snapshot, before a query's plan starts.
+//!
+//! The plan takes them for deleted, and never sees the filter that has selected them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,12 +8,15 @@ use std::time::Duration;
 
 use coldtier_index::model::bind::bind_filter;
 use coldtier_index::model::{Filter, Schema};
+use coldtier_index::plan::Reader;
 use coldtier_index::query::{HiddenRows, find_matches};
 use coldtier_index::segment::{LiveSegment, SegmentId, Snapshot};
 use coldtier_runtime::{ExpiringMap, Runtime};
 use roaring::RoaringBitmap;
 use twox_hash::XxHash3_128;
 
+use super::cost::is_filter_expensive;
+use super::parsing::run_parser;
 use crate::Result;
 use crate::snapshot::executor::Executor;
 
@@ -23,10 +28,18 @@ const ENTRY_OVERHEAD_BYTES: u64 = 2 << 10;
 type SegmentMatches = BTreeMap<SegmentId, Arc<RoaringBitmap>>;
 
 /// Binds the `filter` of the rows that a query of a namespace with `schema` must not see.
-pub(super) fn bind_hidden_rows(schema: &Schema, filter: &Filter) -> Result<HiddenRows> {
-    let filter = bind_filter(schema, filter)?;
-    let encoded = postcard::to_stdvec(&(schema, &filter)).expect("a Vec accepts any filter");
-    Ok(HiddenRows { digest: XxHash3_128::oneshot(&encoded), filter })
+pub(super) async fn bind_hidden_rows(
+    runtime: &Runtime,
+    schema: &Arc<Schema>,
+    filter: Filter,
+) -> Result<HiddenRows> {
+    let (schema, is_expensive) = (schema.clone(), is_filter_expensive(&filter, 0));
+    let bind = move |permit: &_| {
+        let filter = bind_filter(&schema, &filter, permit)?;
+        let encoded = postcard::to_stdvec(&(&schema, &filter)).expect("a Vec accepts any filter");
+        Ok(HiddenRows { digest: XxHash3_128::oneshot(&encoded), filter })
+    };
+    run_parser(runtime, is_expensive, bind).await
 }
 
 /// The matches of recent filters, by their digest and the first segment of a unit.
@@ -54,9 +67,17 @@ impl HiddenRowCache {
         );
         if !segments.is_empty() {
             let ids = Vec::from_iter(segments.iter().map(|live| live.id));
+            let row_count =
+                segments.iter().map(|live| u64::from(live.segment.get_row_count())).sum();
+            let is_expensive = is_filter_expensive(&hidden.filter, row_count);
             let (searched, filter) =
                 (Snapshot { schema: snapshot.schema.clone(), segments }, hidden.filter.clone());
-            let plan = |reader| async move { find_matches(&searched, &reader, &filter).await };
+            let plan = |reader: Reader| async move {
+                if is_expensive {
+                    reader.move_to_pool().await;
+                }
+                find_matches(&searched, &reader, &filter).await
+            };
             let found = executor.run_plan(plan).await?.into_iter().map(Arc::new);
             let updated = Arc::make_mut(&mut matches);
             updated.retain(|id, _| snapshot.segments.iter().any(|live| live.id == *id));

@@ -7,6 +7,7 @@ pub(crate) mod held_snapshot;
 mod hidden_rows;
 pub(crate) mod metadata;
 mod missing_segments;
+pub(crate) mod parsing;
 mod recall;
 mod restore_points;
 mod scatter;
@@ -14,7 +15,7 @@ pub(crate) mod worker;
 
 use std::sync::Arc;
 
-use coldtier_index::model::{IndexError, QueryRequest};
+use coldtier_index::model::{Filter, IndexError, QueryRequest};
 use coldtier_index::query::{self, QueryResponse};
 use coldtier_runtime::{BlockingClass, MemoryBudgets, Runtime, Ticket};
 use coldtier_storage::{Activity, RequestContext, Storage};
@@ -23,6 +24,8 @@ use parking_lot::Mutex;
 use self::audit::{AuditState, apply_depth_level};
 use self::cost::is_expensive;
 use self::held_snapshot::ShadowValueCache;
+use self::hidden_rows::{HiddenRowCache, bind_hidden_rows};
+use self::worker::UnitWorker;
 use crate::commit::Committer;
 use crate::compaction::Compactor;
 use crate::environment::Environment;
@@ -64,6 +67,7 @@ pub(crate) struct QueryService {
     memory: MemoryBudgets,
     audit_state: Mutex<AuditState>,
     shadow_values: ShadowValueCache,
+    hidden_rows: Arc<HiddenRowCache>,
 }
 
 impl QueryService {
@@ -74,6 +78,7 @@ impl QueryService {
         retention: &Arc<Retention>,
         compactor: &Arc<Compactor>,
         committer: &Arc<Committer>,
+        unit_worker: &UnitWorker,
     ) -> Arc<Self> {
         Arc::new(Self {
             config: environment.config.clone(),
@@ -91,14 +96,16 @@ impl QueryService {
             memory: environment.memory.clone(),
             audit_state: Mutex::default(),
             shadow_values: ShadowValueCache::new(&environment.runtime),
+            hidden_rows: unit_worker.hidden_rows.clone(),
         })
     }
 
-    /// Implements [`crate::Engine::execute_query`].
+    /// Implements [`crate::Engine::query_visible_rows`].
     pub(crate) async fn execute_query(
         self: &Arc<Self>,
         name: &NamespaceName,
         request: QueryRequest,
+        visible_rows: Option<&Filter>,
         mut consistency: Consistency,
     ) -> Result<QueryOutcome> {
         let minimum = consistency.min_snapshot_version;
@@ -124,7 +131,8 @@ impl QueryService {
                 self.head_cache.load_head(&namespace, consistency, &context).await?;
             context.counters.record_duration(Activity::HeadWait, self.runtime.now() - started_at);
             let read = |visible| {
-                self.query_head(&namespace, visible, &request, consistency.pinned_version, &context)
+                let query = (&request, visible_rows);
+                self.query_head(&namespace, visible, query, consistency.pinned_version, &context)
             };
             let attempt = loaded.read_rows(read).await?;
             statistics.add_statistics(attempt.statistics);
@@ -197,12 +205,12 @@ impl QueryService {
         Ok(namespace)
     }
 
-    /// Runs `request` on `visible`, or on the pinned head with `pinned_version`.
+    /// Runs `query` on `visible`, or on the pinned head with `pinned_version`.
     async fn query_head(
         &self,
         namespace: &Namespace,
         visible: VisibleHead,
-        request: &Arc<QueryRequest>,
+        query: (&Arc<QueryRequest>, Option<&Filter>),
         pinned_version: Option<u64>,
         context: &RequestContext,
     ) -> Result<QueryAttempt> {
@@ -213,12 +221,12 @@ impl QueryService {
         };
         let mut statistics = ReadStatistics::default();
         let mode = ReadMode::Foreground;
-        let result = self.run_query(name, &stored, request, mode, context, &mut statistics).await;
+        let result =
+            self.run_visible_query(name, &stored, query, mode, context, &mut statistics).await;
         Ok(QueryAttempt { stored, result, statistics })
     }
 
-    /// Runs `request` on `stored`, here or on its workers. It adds to `statistics` its rounds, and
-    /// the reads that `context` does not count.
+    /// Like [`Self::run_visible_query`], on all rows.
     async fn run_query(
         &self,
         name: &NamespaceName,
@@ -228,11 +236,35 @@ impl QueryService {
         context: &RequestContext,
         statistics: &mut ReadStatistics,
     ) -> Result<QueryResponse> {
+        self.run_visible_query(name, stored, (request, None), mode, context, statistics).await
+    }
+
+    /// Runs `request` on the `visible_rows` of `stored`, here or on its workers. It adds to
+    /// `statistics` its rounds, and the reads that `context` does not count.
+    async fn run_visible_query(
+        &self,
+        name: &NamespaceName,
+        stored: &Arc<StoredHead>,
+        (request, visible_rows): (&Arc<QueryRequest>, Option<&Filter>),
+        mode: ReadMode,
+        context: &RequestContext,
+        statistics: &mut ReadStatistics,
+    ) -> Result<QueryResponse> {
         let contents = stored.head.get_contents(name)?;
+        let mut hidden_rows = None;
+        if let Some(visible_rows) = visible_rows {
+            let filter = Filter::Not(Box::new(visible_rows.clone()));
+            let bind = bind_hidden_rows(&self.runtime, &contents.schema, filter);
+            hidden_rows = Some(Box::pin(bind).await?);
+        }
         let request = &*apply_depth_level(request, contents.search_depth_level);
         if self.may_scatter(contents, request) {
-            let query =
-                self.scatter_query((name, stored), request, (mode, context.deadline), statistics);
+            let query = self.scatter_query(
+                (name, stored),
+                (request, &hidden_rows),
+                (mode, context.deadline),
+                statistics,
+            );
             if let Some(response) = Box::pin(query).await? {
                 return Ok(response);
             }
@@ -245,8 +277,15 @@ impl QueryService {
             let is_owner = self.ownership.get_confirmed_period(name.compute_slot()).is_some();
             self.segment_reader.record_segment_use(&contents.segments, &executor, is_owner);
         }
+        let mut visible_snapshot = None;
+        if let Some(hidden) = &hidden_rows {
+            let snapshot = contents.create_snapshot();
+            let search = self.hidden_rows.hide_rows(&snapshot, hidden, &mut executor);
+            visible_snapshot = Some(Box::pin(search).await?);
+        }
         let create_future = |reader| {
-            let (snapshot, request) = (contents.create_snapshot(), request.clone());
+            let snapshot = visible_snapshot.clone().unwrap_or_else(|| contents.create_snapshot());
+            let request = request.clone();
             async move { query::execute_query(&snapshot, &reader, &request).await }
         };
         let result = executor.run_restartable_plan(create_future).await;

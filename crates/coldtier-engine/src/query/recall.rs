@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use coldtier_index::model::bind::bind_query;
 use coldtier_index::model::{
-    Filter, IndexError, Projection, Query, QueryRequest, Ranking, RowQuery, Value, VectorQuery,
+    Filter, IndexError, PatternPermit, Projection, Query, QueryRequest, Ranking, RowQuery, Value,
+    VectorQuery,
 };
 use coldtier_index::plan::{Reader, try_join_all};
 use coldtier_index::query::{self, QueryResponse, QueryResult, find_rows_with_vectors};
@@ -67,8 +68,12 @@ impl QueryService {
             if has_workers {
                 return Ok((queries, Vec::new()));
             }
-            let filter_bytes =
-                queries.first().map(|query| estimate_filter_bytes(&snapshot, &request, query));
+            let estimate = |permit: &_| {
+                queries
+                    .first()
+                    .map(|query| estimate_filter_bytes(&snapshot, &request, query, permit))
+            };
+            let filter_bytes = Reader::run_parser(&reader, estimate).await;
             let comparison_bytes = comparison_bytes + filter_bytes.transpose()?.unwrap_or(0);
             let mut samples = Vec::new();
             // The samples of a batch share the rounds of one exhaustive read.
@@ -162,11 +167,12 @@ fn estimate_filter_bytes(
     snapshot: &Snapshot,
     request: &RecallRequest,
     query: &VectorQuery,
+    permit: &PatternPermit,
 ) -> Result<usize, IndexError> {
     let search =
         build_search(Ranking::ApproximateNearest(query.clone()), request.filter.clone(), 1);
     let mut byte_count = request.operand_bytes;
-    bind_query(&snapshot.schema, &search, |size| {
+    bind_query(&snapshot.schema, &search, permit, |size| {
         byte_count += 2 * size.pattern_bytes + BYTES_PER_OPERATOR * size.operator_count;
         Ok(())
     })?;

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coldtier_index::model::QueryRequest;
-use coldtier_index::query::{BoundRequest, QueryResponse};
-use coldtier_runtime::{BlockingClass, Instant};
+use coldtier_index::query::{BoundRequest, HiddenRows, QueryResponse};
+use coldtier_runtime::Instant;
 
 use super::QueryService;
 use super::cost::is_binding_expensive;
+use super::parsing::run_parser;
 use crate::head::{Contents, StoredHead};
 use crate::unit::UnitRule;
 use crate::unit::scan::{count_scan_parts, is_divisible};
@@ -27,15 +28,16 @@ impl QueryService {
     pub(super) async fn scatter_query(
         &self,
         (name, stored): (&NamespaceName, &Arc<StoredHead>),
-        request: &Arc<QueryRequest>,
+        (request, hidden_rows): (&Arc<QueryRequest>, &Option<HiddenRows>),
         (mode, deadline): (ReadMode, Instant),
         statistics: &mut ReadStatistics,
     ) -> Result<Option<QueryResponse>> {
         let Some(client) = self.segment_reader.get_unit_client() else { return Ok(None) };
-        let (head, request) = self.prepare_units(name, stored, request).await?;
+        let (head, mut request) = self.prepare_units(name, stored, request).await?;
         if head.is_single_unit() {
             return Ok(None);
         }
+        request.hidden_rows.clone_from(hidden_rows);
         client.scatter_query(head, Arc::new(request), mode, deadline, statistics).await.map(Some)
     }
 
@@ -50,18 +52,18 @@ impl QueryService {
         head.has_workers = self.segment_reader.select_workers(stored.head.get_segments()).is_some();
         let (request, part_bytes) = (request.clone(), self.config.scan_part_bytes);
         let is_expensive = is_binding_expensive(&request);
-        let prepare = move || -> Result<_> {
-            let contents = head.stored.head.get_contents(&head.name)?;
-            let bound = BoundRequest::bind(&contents.schema, &request, || Ok(()))?;
-            head.part_counts = match is_divisible(&request) {
-                true => count_scan_parts(contents, head.rule, bound.get_request(), part_bytes),
+        let (name, stored, rule) = (name.clone(), stored.clone(), head.rule);
+        let prepare = move |permit: &_| -> Result<_> {
+            let contents = stored.head.get_contents(&name)?;
+            let bound = BoundRequest::bind(&contents.schema, &request, permit, || Ok(()))?;
+            let part_counts = match is_divisible(&request) {
+                true => count_scan_parts(contents, rule, bound.get_request(), part_bytes, permit),
                 false => BTreeMap::new(),
             };
-            Ok((head, bound))
+            Ok((part_counts, bound))
         };
-        match is_expensive {
-            true => self.runtime.run_blocking(BlockingClass::Foreground, prepare).await,
-            false => prepare(),
-        }
+        let (part_counts, bound) = run_parser(&self.runtime, is_expensive, prepare).await?;
+        head.part_counts = part_counts;
+        Ok((head, bound))
     }
 }

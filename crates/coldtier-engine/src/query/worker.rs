@@ -83,7 +83,7 @@ pub struct UnitWorker {
     head_cache: Arc<HeadCache>,
     segment_reader: Arc<SegmentReader>,
     known_units: KnownUnits,
-    hidden_rows: HiddenRowCache,
+    pub(super) hidden_rows: Arc<HiddenRowCache>,
     /// By tenant.
     read_windows: ExpiringMap<u64, ReadWindow>,
     sessions: ExpiringMap<SessionKey, UnitSession>,
@@ -104,7 +104,7 @@ impl UnitWorker {
             head_cache: head_cache.clone(),
             segment_reader: segment_reader.clone(),
             known_units: KnownUnits::new(runtime, config.head_cache_bytes),
-            hidden_rows: HiddenRowCache::new(runtime),
+            hidden_rows: HiddenRowCache::new(runtime).into(),
             read_windows: ExpiringMap::new(runtime, READ_WINDOW_LIFETIME, READ_WINDOW_COUNT_MAX),
             sessions: ExpiringMap::new(runtime, SESSION_LIFETIME, session_capacity_bytes),
             session_capacity_bytes,

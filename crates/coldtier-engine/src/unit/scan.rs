@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use coldtier_index::model::{Filter, Predicate, Query, QueryRequest, Ranking};
+use coldtier_index::model::{Filter, PatternPermit, Predicate, Query, QueryRequest, Ranking};
 use coldtier_index::query::estimate_scan_size;
 use coldtier_index::segment::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -58,10 +58,11 @@ pub(crate) fn count_scan_parts(
     rule: UnitRule,
     request: &QueryRequest,
     part_bytes: u64,
+    permit: &PatternPermit,
 ) -> BTreeMap<u128, u32> {
     let segments = contents.segments.iter().filter(|segment| rule.is_unit(segment));
     let sizes = Vec::from_iter(segments.map(|segment| {
-        (segment.id, estimate_scan_size(&contents.schema, &segment.live.segment, request))
+        (segment.id, estimate_scan_size(&contents.schema, &segment.live.segment, request, permit))
     }));
     let part_bytes = part_bytes.max(sizes.iter().map(|size| size.1).sum::<u64>() / PART_COUNT_MAX);
     let counts = sizes.into_iter().map(|(id, size)| (id, (size / part_bytes.max(1)) as u32));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_index::model::bind::bind_write_and_free_upserts;
-use coldtier_index::model::{BoundWrite, Document, Schema, WriteRequest};
+use coldtier_index::model::{BoundWrite, Document, PatternPermit, Schema, WriteRequest};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestClass, RequestContext};
 use parking_lot::Mutex;
@@ -185,8 +185,10 @@ impl Writer {
         let WriteRequest { return_affected_ids, disable_backpressure, .. } = request;
         let (base_schema, version) = (target.create_schema(), target.get_format_version()?);
         let bind = move || {
+            let permit = &PatternPermit::assume_pool_thread();
             let (schema, mut bound) =
-                bind_write_and_free_upserts(Some(&base_schema), &mut request, version).ok()?;
+                bind_write_and_free_upserts(Some(&base_schema), &mut request, version, permit)
+                    .ok()?;
             let hashes = WriteSet::new(&request, &bound, Some(&base_schema), &schema)
                 .into_upsert_hashes()?;
             let documents = std::mem::take(&mut bound.upserts);

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::bind::{bind_write, bind_write_and_free_upserts};
-use coldtier_index::model::{Document, IndexError, Schema, WriteRequest};
+use coldtier_index::model::{Document, IndexError, PatternPermit, Schema, WriteRequest};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestContext;
 use futures::future::try_join;
@@ -54,12 +54,13 @@ impl WriteInput {
         self,
         base_schema: Option<&Schema>,
         version: FormatVersion,
+        permit: &PatternPermit,
     ) -> Result<(Arc<Schema>, RowOperations, Vec<Document>), IndexError> {
         let Self { mut request, position, .. } = self;
         let (schema, mut bound) = match Arc::get_mut(&mut request) {
-            Some(request) => bind_write_and_free_upserts(base_schema, request, version)?,
+            Some(request) => bind_write_and_free_upserts(base_schema, request, version, permit)?,
             // A serial write may be bound again.
-            None => bind_write(base_schema, &request, version)?,
+            None => bind_write(base_schema, &request, version, permit)?,
         };
         if let Some(position) = position {
             position.set_write_set(WriteSet::new(&request, &bound, base_schema, &schema));
@@ -103,8 +104,9 @@ impl Writer {
             let (base_schema, runner) =
                 (base_schema.clone(), self.segment_writer.local_runner.clone());
             move |caller| {
+                let permit = &PatternPermit::assume_pool_thread();
                 let (schema, operations, documents) =
-                    input.bind_request(base_schema.as_deref(), options.format_version)?;
+                    input.bind_request(base_schema.as_deref(), options.format_version, permit)?;
                 let reservation = Box::new(reservation);
                 let upserts = if documents.is_empty() {
                     Upserts::Empty

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use coldtier_index::model::{QueryRequest, Result};
+use coldtier_index::model::{PatternPermit, QueryRequest, Result};
 use coldtier_index::plan::Reader;
 use coldtier_index::query::{
     BoundRequest, QueryResponse, QueryUnit, Task, TaskOutput, UnitSession, coordinate_query,
@@ -32,7 +32,12 @@ pub(crate) async fn execute_in_units(
     reader: &Reader,
     request: &QueryRequest,
 ) -> Result<QueryResponse> {
-    let request = Arc::new(BoundRequest::bind(&snapshot.schema, request, || Ok(()))?);
+    let request = Arc::new(BoundRequest::bind(
+        &snapshot.schema,
+        request,
+        &PatternPermit::assume_pool_thread(),
+        || Ok(()),
+    )?);
     let create_unit = |live: &LiveSegment| {
         let unit = Snapshot { schema: snapshot.schema.clone(), segments: vec![live.clone()] };
         SessionUnit(Some(UnitSession::new(Arc::new(unit), reader.clone(), request.clone())).into())

@@ -173,6 +173,7 @@ mod tests {
     fn build_of_an_encrypted_namespace_spills_no_plaintext() {
         use crate::build::SegmentBuilder;
         use crate::format::FormatVersion;
+        use crate::model::PatternPermit;
         use crate::model::bind::bind_write;
         use crate::model::{UntypedRow, Value, WriteRequest};
 
@@ -187,7 +188,8 @@ mod tests {
             };
             let upserts = (0..4000).map(create_row).collect();
             let request = WriteRequest { upserts, encryption, ..WriteRequest::default() };
-            let (schema, write) = bind_write(None, &request, version).unwrap();
+            let (schema, write) =
+                bind_write(None, &request, version, &PatternPermit::assume_pool_thread()).unwrap();
             let mut builder =
                 SegmentBuilder::new(schema.into(), version, Some(directory.path().into()));
             write.upserts.iter().for_each(|document| builder.add_document(document).unwrap());

@@ -1,5 +1,7 @@
 //! Limits on schemas, documents and queries. A request that exceeds one is invalid.
 
+use super::{IndexError, Result};
+
 /// Attributes in a schema, not counting the id.
 pub const ATTRIBUTE_COUNT_MAX: usize = 1024;
 /// Bytes in an attribute name or a label.
@@ -72,3 +74,11 @@ pub const SHADOWED_VALUE_COUNT_MAX: usize = RESULT_ROW_COUNT_MAX;
 
 /// The logical size of those values.
 pub const SHADOWED_BYTES_MAX: usize = 1 << 20;
+
+pub(super) fn check_limit(quantity: &str, actual: usize, maximum: usize) -> Result<()> {
+    if actual > maximum {
+        let message = format!("{quantity} is {actual}, expected at most {maximum}");
+        return Err(IndexError::InvalidRequest(message));
+    }
+    Ok(())
+}

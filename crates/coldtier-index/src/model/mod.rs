@@ -19,6 +19,7 @@ pub use aggregate::*;
 pub use error::*;
 pub use filter::*;
 pub use highlight::*;
+pub use pattern::{PatternPermit, is_simple_glob};
 pub use query::*;
 pub use schema::*;
 pub use text_form::*;

@@ -11,28 +11,6 @@ pub struct QueryRequest {
     pub fusion: Option<RankFusion>,
 }
 
-impl QueryRequest {
-    /// Restricts each subquery to the rows that also match `filter`.
-    pub fn add_filter(&mut self, filter: &Filter) {
-        for query in &mut self.queries {
-            let (Query::Rows(RowQuery { filter: own, .. })
-            | Query::Aggregate(AggregateQuery { filter: own, .. })) = query;
-            *own = Some(match own.take() {
-                Some(own) => Filter::And(vec![filter.clone(), own]),
-                None => filter.clone(),
-            });
-        }
-    }
-
-    /// Reports whether a result depends on rows that fail the filters, through the statistics of BM25.
-    pub fn has_statistics(&self) -> bool {
-        self.queries.iter().filter_map(Query::as_rows).any(|query| {
-            matches!(&query.ranking, Ranking::Score(score) if score.has_statistics())
-                || query.iter_computed_scores().any(Score::has_statistics)
-        })
-    }
-}
-
 /// Reciprocal rank fusion: a row scores the sum of `weight / (rank_constant + rank)`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RankFusion {
@@ -221,10 +199,6 @@ impl Score {
             | Self::Decay(score, _) => std::slice::from_ref(score),
             Self::Bm25(..) | Self::Filter(_) | Self::Attribute(_) => &[],
         }
-    }
-
-    fn has_statistics(&self) -> bool {
-        matches!(self, Self::Bm25(..)) || self.get_operands().iter().any(Self::has_statistics)
     }
 
     /// Counts this operator and the nested ones.

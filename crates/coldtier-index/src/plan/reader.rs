@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::name::{DataLocation, SegmentName};
-use crate::model::{IndexError, Result};
+use crate::model::{IndexError, PatternPermit, Result};
 
 /// Segment bytes that are available without waiting.
 pub trait SegmentCache: Send + Sync {
@@ -216,8 +216,24 @@ impl Reader {
         if self.counters.nanoseconds.fetch_add(nanoseconds, Ordering::Relaxed) + nanoseconds
             > UNPAUSED_WORK_MAX
         {
-            self.pause_if(|state| !state.has_paused).await;
+            self.move_to_pool().await;
         }
+    }
+
+    /// Pauses the plan unless it has paused before. Its driver then runs it on a pool.
+    pub async fn move_to_pool(&self) {
+        self.pause_if(|state| !state.has_paused).await;
+    }
+
+    /// Runs `parse`, which may parse patterns. The plan moves to a pool if one of them needs that.
+    pub async fn run_parser<T>(&self, parse: impl Fn(&PatternPermit) -> T) -> T {
+        if !self.state.lock().has_paused {
+            if let Some(output) = PatternPermit::try_inline(&parse) {
+                return output;
+            }
+            self.move_to_pool().await;
+        }
+        parse(&PatternPermit::assume_pool_thread())
     }
 
     pub(crate) fn record_scanned_codes(&self, code_count: usize) {

@@ -36,6 +36,8 @@ pub(super) struct RequestMemory {
     result_overhead_bytes: AtomicUsize,
     /// The memory of the running subqueries that grows with their operands.
     working_bytes: AtomicUsize,
+    /// The part of `working_bytes` that depends on the segments, and so on rows that are not live.
+    layout_bytes: AtomicUsize,
     /// The subqueries that share rounds; 0 counts as 1.
     joined_query_count: AtomicUsize,
     pub(super) columns: SharedColumns,
@@ -49,6 +51,7 @@ impl RequestMemory {
     /// Follows the end of all running subqueries.
     pub(super) fn release_working_memory(&self) {
         self.working_bytes.store(0, Ordering::Relaxed);
+        self.layout_bytes.store(0, Ordering::Relaxed);
         self.columns.clear();
     }
 
@@ -132,6 +135,12 @@ impl Context<'_> {
         self.reader.check_cancellation()
     }
 
+    /// Like [`Self::reserve_memory`], for a `size` that depends on the segments or on deleted rows.
+    pub(super) async fn reserve_layout_memory(self, size: usize) -> Result<()> {
+        self.memory.layout_bytes.fetch_add(size, Ordering::Relaxed);
+        self.reserve_memory(size).await
+    }
+
     /// Like [`Self::reserve_memory`], for memory that the row count bounds. Only joined subqueries fail.
     pub(super) async fn reserve_hit_memory(self, size: usize) -> Result<()> {
         if self.memory.joined_query_count.load(Ordering::Relaxed) > 1 {
@@ -151,7 +160,8 @@ impl Context<'_> {
         let pending_count = size.operator_count.min(BATCH_OPERATOR_COUNT_MAX);
         let pending_bytes = pending_count * self.snapshot.segments.len() * PENDING_OPERATOR_BYTES;
         // The segment count must not decide whether a query is valid.
-        self.reserve_memory(2 * size.pattern_bytes + pending_bytes.min(WORKING_BYTES_MAX / 8)).await
+        self.reserve_layout_memory(pending_bytes.min(WORKING_BYTES_MAX / 8)).await?;
+        self.reserve_memory(2 * size.pattern_bytes).await
     }
 
     pub(super) fn check_working_memory(self) -> Result<()> {
@@ -159,10 +169,20 @@ impl Context<'_> {
         if size <= WORKING_BYTES_MAX {
             return Ok(());
         }
+        let get_limit = |row_count| WORKING_BYTES_MAX + WORKING_BYTES_PER_ROW * row_count;
+        let (segments, stored_count) = (&self.snapshot.segments, self.count_stored_rows());
+        if !segments.iter().any(|live| live.hides_rows) {
+            return check_working_size(size, get_limit(stored_count));
+        }
+        // A client chooses the size of its operands to the byte. With one limit for both parts, it
+        // could measure the hidden rows by the size at which its query fails.
+        let deleted_count: usize = segments.iter().map(|live| live.deleted.len() as usize).sum();
+        let layout_size = self.memory.layout_bytes.load(Ordering::Relaxed);
         check_working_size(
-            size,
-            WORKING_BYTES_MAX + WORKING_BYTES_PER_ROW * self.count_stored_rows(),
-        )
+            size - layout_size,
+            get_limit(stored_count.saturating_sub(deleted_count)),
+        )?;
+        check_working_size(layout_size, get_limit(stored_count))
     }
 
     /// Includes deleted rows.
@@ -171,11 +191,12 @@ impl Context<'_> {
     }
 }
 
+/// The error omits `size_max`, which may depend on hidden rows.
 pub(super) fn check_working_size(size: usize, size_max: usize) -> Result<()> {
     if size > size_max {
         return Err(IndexError::InvalidRequest(format!(
-            "the query needs over {size_max} bytes of memory; use fewer operators, tokens or \
-             highlights, or fewer rows with long keys"
+            "the query needs over {WORKING_BYTES_MAX} bytes of memory; use fewer operators, tokens \
+             or highlights, or fewer rows with long keys"
         )));
     }
     Ok(())

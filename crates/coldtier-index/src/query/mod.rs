@@ -68,7 +68,7 @@ pub use self::vector_presence::find_rows_with_vectors;
 pub use self::vector_search::{
     Neighbor, SearchBounds, SearchReport, SearchStep, VectorSearch, search_vectors,
 };
-use crate::model::{Document, Filter, QueryRequest, Result, Schema};
+use crate::model::{Document, Filter, PatternPermit, QueryRequest, Result, Schema};
 use crate::plan::Reader;
 use crate::segment::Snapshot;
 
@@ -78,7 +78,10 @@ pub async fn execute_query(
     reader: &Reader,
     request: &QueryRequest,
 ) -> Result<QueryResponse> {
-    let bound = &BoundRequest::bind(&snapshot.schema, request, || reader.check_cancellation())?;
+    let check_cancellation = || reader.check_cancellation();
+    let bind =
+        |permit: &_| BoundRequest::bind(&snapshot.schema, request, permit, check_cancellation);
+    let bound = &reader.run_parser(bind).await?;
     let request = &bound.request;
     {
         let memory = UnitMemory::default();
@@ -139,8 +142,8 @@ pub struct Condition<'a>(CompiledFilter<'a>);
 
 impl<'a> Condition<'a> {
     /// Compiles the bound `filter`.
-    pub fn compile(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
-        CompiledFilter::compile_bounded(schema, filter).map(Self)
+    pub fn compile(schema: &'a Schema, filter: &'a Filter, permit: &PatternPermit) -> Result<Self> {
+        CompiledFilter::compile_bounded(schema, filter, permit).map(Self)
     }
 
     /// Reports whether `current` satisfies the condition. `new` supplies the values of `$ref_new`,

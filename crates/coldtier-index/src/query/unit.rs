@@ -23,7 +23,9 @@ use super::task::{QueryUnit, RowAddress, ScoreScope, Task, TaskOutput, create_mi
 use super::values::read_key_tuples;
 use super::vector_search::{Peers, SearchBounds};
 use crate::model::bind::{ExpressionSize, bind_query};
-use crate::model::{Filter, Id, Query, QueryRequest, Ranking, Result, RowQuery, Schema};
+use crate::model::{
+    Filter, Id, PatternPermit, Query, QueryRequest, Ranking, Result, RowQuery, Schema,
+};
 use crate::plan::{Reader, try_join_all};
 use crate::segment::Snapshot;
 
@@ -38,7 +40,7 @@ pub struct BoundRequest {
 }
 
 /// Rows that a query treats as deleted. Unlike a filter, that also removes them from its statistics.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct HiddenRows {
     /// The bound filter that matches them.
     pub filter: Filter,
@@ -51,10 +53,11 @@ impl BoundRequest {
     pub fn bind(
         schema: &Schema,
         request: &QueryRequest,
+        permit: &PatternPermit,
         check_cancellation: impl Fn() -> Result<()>,
     ) -> Result<Self> {
         let mut sizes = Vec::new();
-        let request = bind_query(schema, request, |size| {
+        let request = bind_query(schema, request, permit, |size| {
             sizes.push(size);
             check_cancellation()
         })?;

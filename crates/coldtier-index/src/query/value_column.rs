@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::model::{IndexError, Result, ScalarType, Value};
-use crate::segment::{ColumnValues, Dictionary, Field, decode_key};
+use crate::segment::{ColumnValues, Dictionary, Field, LiveSegment, decode_key};
 
 /// Finding one key by its rank costs about as much as decoding this many in sequence.
 const LOOKUP_COST: usize = 16;
@@ -85,12 +85,32 @@ impl<T: Number> ValueColumn<T> {
             remainders_by_element: None,
         };
         let term_count = column.dictionary.get_term_count();
-        for element in [term_count.min(1), term_count] {
-            if column.find_value::<i128>(element)?.abs() >= LARGE_INTEGER_MIN as i128 {
-                column.remainders_by_element = Some(OnceLock::new());
+        column.detect_large_integers([term_count.min(1), term_count])?;
+        Ok(column)
+    }
+
+    /// Lets only the live rows decide [`Self::has_large_integers`], which changes the rounding of scores.
+    pub(super) fn ignore_deleted_integers(mut self, live: &LiveSegment) -> Result<Self> {
+        if let Some(rows) = live.get_live_rows().filter(|_| self.has_large_integers()) {
+            let ranks = rows.ones().filter_map(|ordinal| self.ranks.get(ordinal as u32));
+            let extremes = ranks.fold(None, |extremes: Option<[u32; 2]>, rank| {
+                Some(extremes.map_or([rank; 2], |[min, max]| [min.min(rank), max.max(rank)]))
+            });
+            self.detect_large_integers(
+                extremes.map_or([0; 2], |ranks| ranks.map(|rank| rank + 1)),
+            )?;
+        }
+        Ok(self)
+    }
+
+    fn detect_large_integers(&mut self, extreme_elements: [u32; 2]) -> Result<()> {
+        self.remainders_by_element = None;
+        for element in extreme_elements {
+            if self.find_value::<i128>(element)?.abs() >= LARGE_INTEGER_MIN as i128 {
+                self.remainders_by_element = Some(OnceLock::new());
             }
         }
-        Ok(column)
+        Ok(())
     }
 
     pub(super) fn has_large_integers(&self) -> bool {

@@ -51,6 +51,8 @@ pub struct LiveSegment {
     pub segment: Arc<Segment>,
     /// The ordinals that are not live.
     pub deleted: Arc<RoaringBitmap>,
+    /// Whether the result of a query must not depend on `deleted`, even if that is empty.
+    pub(crate) hides_rows: bool,
     cache: Arc<DeletionCache>,
 }
 
@@ -76,7 +78,7 @@ struct CachedTotals {
 impl LiveSegment {
     /// Returns `segment` without the `deleted` ordinals.
     pub fn new(id: SegmentId, segment: Arc<Segment>, deleted: Arc<RoaringBitmap>) -> Self {
-        Self { id, segment, deleted, cache: Arc::default() }
+        Self { id, segment, deleted, hides_rows: false, cache: Arc::default() }
     }
 
     /// Returns this segment under another `id`.
@@ -99,6 +101,7 @@ impl LiveSegment {
             id: self.id,
             segment: self.segment.clone(),
             deleted: Arc::new(&*self.deleted | newly_deleted),
+            hides_rows: self.hides_rows,
             cache: Arc::new(DeletionCache { live_rows, totals, deleted_postings, parent: None }),
         }
     }
@@ -108,16 +111,17 @@ impl LiveSegment {
     pub fn hide_rows(&self, ordinals: &RoaringBitmap) -> Self {
         let hidden = ordinals - &*self.deleted;
         if hidden.is_empty() {
-            return self.clone();
+            return Self { hides_rows: true, ..self.clone() };
         }
         if hidden.len() > SUBTRACTED_ROW_COUNT_MAX {
-            return self.without_rows(&hidden);
+            return Self { hides_rows: true, ..self.without_rows(&hidden) };
         }
         let parent = Some((self.clone(), hidden.iter().collect()));
         Self {
             id: self.id,
             segment: self.segment.clone(),
             deleted: Arc::new(hidden | &*self.deleted),
+            hides_rows: true,
             cache: Arc::new(DeletionCache { parent, ..DeletionCache::default() }),
         }
     }
@@ -135,8 +139,7 @@ impl LiveSegment {
             deleted.insert_range(excluded);
         }
         let cache = DeletionCache { live_rows: live_rows.into(), ..DeletionCache::default() };
-        let (id, segment) = (self.id, self.segment.clone());
-        Self { id, segment, deleted: Arc::new(deleted), cache: Arc::new(cache) }
+        Self { deleted: Arc::new(deleted), cache: Arc::new(cache), ..self.clone() }
     }
 
     /// Returns the rows that are not deleted, or `None` if that is all of them.

@@ -83,7 +83,7 @@ impl Api {
     }
 
     /// Returns a token for `body` within the permissions of `grant`, and the time of its expiry.
-    pub(super) fn issue_token(&self, grant: &Grant, body: &[u8]) -> Result<(String, i64)> {
+    pub(super) async fn issue_token(&self, grant: &Grant, body: &[u8]) -> Result<(String, i64)> {
         let reject_size = |size| {
             ApiError::reject_value(format_args!(
                 "the token needs over {size} bytes, expected at most {TOKEN_BYTES_MAX}; filter by a \
@@ -112,17 +112,18 @@ impl Api {
         }
         let expires_at_ms = self.runtime.get_unix_time_ms() + i64::from(lifetime) * 1000;
         let claims = Claims { key: grant.get_key_id(), expires_at_ms, namespaces, filters };
-        if let Some(filter) = claims.parse_filter()? {
-            check_token_filter(&filter)
-                .map_err(|e| ApiError::reject_value(e).add_context("filters"))?;
-        }
         let payload =
             URL_SAFE_NO_PAD.encode(serde_json::to_vec(&claims).map_err(ApiError::reject_value)?);
         let tag = URL_SAFE_NO_PAD.encode(self.compute_tag(grant, &payload)?);
-        match format!("{TOKEN_PREFIX}{payload}.{tag}") {
-            token if token.len() > TOKEN_BYTES_MAX => Err(reject_size(token.len() - 1)),
-            token => Ok((token, expires_at_ms)),
+        let token = format!("{TOKEN_PREFIX}{payload}.{tag}");
+        if token.len() > TOKEN_BYTES_MAX {
+            return Err(reject_size(token.len() - 1));
         }
+        if let Some(filter) = claims.parse_filter()? {
+            let check = self.engine.run_parser(false, move |p| check_token_filter(&filter, p));
+            check.await.map_err(|error| ApiError::reject_value(error).add_context("filters"))?;
+        }
+        Ok((token, expires_at_ms))
     }
 
     fn verify_token(&self, token: &str) -> Result<Grant> {

@@ -41,7 +41,7 @@ pub(crate) struct UnionQuery<'a> {
     /// At least one, in the order of their names.
     pub(crate) targets: Vec<UnionTarget>,
     pub(crate) request: Arc<QueryRequest>,
-    /// The filter of the client's token, which `request` already has.
+    /// The filter of the client's token.
     pub(crate) visible_rows: Option<&'a Filter>,
     /// The namespace for which the request was routed to this node.
     pub(crate) served_name: Option<&'a NamespaceName>,

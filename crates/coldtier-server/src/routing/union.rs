@@ -5,13 +5,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::body::to_bytes;
 use bytes::Bytes;
-use coldtier_cluster::{Incarnation, encode_message};
+use coldtier_cluster::Incarnation;
 use coldtier_engine::{Consistency, NamespaceName};
 use coldtier_runtime::Ticket;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use http::{HeaderMap, Request, header};
-use serde::de::DeserializeOwned;
 
 use super::read::FailedNodes;
 use super::{NamespaceRequest, Routing};
@@ -38,8 +37,9 @@ impl UnionService for Routing {
         consistency: Consistency,
         ticket: &Ticket,
     ) -> Result<Bytes, ApiError> {
-        let open = self.sessions.open_session(name, decode_body(body)?, consistency, ticket);
-        Ok(encode_message(&open.await?))
+        let request = postcard::from_bytes(body).map_err(report_invalid_body)?;
+        let open = self.sessions.open_session(name, request, consistency, ticket);
+        Ok(open.await?.encode_body())
     }
 }
 
@@ -69,7 +69,7 @@ impl SessionRouter for Arc<Routing> {
             let (parts, body) = routing.route_read(request, None).await.into_parts();
             let body = to_bytes(body, usize::MAX).await.expect("a response is in memory");
             match parts.status.is_success() {
-                true => decode_body(&body),
+                true => OpenedSession::decode_body(&body).map_err(report_invalid_body),
                 false => Err(ApiError::from_response(parts.status, &body)),
             }
         }
@@ -77,8 +77,6 @@ impl SessionRouter for Arc<Routing> {
     }
 }
 
-fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
-    postcard::from_bytes(body).map_err(|error| {
-        ApiError::new(ErrorKind::Internal, format!("cannot decode the body of a session: {error}"))
-    })
+fn report_invalid_body(error: postcard::Error) -> ApiError {
+    ApiError::new(ErrorKind::Internal, format!("cannot decode the body of a session: {error}"))
 }

@@ -2,9 +2,10 @@
 //! format version 4.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_cluster::Member;
+use coldtier_cluster::{Member, encode_message};
 use coldtier_engine::{ReadStatistics, SnapshotSummary};
 use coldtier_index::model::{Filter, Value};
 use coldtier_index::query::{Task, TaskOutput};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct SessionRequest {
     /// An encoded `QueryRequest`.
     pub(crate) request: Bytes,
-    pub(crate) max_staleness: Option<std::time::Duration>,
+    pub(crate) max_staleness: Option<Duration>,
     /// The tenant that all sessions of the query share.
     pub(crate) tenant: u64,
     /// The query has so few namespaces that each may be loaded whole at its first use.
@@ -23,7 +24,7 @@ pub(crate) struct SessionRequest {
     /// If the namespace is an overlay, the attribute by which it shadows its base.
     pub(crate) shadow_attribute: Option<String>,
     pub(crate) hidden_rows: Option<Filter>,
-    /// A token's filter, which `request` already has. Other rows neither count nor shadow.
+    /// A token's filter. Other rows are hidden too, and do not shadow.
     pub(crate) visible_rows: Option<Filter>,
 }
 
@@ -37,6 +38,47 @@ pub(crate) struct OpenedSession {
     /// The distinct values of the shadow attribute.
     pub(crate) shadow_values: Arc<[Value]>,
     pub(crate) statistics: ReadStatistics,
+    /// It follows the other fields, where version 0.4.0 neither sends nor reads it.
+    #[serde(skip)]
+    pub(crate) ages: Option<SnapshotAges>,
+}
+
+/// How long before the response a snapshot was the current one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SnapshotAges {
+    /// Each of its writes had begun by then.
+    pub(crate) installation: Duration,
+    /// No other write had been acknowledged by then.
+    pub(crate) confirmation: Duration,
+}
+
+impl OpenedSession {
+    pub(crate) fn encode_body(&self) -> Bytes {
+        encode_message(&(self, self.ages))
+    }
+
+    pub(crate) fn decode_body(body: &[u8]) -> postcard::Result<Self> {
+        let (session, remainder) = postcard::take_from_bytes(body)?;
+        let ages = if remainder.is_empty() { None } else { postcard::from_bytes(remainder)? };
+        Ok(Self { ages, ..session })
+    }
+}
+
+/// Returns the filter of the rows that fail `visible_rows` or match `hidden_rows`.
+///
+/// It is idempotent, since both sides apply it: a server of version 0.4.0 reads `visible_rows` only
+/// for BM25, and a coordinator of that version leaves it to the server.
+pub(crate) fn add_invisible_rows(
+    hidden_rows: Option<Filter>,
+    visible_rows: Option<&Filter>,
+) -> Option<Filter> {
+    let Some(visible_rows) = visible_rows else { return hidden_rows };
+    let invisible_rows = Filter::Not(Box::new(visible_rows.clone()));
+    Some(match hidden_rows {
+        Some(Filter::Or(operands)) if operands.contains(&invisible_rows) => Filter::Or(operands),
+        Some(filter) if filter != invisible_rows => Filter::Or(vec![invisible_rows, filter]),
+        _ => invisible_rows,
+    })
 }
 
 #[derive(Debug, Serialize, Deserialize)]

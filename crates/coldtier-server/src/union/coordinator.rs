@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_cluster::{Incarnation, Member, encode_message};
-use coldtier_engine::{EngineError, NamespaceName, QueryOutcome, ReadStatistics};
+use coldtier_engine::{
+    EngineError, NamespaceName, QueryOutcome, ReadStatistics, is_binding_expensive,
+};
 use coldtier_index::model::Schema;
 use coldtier_index::query::{
     BoundRequest, MergedAttributes, QueryResponse, QueryUnit, coordinate_query,
 };
-use coldtier_runtime::{BlockingClass, Ticket};
+use coldtier_runtime::{Instant, Ticket};
 use futures::future::{BoxFuture, try_join_all};
 use http::HeaderMap;
 use parking_lot::Mutex;
@@ -19,7 +21,7 @@ use parking_lot::Mutex;
 use super::dispatch::{Dispatcher, Failure, Participant};
 use super::sessions::{REQUEST_COPY_BYTES_MAX, Sessions};
 use crate::api::{ApiError, ErrorKind, UnionOutcome, UnionQuery, UnionTarget};
-use crate::rpc::{OpenedSession, PeerMessage, SessionMessage, SessionRequest};
+use crate::rpc::{OpenedSession, PeerMessage, SessionMessage, SessionRequest, add_invisible_rows};
 
 /// Each further attempt follows the failure of a node, or the collection of a segment.
 const ATTEMPT_COUNT_MAX: usize = 4;
@@ -74,7 +76,7 @@ impl Coordinator<'_> {
             tenant: ticket.get_holder().tenant,
             expects_reuse: namespace_count <= SPECULATIVE_NAMESPACE_COUNT_MAX,
             shadow_attribute: None,
-            hidden_rows: None,
+            hidden_rows: add_invisible_rows(None, self.query.visible_rows),
             visible_rows: self.query.visible_rows.cloned(),
         };
         let copy_bytes = (request.request.len() * namespace_count) as u64;
@@ -123,7 +125,7 @@ impl Attempt<'_> {
         let open_target = async |(index, target): (usize, &UnionTarget)| match &target.overlay {
             Some(overlay) => Box::pin(self.open_overlay(index, &target.name, overlay)).await,
             None => {
-                let participant = self.open_session(index, &target.name, None).await?;
+                let participant = self.open_session(index, &target.name, self.request).await?;
                 Ok((participant.session.statistics, vec![participant]))
             }
         };
@@ -169,17 +171,28 @@ impl Attempt<'_> {
         })
     }
 
-    /// Opens a session of namespace `name`, with `request` or else the query's own.
     pub(super) async fn open_session(
         &self,
         namespace_index: usize,
         name: &NamespaceName,
-        request: Option<SessionRequest>,
+        request: &SessionRequest,
+    ) -> Result<Participant, Failure> {
+        let is_served = self.coordinator.query.served_name == Some(name);
+        self.request_session((namespace_index, name), request, is_served).await
+    }
+
+    /// Unless `is_served` lets it use the routing of the client's request, a strong session has every
+    /// write that was acknowledged before this call.
+    pub(super) async fn request_session(
+        &self,
+        (namespace_index, name): (usize, &NamespaceName),
+        request: &SessionRequest,
+        is_served: bool,
     ) -> Result<Participant, Failure> {
         let Coordinator { sessions, router, query } = self.coordinator;
-        let (request, ticket) = (request.as_ref().unwrap_or(self.request), query.ticket);
+        let (ticket, sent_at) = (query.ticket, sessions.peers.runtime.now());
         let open_sessions = self.open_sessions.clone();
-        let result = if query.served_name == Some(name) {
+        let result = if is_served {
             let open = sessions.open_session(name, request.clone(), query.consistency, ticket);
             Box::pin(open).await.map_err(ApiError::from).inspect(|s| open_sessions.add_session(s))
         } else {
@@ -199,8 +212,24 @@ impl Attempt<'_> {
         };
         let session = result.map_err(|error| error.add_namespace(name))?;
         let is_overlay = request.shadow_attribute.is_some();
-        let visible_at = sessions.peers.runtime.now() + session.summary.visibility_delay;
-        Ok(Participant { name: name.clone(), namespace_index, is_overlay, session, visible_at })
+        // The server has measured the ages between these two times.
+        let (received_at, ages) = (sessions.peers.runtime.now(), session.ages);
+        let installed_at = received_at - ages.map_or(Duration::ZERO, |ages| ages.installation);
+        let confirmed_at = match !is_served && request.max_staleness.is_none_or(|age| age.is_zero())
+        {
+            true => sent_at,
+            false => ages.map_or(Instant::default(), |ages| sent_at - ages.confirmation),
+        };
+        let (name, visible_at) = (name.clone(), received_at + session.summary.visibility_delay);
+        Ok(Participant {
+            name,
+            namespace_index,
+            is_overlay,
+            session,
+            visible_at,
+            installed_at,
+            confirmed_at,
+        })
     }
 
     /// Binds the request to the schema of the first of `participants`, with which all must agree.
@@ -212,11 +241,9 @@ impl Attempt<'_> {
         let (first, request) = (&participants[0], &query.request);
         let schema = first.session.summary.get_schema();
         let (bound_schema, bound_request) = (schema.clone(), request.clone());
-        let bind = move || BoundRequest::bind(&bound_schema, &bound_request, || Ok(()));
-        let bound = match coldtier_engine::is_binding_expensive(request) {
-            true => sessions.peers.runtime.run_blocking(BlockingClass::Foreground, bind).await,
-            false => bind(),
-        };
+        let bind =
+            move |permit: &_| BoundRequest::bind(&bound_schema, &bound_request, permit, || Ok(()));
+        let bound = sessions.engine.run_parser(is_binding_expensive(request), bind).await;
         let bound = bound.map_err(EngineError::from)?;
         let mut attributes = MergedAttributes::default();
         attributes.add_request(request);

@@ -43,6 +43,7 @@ impl<E: Into<ApiError>> From<E> for Failure {
 }
 
 /// A namespace of the query, with its session.
+#[derive(Clone)]
 pub(super) struct Participant {
     pub(super) name: NamespaceName,
     /// Orders tied rows. An overlay has the index of its base.
@@ -51,6 +52,10 @@ pub(super) struct Participant {
     pub(super) session: OpenedSession,
     /// A client may see the snapshot from this time on.
     pub(super) visible_at: Instant,
+    /// Each write of the snapshot had begun by this time.
+    pub(super) installed_at: Instant,
+    /// No other write of the namespace was acknowledged before this time.
+    pub(super) confirmed_at: Instant,
 }
 
 impl Participant {

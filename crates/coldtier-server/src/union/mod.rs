@@ -9,9 +9,11 @@
 //! |---|---|
 //! | [`coordinator`] | opens the sessions, checks their schemas, and repeats a failed attempt |
 //! | [`overlay`] | removes the rows that an overlay shadows from the session of its base |
+//! | [`common_state`] | replaces the sessions of a base and its overlay until both were current at one time |
 //! | [`dispatch`] | sends the tasks of a phase, in one message for each server |
 //! | [`sessions`] | the server's side |
 
+mod common_state;
 mod coordinator;
 mod dispatch;
 mod overlay;

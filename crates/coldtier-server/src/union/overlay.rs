@@ -12,12 +12,12 @@ use coldtier_engine::{NamespaceName, ReadStatistics};
 use coldtier_index::model::{Comparison, Filter, Predicate, Value};
 use coldtier_index::query::{LongKeyForm, QueryUnit, Task};
 use futures::FutureExt;
-use futures::future::{join, join_all, maybe_done};
+use futures::future::{join, join_all, maybe_done, try_join};
 
 use super::coordinator::Attempt;
 use super::dispatch::{Failure, Participant};
 use crate::api::Overlay;
-use crate::rpc::{OpenedSession, PeerMessage, SessionMessage, SessionRequest};
+use crate::rpc::{OpenedSession, PeerMessage, SessionMessage, SessionRequest, add_invisible_rows};
 
 /// An overlay that takes longer to open probably waits for storage.
 const WARM_OPEN_TIMEOUT: Duration = Duration::from_millis(20);
@@ -31,30 +31,41 @@ impl Attempt<'_> {
         overlay: &Overlay,
     ) -> Result<(ReadStatistics, Vec<Participant>), Failure> {
         let is_true = || Predicate::Compare(Comparison::Eq, Value::Bool(true));
+        let tombstones =
+            overlay.tombstone_attribute.clone().map(|name| Filter::Attribute(name, is_true()));
         let request = SessionRequest {
             shadow_attribute: Some(overlay.shadow_by.clone()),
-            hidden_rows: (overlay.tombstone_attribute.clone())
-                .map(|attribute| Filter::Attribute(attribute, is_true())),
+            hidden_rows: add_invisible_rows(tombstones, self.request.visible_rows.as_ref()),
             ..self.request.clone()
         };
         let runtime = &self.coordinator.sessions.peers.runtime;
         let warm_deadline = runtime.now() + WARM_OPEN_TIMEOUT;
-        let mut opened = pin!(maybe_done(self.open_session(index, &overlay.name, Some(request))));
+        let mut opened = pin!(maybe_done(self.open_session(index, &overlay.name, &request)));
         let _ = futures::poll!(&mut opened);
-        let base = self.open_session(index, base_name, None).await?;
+        let base = self.open_session(index, base_name, self.request).await?;
         let is_warm = base.session.statistics.storage_round_trips == 0
             && runtime.run_until(warm_deadline, &mut opened).await.is_ok();
 
         let open_shadowed = async {
             opened.as_mut().await;
             let top = opened.take_output().expect("the future is complete")?;
-            let visible = self.hide_rows(&base, &top, &overlay.shadow_by).await?;
-            let mut statistics = top.session.statistics;
-            let participants = vec![visible, top];
-            if !is_warm {
-                statistics.add_statistics(self.find_hidden_rows(&participants[..1]).await);
+            let open_visible = async {
+                let visible = self.hide_rows(&base, &top, &overlay.shadow_by).await?;
+                let statistics = match is_warm {
+                    true => ReadStatistics::default(),
+                    false => self.find_hidden_rows(slice::from_ref(&visible)).await,
+                };
+                Ok((statistics, visible))
+            };
+            let confirm = Box::pin(self.find_common_state([base.clone(), top.clone()], &request));
+            let ((mut statistics, mut visible), (confirmation_statistics, [last_base, last_top])) =
+                try_join(open_visible, confirm).await?;
+            if [last_base.session.id, last_top.session.id] != [base.session.id, top.session.id] {
+                visible = self.hide_rows(&last_base, &last_top, &overlay.shadow_by).await?;
             }
-            Ok::<_, Failure>((statistics, participants))
+            statistics.add_concurrent_statistics(confirmation_statistics);
+            statistics.add_statistics(top.session.statistics);
+            Ok::<_, Failure>((statistics, vec![visible, last_top]))
         };
         let mut base_statistics = base.session.statistics;
         let (mut statistics, participants) = if is_warm {
@@ -83,8 +94,10 @@ impl Attempt<'_> {
             (self.coordinator.sessions, &base.session);
         let values = overlay.session.shadow_values.to_vec();
         let filter = Filter::Attribute(attribute.into(), Predicate::In(values));
+        let filter = add_invisible_rows(Some(filter), self.request.visible_rows.as_ref())
+            .expect("it has a filter");
         let result = if server.incarnation == sessions.peers.cluster.get_incarnation() {
-            sessions.hide_rows(*id, &filter).await
+            sessions.hide_rows(*id, filter).await
         } else {
             let message = PeerMessage::Session(SessionMessage::HideRows { id: *id, filter });
             let deadline = self.coordinator.query.ticket.get_deadline();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_cluster::encode_message;
+use coldtier_cluster::{LEASE_DURATION, encode_message};
 use coldtier_engine::{
     Consistency, Engine, EngineError, HeldSnapshot, NamespaceName, Result, WorkerRole,
 };
@@ -17,7 +17,7 @@ use futures::future::join_all;
 use crate::api::ApiError;
 use crate::rpc::{
     OpenedSession, PeerClient, SessionFailure, SessionMessage, SessionReply, SessionRequest,
-    SessionTasks,
+    SessionTasks, SnapshotAges, add_invisible_rows,
 };
 use crate::scatter::{Scatter, UnitGroup, decode_session_request, measure_output};
 
@@ -35,8 +35,8 @@ const SESSION_OVERHEAD_BYTES: u64 = 8 << 10;
 struct Session {
     snapshot: Arc<HeldSnapshot>,
     units: UnitGroup,
-    /// The rows that a token must not see, if the query has statistics.
-    invisible_rows: Option<Filter>,
+    /// The filter of the client's token.
+    visible_rows: Option<Filter>,
     holder: Holder,
     deadline: Instant,
     _memory: Permit,
@@ -46,7 +46,7 @@ struct Session {
 pub(crate) struct Sessions {
     pub(super) peers: PeerClient,
     pub(super) admission: Arc<Admission>,
-    engine: Arc<Engine>,
+    pub(super) engine: Arc<Engine>,
     scatter: Arc<Scatter>,
     memory: Arc<FairQueue>,
     sessions: ExpiringMap<u128, Arc<Session>>,
@@ -100,28 +100,37 @@ impl Sessions {
             }
         };
         let query: QueryRequest = decode_session_request(&request.request).await?;
-        let visible_rows = request.visible_rows.filter(|_| query.has_statistics());
-        let invisible_rows = visible_rows.map(|filter| Filter::Not(Box::new(filter)));
         let (head, mut bound) = self.engine.bind_held_query(&snapshot, query).await?;
-        bound.hidden_rows = join_filters(&invisible_rows, request.hidden_rows)
-            .map(|filter| snapshot.bind_hidden_rows(&filter))
-            .transpose()?;
+        if let Some(filter) = add_invisible_rows(request.hidden_rows, request.visible_rows.as_ref())
+        {
+            bound.hidden_rows = Some(self.engine.bind_hidden_rows(&snapshot, filter).await?);
+        }
         let holder = Holder { tenant: request.tenant, ..ticket.get_holder() };
         let role = if request.expects_reuse { WorkerRole::Helper } else { WorkerRole::UnionPart };
         let units = UnitGroup::new(&self.scatter, &head, &bound, holder, role).await;
         let (unit_count, summary) = (units.count_units(), snapshot.create_summary());
+        let validity = snapshot.get_validity(LEASE_DURATION);
         let id = self
-            .insert_session(snapshot.into(), (units, invisible_rows), holder, ticket.get_deadline())
+            .insert_session(
+                snapshot.into(),
+                (units, request.visible_rows),
+                holder,
+                ticket.get_deadline(),
+            )
             .await?;
-        let server = self.peers.cluster.get_identity();
-        Ok(OpenedSession { server, id, unit_count, summary, shadow_values, statistics })
+        let (server, now) = (self.peers.cluster.get_identity(), self.peers.runtime.now());
+        let ages = Some(SnapshotAges {
+            installation: now - validity.start,
+            confirmation: now - validity.end,
+        });
+        Ok(OpenedSession { server, id, unit_count, summary, shadow_values, statistics, ages })
     }
 
     /// A wait for memory is bounded, so queries that each hold some cannot deadlock.
     async fn insert_session(
         &self,
         snapshot: Arc<HeldSnapshot>,
-        (units, invisible_rows): (UnitGroup, Option<Filter>),
+        (units, visible_rows): (UnitGroup, Option<Filter>),
         holder: Holder,
         deadline: Instant,
     ) -> Result<u128> {
@@ -129,7 +138,7 @@ impl Sessions {
         let ticket = self.issue_ticket(holder, deadline);
         let _memory = ticket.acquire_permit(&self.memory, size).await?;
         let id = self.peers.runtime.generate_u128();
-        let session = Session { snapshot, units, invisible_rows, holder, deadline, _memory };
+        let session = Session { snapshot, units, visible_rows, holder, deadline, _memory };
         self.sessions.insert_value(id, Arc::new(session), 0);
         Ok(id)
     }
@@ -142,7 +151,7 @@ impl Sessions {
     pub(crate) async fn answer_message(&self, message: SessionMessage) -> Bytes {
         match message {
             SessionMessage::HideRows { id, filter } => {
-                encode_message(&self.hide_rows(id, &filter).await)
+                encode_message(&self.hide_rows(id, filter).await)
             }
             SessionMessage::RunTasks(tasks) => encode_message(&self.run_tasks(tasks).await),
             SessionMessage::Close(ids) => encode_message(&self.close_sessions(&ids)),
@@ -150,18 +159,13 @@ impl Sessions {
     }
 
     /// Implements [`SessionMessage::HideRows`].
-    pub(super) async fn hide_rows(
-        &self,
-        id: u128,
-        filter: &Filter,
-    ) -> Result<u128, SessionFailure> {
-        let Session { snapshot, units, invisible_rows, holder, deadline, .. } =
+    pub(super) async fn hide_rows(&self, id: u128, filter: Filter) -> Result<u128, SessionFailure> {
+        let Session { snapshot, units, visible_rows, holder, deadline, .. } =
             &*self.find_session(id)?;
-        let joined = invisible_rows
-            .as_ref()
-            .and_then(|_| join_filters(invisible_rows, Some(filter.clone())));
-        let hidden = snapshot.bind_hidden_rows(joined.as_ref().unwrap_or(filter))?;
-        let units = (units.hide_rows(&self.scatter, hidden)?, invisible_rows.clone());
+        let filter =
+            add_invisible_rows(Some(filter), visible_rows.as_ref()).expect("it has a filter");
+        let hidden = self.engine.bind_hidden_rows(snapshot, filter).await?;
+        let units = (units.hide_rows(&self.scatter, hidden)?, visible_rows.clone());
         Ok(self.insert_session(snapshot.clone(), units, *holder, *deadline).await?)
     }
 
@@ -206,10 +210,6 @@ impl Sessions {
     fn find_session(&self, id: u128) -> Result<Arc<Session>, SessionFailure> {
         self.sessions.visit_value(&id, |session| session.clone()).ok_or(SessionFailure::Lost)
     }
-}
-
-fn join_filters(first: &Option<Filter>, second: Option<Filter>) -> Option<Filter> {
-    first.iter().cloned().chain(second).reduce(|first, second| Filter::Or(vec![first, second]))
 }
 
 impl From<EngineError> for SessionFailure {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::bind::bind_write;
-use coldtier_index::model::{Schema, UntypedRow, Value, WriteRequest};
+use coldtier_index::model::{PatternPermit, Schema, UntypedRow, Value, WriteRequest};
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::{BlockingClass, Runtime, VirtualPlatform};
 use coldtier_storage::{BlockCache, CacheConfig, MemoryBackend, Storage, StorageConfig};
@@ -69,7 +69,9 @@ async fn merge_on_another_node_needs_only_serialized_descriptors() {
     let create_row = |id| UntypedRow { id: Value::Uint(id), attributes: Vec::new() };
     let request =
         WriteRequest { upserts: [30, 10, 20].map(create_row).into(), ..Default::default() };
-    let (schema, bound) = bind_write(None, &request, FormatVersion::LATEST).unwrap();
+    let (schema, bound) =
+        bind_write(None, &request, FormatVersion::LATEST, &PatternPermit::assume_pool_thread())
+            .unwrap();
     let (schema, ids) =
         (Arc::new(schema), Vec::from_iter(bound.upserts.iter().map(|row| row.id.clone())));
     let inputs = BuildInputs::Documents(bound.upserts, Box::new(()));

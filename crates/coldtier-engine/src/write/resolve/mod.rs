@@ -56,7 +56,7 @@ pub(super) async fn resolve_write(
     staging: &mut PatchStaging,
     is_late: impl Fn() -> bool,
 ) -> Result<Resolution> {
-    let mut resolver = Resolver::new(snapshot, reader, operations, targets, staging)?;
+    let mut resolver = Resolver::new(snapshot, reader, operations, targets, staging).await?;
     let Resolution { deleted_rows, outcome, .. } = &mut resolver.resolution;
     deleted_rows.clone_from(&targets.deleted_rows);
     outcome.row_counts.deleted = count_rows(&targets.deleted_rows);
@@ -94,7 +94,7 @@ pub(super) async fn stage_batches(
     first_index: usize,
     staged_bytes_max: u64,
 ) -> Result<(Vec<(RowAddress, RowEffect)>, usize)> {
-    let mut resolver = Resolver::new(snapshot, reader, operations, targets, staging)?;
+    let mut resolver = Resolver::new(snapshot, reader, operations, targets, staging).await?;
     let (mut effects, mut next_index) = (Vec::new(), first_index);
     for batch in targets.id_batches.iter().chain(&targets.filter_batches).skip(first_index) {
         let visit = |address, document| {
@@ -127,16 +127,18 @@ struct Resolver<'a> {
 }
 
 impl<'a> Resolver<'a> {
-    fn new(
+    async fn new(
         snapshot: &'a Snapshot,
         reader: &'a Reader,
         operations: &'a RowOperations,
         targets: &'a Targets,
         staging: &'a mut PatchStaging,
     ) -> Result<Self> {
-        let compile = |filter| Condition::compile(&snapshot.schema, filter);
-        let [upsert, patch, delete] =
-            operations.list_conditions().map(|filter| filter.map(compile).transpose());
+        let compile_conditions = |permit: &_| {
+            let compile = |filter| Condition::compile(&snapshot.schema, filter, permit);
+            operations.list_conditions().map(|filter| filter.map(compile).transpose())
+        };
+        let [upsert, patch, delete] = reader.run_parser(compile_conditions).await;
         Ok(Self {
             reader,
             operations,

@@ -1,7 +1,6 @@
 //! Binds filters and score expressions.
 
 use super::number::round_comparison;
-use super::pattern_budget::PatternBudget;
 use super::tokens::{check_token_lengths, check_token_presence};
 use super::value::coerce_scalar;
 use super::{add_context, check_limit, check_positive, check_range};
@@ -9,6 +8,7 @@ use crate::model::limits::{
     EXPRESSION_DEPTH_MAX, FRAGMENT_COUNT_MAX, HIGHLIGHT_QUERY_COUNT_MAX, LIST_LENGTH_MAX,
     OPERATOR_COUNT_MAX, SCORE_PARAMETER_MAX, TEXT_QUERY_LENGTH_MAX,
 };
+use crate::model::pattern::{PatternBudget, PatternPermit};
 use crate::model::schema::ANY_UNTYPED_NAME;
 use crate::model::{
     Attribute, Comparison, Curve, Filter, FragmentBoundary, FullTextOptions, Highlight,
@@ -79,22 +79,26 @@ pub(super) struct ExpressionBinder<'a> {
     is_negated: bool,
     depth: usize,
     operator_count: usize,
-    patterns: PatternBudget,
+    patterns: PatternBudget<'a>,
 }
 
 impl<'a> ExpressionBinder<'a> {
-    pub(super) fn new(schema: &'a Schema) -> Self {
-        Self::with_usage(schema, FilterUsage::Query)
+    pub(super) fn new(schema: &'a Schema, permit: &'a PatternPermit) -> Self {
+        Self::with_usage(schema, FilterUsage::Query, permit)
     }
 
-    pub(super) fn with_usage(schema: &'a Schema, usage: FilterUsage) -> Self {
+    pub(super) fn with_usage(
+        schema: &'a Schema,
+        usage: FilterUsage,
+        permit: &'a PatternPermit,
+    ) -> Self {
         Self {
             schema,
             usage,
             is_negated: false,
             depth: 0,
             operator_count: 0,
-            patterns: PatternBudget::default(),
+            patterns: PatternBudget::new(permit),
         }
     }
 
@@ -260,12 +264,7 @@ impl<'a> ExpressionBinder<'a> {
             Predicate::CompareWithNew(..) if self.usage != FilterUsage::WriteCondition => {
                 reject!("$ref_new is valid only in a write condition")
             }
-            Predicate::Glob { pattern, case_insensitive } => {
-                self.patterns.charge_glob(pattern, *case_insensitive)
-            }
-            Predicate::Regex(pattern) => self.patterns.charge_regex(pattern),
-            Predicate::Fuzzy(query) => self.patterns.charge_fuzzy(query),
-            _ => Ok(()),
+            _ => self.patterns.charge_predicate(predicate),
         }
     }
 

@@ -14,8 +14,6 @@ mod expression;
 mod full_text;
 mod inference;
 mod number;
-mod pattern_budget;
-mod pattern_cost;
 mod query;
 mod schema;
 #[cfg(test)]
@@ -37,19 +35,12 @@ pub use vacuous_filter::check_token_filter;
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::{bind_write, bind_write_and_free_upserts, check_patched_document};
 
-use super::limits::NAME_BYTES_MAX;
+use super::limits::{NAME_BYTES_MAX, check_limit};
 use super::{IndexError, Result, quote_text};
 
 /// Prefixes the message of `error` with the part of the request that caused it.
 fn add_context(error: IndexError, context: impl Display) -> IndexError {
     IndexError::InvalidRequest(format!("{context}: {error}"))
-}
-
-fn check_limit(quantity: &str, actual: usize, maximum: usize) -> Result<()> {
-    if actual > maximum {
-        reject!("{quantity} is {actual}, expected at most {maximum}");
-    }
-    Ok(())
 }
 
 /// Checks an attribute name or a label.

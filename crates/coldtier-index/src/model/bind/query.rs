@@ -11,9 +11,9 @@ use crate::model::limits::{
     KEY_ATTRIBUTE_COUNT_MAX, RESULT_ROW_COUNT_MAX, SCORE_PARAMETER_MAX, SUBQUERY_COUNT_MAX,
 };
 use crate::model::{
-    AggregateQuery, ComputedAttribute, Filter, Highlight, ID_ATTRIBUTE, LimitPerKey, Projection,
-    Query, QueryRequest, RankFusion, Ranking, Result, RowExpression, RowQuery, Schema, Score,
-    SortKey, ValueType, VectorQuery,
+    AggregateQuery, ComputedAttribute, Filter, Highlight, ID_ATTRIBUTE, LimitPerKey, PatternPermit,
+    Projection, Query, QueryRequest, RankFusion, Ranking, Result, RowExpression, RowQuery, Schema,
+    Score, SortKey, ValueType, VectorQuery,
 };
 
 /// Checks `request` and coerces the operands of its filters and scores. A bound projection lists
@@ -21,6 +21,7 @@ use crate::model::{
 pub fn bind_query(
     schema: &Schema,
     request: &QueryRequest,
+    permit: &PatternPermit,
     mut record_size: impl FnMut(ExpressionSize) -> Result<()>,
 ) -> Result<QueryRequest> {
     let query_count = request.queries.len();
@@ -29,7 +30,7 @@ pub fn bind_query(
         check_fusion(fusion, &request.queries).map_err(|error| add_context(error, "rerank_by"))?;
     }
     let queries = request.queries.iter().enumerate().map(|(index, query)| {
-        let binder = &mut ExpressionBinder::new(schema);
+        let binder = &mut ExpressionBinder::new(schema, permit);
         let bound = match query {
             Query::Rows(query) => bind_row_query(schema, binder, query).map(Query::Rows),
             Query::Aggregate(query) => {
@@ -50,8 +51,8 @@ pub fn bind_query(
 }
 
 /// Checks a query's `filter` and coerces its operands.
-pub fn bind_filter(schema: &Schema, filter: &Filter) -> Result<Filter> {
-    ExpressionBinder::new(schema).bind_filter(filter)
+pub fn bind_filter(schema: &Schema, filter: &Filter, permit: &PatternPermit) -> Result<Filter> {
+    ExpressionBinder::new(schema, permit).bind_filter(filter)
 }
 
 fn check_count(quantity: &str, count: usize, maximum: usize) -> Result<()> {

@@ -13,8 +13,8 @@ use super::{add_context, check_limit};
 use crate::format::FormatVersion;
 use crate::model::limits::DOCUMENT_BYTES_MAX;
 use crate::model::{
-    BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, Result, ScalarType, Schema,
-    UntypedRow, Value, WriteConditions, WriteRequest, quote_text,
+    BoundWrite, Document, Filter, ID_ATTRIBUTE, Id, NamedValues, Patch, PatternPermit, Result,
+    ScalarType, Schema, UntypedRow, Value, WriteConditions, WriteRequest, quote_text,
 };
 
 /// Returns the schema after `request`, and the request's operations bound to it. `current` is
@@ -24,9 +24,10 @@ pub fn bind_write(
     current: Option<&Schema>,
     request: &WriteRequest,
     version: FormatVersion,
+    permit: &PatternPermit,
 ) -> Result<(Schema, BoundWrite)> {
     let schema = evolve_schema(current, request, version)?;
-    bind_to_schema(schema, request, [request.upserts.iter(), request.patches.iter()])
+    bind_to_schema(schema, request, [request.upserts.iter(), request.patches.iter()], permit)
 }
 
 /// Like [`bind_write`], but removes the upserts from `request`, and frees each once it is bound.
@@ -35,6 +36,7 @@ pub fn bind_write_and_free_upserts(
     current: Option<&Schema>,
     request: &mut WriteRequest,
     version: FormatVersion,
+    permit: &PatternPermit,
 ) -> Result<(Schema, BoundWrite)> {
     let schema = evolve_schema(current, request, version)?;
     let upserts = std::mem::take(&mut request.upserts);
@@ -44,16 +46,19 @@ pub fn bind_write_and_free_upserts(
     let attributes = distinct_names.into_iter().map(|name| (name.clone(), Value::Null)).collect();
     let summary = UntypedRow { id: Value::Null, attributes };
     let patches = std::mem::replace(&mut request.patches, vec![summary]);
-    bind_to_schema(schema, request, [upserts, patches].map(Vec::into_iter))
+    bind_to_schema(schema, request, [upserts, patches].map(Vec::into_iter), permit)
 }
 
 fn bind_to_schema(
     schema: Schema,
     request: &WriteRequest,
     rows: [impl Iterator<Item: Borrow<UntypedRow>>; 2],
+    permit: &PatternPermit,
 ) -> Result<(Schema, BoundWrite)> {
     let write = match schema.id_type {
-        Some(id_type) => WriteBinder { schema: &schema, id_type }.bind_operations(request, rows)?,
+        Some(id_type) => {
+            WriteBinder { schema: &schema, id_type, permit }.bind_operations(request, rows)?
+        }
         // No document has ever existed, so patches and deletes match nothing.
         None => BoundWrite::default(),
     };
@@ -85,6 +90,7 @@ fn check_unique_ids(write: &BoundWrite) -> Result<()> {
 struct WriteBinder<'a> {
     schema: &'a Schema,
     id_type: ScalarType,
+    permit: &'a PatternPermit,
 }
 
 impl WriteBinder<'_> {
@@ -196,15 +202,17 @@ impl WriteBinder<'_> {
     }
 
     fn bind_filter(&self, filter: &Filter) -> Result<Filter> {
-        let mut binder = ExpressionBinder::with_usage(self.schema, FilterUsage::WriteFilter);
+        let mut binder =
+            ExpressionBinder::with_usage(self.schema, FilterUsage::WriteFilter, self.permit);
         let bound = binder.bind_filter(filter)?;
-        check_not_vacuous(filter).map(|()| bound)
+        check_not_vacuous(filter, self.permit).map(|()| bound)
     }
 
     fn bind_condition(&self, field: &str, condition: &Option<Filter>) -> Result<Option<Filter>> {
         let Some(condition) = condition else { return Ok(None) };
-        let bound = ExpressionBinder::with_usage(self.schema, FilterUsage::WriteCondition)
-            .bind_filter(condition);
+        let bound =
+            ExpressionBinder::with_usage(self.schema, FilterUsage::WriteCondition, self.permit)
+                .bind_filter(condition);
         bound.map(Some).map_err(|error| add_context(error, field))
     }
 }

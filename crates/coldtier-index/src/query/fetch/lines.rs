@@ -1,14 +1,19 @@
 //! Finds the lines of a text attribute that have a match of a regular expression or a glob.
+//!
+//! Each line is searched by itself, as by `grep`. The text between those matches is then searched for
+//! matches that need a line feed.
 
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use regex_automata::Input;
 use regex_automata::meta::{Config, Regex};
 use regex_automata::nfa::thompson::{NFA, WhichCaptures};
-use regex_syntax::hir::{Hir, HirKind, Look, Repetition};
+use regex_syntax::hir::{Hir, HirKind};
 
+use super::glob_core::remove_outer_wildcards;
 use super::highlight::create_fragment;
-use crate::model::pattern::{parse_glob, parse_regex};
+use crate::model::pattern::{PatternBudget, PatternPermit};
 use crate::model::{Fragment, Highlight, IndexError, Predicate, Result, Value};
 use crate::plan::Reader;
 
@@ -22,6 +27,8 @@ const MATCH_COUNT_MAX: usize = 1 << 16;
 pub(super) struct LineFinder<'a> {
     highlight: &'a Highlight,
     patterns: Vec<Hir>,
+    /// For each pattern, whether it has a literal line feed.
+    has_line_feed: Vec<bool>,
     regex: Regex,
     state_count: OnceLock<usize>,
 }
@@ -36,11 +43,12 @@ struct LineRun {
 
 impl<'a> LineFinder<'a> {
     /// The binder has limited the compiled size of the patterns.
-    pub(super) fn new(highlight: &'a Highlight) -> Result<Self> {
+    pub(super) fn new(highlight: &'a Highlight, permit: &PatternPermit) -> Result<Self> {
+        let budget = PatternBudget::new(permit);
         let patterns = highlight.patterns.iter().map(|predicate| match predicate {
-            Predicate::Regex(pattern) => parse_regex(pattern),
+            Predicate::Regex(pattern) => budget.parse_regex(pattern),
             Predicate::Glob { pattern, case_insensitive } => {
-                parse_glob(pattern, *case_insensitive).map(remove_outer_wildcards)
+                budget.parse_glob(pattern, *case_insensitive).map(remove_outer_wildcards)
             }
             _ => Ok(Hir::fail()),
         });
@@ -51,7 +59,8 @@ impl<'a> LineFinder<'a> {
             .dfa(false);
         let regex = Regex::builder().configure(config).build_many_from_hir(&patterns);
         let regex = regex.map_err(|e| IndexError::InvalidRequest(format!("Highlight: {e}")))?;
-        Ok(Self { highlight, patterns, regex, state_count: OnceLock::new() })
+        let has_line_feed = patterns.iter().map(has_literal_line_feed).collect();
+        Ok(Self { highlight, patterns, has_line_feed, regex, state_count: OnceLock::new() })
     }
 
     /// Includes the caches of the two lazy automata.
@@ -88,17 +97,13 @@ impl<'a> LineFinder<'a> {
     ) -> Result<Vec<LineRun>> {
         self.check_search_cost(text)?;
         let mut runs: Vec<LineRun> = Vec::new();
-        for found in self.regex.find_iter(text) {
-            reader.check_cancellation()?;
+        self.visit_matches(reader, text, |found| {
             // A pattern of bytes can match a part of a character.
             let (start, end) =
-                (text.floor_char_boundary(found.start()), text.ceil_char_boundary(found.end()));
-            if start == text.len() && text.ends_with('\n') {
-                break;
-            }
+                (text.floor_char_boundary(found.start), text.ceil_char_boundary(found.end));
             if runs.last().is_none_or(|run| run.end_offset < start) {
                 if runs.len() == run_count_max {
-                    break;
+                    return Ok(false);
                 }
                 let line_start = text[..start].rfind('\n').map_or(0, |offset| offset + 1);
                 runs.push(LineRun::new(text, line_start, start));
@@ -118,11 +123,53 @@ impl<'a> LineFinder<'a> {
                     "Highlight has over {MATCH_COUNT_MAX} matches in one row; lower fragment_limit"
                 )));
             }
-        }
+            Ok(true)
+        })?;
         for LineRun { range, match_ranges, .. } in &mut runs {
             match_ranges.iter_mut().for_each(|m| *m = m.start.min(range.end)..m.end.min(range.end));
         }
         Ok(runs)
+    }
+
+    /// Passes the matches to `visit` in ascending order, until that returns false.
+    fn visit_matches(
+        &self,
+        reader: &Reader,
+        text: &str,
+        mut visit: impl FnMut(Range<usize>) -> Result<bool>,
+    ) -> Result<()> {
+        // Assertions still see the text outside a range.
+        let find_matches =
+            |range: Range<usize>| self.regex.find_iter(Input::new(text).range(range));
+        let lines = text.strip_suffix('\n').unwrap_or(text).split('\n').scan(0, |start, line| {
+            let start = std::mem::replace(start, *start + line.len() + 1);
+            Some(start..start + line.len())
+        });
+        let lines = lines.take_while(|_| reader.check_cancellation().is_ok());
+        let line_matches = lines.flat_map(find_matches).map(|found| Some(found.range()));
+        let (mut gap_start, mut has_line_match) = (0, false);
+        for line_match in line_matches.chain([None]) {
+            reader.check_cancellation()?;
+            has_line_match |= line_match.is_some();
+            let gap = gap_start..line_match.as_ref().map_or(text.len(), |found| found.start);
+            let has_line_feed = |bytes| memchr::memchr(b'\n', bytes).is_some();
+            let gaps = has_line_feed(&text.as_bytes()[gap.clone()]).then_some(gap);
+            for found in gaps.into_iter().flat_map(find_matches) {
+                reader.check_cancellation()?;
+                // A class at an end of the pattern, such as `\s`, does not mean a further line.
+                let bytes = &text.as_bytes()[found.range()];
+                let includes_ends = !has_line_match || self.has_line_feed[found.pattern()];
+                let bytes = if includes_ends { bytes } else { bytes.trim_ascii() };
+                if has_line_feed(bytes) && !visit(found.range())? {
+                    return Ok(());
+                }
+            }
+            match line_match {
+                Some(found) if visit(found.clone())? => gap_start = found.end,
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     fn check_search_cost(&self, text: &str) -> Result<()> {
@@ -160,32 +207,9 @@ impl LineRun {
     }
 }
 
-/// Converts the expression of a glob such as `*a*b*` to one for the shortest text from `a` to `b`.
-fn remove_outer_wildcards(syntax: Hir) -> Hir {
-    let is_wildcard =
-        |part: &Hir| matches!(part.kind(), HirKind::Repetition(r) if r.min == 0 && r.max.is_none());
-    let is_look = |part: &Hir, look| *part.kind() == HirKind::Look(look);
-    let mut parts = match syntax.kind() {
-        HirKind::Concat(parts) => parts.as_slice(),
-        _ => return syntax,
-    };
-    if let [anchor, wildcard, rest @ ..] = parts
-        && is_look(anchor, Look::Start)
-        && is_wildcard(wildcard)
-    {
-        parts = rest;
+fn has_literal_line_feed(syntax: &Hir) -> bool {
+    match syntax.kind() {
+        HirKind::Literal(literal) => literal.0.contains(&b'\n'),
+        kind => kind.subs().iter().any(has_literal_line_feed),
     }
-    if let [rest @ .., wildcard, anchor] = parts
-        && is_look(anchor, Look::End)
-        && is_wildcard(wildcard)
-    {
-        parts = rest;
-    }
-    let make_lazy = |part: &Hir| match part.kind() {
-        HirKind::Repetition(inner) => {
-            Hir::repetition(Repetition { greedy: false, ..inner.clone() })
-        }
-        _ => part.clone(),
-    };
-    Hir::concat(parts.iter().map(make_lazy).collect())
 }

@@ -1,5 +1,6 @@
 //! The last phase: converts the hits of a page to result rows.
 
+mod glob_core;
 mod highlight;
 mod lines;
 mod stored_values;
@@ -86,7 +87,8 @@ impl<'a> Projector<'a> {
                 }
                 ComputedAttribute::Highlight(highlight) if !highlight.patterns.is_empty() => {
                     let attribute = context.find_attribute(&highlight.attribute)?;
-                    let finder = LineFinder::new(highlight)?;
+                    let compile = |permit: &_| LineFinder::new(highlight, permit);
+                    let finder = context.reader.run_parser(compile).await?;
                     context.reserve_memory(finder.estimate_memory()).await?;
                     Computation::Lines(attribute.get_definition()?.id, Box::new(finder))
                 }

@@ -33,6 +33,7 @@ use super::row_set::RowSet;
 use super::vector_presence::read_rows_with_vectors;
 use crate::model::bind::bind_comparison;
 use crate::model::limits::WORKING_BYTES_MAX;
+use crate::model::pattern::{PatternBudget, PatternPermit};
 use crate::model::{
     AttributeId, Comparison, Document, Filter, IndexError, Predicate, Result, Schema, Value,
     ValueType,
@@ -80,15 +81,19 @@ pub(super) enum CompiledFilter<'a> {
 impl<'a> CompiledFilter<'a> {
     /// Compiles `filter` once the node has granted the memory of its tokens.
     pub(super) async fn compile_reserved(context: Context<'a>, filter: &'a Filter) -> Result<Self> {
-        let schema = &context.snapshot.schema;
-        context.reserve_memory(Self::measure_tokens(schema, filter, Some(context.reader))?).await?;
-        Self::compile(schema, filter)
+        let (schema, reader) = (&context.snapshot.schema, context.reader);
+        context.reserve_memory(Self::measure_tokens(schema, filter, Some(reader))?).await?;
+        reader.run_parser(|permit| Self::compile(schema, filter, &PatternBudget::new(permit))).await
     }
 
     /// Compiles `filter`, unless its tokens exceed the working memory.
-    pub(super) fn compile_bounded(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
+    pub(super) fn compile_bounded(
+        schema: &'a Schema,
+        filter: &'a Filter,
+        permit: &PatternPermit,
+    ) -> Result<Self> {
         check_working_size(Self::measure_tokens(schema, filter, None)?, WORKING_BYTES_MAX)?;
-        Self::compile(schema, filter)
+        Self::compile(schema, filter, &PatternBudget::new(permit))
     }
 
     /// Returns the memory of the token conditions of `filter`. It holds one of them at a time.
@@ -99,7 +104,11 @@ impl<'a> CompiledFilter<'a> {
             Filter::Not(filter) => measure(filter),
             Filter::Attribute(_, predicate) if predicate.get_text_query().is_some() => {
                 reader.map(Reader::check_cancellation).transpose()?;
-                Ok(CompiledFilter::compile(schema, filter)?.estimate_token_memory())
+                let compile = |permit: &_| {
+                    CompiledFilter::compile(schema, filter, &PatternBudget::new(permit))
+                };
+                let compiled = PatternPermit::try_inline(compile).expect("tokens are no pattern");
+                Ok(compiled?.estimate_token_memory())
             }
             Filter::Attribute(..) => Ok(0),
         }
@@ -116,8 +125,8 @@ impl<'a> CompiledFilter<'a> {
         }
     }
 
-    fn compile(schema: &'a Schema, filter: &'a Filter) -> Result<Self> {
-        let compile = |filter| Self::compile(schema, filter);
+    fn compile(schema: &'a Schema, filter: &'a Filter, budget: &PatternBudget<'_>) -> Result<Self> {
+        let compile = |filter| Self::compile(schema, filter, budget);
         Ok(match filter {
             Filter::And(filters) => Self::And(filters.iter().map(compile).collect::<Result<_>>()?),
             Filter::Or(filters) => Self::Or(filters.iter().map(compile).collect::<Result<_>>()?),
@@ -127,9 +136,12 @@ impl<'a> CompiledFilter<'a> {
             {
                 Self::CompareWithNew(None, *comparison, AttributeRef::find(schema, source)?)
             }
-            Filter::Attribute(name, predicate) => {
-                Self::compile_predicate(schema, AttributeRef::find(schema, name)?, predicate)?
-            }
+            Filter::Attribute(name, predicate) => Self::compile_predicate(
+                schema,
+                AttributeRef::find(schema, name)?,
+                predicate,
+                budget,
+            )?,
         })
     }
 
@@ -137,6 +149,7 @@ impl<'a> CompiledFilter<'a> {
         schema: &'a Schema,
         attribute: AttributeRef<'a>,
         predicate: &'a Predicate,
+        budget: &PatternBudget<'_>,
     ) -> Result<Self> {
         let compile_tokens = |query, mode| compile_token_filter(attribute, query, mode);
         let condition = match predicate {
@@ -157,11 +170,11 @@ impl<'a> CompiledFilter<'a> {
             }
             Predicate::In(operands) => ValueCondition::from_list(operands),
             Predicate::Glob { pattern, case_insensitive } => {
-                let pattern = Pattern::from_glob(pattern, *case_insensitive)?;
+                let pattern = Pattern::from_glob(pattern, *case_insensitive, budget)?;
                 return Ok(Self::Pattern(attribute, pattern));
             }
             Predicate::Regex(pattern) => {
-                return Ok(Self::Pattern(attribute, Pattern::from_regex(pattern)?));
+                return Ok(Self::Pattern(attribute, Pattern::from_regex(pattern, budget)?));
             }
             Predicate::Fuzzy(query) => {
                 let create_filter = |d| Self::Pattern(attribute, Pattern::from_fuzzy(query, d));
@@ -262,7 +275,7 @@ impl<'a> CompiledFilter<'a> {
                         IndexResult::Exact(rows) => exact = combine(exact, &rows),
                         IndexResult::Bounded(bounds) => {
                             context
-                                .reserve_memory(2 * size_of_val(bounds.subset.get_words()))
+                                .reserve_layout_memory(2 * size_of_val(bounds.subset.get_words()))
                                 .await?;
                             bounded.push(bounds);
                         }

@@ -9,6 +9,7 @@ use super::total::Total;
 use crate::model::limits::DISTINCT_VALUE_COUNT_MAX;
 use crate::model::{Aggregate, IndexError, Result, ScalarType, Value};
 use crate::query::task::create_mismatch_error;
+use crate::query::value_column::Number;
 use crate::segment::decode_key;
 
 const PERCENTILE_ERROR: f64 = 0.01;
@@ -53,8 +54,16 @@ impl Histogram {
         size_of::<DDSketch>() + self.0.length() * size_of::<u64>()
     }
 
-    fn compute_quantile(&self, quantile: f64) -> Option<f64> {
-        Some(self.0.quantile(quantile).ok()??.clamp(self.0.min()?, self.0.max()?))
+    /// Returns the smallest value that at least the share `quantile` of the values do not exceed.
+    pub(super) fn compute_quantile(&self, quantile: f64) -> Option<f64> {
+        let count = self.0.count() as f64;
+        // The product may be rounded up from an integer, as that of 0.07 and 100 is.
+        let rank = (quantile * count).ceil();
+        let rank = if (rank - 1.0) / count >= quantile { rank - 1.0 } else { rank };
+        // The sketch selects the index `floor(q * (count - 1))`, and is exact at 0 and 1.
+        let sketch_quantile =
+            if rank <= 1.0 { 0.0 } else { ((rank - 0.5) / (count - 1.0)).min(1.0) };
+        Some(self.0.quantile(sketch_quantile).ok()??.clamp(self.0.min()?, self.0.max()?))
     }
 }
 
@@ -97,7 +106,14 @@ impl AccumulatorMerger {
             Aggregate::Min(_) => keys.iter().min().map(decode).transpose()?,
             Aggregate::Max(_) => keys.iter().max().map(decode).transpose()?,
             Aggregate::Percentile(_, quantile) => {
-                histogram.and_then(|h| h.compute_quantile(*quantile)).map(Value::Float)
+                // Keys are the extremes of the segments in which a float would round them.
+                let extreme = if *quantile == 0.0 { keys.iter().min() } else { keys.iter().max() };
+                let extreme = extreme.map(decode).transpose()?;
+                histogram.and_then(|h| h.compute_quantile(*quantile)).map(|value| {
+                    extreme
+                        .filter(|exact| f64::from_value(exact) == value)
+                        .unwrap_or(Value::Float(value))
+                })
             }
             Aggregate::Distinct(_) => {
                 self.remove_duplicates(&mut keys)?;

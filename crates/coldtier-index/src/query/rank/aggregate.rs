@@ -41,7 +41,8 @@ pub struct PartialGroups {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::query) struct PartialGroup {
     pub(in crate::query) keys: Vec<Value>,
-    /// For each segment that has rows of the group, the accumulator of each aggregate.
+    /// For each segment that has rows of the group, the accumulator of each aggregate. A segment may add
+    /// a second such sequence, with the exact extremes of its histograms.
     pub(in crate::query) accumulators: Vec<Accumulator>,
 }
 
@@ -251,15 +252,23 @@ impl<'a> SegmentColumns<'a> {
         let (mut groups, mut histogram_bytes, mut distinct_count) = (Vec::new(), 0, 0);
         let mut add_group = |elements: &[u32], rows: &[u32]| {
             reader.check_cancellation()?;
-            let mut accumulators = Vec::with_capacity(self.inputs.len());
+            let (mut accumulators, mut extremes) =
+                (Vec::with_capacity(self.inputs.len()), Vec::new());
             for (input, (_, aggregate)) in self.inputs.iter_mut().zip(&query.aggregates) {
                 let accumulator = input.add_group(reader, aggregate, rows)?;
+                if let Some(key) =
+                    input.find_exact_extreme(reader, (aggregate, &accumulator), rows)?
+                {
+                    extremes.resize(query.aggregates.len(), Accumulator::Keys(Vec::new()));
+                    extremes[accumulators.len()] = Accumulator::Keys(vec![key]);
+                }
                 if let Accumulator::Histogram(histogram) = &accumulator {
                     histogram_bytes += histogram.get_size();
                 }
                 distinct_count += input.count_last_distinct_values(aggregate);
                 accumulators.push(accumulator);
             }
+            accumulators.extend(extremes);
             groups.push((elements.to_vec(), accumulators));
             check_distinct_count(distinct_count)?;
             check_working_size(histogram_bytes, WORKING_BYTES_MAX)

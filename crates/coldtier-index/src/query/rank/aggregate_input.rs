@@ -6,10 +6,11 @@ use super::accumulator::{Accumulator, Histogram};
 use super::grouping::KeyColumn;
 use super::row_expression::{Batch, Evaluator};
 use super::total::Total;
-use crate::model::{Aggregate, Result};
+use crate::model::{Aggregate, Result, ScalarType};
 use crate::plan::Reader;
 use crate::query::context::Context;
 use crate::query::row_set::RowSet;
+use crate::query::value_column::LARGE_INTEGER_MIN;
 
 pub(super) enum AggregateInput<'a> {
     RowCount,
@@ -58,6 +59,35 @@ impl AggregateInput<'_> {
                 Accumulator::Keys(Vec::new())
             }
         })
+    }
+
+    /// Returns the key of the exact result for `rows`, if `accumulator` has rounded an extreme integer.
+    pub(super) fn find_exact_extreme(
+        &self,
+        reader: &Reader,
+        (aggregate, accumulator): (&Aggregate, &Accumulator),
+        rows: &[u32],
+    ) -> Result<Option<Vec<u8>>> {
+        let (
+            Self::Numbers(evaluator),
+            &Aggregate::Percentile(_, quantile @ (0.0 | 1.0)),
+            Accumulator::Histogram(histogram),
+        ) = (self, aggregate, accumulator)
+        else {
+            return Ok(None);
+        };
+        if evaluator.scalar_type == ScalarType::Float
+            || histogram.compute_quantile(quantile).is_none_or(|x| x.abs() < LARGE_INTEGER_MIN)
+        {
+            return Ok(None);
+        }
+        let mut extreme = None;
+        evaluator.for_each_batch(reader, rows, |batch| {
+            let keys =
+                batch.encode_keys(evaluator.scalar_type).into_iter().flatten().chain(extreme);
+            extreme = if quantile == 0.0 { keys.min() } else { keys.max() };
+        })?;
+        Ok(extreme.map(|key| key.to_be_bytes().to_vec()))
     }
 
     /// Returns the number of distinct values that the last group has selected.

@@ -125,7 +125,7 @@ impl<'a> KeyColumn<'a> {
     pub(super) async fn compute_keys(&mut self, context: Context<'_>, rows: &[u32]) -> Result<()> {
         let Keys::Computed(evaluator, keys) = &mut self.keys else { return Ok(()) };
         let row_count = rows.last().map_or(0, |&row| row as usize + 1);
-        context.reserve_memory(row_count * size_of::<u32>()).await?;
+        context.reserve_layout_memory(row_count * size_of::<u32>()).await?;
         // The values of the attribute's elements, or else of the rows, are numbered as they appear.
         let (mut numbers, mut numbers_by_key, mut previous) =
             (Vec::new(), FxHashMap::default(), (None, 0));

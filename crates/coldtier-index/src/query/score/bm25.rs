@@ -67,7 +67,7 @@ impl<'a> TermInputs<'a> {
         let clause_size =
             size_of::<Clause>() + context.snapshot.segments.len() * size_of::<Source>();
         let prefix_size = if prefix.is_some() { context.count_stored_rows() / 8 } else { 0 };
-        context.reserve_memory(tokens.len() * clause_size + prefix_size).await?;
+        context.reserve_layout_memory(tokens.len() * clause_size + prefix_size).await?;
         let missed = Revision::find(options).and_then(|r| MissedWords::find(r, query, &tokens));
         let segments = context
             .join_segments(|live| read_segment(context, live, attribute, &tokens, missed.as_ref()));

@@ -84,7 +84,7 @@ fn read_operands<'a>(
             }
             Score::Filter(filter) => {
                 request_id_ranks(context);
-                context.reserve_memory(context.count_stored_rows() / 8).await?;
+                context.reserve_layout_memory(context.count_stored_rows() / 8).await?;
                 let matches = read_matches(context, Some(filter)).await?;
                 let match_counts = vec![count_matches(&matches)];
                 (
@@ -122,13 +122,14 @@ async fn read_columns(context: Context<'_>, name: &str) -> Result<Arc<[ValueColu
     let attribute = context.find_attribute(name)?;
     let columns = context.join_segments(|live| async move {
         let field = attribute.open_value_field(&live.segment, context.reader)?;
-        ValueColumn::read(field, attribute.get_key_type(&live.segment)?).await
+        let column = ValueColumn::read(field, attribute.get_key_type(&live.segment)?).await?;
+        column.ignore_deleted_integers(live)
     });
     let columns = columns.await?;
     // Another operand may have read the attribute in the same round.
     let size =
         cache.get(name).map_or(columns.iter().map(ValueColumn::get_decoded_size).sum(), |_| 0);
     let columns = cache.get_or_insert(name, columns);
-    context.reserve_memory(size).await?;
+    context.reserve_layout_memory(size).await?;
     Ok(columns)
 }

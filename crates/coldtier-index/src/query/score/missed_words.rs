@@ -55,7 +55,7 @@ impl MissedWords {
     ) -> Result<BTreeMap<usize, Frequencies>> {
         let (segment, reader, attribute_id) =
             (&*live.segment, context.reader, attribute.get_definition()?.id);
-        context.reserve_memory(self.variants.len() * VARIANTS_BYTES).await?;
+        context.reserve_layout_memory(self.variants.len() * VARIANTS_BYTES).await?;
         let candidates =
             read_variant_rows(attribute, reader, &self.revision, &self.variants, segment).await?;
         let candidates = candidates.without_deleted_rows(live).list_rows();

@@ -166,8 +166,12 @@ fn compute_aggregate(aggregate: &Aggregate, mut values: Vec<Value>) -> Option<(V
         Aggregate::Min(_) => (values.first()?.clone(), 0.0),
         Aggregate::Max(_) => (values.last()?.clone(), 0.0),
         Aggregate::Percentile(_, quantile) => {
-            let value = convert_to_float(values.get((quantile * (count - 1.0)) as usize)?)?;
-            (Value::Float(value), if quantile.fract() == 0.0 { 0.0 } else { 0.010001 })
+            let value = values.get(((quantile * count).ceil() as usize).saturating_sub(1))?;
+            let (rounded, is_exact) = (convert_to_float(value)?, quantile.fract() == 0.0);
+            match is_exact && rounded.abs() >= (1_u64 << 53) as f64 {
+                true => (value.clone(), 0.0),
+                false => (Value::Float(rounded), if is_exact { 0.0 } else { 0.010001 }),
+            }
         }
         Aggregate::Distinct(_) => (Value::Array(values), 0.0),
         Aggregate::Count | Aggregate::CountDistinct(_) => (Value::Uint(values.len() as u64), 0.0),

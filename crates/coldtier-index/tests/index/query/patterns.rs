@@ -178,15 +178,34 @@ fn fuzzy_equals_a_linear_scan_with_and_without_an_index() {
     }
 }
 
-/// Assigns each match of the `regex` crate to the lines that it touches.
+/// Returns the lines that match by themselves, and those of the matches between them that need a line feed.
 fn find_matching_lines(text: &str, pattern: &str) -> Vec<usize> {
-    let regex = regex::bytes::RegexBuilder::new(pattern).size_limit(1 << 30).build().unwrap();
+    use regex_automata::{Input, meta, util::syntax};
+    let regex = (meta::Regex::builder().syntax(syntax::Config::new().utf8(false)))
+        .configure(meta::Config::new().utf8_empty(false).nfa_size_limit(None))
+        .build(pattern)
+        .unwrap();
+    let find_matches = |range| regex.find_iter(Input::new(text).range(range)).map(|m| m.range());
+    let (mut matches, mut start) = (Vec::new(), 0);
+    for line in text.split('\n') {
+        matches.extend(find_matches(start..start + line.len()));
+        start += line.len() + 1;
+    }
+    let includes_ends = matches.is_empty() || pattern.contains(r"\n") || pattern.contains('\n');
+    let gap_starts = [0].into_iter().chain(matches.iter().map(|range| range.end));
+    let gap_ends = matches.iter().map(|range| range.start).chain([text.len()]);
+    let gaps = Vec::from_iter(gap_starts.zip(gap_ends).map(|(start, end)| start..end));
+    matches.extend(gaps.into_iter().flat_map(find_matches).filter(|range| {
+        let bytes = &text.as_bytes()[range.clone()];
+        if includes_ends { bytes } else { bytes.trim_ascii() }.contains(&b'\n')
+    }));
     let find_line = |offset| 1 + text.as_bytes()[..offset].iter().filter(|&&b| b == b'\n').count();
-    let matches = regex.find_iter(text.as_bytes());
-    let mut lines =
-        Vec::from_iter(matches.flat_map(|m| {
-            find_line(m.start())..=find_line(m.start().max(m.end().saturating_sub(1)))
-        }));
+    let mut lines = Vec::from_iter(
+        matches
+            .iter()
+            .flat_map(|m| find_line(m.start)..=find_line(m.start.max(m.end.saturating_sub(1)))),
+    );
+    lines.sort_unstable();
     lines.dedup();
     lines
 }
@@ -290,7 +309,15 @@ fn patterns_read_few_rows_of_a_large_segment() {
     let live = namespace.snapshot.segments[0].clone();
     let estimate_size = |query| {
         let request = QueryRequest { queries: vec![query], fusion: None };
-        (estimate_scan_size(&namespace.snapshot.schema, &live.segment, &request), request)
+        (
+            estimate_scan_size(
+                &namespace.snapshot.schema,
+                &live.segment,
+                &request,
+                &PatternPermit::assume_pool_thread(),
+            ),
+            request,
+        )
     };
     assert_eq!(estimate_size(create_page(create_regex("marker17x"))).0, 0);
     let (scan_size, request) = estimate_size(create_count(create_regex(r"\d{6}")));
@@ -324,7 +351,13 @@ fn ranges_of_a_segment_add_up_to_its_counts_and_statistics() {
     let filter = create_filter("text", Predicate::Regex("k".into()));
     let ranking = Ranking::Score(create_bm25("task a"));
     let request = create_request(vec![create_query(ranking, Some(filter))]);
-    let request = &BoundRequest::bind(&whole.snapshot.schema, &request, || Ok(())).unwrap();
+    let request = &BoundRequest::bind(
+        &whole.snapshot.schema,
+        &request,
+        &PatternPermit::assume_pool_thread(),
+        || Ok(()),
+    )
+    .unwrap();
     let [actual, expected] = [&parts, &whole].map(|namespace| {
         let task = Task::ReadStatistics { query_index: 0, scope: ScoreScope::Ranking };
         let output = namespace.run_plan(|reader| async move {

@@ -49,9 +49,12 @@ fn write_filters_and_conditions_equal_a_linear_scan() {
             let filter = &generator.generate_filter(3);
             let expected = reference.evaluate_filter(filter);
             for (document, &expected) in documents.iter().zip(&expected).take(20) {
-                let actual = Condition::compile(&snapshot.schema, filter).and_then(|condition| {
-                    condition.matches_document(&create_reader(), document, None)
-                });
+                let actual = Condition::compile(
+                    &snapshot.schema,
+                    filter,
+                    &PatternPermit::assume_pool_thread(),
+                )
+                .and_then(|condition| condition.matches_document(&create_reader(), document, None));
                 assert_eq!(actual, Ok(expected), "seed {seed}: {filter:?} on {document:?}");
             }
             let (mut actual_ids, _) = namespace.run_plan(|reader| async move {

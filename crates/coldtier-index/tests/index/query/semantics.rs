@@ -173,7 +173,8 @@ fn condition_compares_with_the_new_document() {
         panic!()
     };
     let condition = create_filter("size", Predicate::CompareWithNew(Comparison::Lt, "size".into()));
-    let condition = Condition::compile(&schema, &condition).unwrap();
+    let condition =
+        Condition::compile(&schema, &condition, &PatternPermit::assume_pool_thread()).unwrap();
     assert!(condition.matches_document(&create_reader(), old, Some(new)).unwrap());
     assert!(!condition.matches_document(&create_reader(), new, Some(old)).unwrap());
     assert!(!condition.matches_document(&create_reader(), old, None).unwrap());

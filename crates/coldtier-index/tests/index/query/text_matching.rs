@@ -37,7 +37,12 @@ impl<'a> Corpus<'a> {
     /// Also checks that a write condition matches the same rows.
     fn filter_texts(&self, predicate: Predicate) -> Vec<&'a str> {
         let (filter, reader) = (create_filter("text", predicate), create_reader());
-        let condition = Condition::compile(&self.namespace.snapshot.schema, &filter).unwrap();
+        let condition = Condition::compile(
+            &self.namespace.snapshot.schema,
+            &filter,
+            &PatternPermit::assume_pool_thread(),
+        )
+        .unwrap();
         let rows = self.namespace.documents.iter().zip(&self.texts);
         let matches = rows.filter(|row| condition.matches_document(&reader, row.0, None).unwrap());
         let texts = self.query_texts(create_query(create_ordering("id"), Some(filter.clone())));

@@ -69,7 +69,13 @@ fn create_units<'a>(
 }
 
 fn bind_request(namespace: &Namespace, request: &QueryRequest) -> BoundRequest {
-    BoundRequest::bind(&namespace.snapshot.schema, request, || Ok(())).unwrap()
+    BoundRequest::bind(
+        &namespace.snapshot.schema,
+        request,
+        &PatternPermit::assume_pool_thread(),
+        || Ok(()),
+    )
+    .unwrap()
 }
 
 async fn coordinate_units(

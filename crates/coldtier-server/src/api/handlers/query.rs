@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use coldtier_engine::{Consistency, NamespaceName, QueryOutcome, RecallSample};
 use coldtier_index::model::limits::{RESULT_BYTES_MAX, RESULT_ROW_COUNT_MAX};
 use coldtier_index::model::{DistanceMetric, Id, Projection, Query, QueryRequest, Schema};
-use coldtier_index::query::{QueryResult, ResultRow};
+use coldtier_index::query::ResultRow;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::json;
@@ -15,7 +15,6 @@ use super::union::{execute_union, select_targets};
 use super::{RequestScope, encode_json, report_internal_error};
 use crate::api::body::run_sized_work;
 use crate::api::error::{ApiError, Result};
-use crate::api::union::{NAMESPACE_FIELD, UnionTarget};
 use crate::api::wire::{
     AsOf, ParsedQuery, SnapshotVersions, VectorEncoding, WireRow, encode_query_response,
     estimate_json_length, get_result_size, parse_query, parse_recall,
@@ -76,7 +75,7 @@ pub(super) async fn execute_query(
     };
     let api = scope.api;
     let ParsedQuery {
-        mut request,
+        request,
         consistency,
         vector_encoding,
         is_multi_query,
@@ -84,15 +83,8 @@ pub(super) async fn execute_query(
         targets,
         overlay,
     } = parse_reserved_body(scope, parse_query).await?;
-    let mut targets = select_targets(name, targets, overlay)?;
-    let (row_filter, is_union) = (scope.get_grant()?.get_row_filter(), targets.is_some());
-    if let Some(filter) = row_filter {
-        request.add_filter(filter);
-        // A session also removes the other rows from the statistics.
-        if let Some(name) = name.filter(|_| request.has_statistics()) {
-            targets.get_or_insert_with(|| vec![UnionTarget { name: name.clone(), overlay: None }]);
-        }
-    }
+    let targets = select_targets(name, targets, overlay)?;
+    let row_filter = scope.get_grant()?.get_row_filter();
     let query_count = request.queries.len() as u64;
     let confirmed_sequence = scope.confirmed_sequence;
     let consistency = Consistency { confirmed_sequence, pinned_version, ..consistency };
@@ -102,17 +94,15 @@ pub(super) async fn execute_query(
     let (shape, parsed_at) = (QueryShape::new(&request), api.runtime.now());
     let (mut snapshot_versions, mut live_bytes) = (BTreeMap::new(), Vec::new());
     let mut outcome = match (targets, name, selector) {
-        (None, Some(name), None) => api.engine.execute_query(name, request, consistency).await?,
-        (None, Some(name), Some(AsOf(selector))) => {
+        (None, Some(name), None) => {
+            api.engine.query_visible_rows(name, request, row_filter, consistency).await?
+        }
+        (None, Some(name), Some(AsOf(selector))) if row_filter.is_none() => {
             Box::pin(api.engine.query_restore_point(name, request, selector)).await?
         }
         (Some(targets), _, None) if pinned_version.is_none() => {
-            let mut union = Box::pin(execute_union(scope, targets, request, consistency)).await?;
-            live_bytes = union.live_bytes;
-            match is_union {
-                true => snapshot_versions = union.snapshot_versions,
-                false => remove_namespace_fields(&mut union.outcome),
-            }
+            let union = Box::pin(execute_union(scope, targets, request, consistency)).await?;
+            (live_bytes, snapshot_versions) = (union.live_bytes, union.snapshot_versions);
             union.outcome
         }
         _ => {
@@ -165,15 +155,6 @@ pub(super) async fn execute_query(
         )
     };
     run_sized_work(&api.runtime, result_size, encode).await.map_err(report_internal_error)
-}
-
-fn remove_namespace_fields(outcome: &mut QueryOutcome) {
-    for result in &mut outcome.response.results {
-        if let QueryResult::Rows(rows) = result {
-            rows.iter_mut()
-                .for_each(|row| row.attributes.retain(|(name, _)| name != NAMESPACE_FIELD));
-        }
-    }
 }
 
 /// Clears what depends on the rows that a token hides. The bytes read would show which terms they have.

@@ -18,7 +18,7 @@ struct UsageParameters {
 
 pub(super) async fn create_token(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
     scope.api.require_version(FormatVersion::V4, "tokens").await?;
-    let (token, expires_at_ms) = scope.api.issue_token(scope.get_grant()?, &scope.body)?;
+    let (token, expires_at_ms) = scope.api.issue_token(scope.get_grant()?, &scope.body).await?;
     encode_json(&json!({"token": token, "expires_at": format_datetime(expires_at_ms)}))
 }
 

@@ -15,7 +15,7 @@ use self::text_matcher::TextMatcher;
 use super::bounds::{Check, IndexResult};
 use super::values::ValueCondition;
 use crate::format::KeyRange;
-use crate::model::pattern::{parse_glob, parse_regex};
+use crate::model::pattern::PatternBudget;
 use crate::model::{FuzzyQuery, Result};
 use crate::plan::Reader;
 use crate::query::context::AttributeRef;
@@ -66,7 +66,11 @@ impl<'a> KeyMatcher<'a> {
 impl Pattern {
     /// The literal prefix of the glob restricts the dictionary scan. A glob with one wildcard, such
     /// as `src/**` or `**/*.rs`, compiles no automaton.
-    pub(super) fn from_glob(glob: &str, case_insensitive: bool) -> Result<Self> {
+    pub(super) fn from_glob(
+        glob: &str,
+        case_insensitive: bool,
+        budget: &PatternBudget<'_>,
+    ) -> Result<Self> {
         let is_special = |c: char| "*?[]{}\\".contains(c) || case_insensitive && c.is_alphabetic();
         let (prefix, remainder) = glob.split_at(glob.find(is_special).unwrap_or(glob.len()));
         let range = KeyRange::from_prefix(prefix.as_bytes());
@@ -79,15 +83,21 @@ impl Pattern {
             let expression = Arc::new(Expression::new(build_wildcard_syntax(prefix, suffix)));
             return Ok(Self { condition, expression });
         }
-        Ok(Self::from_expression(range, Expression::new(parse_glob(glob, case_insensitive)?)))
+        Ok(Self::from_expression(
+            range,
+            Expression::new(budget.parse_glob(glob, case_insensitive)?),
+        ))
     }
 
     pub(super) fn from_fuzzy(query: &FuzzyQuery, distance: u8) -> Self {
         Self::from_expression(KeyRange::default(), fuzzy::compile_fuzzy(query, distance))
     }
 
-    pub(super) fn from_regex(pattern: &str) -> Result<Self> {
-        Ok(Self::from_expression(KeyRange::default(), Expression::new(parse_regex(pattern)?)))
+    pub(super) fn from_regex(pattern: &str, budget: &PatternBudget<'_>) -> Result<Self> {
+        Ok(Self::from_expression(
+            KeyRange::default(),
+            Expression::new(budget.parse_regex(pattern)?),
+        ))
     }
 
     /// Every match of `expression` must be in `range`.

@@ -4,11 +4,12 @@
 //! size of the automaton: hours for one value.
 
 use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson::{NFA, State};
+use regex_automata::nfa::thompson::NFA;
 use regex_automata::util::start;
 
 use super::Expression;
 use crate::model::Result;
+use crate::model::pattern::StateSimulator;
 use crate::plan::Reader;
 
 /// The bytes between two checks for cancellation.
@@ -70,29 +71,12 @@ impl<'a> TextMatcher<'a> {
 
 /// Advances the set of all active states by one byte at a time.
 fn simulate_nfa(nfa: &NFA, reader: &Reader, text: &[u8]) -> Result<bool> {
-    let mut visit_offsets = vec![usize::MAX; nfa.states().len()];
+    let mut simulator = StateSimulator::new(nfa);
     let (mut active, mut next) = (vec![nfa.start_unanchored()], Vec::new());
     for offset in 0..=text.len() {
         reader.check_cancellation()?;
-        while let Some(id) = active.pop() {
-            if std::mem::replace(&mut visit_offsets[id], offset) == offset {
-                continue;
-            }
-            match nfa.state(id) {
-                State::Match { .. } => return Ok(true),
-                State::ByteRange { trans } => {
-                    next.extend(trans.matches(text, offset).then_some(trans.next));
-                }
-                State::Sparse(transitions) => next.extend(transitions.matches(text, offset)),
-                State::Dense(transitions) => next.extend(transitions.matches(text, offset)),
-                State::Look { look, next } => {
-                    active.extend(nfa.look_matcher().matches(*look, text, offset).then_some(next));
-                }
-                State::Union { alternates } => active.extend(alternates),
-                State::BinaryUnion { alt1, alt2 } => active.extend([alt1, alt2]),
-                State::Capture { next, .. } => active.push(*next),
-                State::Fail => {}
-            }
+        if simulator.advance_states((&mut active, &mut next), text, offset) {
+            return Ok(true);
         }
         if next.is_empty() {
             break;

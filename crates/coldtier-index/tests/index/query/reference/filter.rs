@@ -1,5 +1,7 @@
 //! Filters, by linear scan.
 
+#![expect(clippy::disallowed_types, reason = "the reference shares no code with the index")]
+
 use coldtier_index::model::*;
 use coldtier_index::text::Tokenizer;
 

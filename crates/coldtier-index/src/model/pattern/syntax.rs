@@ -1,25 +1,26 @@
 //! The syntax of glob patterns and regular expressions.
 
+#![expect(clippy::disallowed_types, reason = "only the budget calls these functions")]
+
 use std::fmt::Display;
 
 use globset::GlobBuilder;
 use regex_syntax::ParserBuilder;
 use regex_syntax::hir::{Hir, HirKind, Look};
 
-use super::{IndexError, Result, quote_text};
+use crate::model::{IndexError, Result, quote_text};
 
 /// Bounds the bytes of all expansions of one glob, whose number can grow exponentially.
 const EXPANDED_LENGTH_MAX: usize = 256 << 10;
 
 /// Parses the operand of `Regex`.
-pub(crate) fn parse_regex(pattern: &str) -> Result<Hir> {
+pub(super) fn parse_regex(pattern: &str) -> Result<Hir> {
     let syntax = ParserBuilder::new().utf8(false).build().parse(pattern);
     Ok(extend_line_anchors(syntax.map_err(|error| create_pattern_error(pattern, error))?))
 }
 
-/// Returns the expression that matches a whole string if `glob` does.
-pub(crate) fn parse_glob(glob: &str, case_insensitive: bool) -> Result<Hir> {
-    let source = &translate_glob(glob, case_insensitive)?.0;
+/// Parses the `source` that [`translate_glob`] has returned for `glob`.
+pub(super) fn parse_translated_glob(glob: &str, source: &str) -> Result<Hir> {
     let syntax = ParserBuilder::new().utf8(false).dot_matches_new_line(true).build().parse(source);
     syntax.map_err(|error| create_pattern_error(glob, error))
 }
@@ -49,7 +50,7 @@ fn extend_line_anchors(syntax: Hir) -> Hir {
 
 /// Returns the regular expression for `glob`, in which `.` must also match a line end, and the
 /// total length of `glob` and its expansions.
-pub(crate) fn translate_glob(glob: &str, case_insensitive: bool) -> Result<(String, usize)> {
+pub(super) fn translate_glob(glob: &str, case_insensitive: bool) -> Result<(String, usize)> {
     // A pattern of bytes compiles faster, and differs only for these globs.
     let needs_unicode = !glob.is_ascii() || glob.contains(['?', '[']);
     let (mut pending, mut sources, mut length) = (vec![glob.to_owned()], Vec::new(), glob.len());
@@ -176,7 +177,7 @@ fn convert_to_unicode(source: &str) -> String {
     String::from_utf8_lossy(&bytes).into_owned()
 }
 
-pub(crate) fn create_pattern_error(pattern: &str, cause: impl Display) -> IndexError {
+pub(super) fn create_pattern_error(pattern: &str, cause: impl Display) -> IndexError {
     IndexError::InvalidRequest(format!("invalid pattern {}: {cause}", quote_text(pattern)))
 }
 
