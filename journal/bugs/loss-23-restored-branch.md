@@ -12,3 +12,5 @@ It needed no fault and no option. A restore as a branch, and a deletion in the p
 **Cost.** One GET before the deletion of a segment that had a checkpoint.
 
 **Tests.** `branch_keeps_its_rows_after_the_undo_of_its_reset`, `random_resets_restores_and_purges_lose_no_row_and_leave_no_garbage`.
+
+**Existing stores** are repaired by an [audit](../checkpoint-audit.md). `upgrade_keeps_branches_without_checkpoints.py` opens a store and a backup of release 0.4.0 in which the loss is pending.

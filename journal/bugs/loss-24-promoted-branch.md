@@ -6,6 +6,6 @@
 
 **Cause.** The branch's path named a checkpoint that the source's copy lacked, so the earlier checkpoint counted as unused.
 
-**Fix.** A checkpoint [stays while its holder uses a segment that it names](../retention-rule.md), whichever operation brought that.
+**Fix.** A checkpoint [stays while its holder uses a segment that it names](../retention-rule.md), whichever operation brought that. A promoted store is also [audited](../checkpoint-audit.md) before it deletes a segment.
 
 **Test.** `earlier_checkpoint_protects_a_branch_that_was_reset`.

@@ -18,6 +18,7 @@ The sweep or the purge decides again, with the recovered checkpoints. `copy_of_a
 ## What remains
 
 The primary store still loses the segment, until `coldtier verify --repair` or a restore of the branch. Without a backup, nothing shows such a rollback, and the rows are lost.
+The [holder list](../holder-list.md) has since fixed that.
 
 A copy with lost commits still outlasts the erasure deadline until an operator decides. Discarding it once the namespace has been a tombstone for half of the deadline was considered,
 and not built: a rollback *to* an old tombstone looks the same, and would then lose rows that nobody deleted.

@@ -55,6 +55,8 @@ FIXED_SCRIPTS = [
     "refused_swap_has_no_definite_error.py",
     "refused_swap_has_no_definite_error.py --purge",
     "restored_namespace_retains_itself.py",
+    "upgrade_keeps_branches_without_checkpoints.py",
+    "upgrade_keeps_branches_without_checkpoints.py --promote-first --hold-version",
     "row_of_control_characters_fails_import.py",
     "row_of_many_elements_fails_export.py",
     "interrupted_import_leaves_partial_row.py",

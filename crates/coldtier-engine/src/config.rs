@@ -93,6 +93,9 @@ pub struct EngineConfig {
     /// In a promoted backup, a version that its former primary store has not reached; otherwise 0.
     /// See [`crate::read_version_floor`].
     pub version_floor: u64,
+    /// Whether release 0.4.0 may have written the store, whose checkpoints then need an audit. Those of
+    /// a promoted backup always do.
+    pub audits_checkpoints: bool,
 }
 
 /// The buckets of a backup.
@@ -180,6 +183,7 @@ impl Default for EngineConfig {
             backup_location: StoreLocation::default(),
             backup_interval: Duration::from_secs(5),
             version_floor: 0,
+            audits_checkpoints: false,
         }
     }
 }

@@ -90,6 +90,7 @@ pub use recovery_types::*;
 pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
+pub use retention::audit::skip_audit_of_new_store;
 pub use types::*;
 pub use unit::scan::ScanPart;
 pub use unit::{ScatteredHead, Unit, UnitObject, UnitReference, UnitSet, UnknownUnit};

@@ -186,6 +186,13 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     let version_floor = coldtier_engine::read_version_floor(backend.clone(), &runtime).await;
     config.engine.version_floor =
         version_floor.map_err(|error| RecoveryError(error.to_string()))?;
+    config.engine.audits_checkpoints = true;
+    if config.engine.version_floor == 0 {
+        let version_max = config.cluster.format_version_max;
+        // After a failure, the store is audited.
+        let _ =
+            coldtier_engine::skip_audit_of_new_store(backend.clone(), version_max, &runtime).await;
+    }
     let stop_signal = listen_for_stop_signal().map_err(ServeError::Process)?;
 
     let memory_limits = MemoryLimits::new(args.memory_cache_size.as_u64());

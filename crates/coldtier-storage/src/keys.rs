@@ -101,6 +101,11 @@ pub fn get_branch_index_key(namespace: &str) -> String {
     get_permanent_key(namespace, "branches")
 }
 
+/// Returns the key of the second record of the branches of `namespace`. It is never deleted.
+pub fn get_holder_list_key(namespace: &str) -> String {
+    get_permanent_key(namespace, "holders")
+}
+
 /// Returns a key in the slot of `namespace`, but outside its prefix.
 fn get_permanent_key(namespace: &str, kind: &str) -> String {
     let (prefix, hash) =
@@ -108,9 +113,10 @@ fn get_permanent_key(namespace: &str, kind: &str) -> String {
     format!("{prefix}{SEPARATOR}{kind}-{hash:032x}")
 }
 
-/// Reports whether `key` is from [`get_head_record_key`] or [`get_branch_index_key`].
+/// Reports whether `key` is from [`get_head_record_key`], [`get_branch_index_key`] or
+/// [`get_holder_list_key`].
 pub fn is_permanent_key(key: &str) -> bool {
-    key.contains("/!head-") || key.contains("/!branches-")
+    key.contains("/!head-") || key.contains("/!branches-") || key.contains("/!holders-")
 }
 
 /// Returns the key of member `index` of the striped object `key`, or the prefix of such keys if `key`

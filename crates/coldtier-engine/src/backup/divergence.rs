@@ -99,6 +99,7 @@ impl Backup {
         if stored.head.log.find_divergence(&copy.head.log).is_none() {
             return Ok(false);
         }
+        self.retention.add_holders_of_copy(name, &self.storage, &copy.head.log).await?;
         let recovery_id = self.runtime.generate_u128();
         let overwrite = Arc::new(CopyOverwrite { copy, recovery_id, requires_tombstone: true });
         let namespace = self.registry.open_namespace(name);

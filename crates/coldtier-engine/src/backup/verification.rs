@@ -4,7 +4,7 @@
 //! head still references it afterwards. An object is immutable, so its repair loses nothing. A head is
 //! replaced only through its owner, by a restore from the backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ use super::store::{
 use crate::catalog::markers::MarkerState;
 use crate::catalog::objects::LIST_PAGE_SIZE;
 use crate::head::{Divergence, Head, ObjectName};
+use crate::retention::holder_list::{HolderList, create_entry};
 use crate::{Damage, DamageKind, EngineError, NamespaceName, Result, VerifiedNamespace};
 
 const GROUP_CONCURRENCY: usize = 32;
@@ -47,6 +48,8 @@ pub struct Verifier {
     options: VerificationOptions,
     /// The hashes of the keys of the intact objects that branches share.
     verified_keys: Mutex<BTreeSet<u128>>,
+    /// By origin, the branches that its holder list has had.
+    listed_holders: Mutex<BTreeMap<NamespaceName, BTreeSet<NamespaceName>>>,
 }
 
 /// What a [`Verifier`] does.
@@ -83,6 +86,7 @@ impl Verifier {
             copier: ObjectCopier::new(storage.clone(), &MemoryBudgets::new(512 << 20)),
             other: other_buckets.map(|buckets| open_storage(buckets, &runtime)),
             verified_keys: Mutex::default(),
+            listed_holders: Mutex::default(),
             runtime,
             storage,
             options,
@@ -208,6 +212,9 @@ impl Verifier {
             result.damages.push(Damage { key, kind, is_current: true, is_repaired: false });
         }
         let (head, objects) = (&head, head.list_required_objects());
+        if self.options.repairs_objects && self.options.is_other_backup {
+            self.list_branch(name, objects.keys()).await?;
+        }
         result.exists = head.contents.is_some();
         result.object_count += objects.len() as u64;
         result.byte_count = objects.values().flatten().sum();
@@ -242,6 +249,32 @@ impl Verifier {
             }
         }
         Ok(result)
+    }
+
+    /// Puts namespace `name` on the holder list of each origin of its `objects`. One that has lost its
+    /// bucket has no other record of it, and would collect the repaired objects.
+    async fn list_branch(
+        &self,
+        name: &NamespaceName,
+        objects: impl Iterator<Item = &ObjectName>,
+    ) -> Result<()> {
+        for object in objects {
+            let ObjectName::Shared(origin, _) = object else { continue };
+            let is_listed =
+                || self.listed_holders.lock().get(origin).is_some_and(|n| n.contains(name));
+            if origin == name || is_listed() {
+                continue;
+            }
+            let context = &create_store_context(&self.runtime);
+            let list = HolderList::read(&self.storage, origin, context).await?;
+            let mut names =
+                BTreeSet::from_iter(list.entries.iter().map(|e| e.get_branch_name().clone()));
+            if names.insert(name.clone()) {
+                list.add_entries(&[create_entry(0, name)].into(), context).await?;
+            }
+            self.listed_holders.lock().entry(origin.clone()).or_default().extend(names);
+        }
+        Ok(())
     }
 
     /// If the checked store is the `backup`, returns what is wrong with its `copy` of namespace `name`

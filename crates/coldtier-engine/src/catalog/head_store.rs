@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use coldtier_storage::{ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys};
+use coldtier_storage::{
+    ETag, GetOutcome, RequestContext, Storage, StorageError, SwapOutcome, keys,
+};
 
 use super::Catalog;
 use super::lost_head::HeadEvidence;
@@ -115,8 +117,7 @@ impl Catalog {
         }))
     }
 
-    /// Reports whether `bytes` have a wrong checksum, and are what the store has. Other ranges are
-    /// read, because a faulty link may damage equal responses equally.
+    /// Calls [`is_stored_corrupt`] on this store.
     pub(crate) async fn is_stored_corrupt(
         &self,
         key: &str,
@@ -124,24 +125,7 @@ impl Catalog {
         etag: &ETag,
         context: &RequestContext,
     ) -> Result<bool> {
-        if has_valid_checksum(bytes) {
-            return Ok(false);
-        }
-        let offset = bytes.len() / 3;
-        let ranges = match offset {
-            0 => vec![None],
-            _ => vec![Some(0..offset as u64), Some(offset as u64..u32::MAX.into())],
-        };
-        let mut repeated = Vec::new();
-        for range in ranges {
-            match self.storage.get_object_part(key, range, None, context).await? {
-                GetOutcome::Found { bytes, etag: other } if other == *etag => {
-                    repeated.extend(bytes)
-                }
-                _ => return Ok(false),
-            }
-        }
-        Ok(repeated == bytes)
+        is_stored_corrupt(&self.storage, key, bytes, etag, context).await
     }
 
     /// Makes one attempt to swap the head of a namespace that this node need not own, and reports
@@ -160,4 +144,31 @@ impl Catalog {
         let outcome = self.storage.swap_object(&key, body, base.etag.as_ref(), context).await;
         matches!(outcome, SwapOutcome::Committed(_))
     }
+}
+
+/// Reports whether `bytes` have a wrong checksum, and are what the store has. Other ranges are
+/// read, because a faulty link may damage equal responses equally.
+pub(crate) async fn is_stored_corrupt(
+    storage: &Storage,
+    key: &str,
+    bytes: &[u8],
+    etag: &ETag,
+    context: &RequestContext,
+) -> Result<bool> {
+    if has_valid_checksum(bytes) {
+        return Ok(false);
+    }
+    let offset = bytes.len() / 3;
+    let ranges = match offset {
+        0 => vec![None],
+        _ => vec![Some(0..offset as u64), Some(offset as u64..u32::MAX.into())],
+    };
+    let mut repeated = Vec::new();
+    for range in ranges {
+        match storage.get_object_part(key, range, None, context).await? {
+            GetOutcome::Found { bytes, etag: other } if other == *etag => repeated.extend(bytes),
+            _ => return Ok(false),
+        }
+    }
+    Ok(repeated == bytes)
 }

@@ -1,6 +1,6 @@
 //! Which names exist: listing markers, head records and the listing.
 
-mod head_store;
+pub(crate) mod head_store;
 mod listing;
 pub(crate) mod lost_head;
 pub(crate) mod markers;

@@ -26,7 +26,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The sweep waits for one namespace's rewrite for its interval divided by this.
 const SWEEP_WAIT_DIVISOR: u32 = 256;
-/// A purge waits this long for the recovery of lost checkpoints, which then continues in the background.
+/// A purge waits this long for the audit or the recovery of checkpoints, which then continues in the background.
 /// It covers the listing of all slots at 80 ms each, and is below the SDKs' timeout.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
 
@@ -80,10 +80,15 @@ impl Collector {
         }
         let limits = CollectionLimits::create_unbounded(Duration::ZERO);
         let stored = namespace.get_cached_head().stored;
+        let audit_deadline = self.runtime.now() + RECOVERY_TIMEOUT;
+        if stored.head.log.garbage.iter().any(|g| matches!(g.object, ObjectName::Shared(..))) {
+            self.retention.wait_for_audit(audit_deadline).await?;
+        }
         self.collect_garbage(namespace, &stored.head, limits).await?;
 
         let mut retained = self.purge_orphans(namespace).await?;
         if retained.values().any(Vec::is_empty) {
+            self.retention.wait_for_audit(audit_deadline).await?;
             self.retention.wait_for_recovery(name, self.runtime.now() + RECOVERY_TIMEOUT).await;
             retained = self.purge_orphans(namespace).await?;
         }

@@ -72,8 +72,9 @@ impl Collector {
             let is_last_page = page.len() < LIST_PAGE_SIZE;
             listed_keys.extend(page.into_iter().map(|entry| entry.key));
             has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));
-            index_keys
-                .extend(listed_keys.iter().filter(|key| key.contains("/!branches-")).cloned());
+            let is_index =
+                |key: &&String| key.contains("/!branches-") || key.contains("/!holders-");
+            index_keys.extend(listed_keys.iter().filter(is_index).cloned());
             if is_last_page {
                 break;
             }
@@ -96,7 +97,7 @@ impl Collector {
         Ok(is_complete)
     }
 
-    /// `index_keys` has the listed objects of the slot's indexes of branch references.
+    /// `index_keys` has the listed objects of the slot's indexes of branch references, and its holder lists.
     /// Returns whether no namespace has failed.
     async fn sweep_namespaces(
         self: &Arc<Self>,
@@ -109,7 +110,8 @@ impl Collector {
             let root_key = keys::get_branch_index_key(name.as_str());
             let next_key = index_keys.range(root_key.clone()..).next();
             let has_index = next_key.is_some_and(|key| key.starts_with(&root_key));
-            let sweep = self.sweep_namespace(&name, listed_keys, has_index);
+            let has_holder_list = index_keys.contains(&keys::get_holder_list_key(name.as_str()));
+            let sweep = self.sweep_namespace(&name, listed_keys, has_index, has_holder_list);
             let result = catch_panic(sweep).await;
             is_complete &= matches!(result, Ok(Ok(())));
             if let Ok(Err(error)) = result {
@@ -125,6 +127,7 @@ impl Collector {
         name: &NamespaceName,
         listed_keys: &[String],
         has_index: bool,
+        has_holder_list: bool,
     ) -> CommitResult<()> {
         let context = create_sweep_context(&self.runtime);
         let stored = self.catalog.read_uncached_head(name, &context).await?;
@@ -162,10 +165,13 @@ impl Collector {
             .map(|_| self.catalog.restore_marker(name, head.log.incarnation, &context));
         let restore_result = OptionFuture::from(restore_marker).await.unwrap_or(Ok(()));
         let marker_result = marker_result.and(restore_result.map_err(Into::into));
+        let reconcile = (has_holder_list || head.log.may_have_branches())
+            .then(|| self.retention.reconcile_holders(name, &head.log));
+        let holder_result = OptionFuture::from(reconcile).await.unwrap_or(Ok(()));
         let segment_result =
             self.delete_orphaned_segments(name, head, listed_keys, has_index, grace_period).await;
         let erasure_result = self.erase_overdue_rows(name, head).await;
-        marker_result.and(segment_result).and(erasure_result)
+        marker_result.and(holder_result).and(segment_result).and(erasure_result)
     }
 
     /// Deletes the segments and checkpoint pages among `listed_keys` that no namespace uses, and

@@ -83,6 +83,9 @@ impl Lifecycle {
             };
             let stored = stored.unseal(&self.key_ring).await?;
             let contents = stored.head.get_contents(source)?;
+            if source == name {
+                self.retention.add_holders_of_copy(name, storage, &copy.head.log).await?;
+            }
             let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
             let snapshot = &BackupSnapshot { storage, name: source, contents, own_copy };
             options.deadline =
@@ -138,6 +141,7 @@ impl Lifecycle {
             if copy.etag.is_none() {
                 current.head.get_possibly_sealed_contents(name)?;
             }
+            self.retention.add_holders_of_copy(name, &backup.storage, &copy.head.log).await?;
             Ok(CopyOverwrite { copy, recovery_id, requires_tombstone: false })
         };
         self.committer.commit_write(&namespace, &options, context, prepare).await

@@ -11,6 +11,7 @@ use futures::future::join;
 use parking_lot::Mutex;
 
 use super::Retention;
+use super::holder_list::create_entry;
 use super::table::check_write_version;
 use crate::cluster::peers::{CheckpointReply, CheckpointRequest, RequestKind};
 use crate::commit::{CommitScope, Mutation};
@@ -169,9 +170,12 @@ impl Retention {
                 })
             }
             RequestKind::Share { id, attempt, objects } => {
+                let entry = (!objects.is_empty()).then(|| create_entry(id, &attempt.name));
+                let addition = self.start_holder_addition(name);
                 let sharing = Arc::new(SnapshotSharing { id, attempt, objects });
                 let result = self.committer.commit_mutation(&namespace, sharing, None).await;
                 result.map(|committed| {
+                    let _ = entry.map(|entry| addition.send(entry));
                     self.start_spill(&namespace, &committed.head.log);
                     Bytes::new()
                 })
@@ -186,11 +190,17 @@ impl Retention {
         id: u128,
         attempt: BranchAttempt,
     ) -> CommitResult<Contents> {
+        let entry = create_entry(id, &attempt.name);
+        let addition = self.start_holder_addition(&namespace.name);
         let (holder, contents) = (Holder::Branch(attempt), Mutex::default());
         let creation = Arc::new(CheckpointCreation { id, holder, contents });
         let committed = self.committer.commit_mutation(namespace, creation.clone(), None).await?;
         self.start_spill(namespace, &committed.head.log);
-        creation.contents.lock().take().ok_or(CommitError::Stale)
+        let contents = creation.contents.lock().take().ok_or(CommitError::Stale)?;
+        if contents.count_objects() > 0 {
+            let _ = addition.send(entry);
+        }
+        Ok(contents)
     }
 }
 

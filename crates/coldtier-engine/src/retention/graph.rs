@@ -11,7 +11,7 @@ use crate::{EngineError, NamespaceName, Result};
 const WITHDRAWABLE_GENERATION_MIN: u64 = 1 << 30;
 
 /// The checkpoints of one head.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct CheckpointSet {
     pub(super) checkpoints: BTreeSet<Checkpoint>,
     /// If true, an unknown branch may use any segment that the namespace has had.
@@ -76,6 +76,21 @@ impl BranchGraph {
     ) -> Vec<NamespaceName> {
         let users = self.states.iter().filter(|(_, state)| state.may_use_segment(origin, name));
         users.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Returns the holders of `checkpoints`, and their direct and indirect branches.
+    pub(super) fn find_descendants<'a>(
+        &'a self,
+        checkpoints: impl Iterator<Item = &'a Checkpoint>,
+    ) -> BTreeMap<&'a NamespaceName, &'a BranchState> {
+        let (mut checkpoints, mut descendants) = (Vec::from_iter(checkpoints), BTreeMap::new());
+        while let Some(name) = checkpoints.pop().map(Checkpoint::get_branch_name) {
+            let state = &self.states[name];
+            if descendants.insert(name, state).is_none() {
+                checkpoints.extend(&state.table.checkpoints);
+            }
+        }
+        descendants
     }
 
     /// Returns those `checkpoints` of `source` that the [rule](super) lets go. The graph has resulted

@@ -23,6 +23,9 @@
 //! 3. So a search from the origin misses a use only if the segment has returned to the origin meanwhile.
 //!    The origin then uses it, or has passed it on under a further checkpoint.
 //!
+//! The proof assumes that the store keeps each checkpoint. The [`holder_list`] and the [`recovery`] replace
+//! those that it loses, and the [`audit`] those that it has never had.
+//!
 //! A damaged head, and a table that has lost checkpoints, may use any segment. A retained segment is
 //! an ordinary orphan, which each sweep examines again.
 //!
@@ -31,8 +34,10 @@
 //! Pins and copies are short, and need no swap before they read. They restart the grace period of
 //! their objects once those are replaced.
 
+pub(crate) mod audit;
 mod creation;
 mod graph;
+pub(crate) mod holder_list;
 mod pages;
 mod recovery;
 mod reference_index;
@@ -48,7 +53,9 @@ use std::sync::Arc;
 
 use coldtier_runtime::Runtime;
 use coldtier_storage::Storage;
+use parking_lot::Mutex;
 
+use self::holder_list::HolderQueue;
 use self::recovery::RecoveryQueue;
 use self::snapshot_pins::SnapshotPins;
 use crate::backup_queue::BackupQueue;
@@ -76,6 +83,9 @@ pub(crate) struct Retention {
     committer: Arc<Committer>,
     pub(crate) snapshot_pins: SnapshotPins,
     recoveries: RecoveryQueue,
+    holder_queue: HolderQueue,
+    /// The number of the latest format version under which an audit is known to have ended.
+    audited_version: Mutex<u8>,
 }
 
 impl Retention {
@@ -85,7 +95,7 @@ impl Retention {
         head_cache: &Arc<HeadCache>,
         committer: &Arc<Committer>,
     ) -> Arc<Self> {
-        Arc::new(Self {
+        let retention = Arc::new(Self {
             config: environment.config.clone(),
             runtime: environment.runtime.clone(),
             storage: environment.storage.clone(),
@@ -100,6 +110,10 @@ impl Retention {
             committer: committer.clone(),
             snapshot_pins: SnapshotPins::default(),
             recoveries: RecoveryQueue::default(),
-        })
+            holder_queue: HolderQueue::default(),
+            audited_version: Mutex::default(),
+        });
+        retention.start_audits();
+        retention
     }
 }

@@ -19,7 +19,7 @@ use crate::{NamespaceName, Result};
 
 impl Retention {
     /// Every commit rewrites the inline checkpoints, so a spill must not queue behind bulk requests.
-    fn create_page_context(&self, name: &NamespaceName) -> RequestContext {
+    pub(super) fn create_page_context(&self, name: &NamespaceName) -> RequestContext {
         create_context(name, RequestClass::Foreground, self.runtime.now() + MAINTENANCE_TIMEOUT)
     }
 

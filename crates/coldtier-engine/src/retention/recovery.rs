@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_index::plan::SegmentName;
 use coldtier_runtime::Instant;
 use coldtier_storage::keys;
 use futures::future::{join_all, ready};
@@ -57,13 +58,13 @@ struct UnaffectedOrigins {
 
 /// What one step has found.
 #[derive(Default)]
-struct Findings {
+pub(super) struct Findings {
     /// The checkpoints that it has followed.
     visited: BTreeSet<Checkpoint>,
     /// The namespaces that may use any segment.
     unknown_holders: BTreeSet<NamespaceName>,
-    /// By origin, the namespaces that use a segment of it.
-    users: BTreeMap<NamespaceName, BTreeSet<NamespaceName>>,
+    /// By origin, the namespaces that use its segments, and those segments.
+    pub(super) users: BTreeMap<NamespaceName, BTreeMap<NamespaceName, BTreeSet<SegmentName>>>,
     /// The origins whose segments can have passed through a lost checkpoint.
     affected_origins: BTreeSet<NamespaceName>,
 }
@@ -80,7 +81,8 @@ impl Findings {
             self.unknown_holders.insert(name.clone());
         }
         for segment in state.iter_segments() {
-            self.users.entry(segment.origin.clone()).or_default().insert(name.clone());
+            let users = self.users.entry(segment.origin.clone()).or_default();
+            users.entry(name.clone()).or_default().insert(segment.name);
         }
         self.add_checkpoints(&state.table.checkpoints, unread);
     }
@@ -179,7 +181,8 @@ impl Retention {
     ) -> CommitResult<()> {
         let (findings, position) = step.as_ref().map_err(Clone::clone)?;
         let origins = findings.affected_origins.iter().chain([name]);
-        let holders = origins.flat_map(|origin| findings.users.get(origin)).flatten();
+        let holders =
+            origins.flat_map(|origin| findings.users.get(origin)).flat_map(BTreeMap::keys);
         let holders = holders.chain(&findings.unknown_holders);
         let id = recovery.id;
         let checkpoints = Vec::from_iter(holders.filter(|holder| *holder != name).map(|holder| {
@@ -329,7 +332,11 @@ impl Retention {
     }
 
     /// Reads a head and its branches, but no references: that would take three more requests.
-    async fn scan_namespace(&self, name: NamespaceName, findings: &Mutex<Findings>) -> Result<()> {
+    pub(super) async fn scan_namespace(
+        &self,
+        name: NamespaceName,
+        findings: &Mutex<Findings>,
+    ) -> Result<()> {
         let (name, limits) =
             (&name, CollectionLimits::create_unbounded(self.config.garbage_grace_period));
         let read_state = || async move {

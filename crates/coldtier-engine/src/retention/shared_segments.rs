@@ -17,6 +17,9 @@ use crate::{NamespaceName, Result};
 /// With more checkpoints, replaced segments are left to the sweep, which follows them once a day.
 const PROMPT_CHECKPOINT_COUNT_MAX: usize = 32;
 
+/// After this wait for an audit, a prompt collection leaves its segments to the sweep.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The `replaced_at_ms` of garbage whose grace period and pins a purge has ended.
 pub(crate) const PURGED_TIME_MS: i64 = i64::MIN;
 
@@ -25,17 +28,24 @@ pub(crate) const PURGED_TIME_MS: i64 = i64::MIN;
 pub(crate) struct CollectionLimits {
     pub(crate) grace_period: Duration,
     pub(super) checkpoint_count_max: usize,
+    /// Whether a search also follows the holder list of each branch.
+    pub(super) includes_holder_lists: bool,
 }
 
 impl CollectionLimits {
     /// Returns the limits of a collection that runs when its garbage is due.
     pub(crate) fn create_prompt(grace_period: Duration) -> Self {
-        Self { grace_period, checkpoint_count_max: PROMPT_CHECKPOINT_COUNT_MAX }
+        let checkpoint_count_max = PROMPT_CHECKPOINT_COUNT_MAX;
+        Self { grace_period, checkpoint_count_max, includes_holder_lists: false }
     }
 
     /// Returns the limits of a purge or a sweep.
     pub(crate) fn create_unbounded(grace_period: Duration) -> Self {
-        Self { grace_period, checkpoint_count_max: usize::MAX }
+        Self { grace_period, checkpoint_count_max: usize::MAX, includes_holder_lists: false }
+    }
+
+    pub(super) fn include_holder_lists(self) -> Self {
+        Self { includes_holder_lists: true, ..self }
     }
 
     /// An unbounded collection follows every checkpoint, and makes orphans of the segments that a
@@ -56,6 +66,10 @@ impl Retention {
         mut segments: Vec<SegmentName>,
         limits: CollectionLimits,
     ) -> Result<()> {
+        match self.check_audit(limits).await {
+            Err(_) if !limits.is_unbounded() => return Ok(()),
+            result => result?,
+        }
         let stored =
             self.catalog.read_uncached_head(origin, &create_sweep_context(&self.runtime)).await?;
         if stored.etag.is_none() {
@@ -97,6 +111,9 @@ impl Retention {
         for shared in self.list_shared_segments(name, head, limits).await {
             segments.retain(|&segment| shared.origin != *name || shared.name != segment);
         }
+        if self.check_audit(limits).await.is_err() {
+            return Ok(segments.into_iter().map(|segment| (segment, Vec::new())).collect());
+        }
         // Pages take few requests, and show which segments are newer than every checkpoint.
         let has_imported = log.extension.checkpoints.has_imported_references;
         let count_max = if has_imported { usize::MAX } else { limits.checkpoint_count_max };
@@ -114,6 +131,12 @@ impl Retention {
         Ok(retained)
     }
 
+    /// Fails if the audit has not ended. A purge has waited for it, and the sweep does not.
+    async fn check_audit(&self, limits: CollectionLimits) -> Result<()> {
+        let timeout = if limits.is_unbounded() { Duration::ZERO } else { AUDIT_TIMEOUT };
+        self.wait_for_audit(self.runtime.now() + timeout).await
+    }
+
     /// Deletes those `segments` of namespace `name` that the holders in `set` do not need. Returns the
     /// others, the checkpoints that it has found unused, and the branches that it has read.
     async fn delete_unused_segments(
@@ -127,6 +150,8 @@ impl Retention {
         if set.is_incomplete {
             return Ok(Default::default());
         }
+        let mut set = set.clone();
+        set.checkpoints.extend(self.read_unrecorded_holders(name, &set.checkpoints).await?);
         let (named, mut unused): (Vec<_>, Vec<_>) = (segments.into_iter())
             .partition(|&segment| set.checkpoints.iter().any(|c| c.contains_segment(segment)));
         let is_followed = |checkpoint: &&Checkpoint| {
@@ -136,7 +161,7 @@ impl Retention {
         let followed = set.checkpoints.iter().filter(is_followed).cloned().collect();
         let (mut retained, mut unused_checkpoints) = (RetainedSegments::new(), BTreeSet::new());
         let mut branches = BTreeSet::new();
-        if let Some(graph) = self.read_branch_graph(&followed, limits).await? {
+        if let Some(graph) = self.read_confirmed_graph(name, &followed, &named, limits).await? {
             if !limits.is_unbounded() {
                 graph.check_heads()?;
             }
@@ -144,7 +169,7 @@ impl Retention {
                 named.into_iter().map(|segment| (segment, graph.list_users(name, segment))),
             );
             if retained.values().any(Vec::is_empty) {
-                self.add_returned_uses(name, set, &mut retained, limits).await?;
+                self.add_returned_uses(name, &set, &mut retained, limits).await?;
             }
             unused.extend(
                 retained.extract_if(.., |_, users| users.is_empty()).map(|(segment, _)| segment),

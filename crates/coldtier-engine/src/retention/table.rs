@@ -152,6 +152,11 @@ impl Retention {
     ) -> CommitResult<()> {
         let namespace = self.registry.open_namespace(name);
         let _guard = namespace.checkpoint_page_lock.lock().await;
-        self.rewrite_table(&namespace, unused).await
+        self.rewrite_table(&namespace, unused.clone()).await?;
+        if !unused.is_empty() {
+            self.remove_holders(name, &namespace.get_cached_head().stored.head.log, &unused)
+                .await?;
+        }
+        Ok(())
     }
 }

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coldtier_index::format::FormatVersion;
+use coldtier_index::plan::SegmentName;
+use futures::future::ready;
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::Retention;
@@ -31,6 +33,36 @@ pub(super) fn add_holder(unread: &mut UnreadBranches, checkpoint: &Checkpoint) {
 }
 
 impl Retention {
+    /// Like [`Self::read_branch_graph`], for the `checkpoints` of `source`. It also reads the holder list
+    /// of each branch on which the release of one of them, or of one of `segments`, depends.
+    pub(super) async fn read_confirmed_graph(
+        &self,
+        source: &NamespaceName,
+        checkpoints: &BTreeSet<Checkpoint>,
+        segments: &[SegmentName],
+        limits: CollectionLimits,
+    ) -> Result<Option<BranchGraph>> {
+        let Some(graph) = self.read_branch_graph(checkpoints, limits).await? else {
+            return Ok(None);
+        };
+        let unused_checkpoints = graph.select_unused_checkpoints(source, checkpoints);
+        let is_unused = |segment: &SegmentName| graph.list_users(source, *segment).is_empty();
+        let unused_segments = Vec::from_iter(segments.iter().copied().filter(is_unused));
+        let decisive = checkpoints.iter().filter(|checkpoint| {
+            unused_checkpoints.contains(checkpoint)
+                || unused_segments.iter().any(|&segment| checkpoint.contains_segment(segment))
+        });
+        let reads = Vec::from_iter(
+            (graph.find_descendants(decisive).into_iter())
+                .map(|(name, state)| self.read_unrecorded_holders(name, &state.table.checkpoints)),
+        );
+        let lists = stream::iter(reads).buffered(HEAD_READ_CONCURRENCY);
+        match lists.try_all(|holders| ready(holders.is_empty())).await? {
+            true => Ok(Some(graph)),
+            false => self.read_branch_graph(checkpoints, limits.include_holder_lists()).await,
+        }
+    }
+
     /// Reads the direct and indirect branches that `checkpoints` lead to, unless that takes more
     /// checkpoints than `limits` allow. Each head is read after the checkpoints that name it.
     pub(super) async fn read_branch_graph(
@@ -84,8 +116,11 @@ impl Retention {
             result => result?,
         };
         let segments = Ok(self.list_shared_segments(name, &stored.head, limits).await);
-        let table =
+        let mut table =
             self.read_checkpoints(name, &stored.head.log, limits.checkpoint_count_max).await?;
+        if let Some(table) = table.as_mut().filter(|_| limits.includes_holder_lists) {
+            table.checkpoints.extend(self.read_unrecorded_holders(name, &table.checkpoints).await?);
+        }
         let needs_every_checkpoint = self.format.get_write_version() < FormatVersion::V5
             && stored.head.contents.as_ref().is_some_and(|contents| contents.has_branch_paths);
         Ok(table.map(|table| BranchState { segments, table, needs_every_checkpoint }))

@@ -1,5 +1,6 @@
 //! The backup: its copies, collection and purges, restores from it, its promotion and verification.
 
+mod shared_segments;
 mod source;
 mod verification;
 
@@ -225,7 +226,10 @@ async fn promoted_backup_has_the_namespaces_repeats_no_version_and_fences_its_pr
     assert!(read_version_floor(fixture.backup.clone(), &source.runtime).await.is_err());
 
     let promoted = fixture.promote_backup().await;
-    let stored_keys = fixture.backup.objects.list_keys();
+    let mut stored_keys = fixture.backup.objects.list_keys();
+    // The promoted node stores it.
+    stored_keys.push("store/checkpoint-audit".into());
+    stored_keys.sort();
     let lost_version = source.write_rows(create_upsert(3000..6000)).await.unwrap().snapshot_version;
     let late_version = late.write_rows(create_upsert(0..1)).await.unwrap().snapshot_version;
     sleep_seconds(300).await;
@@ -679,7 +683,8 @@ async fn copy_of_a_branch_outlasts_the_recovery_of_its_rolled_back_source() {
         let lost_writes =
             async { branch.clone_namespace(&source, CloneMode::Branch).await.unwrap() };
         fixture.roll_back_head(&source, lost_writes).await;
-        // The source has lost the branch's checkpoint, so the primary store deletes the shared segment.
+        replace_object(&source.store, &keys::get_holder_list_key("source"), None);
+        // The source has lost both records of the branch, so the primary store deletes the shared segment.
         let source = fixture.node.select_namespace("source");
         source.delete_namespace().await.unwrap();
         sleep_seconds(160).await;

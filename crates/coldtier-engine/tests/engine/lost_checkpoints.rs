@@ -384,9 +384,7 @@ async fn scan_finds_a_branch_that_the_listing_of_its_slot_omits() {
     assert_stored_ids(&branch, 0..300).await;
 }
 
-/// Outside the assumptions: the store loses a page, and its listings are incomplete.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the shared segment is deleted")]
 async fn branch_that_every_listing_omits_keeps_its_segment() {
     let source = start_with_paged_source().await;
     create_branch(&source, "fork").await;

@@ -3,6 +3,7 @@
 mod backup;
 mod branch_references;
 mod branches;
+mod checkpoint_audit;
 mod checkpoints;
 mod commit;
 mod commit_queue;
@@ -26,6 +27,7 @@ mod repeated_branches;
 mod repeated_swaps;
 mod replication;
 mod restore_points;
+mod rolled_back_sources;
 mod saves;
 mod snapshot_pins;
 mod stripes;

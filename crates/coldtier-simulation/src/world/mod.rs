@@ -209,7 +209,7 @@ impl World {
         match (namespaces.iter().position(|name| get_head_key(name.as_str()) == key), object) {
             (Some(namespace_index), Some(head)) => self.check_head(namespace_index, &head),
             (Some(_), None) => ViolationKind::InvalidHead.fail(format!("{key} was deleted")),
-            (None, Some(_)) if key.contains("/!branches-") => Ok(()),
+            (None, Some(_)) if key.contains("/!branches-") || key.contains("/!holders-") => Ok(()),
             (None, Some(_)) if is_permanent_key(key) => {
                 let is_recorded = |name: &&NamespaceName| get_head_record_key(name.as_str()) == key;
                 self.check_head_exists(
