@@ -1,6 +1,7 @@
-"""Recall on segments of format versions 1 and 2 that are too large for a frozen fixture.
+"""Recall on segments of earlier releases that are too large for a frozen fixture.
 
-Release 0.3.0 (COLDTIER_VERSION_3_BINARY) builds them. A pin keeps them readable while the current release rewrites them.
+Releases 0.3.0 (COLDTIER_VERSION_3_BINARY) and 0.4.0 (COLDTIER_VERSION_4_BINARY) build them. A pin keeps them readable while
+the current release rewrites them.
 """
 
 import base64
@@ -48,7 +49,7 @@ def generate_data() -> tuple[Matrix, dict[str, Matrix]]:
 
 def load_rows(node: Server, metric: str, rows: Matrix) -> None:
     columns = {"id": IDS.tolist(), "category": (IDS % 10).tolist(), "vector": base64.b64encode(rows.tobytes()).decode()}
-    schema = {"vector": {"type": f"[{DIMENSION_COUNT}]f32", "ann": True}}
+    schema = {"vector": {"type": f"[{rows.shape[1]}]f32", "ann": True}}
     status, body = node.send_write(metric, {"distance_metric": metric, "schema": schema, "upsert_columns": columns})
     assert status == 200, body
 
@@ -97,3 +98,54 @@ def test_recall_holds_before_the_rewrite(cluster: Cluster, format_version: int) 
                 results = [query_ids(metric, query, filters) for query in queries]
                 recall = np.mean([np.isin(ids, result) for ids, result in zip(nearest, results, strict=True)])
                 assert recall >= RECALL_MIN, (metric, label, filters[:2], recall)
+
+
+def generate_two_topic_data() -> tuple[Matrix, dict[str, Matrix]]:
+    """Returns rows with a main and a rare topic, and queries by class. Only a cosine bound finds the rare topic's rows."""
+    generator, dimension_count = np.random.default_rng(0), 768
+
+    def sample_directions(count: int) -> Matrix:
+        return generator.standard_normal((count, dimension_count), np.float32) / np.float32(dimension_count**0.5)
+
+    main_topics, rare_topics = sample_directions(ROW_COUNT // 60), sample_directions(ROW_COUNT // 10)
+
+    def sample_vectors(count: int, main_weight: float, rare_weight: float) -> Matrix:
+        topics = main_weight * generator.choice(main_topics, count) + rare_weight * generator.choice(rare_topics, count)
+        return np.asarray(topics + 0.4 * sample_directions(count), np.float32)
+
+    return sample_vectors(ROW_COUNT, 1, 0.6), {"typical": sample_vectors(100, 1, 0.6), "rare": sample_vectors(100, 0.5, 1)}
+
+
+@pytest.mark.parametrize("format_version", [4, 5])
+def test_recall_holds_before_and_after_the_recalibration(cluster: Cluster, format_version: int) -> None:  # noqa: F811
+    (rows, query_classes), metric = generate_two_topic_data(), METRICS[0]
+    earlier_binary = os.environ["COLDTIER_VERSION_4_BINARY"]
+    (earlier_node,) = cluster.start_nodes(1, binary=earlier_binary)
+    load_rows(earlier_node, metric, rows)
+    version = read_settled_version(earlier_node, metric)
+    earlier_node.stop_process(signal.SIGTERM)
+
+    def measure_class(node: Server, path: str, label: str) -> tuple[float, float]:
+        """Returns the recall, and the share of the codes that a query scans."""
+        queries, hit_count, code_count = query_classes[label], 0, 0
+        for query, distances in zip(queries, compute_distances(metric, rows, queries), strict=True):
+            body = {"rank_by": ["vector", "ANN", query.tolist()], "top_k": 10}
+            status, response = node.send_request("POST", f"/v2/namespaces/{metric}/{path}", body)
+            assert status == 200, response
+            hit_count += int(np.isin(distances.argsort()[:10], [row["id"] for row in response["rows"]]).sum())
+            code_count += response["performance"]["scanned_code_count"]
+        return hit_count / (10 * len(queries)), code_count / (ROW_COUNT * len(queries))
+
+    def assert_selective_search(node: Server) -> None:
+        recall, scanned_share = measure_class(node, "query", "typical")
+        assert recall >= RECALL_MIN and scanned_share < 0.2, (recall, scanned_share)
+
+    (node,) = cluster.start_nodes(1, [f"--max-format-version={format_version}"])
+    assert node.send_request("POST", f"/v2/namespaces/{metric}/pin_snapshot")[1]["snapshot_version"] == version
+    assert measure_class(node, f"query_snapshot?snapshot_version={version}", "rare")[0] >= RECALL_MIN
+    assert wait_until(lambda: read_settled_version(node, metric) > version, 120)
+    assert measure_class(node, "query", "rare")[0] >= RECALL_MIN
+    assert_selective_search(node)
+    if format_version == 4:
+        node.stop_process(signal.SIGTERM)
+        assert_selective_search(cluster.start_nodes(1, binary=earlier_binary)[0])

@@ -1,5 +1,5 @@
 //! Rewrites the heads and segments of format versions 1 and 2, which lack the checks that detect a
-//! misplaced head or page, and the segments of version 3 whose vector searches gain from version 4.
+//! misplaced head or page, and the segments whose vector searches gain from routing or its cosine bounds.
 //!
 //! The sweep, queries and commits report outdated namespaces. One task upgrades them in turn, those in
 //! use first, and no request waits for it. A branch gets its own copy of each outdated segment that

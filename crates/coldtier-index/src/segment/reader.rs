@@ -246,12 +246,16 @@ impl Segment {
 
     /// Reports whether vector searches would scan fewer codes after a rebuild in `version`.
     pub fn gains_routing(&self, version: FormatVersion) -> bool {
-        let is_large = |index: &VectorIndex| {
-            needs_routing(index.header.vector_type, index.header.clustered_count as usize)
+        let is_outdated = |index: &VectorIndex| {
+            index.lacks_cosine_bounds()
+                || self.get_format_version() < FormatVersion::V4
+                    && needs_routing(
+                        index.header.vector_type,
+                        index.header.clustered_count as usize,
+                    )
         };
-        self.get_format_version() < FormatVersion::V4
-            && version >= FormatVersion::V4
-            && self.root.attributes.keys().filter_map(|&id| self.get_vector_index(id)).any(is_large)
+        let mut indexes = self.root.attributes.keys().filter_map(|&id| self.get_vector_index(id));
+        version >= FormatVersion::V4 && indexes.any(is_outdated)
     }
 
     /// Returns the index of a vector column, or `None` if no row has the attribute.

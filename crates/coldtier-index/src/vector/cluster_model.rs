@@ -4,8 +4,12 @@
 //! `d^2 + r^2 - 2 d r cosine`. The cosine is taken to have a logistic distribution, whose tail is
 //! exponential like that of real embeddings, and the error of `d^2` widens it. A cluster's *mass* at a
 //! squared distance is the number of its matches that are then expected within it.
+//!
+//! That tail is a mean over the column and over typical queries. Whatever its mass, a cluster is *reachable*
+//! at the distances that its [cosine bound](super::routing) permits.
 
 use super::chance::{EXPONENT_MAX, combine_errors, compute_logistic};
+use super::extents::select_lesser;
 use super::prepared::PreparedQuery;
 use super::routing::{RADIUS_COUNT, Routing};
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
@@ -29,6 +33,8 @@ struct Shell {
 
 pub(crate) struct ClusterModel {
     blocks: Vec<[Shell; RADIUS_COUNT]>,
+    /// The squared distance from which each cluster is reachable.
+    reachable_distances: Vec<Lanes>,
 }
 
 impl ClusterModel {
@@ -37,6 +43,8 @@ impl ClusterModel {
         let unit_error = ERROR_WEIGHT * query.compute_unit_score_error();
         let directory = query.get_directory();
         let mut blocks = Vec::with_capacity(query.cluster_scores.len().div_ceil(BLOCK_ROW_COUNT));
+        let mut reachable_distances = Vec::with_capacity(blocks.capacity());
+        let query_norm = query.squared_norm.sqrt();
         let inputs =
             query.cluster_scores.chunks(BLOCK_ROW_COUNT).zip(directory.iterate_centroid_factors());
         Simd::detect().vectorize(
@@ -49,25 +57,42 @@ impl ClusterModel {
                         None => squares[..scores.len()].copy_from_slice(scores),
                     }
                     let penalties = routing.get_penalties(block_index);
+                    let mut gains = routing.get_cosine_bounds(block_index);
                     for lane in 0..BLOCK_ROW_COUNT {
                         squares[lane] += query.squared_norm - penalties[lane];
-                        factors[lane] = 2.0 * temperature * squares[lane].abs().sqrt();
+                        let distance = squares[lane].abs().sqrt();
+                        factors[lane] = 2.0 * temperature * distance;
+                        // What a query shares with the rows of a distant cluster is a part of itself.
+                        gains[lane] *= 2.0 * select_lesser(distance, query_norm);
                     }
+                    let mut reachable = [f32::INFINITY; BLOCK_ROW_COUNT];
                     let mut shells = [Shell::default(); RADIUS_COUNT];
                     for (quantile, shell) in shells.iter_mut().enumerate() {
                         let radii = routing.get_radii(block_index, quantile);
                         for lane in 0..BLOCK_ROW_COUNT {
                             let (radius, error) = (radii[lane], unit_error * scales[lane]);
                             shell.medians[lane] = squares[lane] + radius * radius;
+                            let least = shell.medians[lane] - gains[lane] * radius;
+                            reachable[lane] = select_lesser(least, reachable[lane]);
                             shell.slopes[lane] =
                                 combine_errors(factors[lane] * radius, error).recip();
                         }
                     }
                     blocks.push(shells);
+                    reachable_distances.push(reachable);
                 }
             },
         );
-        Self { blocks }
+        Self { blocks, reachable_distances }
+    }
+
+    /// Gives each cluster that has `counts` of matches, and is reachable at the squared `distance`, an
+    /// infinite element of `masses`.
+    pub(crate) fn require_reachable(&self, counts: &[Lanes], distance: f32, masses: &mut [f32]) {
+        let clusters = self.reachable_distances.as_flattened().iter().zip(counts.as_flattened());
+        for (mass, (&reachable, &count)) in masses.iter_mut().zip(clusters) {
+            *mass = if (reachable < distance) & (count > 0.0) { f32::INFINITY } else { *mass };
+        }
     }
 
     /// Returns the squared distances below which no match is expected, at which the first ones are, and

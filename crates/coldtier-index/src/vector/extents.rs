@@ -45,7 +45,7 @@ fn measure_span(start: u64, end: u64) -> f32 {
 
 /// Unlike `f32::min`, this is one instruction.
 #[inline(always)]
-fn select_lesser(left: f32, right: f32) -> f32 {
+pub(super) fn select_lesser(left: f32, right: f32) -> f32 {
     if left < right { left } else { right }
 }
 

@@ -96,10 +96,13 @@ pub(crate) struct Header {
 
 /// The depths and the optional temperature and norm by which releases up to 0.3 choose their first
 /// clusters. No search uses them now.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ProbeModel([u32; 7], Option<[f32; 2]>);
 
 impl ProbeModel {
+    /// Marks a [routing](super::routing) whose cosine bounds were measured.
+    pub(crate) const COSINE_BOUNDS: Self = Self([0; 7], None);
+
     pub(crate) fn create_default(row_count: u32) -> Self {
         Self([(row_count / 8).max(2048); 7], None)
     }
@@ -207,6 +210,11 @@ impl VectorIndex {
         }
         let copy_layout = self.header.extensions.copy_layout.as_ref();
         copy_layout.map_or(Ok(()), |layout| layout.validate_layout(clustered_count, cluster_count))
+    }
+
+    /// Reports whether release 0.4 has routed the column, so that a search reads most of its clusters.
+    pub(crate) fn lacks_cosine_bounds(&self) -> bool {
+        self.header.routing.is_some() && self.header.probe_model != ProbeModel::COSINE_BOUNDS
     }
 
     /// Returns the number of rows that have a vector.

@@ -16,6 +16,10 @@
 //! The radii are the quantiles 0, 1/3, 2/3 and 1 of the rows' distances from their centroid. A penalty
 //! is negated if a vector of its cluster is also in another one. A residual centroid is stored as its
 //! product with the inverse covariance, so that a query needs no matrix.
+//!
+//! The lists cannot hold every such subject. A cluster's *cosine bound* is the greatest cosine between a
+//! query and its residuals that the [model](super::cluster_model) would not predict. The sign bits of its
+//! radii, least first, are `15 * (1 - bound)`. Release 0.4 ignores them, and wrote 0: no cosine is excluded.
 
 use std::ops::Range;
 
@@ -31,6 +35,9 @@ pub(crate) const RADIUS_COUNT: usize = 4;
 /// One value of each of [`BLOCK_ROW_COUNT`] clusters.
 type ProfileRow = [[u8; 2]; BLOCK_ROW_COUNT];
 type ProfileBlock = [ProfileRow; 1 + RADIUS_COUNT];
+
+/// The stored form of a cosine bound of 0.
+const BOUND_LEVEL_MAX: f32 = ((1 << RADIUS_COUNT) - 1) as f32;
 
 /// A residual list is worth one request where its score is this many standard deviations, relative to
 /// the expected greatest of random scores. Its value doubles with each such step.
@@ -90,6 +97,19 @@ pub(crate) fn encode_profiles(profiles: &[ClusterProfile]) -> Vec<u8> {
     profiles.chunks(BLOCK_ROW_COUNT).flat_map(encode_block).flatten().flatten().collect()
 }
 
+/// Adds the cosine bound of each cluster to the result of [`encode_profiles`] at the start of `routing`.
+pub(crate) fn store_cosine_bounds(routing: &mut [u8], bounds: &[f32]) {
+    let blocks: &mut [ProfileBlock] = routing.as_chunks_mut().0.as_chunks_mut().0.as_chunks_mut().0;
+    for (block, bounds) in blocks.iter_mut().zip(bounds.chunks(BLOCK_ROW_COUNT)) {
+        for (lane, bound) in bounds.iter().enumerate() {
+            let level = (BOUND_LEVEL_MAX * (1.0 - bound)) as u8;
+            for (bit, radii) in block[1..].iter_mut().enumerate() {
+                radii[lane][1] |= level >> bit << 7;
+            }
+        }
+    }
+}
+
 #[inline(always)]
 fn decode_row(row: &ProfileRow) -> [f32; BLOCK_ROW_COUNT] {
     let mut values = [0.0; BLOCK_ROW_COUNT];
@@ -137,6 +157,21 @@ impl<'a> Routing<'a> {
     #[inline(always)]
     pub(crate) fn get_radii(&self, block_index: usize, quantile: usize) -> [f32; BLOCK_ROW_COUNT] {
         decode_row(&self.profiles[block_index][1 + quantile])
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_cosine_bounds(&self, block_index: usize) -> [f32; BLOCK_ROW_COUNT] {
+        let mut levels = [0; BLOCK_ROW_COUNT];
+        for (bit, radii) in self.profiles[block_index][1..].iter().enumerate() {
+            for lane in 0..BLOCK_ROW_COUNT {
+                levels[lane] |= u16::from_le_bytes(radii[lane]) >> 15 << bit;
+            }
+        }
+        let mut bounds = [0.0; BLOCK_ROW_COUNT];
+        for lane in 0..BLOCK_ROW_COUNT {
+            bounds[lane] = 1.0 - f32::from(levels[lane]) / BOUND_LEVEL_MAX;
+        }
+        bounds
     }
 
     /// See [`ClusterProfile::has_external_copy`].

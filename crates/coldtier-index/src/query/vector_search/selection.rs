@@ -4,6 +4,7 @@
 //! of the [mass](crate::vector::cluster_model). Its [calibration](crate::vector::calibration) gives the
 //! value of that mass, and the neighbors that are missed without it. The first probe predicts the distance
 //! from the total mass. A second one follows if too many misses are expected at the found distance.
+//! Each also reads the clusters that are reachable at its distance, for which the mass is no evidence.
 //! No choice depends on the cache: a query has the same result cold and warm.
 
 use std::ops::Range;
@@ -50,6 +51,9 @@ const MASKED_ISOTROPIC_MARGIN: f32 = 4.0;
 /// they have, plus a number that allows for chance.
 const REMOVAL_RATIO_MIN: f32 = 2.0;
 const CHANCE_MATCH_COUNT: f32 = 2.0;
+
+/// A second probe also follows for an unread cluster that is reachable at this share of the found distance.
+const REACHABLE_DISTANCE_SHARE: f32 = 0.95;
 
 /// The goal of a search.
 #[derive(Clone, Copy)]
@@ -117,7 +121,8 @@ pub(super) fn select_planned_clusters(
     plan: ProbePlan,
     miss_share: f32,
 ) -> Vec<Selection> {
-    let masses = Vec::from_iter(columns.iter().map(|c| ColumnMasses::compute(c, plan.distance)));
+    let compute_masses = |column| ColumnMasses::compute(column, plan.distance, 1.0);
+    let masses = Vec::from_iter(columns.iter().map(compute_masses));
     let factors = (columns.iter().zip(&masses))
         .map(|(c, masses)| masses.compute_factors(c, masses.all_rows / MASS_PER_NEIGHBOR));
     let mass = miss_share * MASS_PER_NEIGHBOR * goal.neighbor_count as f32;
@@ -151,8 +156,9 @@ pub(super) fn select_further_clusters(
     goal: Goal,
     outcome: ScanOutcome,
 ) -> Option<Vec<Selection>> {
-    let mut masses =
-        Vec::from_iter(columns.iter().map(|c| ColumnMasses::compute(c, outcome.distance)));
+    let compute_masses =
+        |column| ColumnMasses::compute(column, outcome.distance, REACHABLE_DISTANCE_SHARE);
+    let mut masses = Vec::from_iter(columns.iter().map(compute_masses));
     let match_mass: f32 = masses.iter().map(|masses| masses.matches).sum();
     // A count does not show that a filter or a deletion has removed just the nearest rows of its cluster.
     let row_mass: f32 = masses.iter().map(|masses| masses.all_rows).sum();
@@ -194,7 +200,7 @@ fn sum_values(values: &[f32]) -> f32 {
 
 /// The masses of a column at one distance.
 struct ColumnMasses {
-    /// Those of each cluster's possible matches, and their sum.
+    /// Those of each cluster's possible matches, or infinity if it is reachable, and their finite sum.
     clusters: Vec<f32>,
     matches: f32,
     /// That of the matches and the other rows.
@@ -204,10 +210,12 @@ struct ColumnMasses {
 }
 
 impl ColumnMasses {
-    fn compute(modeled: &ModeledColumn<'_>, distance: f32) -> Self {
+    /// The clusters that are reachable at `reachable_share` of `distance` must be read.
+    fn compute(modeled: &ModeledColumn<'_>, distance: f32, reachable_share: f32) -> Self {
         let ModeledColumn { column, query, model, possible_counts, .. } = modeled;
-        let clusters = model.compute_masses(possible_counts, distance);
+        let mut clusters = model.compute_masses(possible_counts, distance);
         let matches = sum_values(&clusters);
+        model.require_reachable(possible_counts, reachable_share * distance, &mut clusters);
         let mut all_rows = matches;
         let match_share =
             sum_values(possible_counts.as_flattened()) / column.index.header.clustered_count as f32;

@@ -70,10 +70,11 @@ const QUERY_COUNT_MIN: usize = 80;
 const QUERY_COUNT_MAX: usize = 320;
 const ROWS_PER_QUERY: usize = 800;
 
-/// The candidate temperatures are this times a power of the step.
-const TEMPERATURE_MIN: f32 = 0.0325;
+/// The candidate temperatures are this times a power of the step. A lower one would miss the rows that
+/// share a feature too weak for a [cosine bound](super::cosine_bounds).
+const TEMPERATURE_MIN: f32 = 0.0325 * TEMPERATURE_STEP;
 const TEMPERATURE_STEP: f32 = 1.19;
-const TEMPERATURE_COUNT: usize = 10;
+const TEMPERATURE_COUNT: usize = 9;
 
 /// The queries and the index of the stride to which the temperature is fitted.
 const FITTED_QUERY_COUNT: usize = 128;

@@ -76,6 +76,16 @@ impl PointMatrix {
         points: &Points,
         indexes: &[u32],
     ) -> Vec<(u32, f32)> {
+        self.find_greatest_scaled_products(&self.steps, points, indexes)
+    }
+
+    /// Like [`Self::find_greatest_products`], with `steps` instead of those of the columns.
+    pub(super) fn find_greatest_scaled_products(
+        &self,
+        steps: &[f32],
+        points: &Points,
+        indexes: &[u32],
+    ) -> Vec<(u32, f32)> {
         const INDEX_MASK: i32 = 0xffff;
         debug_assert!(self.steps.len() <= INDEX_MASK as usize);
         let mut results = Vec::with_capacity(indexes.len());
@@ -85,7 +95,7 @@ impl PointMatrix {
             #[inline(always)]
             |point, products| {
                 let (mut key_max, mut index) = (0, 0);
-                for (step, &product) in self.steps.iter().zip(products) {
+                for (step, &product) in steps.iter().zip(products) {
                     let bits = (step * product as f32).to_bits().cast_signed();
                     key_max = key_max.max(bits & !INDEX_MASK | index);
                     index += 1;

@@ -3,6 +3,7 @@
 mod calibration;
 mod cluster_order;
 mod clustering;
+mod cosine_bounds;
 mod covariance;
 mod encoding;
 mod kmeans;
@@ -20,6 +21,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use self::calibration::Calibrator;
+use self::cosine_bounds::ResidualMatches;
 use self::encoding::{ClusterEncoder, Encoder};
 use self::loader::VectorLoader;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
@@ -31,7 +33,7 @@ use super::digests::DigestTables;
 use super::directory::{DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
 use super::index::{Header, HeaderExtensions, ProbeModel, VectorIndex};
-use super::routing::{ClusterProfile, RoutingHeader, encode_profiles};
+use super::routing::{ClusterProfile, RoutingHeader, encode_profiles, store_cosine_bounds};
 use super::space::{VectorClass, get_padded_dimension_count};
 use crate::format::FormatVersion;
 use crate::format::size_threshold::resolve_threshold;
@@ -175,24 +177,35 @@ impl VectorLayout {
         let (mut header, mut directory, clusters) = self.write_clusters(&encoder, output)?;
         let mut residual_rows = Vec::new();
         if self.is_routed {
-            let (routing, bytes, order) = self.build_routing(&encoder, source, &clusters)?;
+            let get_members = |Range { start, end }| &self.order[start as usize..end as usize];
+            let members = Vec::from_iter(clusters.iter().map(|c| get_members(c.positions.clone())));
+            let residuals = ResidualLoader { loader: &loader, center: &center, clusters: &members };
+            let (routing, bytes, order) =
+                Self::build_routing(encoder.encoder, &residuals, source, &clusters)?;
             header.routing = Some(routing);
+            let routing_start = directory.len();
             directory.extend(bytes);
             residual_rows = vec![u32::MAX; clustered.len()];
             order
                 .iter()
                 .zip(0..)
                 .for_each(|(&position, row)| residual_rows[position as usize] = row);
-            let (index, directory) =
-                (VectorIndex::from_header(header.clone()), Bytes::from(directory.clone()));
+            let index = VectorIndex::from_header(header.clone());
             let calibrator = Calibrator {
                 loader: &loader,
                 index: &index,
-                directory: &directory,
+                directory: &Bytes::from(directory.clone()),
                 clustered,
                 residual_rows: &residual_rows,
             };
             header.routing = calibrator.calibrate_routing()?;
+            if let Some(routing) = header.routing {
+                let matches =
+                    ResidualMatches::measure_matches(&residuals, self.vector_type.dimension_count)?;
+                let bounds = matches.compute_bounds(routing.calibration.temperature);
+                store_cosine_bounds(&mut directory[routing_start..], &bounds);
+                header.probe_model = ProbeModel::COSINE_BOUNDS;
+            }
         }
         header.is_directory_in_root =
             directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX);
@@ -226,13 +239,11 @@ impl VectorLayout {
 
     /// Returns the header and the bytes of the routing, and the positions of all residual lists.
     fn build_routing(
-        &self,
-        &ClusterEncoder { loader, center, encoder }: &ClusterEncoder<'_>,
+        encoder: &Encoder,
+        residuals @ &ResidualLoader { loader, clusters, .. }: &ResidualLoader<'_>,
         source: &dyn VectorSource,
         written: &[WrittenCluster],
     ) -> Result<(RoutingHeader, Vec<u8>, Vec<u32>)> {
-        let get_members = |Range { start, end }| &self.order[start as usize..end as usize];
-        let clusters = Vec::from_iter(written.iter().map(|c| get_members(c.positions.clone())));
         let mut profiles = Vec::from_iter(written.iter().map(|cluster| cluster.profile));
         let mut digests = Vec::new();
         for (members, cluster_index) in clusters.iter().zip(0u32..) {
@@ -245,7 +256,6 @@ impl VectorLayout {
             profiles[index as usize].has_external_copy = true;
         }
 
-        let residuals = ResidualLoader { loader, center, clusters: &clusters };
         let ResidualLists { lists, centroids } = residuals.build_lists()?;
         let (mut bytes, mut order) = (encode_profiles(&profiles), Vec::new());
         for list in lists.iter().chain([&Vec::new()]) {

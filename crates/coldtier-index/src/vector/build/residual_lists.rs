@@ -83,7 +83,7 @@ impl ResidualLoader<'_> {
     }
 
     /// Returns the results of `visit` for the index and the residuals of each of `cluster_indexes`.
-    fn map_clusters<T: Send>(
+    pub(super) fn map_clusters<T: Send>(
         &self,
         cluster_indexes: &[u32],
         visit: impl Fn(usize, Points) -> T + Sync,
@@ -95,15 +95,20 @@ impl ResidualLoader<'_> {
         results.into_iter().collect()
     }
 
-    fn list_clusters(&self) -> Vec<u32> {
+    pub(super) fn list_clusters(&self) -> Vec<u32> {
         (0..self.clusters.len() as u32).collect()
+    }
+
+    /// Returns the number of residual directions with which a pass compares each of `row_count` rows.
+    pub(super) fn count_directions(&self, row_count: usize) -> usize {
+        let count = (LIST_COUNT_FACTOR * (row_count as f32).sqrt()) as usize;
+        count.min(POINTS_LENGTH_MAX / 4 / self.loader.bit_count).min(u16::MAX.into())
     }
 
     pub(super) fn build_lists(&self) -> Result<ResidualLists> {
         let (size, parallelism) = (self.loader.bit_count, self.loader.parallelism);
         let row_count: usize = self.clusters.iter().map(|members| members.len()).sum();
-        let list_count = (LIST_COUNT_FACTOR * (row_count as f32).sqrt()) as usize;
-        let list_count = list_count.min(POINTS_LENGTH_MAX / 4 / size).min(u16::MAX.into());
+        let list_count = self.count_directions(row_count);
         let metric = self.train_metric(row_count)?;
         let training_count = (TRAINING_POINTS_PER_LIST * list_count).min(POINTS_LENGTH_MAX / size);
         let (LongestResiduals { points, weights, .. }, scales) =

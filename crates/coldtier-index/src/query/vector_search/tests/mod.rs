@@ -1,6 +1,7 @@
 //! Fixtures, and the naive reference that searches are compared with.
 
 mod build;
+mod cosine_bounds;
 mod earlier_versions;
 mod exact;
 mod reads;

@@ -1,0 +1,154 @@
+//! Measures the [cosine bound](crate::vector::routing) of each cluster. See `journal/cosine-bounds.md`.
+//!
+//! Rows of different clusters whose residuals have one direction share a feature that no centroid
+//! reveals. A query can have that feature too. So each row's residual is compared with a sample of those of
+//! the other clusters, and a cluster gets a bound where they match better than the model predicts.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
+
+use super::loader::select_sample;
+use super::matrix::PointMatrix;
+use super::points::{Point, Points};
+use super::residual_lists::ResidualLoader;
+use crate::model::Result;
+use crate::simd::Simd;
+use crate::vector::calibration::CALIBRATED_NEIGHBOR_COUNT;
+use crate::vector::chance::compute_logarithm;
+
+/// The adjacent clusters on either side whose rows are counted with a cluster's own, in two attempts.
+const WINDOW_RADII: [usize; 2] = [0, 8];
+
+/// A window needs the matches that it has if each row has one in the whole column, and more than this many.
+const CHANCE_MATCH_COUNT: usize = 7;
+
+/// The model predicts cosines up to this multiple of the one that it expects of a query's last neighbor, or
+/// of the median magnitude, which chance reaches in a small column.
+const PREDICTED_COSINE_FACTOR: f32 = 1.2;
+const CHANCE_COSINE_FACTOR: f32 = 7.5;
+
+/// Isotropic residuals have no tail to which the model is fitted, so it predicts only this multiple of their
+/// median magnitude. The multiple grows with the anisotropy.
+const ISOTROPIC_COSINE_FACTOR: f32 = 8.5;
+
+/// A greater cosine is unpredicted in any column, since a wide model may only fit the other rows.
+const PREDICTED_COSINE_MAX: f32 = 0.65;
+
+/// The median magnitude of a standard normal variable.
+const NORMAL_MEDIAN: f32 = 0.6745;
+
+/// The median is that of this many pairs for each sampled residual.
+const PAIRS_PER_SAMPLE: usize = 8;
+
+/// How well the residuals of a column match those of other clusters.
+pub(super) struct ResidualMatches {
+    /// For each row of each cluster, the index of its best match in the sample, and their cosine.
+    clusters: Vec<Vec<(u32, f32)>>,
+    row_count: usize,
+    sample_count: usize,
+    dimension_count: u32,
+    /// The median magnitude of the cosine of two residuals.
+    median_cosine: f32,
+}
+
+impl ResidualMatches {
+    pub(super) fn measure_matches(
+        residuals: &ResidualLoader<'_>,
+        dimension_count: u32,
+    ) -> Result<Self> {
+        let row_count = residuals.clusters.iter().map(|members| members.len()).sum();
+        let (sample, ranges) = load_sample(residuals, row_count)?;
+        let matrix = PointMatrix::new(&sample, &sample.list_indexes());
+        let clusters = residuals.map_clusters(&residuals.list_clusters(), |index, points| {
+            let mut steps = matrix.get_steps().to_vec();
+            steps[ranges[index].clone()].fill(0.0);
+            let mut matches =
+                matrix.find_greatest_scaled_products(&steps, &points, &points.list_indexes());
+            for ((_, product), point) in matches.iter_mut().zip(points.iterate_points()) {
+                *product = *product / point.step * normalize_point(point).step;
+            }
+            matches
+        })?;
+        let (sample_count, median_cosine) = (matrix.get_steps().len(), find_median_cosine(&sample));
+        Ok(Self { clusters, row_count, sample_count, dimension_count, median_cosine })
+    }
+
+    /// Returns the bound of each cluster, which is 0 where a model with `temperature` suffices.
+    pub(super) fn compute_bounds(mut self, temperature: f32) -> Vec<f32> {
+        let rarity = compute_logarithm(self.row_count as f32 / CALIBRATED_NEIGHBOR_COUNT as f32);
+        let anisotropy = self.median_cosine * (self.dimension_count as f32).sqrt() / NORMAL_MEDIAN;
+        let cosine_min = (PREDICTED_COSINE_FACTOR * temperature * rarity)
+            .max(CHANCE_COSINE_FACTOR * self.median_cosine)
+            .min(ISOTROPIC_COSINE_FACTOR * anisotropy.max(1.0) * self.median_cosine)
+            .min(PREDICTED_COSINE_MAX);
+        let sizes = Vec::from_iter(self.clusters.iter().map(Vec::len));
+        for matches in &mut self.clusters {
+            matches.retain(|&(_, cosine)| cosine > cosine_min);
+        }
+        // A query that is only the shared part would reach the square root, but it has other parts too.
+        let convert_to_bound = |cosine: f32| (cosine * cosine.sqrt()).sqrt();
+        (0..sizes.len()).map(|i| convert_to_bound(self.find_shared_cosine(&sizes, i))).collect()
+    }
+
+    /// Returns the greatest cosine at which a window around a cluster has enough matches, or 0.
+    fn find_shared_cosine(&self, sizes: &[usize], cluster_index: usize) -> f32 {
+        let measure_window = |radius: usize| {
+            let window =
+                cluster_index.saturating_sub(radius)..sizes.len().min(cluster_index + radius + 1);
+            let sampled_share = self.sample_count as f32 / self.row_count as f32;
+            let size = sizes[window.clone()].iter().sum::<usize>() as f32;
+            let rank = CHANCE_MATCH_COUNT.max((sampled_share * size) as usize);
+            let (mut matches, mut samples) = (self.clusters[window].concat(), FxHashSet::default());
+            matches.sort_unstable_by(|a, b| b.1.total_cmp(&a.1));
+            // Near copies match one sample together, even by chance.
+            let mut distinct = matches.into_iter().filter(|&(sample, _)| samples.insert(sample));
+            distinct.nth(rank).map_or(0.0, |(_, cosine)| cosine)
+        };
+        WINDOW_RADII.into_iter().map(measure_window).fold(0.0, f32::max)
+    }
+}
+
+/// Returns the normalized residuals of a sample of the `row_count` rows, and the range of each cluster's.
+fn load_sample(
+    residuals: &ResidualLoader<'_>,
+    row_count: usize,
+) -> Result<(Points, Vec<Range<usize>>)> {
+    let count = residuals.count_directions(row_count);
+    let positions = select_sample(&Vec::from_iter(0..row_count as u32), count);
+    let (mut starts, mut ranges, mut start) = (Vec::new(), Vec::new(), 0);
+    for members in residuals.clusters {
+        let end = start + members.len() as u32;
+        let [first, last] = [start, end].map(|bound| positions.partition_point(|&p| p < bound));
+        ranges.push(first..last);
+        starts.push(std::mem::replace(&mut start, end));
+    }
+    let size = residuals.loader.bit_count;
+    let parts = residuals.map_clusters(&residuals.list_clusters(), |index, points| {
+        let mut part = Points::with_capacity(size, ranges[index].len());
+        for position in &positions[ranges[index].clone()] {
+            part.add_point(normalize_point(points.get_point(position - starts[index])));
+        }
+        part
+    })?;
+    let mut sample = Points::with_capacity(size, positions.len());
+    parts.iter().for_each(|part| sample.append_points(part));
+    Ok((sample, ranges))
+}
+
+/// Returns `point` with a length of 1, unless it is zero.
+fn normalize_point(point: Point<'_>) -> Point<'_> {
+    let square = Simd::detect().compute_byte_dot_product(point.elements, point.elements);
+    Point { step: (square.max(1) as f32).sqrt().recip(), squared_norm: 1.0, ..point }
+}
+
+fn find_median_cosine(sample: &Points) -> f32 {
+    let (simd, points) = (Simd::detect(), Vec::from_iter(sample.iterate_points()));
+    let mut cosines = Vec::new();
+    for offset in (1..=PAIRS_PER_SAMPLE).map(|i| i * points.len() / (2 * PAIRS_PER_SAMPLE + 1)) {
+        let others = points.iter().cycle().skip(offset);
+        cosines.extend(points.iter().zip(others).map(|(a, &b)| a.compute_product(b, simd).abs()));
+    }
+    let median_index = cosines.len() / 2;
+    *cosines.select_nth_unstable_by(median_index, f32::total_cmp).1
+}
