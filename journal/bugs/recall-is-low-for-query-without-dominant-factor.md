@@ -16,7 +16,9 @@
 | Adjacent positions, and a margin of the excess over 0.6 | 0.89, 0.94, 0.97 |
 | The nearest clusters, with that margin | 0.94, 0.92, 0.96 |
 
-## Still open: such rows as a minority
+## Such rows as a minority
+
+[Cosine bounds](wrong-32-recall-of-minority-without-dominant-factor.md) have since fixed this.
 
 If they are 20,000 of 120,000 rows, three data sets have a recall of 0.59, 0.78 and 0.82. Two remedies were measured, and neither suffices.
 

@@ -18,7 +18,6 @@ TIMEOUT_SECONDS = 240
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
     "incomplete_listing_hides_objects.py",
-    "recall_is_low_for_minority_without_dominant_factor.py",
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
@@ -99,6 +98,7 @@ FIXED_SCRIPTS = [
     "recall_is_low_for_near_copies_under_correlated_filter.py",
     "recall_is_low_for_differences_of_similar_rows.py",
     "recall_is_low_for_query_without_dominant_factor.py",
+    "recall_is_low_for_minority_without_dominant_factor.py",
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",
     "starting_node_refuses_valid_requests.py",
