@@ -3,7 +3,7 @@
 //!
 //! Times in milliseconds are on the primary store's clock, which each round of the backup reads.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub(crate) const CLOCK_MARGIN_MS: i64 = 3000;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
+/// The longest time between two checks of a release.
+const RELEASE_DELAY_MAX: Duration = Duration::from_secs(60);
 
 /// What the backup of one namespace needs.
 #[derive(Clone, Default)]
@@ -47,8 +49,6 @@ pub(crate) struct Task {
     pub(crate) extra_keys: Vec<String>,
     /// Keys to delete, each with the head from which none references it.
     pub(crate) deletions: Vec<(ReleasingHead, String)>,
-    /// The branches that no longer use those keys, according to the primary store.
-    pub(crate) branches: BTreeSet<NamespaceName>,
     /// Each is dropped once the task has succeeded.
     pub(crate) tokens: Vec<Arc<()>>,
 }
@@ -65,7 +65,6 @@ impl Task {
             self.extra_keys = other.extra_keys;
         }
         self.deletions.extend(other.deletions);
-        self.branches.extend(other.branches);
         self.tokens.extend(other.tokens);
         self.tokens.retain(|token| Arc::strong_count(token) > 1);
     }
@@ -88,19 +87,43 @@ impl ReleasingHead {
 }
 
 /// What the primary store no longer needs, but the backup's head of a branch may.
+#[derive(Clone)]
 pub(crate) enum Release {
     Deletions(Vec<(ReleasingHead, String)>),
     Checkpoints(BTreeSet<Checkpoint>),
 }
 
-struct DeferredRelease {
-    name: NamespaceName,
-    release: Release,
-    /// The branches whose heads have shown that.
-    branches: BTreeSet<NamespaceName>,
+impl Release {
+    /// Reports whether it can lead to the deletion of one of `keys`.
+    pub(crate) fn may_affect_keys(&self, keys: &BTreeSet<String>) -> bool {
+        match self {
+            Self::Deletions(deletions) => deletions.iter().any(|(_, key)| keys.contains(key)),
+            Self::Checkpoints(_) => !keys.is_empty(),
+        }
+    }
+}
+
+/// A release that awaits the copies of branches.
+#[derive(Clone)]
+pub(crate) struct DeferredRelease {
+    pub(crate) name: NamespaceName,
+    pub(crate) release: Release,
+    /// The branches whose heads have shown that it is unused, each with the version that its copy must
+    /// reach, once that is known.
+    pub(crate) branches: BTreeMap<NamespaceName, Option<u64>>,
+    /// Those whose copy has lost commits that need it.
+    pub(crate) retaining_branches: BTreeSet<NamespaceName>,
     added_at: Instant,
-    /// The watermark that it awaits, from the next round on.
-    after_ms: Option<i64>,
+    /// The time of the next check; `None` during one.
+    due_at: Option<Instant>,
+    is_checked: bool,
+}
+
+impl DeferredRelease {
+    /// Reports whether it awaits a copy that needs no decision.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.branches.len() > self.retaining_branches.len()
+    }
 }
 
 #[derive(Default)]
@@ -143,11 +166,13 @@ struct State {
     entries: BTreeMap<NamespaceName, Entry>,
     /// The waiting tasks of the namespaces without a running one.
     schedule: BTreeSet<(Instant, NamespaceName)>,
-    /// The slot and the start of each swap in flight.
-    swaps: Vec<(u16, i64)>,
+    /// The slot and the start of each swap in flight, by its id.
+    swaps: BTreeMap<u64, (u16, i64)>,
     slots: SlotStates,
     swept_slots: BTreeSet<u16>,
-    deferred: VecDeque<DeferredRelease>,
+    deferred: BTreeMap<u64, DeferredRelease>,
+    /// The latest id of a swap or a release.
+    last_id: u64,
     deletion_count: usize,
     overflow_count: u64,
 }
@@ -166,16 +191,14 @@ pub(crate) struct BackupQueue {
 pub(crate) struct SwapGuard<'a> {
     queue: &'a BackupQueue,
     name: &'a NamespaceName,
+    id: u64,
     pub(crate) task: Task,
 }
 
 impl Drop for SwapGuard<'_> {
     fn drop(&mut self) {
-        let (task, mut state) = (std::mem::take(&mut self.task), self.queue.state.lock());
-        let swap = (self.name.compute_slot(), task.since_ms.unwrap_or(NO_WATERMARK_MS));
-        if let Some(index) = state.swaps.iter().position(|&other| other == swap) {
-            state.swaps.swap_remove(index);
-        }
+        let (mut task, mut state) = (std::mem::take(&mut self.task), self.queue.state.lock());
+        task.since_ms = state.swaps.remove(&self.id).map(|(_, since_ms)| since_ms);
         self.queue.insert_task(&mut state, self.name, task, self.queue.delay.unwrap_or_default());
     }
 }
@@ -194,9 +217,15 @@ impl BackupQueue {
     pub(crate) fn register_swap<'a>(&'a self, name: &'a NamespaceName) -> Option<SwapGuard<'a>> {
         let mut state = self.delay.map(|_| self.state.lock())?;
         let since_ms = state.clock_ms.unwrap_or(NO_WATERMARK_MS);
-        state.swaps.push((name.compute_slot(), since_ms));
-        let task = Task { since_ms: Some(since_ms), needs_read: true, ..Task::default() };
-        Some(SwapGuard { queue: self, name, task })
+        state.last_id += 1;
+        let id = state.last_id;
+        state.swaps.insert(id, (name.compute_slot(), since_ms));
+        Some(SwapGuard {
+            queue: self,
+            name,
+            id,
+            task: Task { needs_read: true, ..Task::default() },
+        })
     }
 
     /// Reports whether the backup, if there is one, has every commit of namespace `name`, whose slot
@@ -256,14 +285,18 @@ impl BackupQueue {
             state.overflow_count += 1;
             return;
         }
-        let (name, branches, added_at) = (name.clone(), branches.clone(), self.runtime.now());
-        state.deferred.push_back(DeferredRelease {
-            name,
+        let added_at = self.runtime.now();
+        let deferred = DeferredRelease {
+            name: name.clone(),
             release,
-            branches,
+            branches: branches.iter().map(|branch| (branch.clone(), None)).collect(),
+            retaining_branches: BTreeSet::new(),
             added_at,
-            after_ms: None,
-        });
+            due_at: Some(added_at + self.delay.unwrap_or_default()),
+            is_checked: false,
+        };
+        state.last_id += 1;
+        state.deferred.insert(state.last_id, deferred);
     }
 
     /// Makes the backup compare all keys of `slot`.
@@ -323,8 +356,10 @@ impl BackupQueue {
     pub(crate) fn finish_task(&self, name: &NamespaceName, failure: Option<(Task, String)>) {
         let state = &mut *self.state.lock();
         let Some(entry) = state.entries.get_mut(name) else { return };
-        state.deletion_count -= entry.running.take().map_or(0, |(_, count)| count);
+        let (since_ms, deletion_count) = entry.running.take().unwrap_or_default();
+        state.deletion_count -= deletion_count;
         if let Some((task, error)) = failure {
+            let task = Task { since_ms, ..task };
             let delay = RETRY_DELAY.saturating_mul(2u32.saturating_pow(entry.failure_count));
             (entry.failure_count, entry.error) = (entry.failure_count + 1, Some(error));
             self.insert_task(
@@ -355,43 +390,96 @@ impl BackupQueue {
         }
     }
 
-    /// Records a reading of the store's clock, whose request was sent at `sent_at`.
-    pub(crate) fn record_clock(&self, clock_ms: i64, sent_at: Instant) {
-        let mut state = self.state.lock();
-        state.clock_ms = Some(clock_ms);
-        for deferred in state.deferred.iter_mut().filter(|deferred| deferred.added_at <= sent_at) {
-            deferred.after_ms.get_or_insert(clock_ms + CLOCK_MARGIN_MS);
+    /// Records a reading of the store's clock.
+    pub(crate) fn record_clock(&self, clock_ms: i64) {
+        let previous_ms = self.state.lock().clock_ms.replace(clock_ms);
+        if previous_ms > Some(clock_ms) {
+            self.lower_times(clock_ms);
         }
     }
 
-    /// Schedules the deferred deletions that `watermark_ms` has passed, and returns such checkpoints
-    /// with their branches.
-    pub(crate) fn take_releases(
+    /// Dates every change that the backup lacks at `time_ms` at the latest.
+    pub(crate) fn lower_times(&self, time_ms: i64) {
+        let State { clock_ms, entries, swaps, .. } = &mut *self.state.lock();
+        let task_times = entries.values_mut().flat_map(|Entry { waiting, running, .. }| {
+            let waiting_ms = waiting.as_mut().and_then(|(_, task)| task.since_ms.as_mut());
+            waiting_ms.into_iter().chain(running.as_mut().and_then(|(ms, _)| ms.as_mut()))
+        });
+        for since_ms in task_times.chain(swaps.values_mut().map(|(_, ms)| ms)).chain(clock_ms) {
+            *since_ms = time_ms.min(*since_ms);
+        }
+    }
+
+    /// Starts the checks of the due releases, so that at most `count_max` run. Returns them with their ids.
+    pub(crate) fn start_releases(&self, count_max: usize) -> Vec<(u64, DeferredRelease)> {
+        let (deferred, now) = (&mut self.state.lock().deferred, self.runtime.now());
+        let running_count = deferred.values().filter(|d| d.due_at.is_none()).count();
+        let mut due = Vec::from_iter(
+            deferred.iter_mut().filter(|(_, d)| d.due_at.is_some_and(|due_at| due_at <= now)),
+        );
+        due.sort_by_key(|(_, deferred)| deferred.due_at);
+        due.truncate(count_max.saturating_sub(running_count));
+        let start_check = |(&id, deferred): (&u64, &mut DeferredRelease)| {
+            deferred.due_at = None;
+            (id, deferred.clone())
+        };
+        due.into_iter().map(start_check).collect()
+    }
+
+    /// Ends the check of the release `id`, which has left `remaining`. Schedules the `released`
+    /// deletions, or returns such checkpoints.
+    pub(crate) fn finish_release(
         &self,
-        watermark_ms: i64,
-    ) -> Vec<(NamespaceName, BTreeSet<Checkpoint>, BTreeSet<NamespaceName>)> {
-        let (mut state, mut checkpoints) = (self.state.lock(), Vec::new());
-        let is_due = |d: &mut DeferredRelease| d.after_ms.is_some_and(|ms| ms <= watermark_ms);
-        while let Some(DeferredRelease { name, release, branches, .. }) =
-            state.deferred.pop_front_if(is_due)
-        {
-            match release {
-                Release::Deletions(deletions) => {
-                    let task = Task { deletions, branches, ..Task::default() };
-                    self.insert_task(&mut state, &name, task, Duration::ZERO)
-                }
-                Release::Checkpoints(unused) => checkpoints.push((name, unused, branches)),
+        id: u64,
+        remaining: DeferredRelease,
+        released: Option<Release>,
+    ) -> Option<BTreeSet<Checkpoint>> {
+        let (mut state, now, name) =
+            (self.state.lock(), self.runtime.now(), remaining.name.clone());
+        state.deferred.remove(&id);
+        if !remaining.branches.is_empty() {
+            let delay = ((now - remaining.added_at) / 4).clamp(RETRY_DELAY, RELEASE_DELAY_MAX);
+            let (due_at, is_checked) = (Some(now + delay), true);
+            state.deferred.insert(id, DeferredRelease { due_at, is_checked, ..remaining });
+        }
+        match released? {
+            Release::Deletions(deletions) if deletions.is_empty() => {}
+            Release::Deletions(deletions) => {
+                let task = Task { deletions, ..Task::default() };
+                self.insert_task(&mut state, &name, task, Duration::ZERO);
+            }
+            Release::Checkpoints(unused) => return Some(unused),
+        }
+        None
+    }
+
+    /// Makes the deletions of objects of `names` that await a copy due. Returns whether there is one.
+    pub(crate) fn expedite_deletions(&self, names: &BTreeSet<NamespaceName>) -> bool {
+        let (mut state, now, mut is_any_pending) = (self.state.lock(), self.runtime.now(), false);
+        for deferred in state.deferred.values_mut().filter(|d| names.contains(&d.name)) {
+            if matches!(deferred.release, Release::Deletions(_))
+                && (deferred.is_pending() || !deferred.is_checked)
+            {
+                deferred.due_at = deferred.due_at.map(|due_at| due_at.min(now));
+                is_any_pending = true;
             }
         }
-        checkpoints
+        is_any_pending
     }
 
-    /// Reports whether a deletion of an object of one of `names` awaits the watermark.
-    pub(crate) fn has_deferred_deletions(&self, names: &BTreeSet<NamespaceName>) -> bool {
-        let is_match = |d: &DeferredRelease| {
-            matches!(d.release, Release::Deletions(_)) && names.contains(&d.name)
-        };
-        self.state.lock().deferred.iter().any(is_match)
+    /// Returns the number of objects of `names` that copies with lost commits retain, and their names.
+    pub(crate) fn describe_retained_keys(
+        &self,
+        names: &BTreeSet<NamespaceName>,
+    ) -> (usize, BTreeSet<NamespaceName>) {
+        let (state, mut keys, mut branches) = (self.state.lock(), BTreeSet::new(), BTreeSet::new());
+        for deferred in state.deferred.values().filter(|d| names.contains(&d.name)) {
+            if let Release::Deletions(deletions) = &deferred.release {
+                keys.extend(deletions.iter().map(|(_, key)| key));
+                branches.extend(deferred.retaining_branches.iter().cloned());
+            }
+        }
+        (keys.len(), branches)
     }
 
     /// Returns the cause of the latest failure of namespace `name`, unless its tasks have succeeded.
@@ -451,7 +539,7 @@ impl BackupQueue {
             let running_ms = entry.running.and_then(|(since_ms, _)| since_ms);
             Some((name.compute_slot(), waiting_ms.into_iter().chain(running_ms).min()?))
         });
-        for (slot, since_ms) in tasks.chain(state.swaps.iter().copied()) {
+        for (slot, since_ms) in tasks.chain(state.swaps.values().copied()) {
             let watermark = &mut watermarks[usize::from(slot)];
             *watermark = since_ms.min(*watermark);
         }

@@ -33,5 +33,7 @@ pub use kms::KmsClient;
 pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
 pub use object::{ObjectCopier, PipeReader, PipeWriter, create_upload_pipe};
 pub use scheduler::StorageConfig;
-pub use setup::{SetupError, StoreArgs, StoreLocation, check_existing_store, verify_store};
+pub use setup::{
+    SetupError, StoreArgs, StoreLocation, check_existing_store, read_store_id, verify_store,
+};
 pub use storage::{GetOutcome, Storage, SwapOutcome};

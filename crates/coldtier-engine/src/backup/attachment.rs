@@ -1,12 +1,12 @@
 //! Attaches a node to its backup, creates the records that this lacks, and lets a moved store adopt it.
 
-use coldtier_storage::{ETag, GetOutcome, RequestContext, SwapOutcome, keys, verify_store};
+use coldtier_storage::{RequestContext, keys, verify_store};
 use futures::future::try_join3;
 
 use super::Backup;
 use super::records::{
-    BackupState, LOCATION_KEY, PROMOTION_KEY, Progress, SOURCE_KEY, STATE_KEY, encode_record,
-    read_intact_record, read_record, update_state,
+    BackupState, LOCATION_KEY, PROMOTION_KEY, Progress, SOURCE_KEY, STATE_KEY, create_record,
+    encode_record, read_intact_record, read_record, update_state,
 };
 use super::rounds::{LEASE_DURATION, create_error};
 use super::source::{ForeignCause, Source};
@@ -20,22 +20,22 @@ pub(super) enum Attachment {
 }
 
 impl Backup {
-    /// A primary store that has lost or changed its id may be an empty replacement, whose new
-    /// namespaces must not overwrite the backup.
+    /// A primary store whose id has changed may be an empty replacement, so it is described anew.
     async fn read_source(&self, context: &RequestContext) -> Result<Source> {
-        let create_loss_error = || create_error(format!("the primary store has lost {SOURCE_KEY}"));
-        let record = read_record::<u128>(&self.primary, SOURCE_KEY, context).await?;
-        if let Some(source) = self.view.lock().source.clone() {
-            let is_unchanged = record.is_some_and(|(id, _)| id == source.id);
-            return is_unchanged.then_some(source).ok_or_else(create_loss_error);
+        let id = read_intact_record::<u128>(&self.primary, SOURCE_KEY, context).await?;
+        if let Some(source) = self.view.lock().source.clone().filter(|source| Some(source.id) == id)
+        {
+            return Ok(source);
         }
-        if record.is_none() {
-            let body = encode_record(&self.runtime.generate_u128());
-            self.primary.put_if_absent(SOURCE_KEY, || body.clone(), context).await?;
+        if id.is_none() {
+            let id = self.runtime.generate_u128();
+            create_record(&self.primary, SOURCE_KEY, &id, context).await?;
         }
         let (location, floor) = (&self.config.store_location, self.config.version_floor);
         let source = Source::read_store(&self.primary, location, floor, context).await?;
-        Ok(self.view.lock().source.insert(source.ok_or_else(create_loss_error)?).clone())
+        let source =
+            source.ok_or_else(|| create_error(format!("the store has lost {SOURCE_KEY}")))?;
+        Ok(self.view.lock().source.insert(source).clone())
     }
 
     pub(super) async fn attach_backup(&self, context: &RequestContext) -> Result<Attachment> {
@@ -68,66 +68,26 @@ impl Backup {
                 (None, _) if self.storage.contains_object(PROMOTION_KEY, context).await? => {
                     return Ok(Attachment::Foreign(None, ForeignCause::Promoted));
                 }
-                (None, recorded) => self.create_state(&source, recorded.is_some(), context).await?,
-                (Some(_), None) => self.create_location(&source, context).await?,
+                (None, None) if self.storage.contains_object(STATE_KEY, context).await? => {
+                    read_record::<BackupState>(&self.storage, STATE_KEY, context).await.map_err(
+                        |error| {
+                            create_error(format!(
+                                "{error}; if it is this store's, run `coldtier backup --adopt`"
+                            ))
+                        },
+                    )?;
+                }
+                (None, _) => {
+                    let (id, clock_ms) =
+                        (self.runtime.generate_u128(), self.read_clock(context).await?);
+                    let state = BackupState::new(id, source.id, source.version_floor, clock_ms);
+                    create_record(&self.storage, STATE_KEY, &state, context).await?;
+                }
+                (Some(_), None) => {
+                    create_record(&self.storage, LOCATION_KEY, &source, context).await?;
+                }
                 (Some(state), Some(_)) => return Ok(Attachment::Own(state)),
             }
-        }
-    }
-
-    /// Returns `None` if `key` is an intact record, and otherwise the ETag of the damaged one, if any.
-    async fn find_replaceable_record<T: serde::de::DeserializeOwned>(
-        &self,
-        key: &str,
-        context: &RequestContext,
-    ) -> Result<Option<Option<ETag>>> {
-        let GetOutcome::Found { etag, .. } = self.storage.get_object(key, None, context).await?
-        else {
-            return Ok(Some(None));
-        };
-        let record = read_intact_record::<T>(&self.storage, key, context).await?;
-        Ok(record.is_none().then_some(Some(etag)))
-    }
-
-    async fn swap_record(
-        &self,
-        key: &str,
-        value: &impl serde::Serialize,
-        etag: Option<ETag>,
-        context: &RequestContext,
-    ) -> Result<()> {
-        match self.storage.swap_object(key, encode_record(value), etag.as_ref(), context).await {
-            SwapOutcome::Committed(_) | SwapOutcome::Rejected => Ok(()),
-            SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => Err(error.into()),
-        }
-    }
-
-    /// A damaged state is replaced only if the backup `has_location`, which has identified its source.
-    async fn create_state(
-        &self,
-        source: &Source,
-        has_location: bool,
-        context: &RequestContext,
-    ) -> Result<()> {
-        let Some(etag) = self.find_replaceable_record::<BackupState>(STATE_KEY, context).await?
-        else {
-            return Ok(());
-        };
-        if etag.is_some() && !has_location {
-            return Err(create_error(format!(
-                "{STATE_KEY} of the backup is damaged; if that belongs to this store, run `coldtier \
-                 backup --adopt`"
-            )));
-        }
-        let (id, clock_ms) = (self.runtime.generate_u128(), self.read_clock(context).await?);
-        let state = BackupState::new(id, source.id, source.version_floor, clock_ms);
-        self.swap_record(STATE_KEY, &state, etag, context).await
-    }
-
-    async fn create_location(&self, source: &Source, context: &RequestContext) -> Result<()> {
-        match self.find_replaceable_record::<Source>(LOCATION_KEY, context).await? {
-            Some(etag) => self.swap_record(LOCATION_KEY, source, etag, context).await,
-            None => Ok(()),
         }
     }
 
@@ -147,11 +107,11 @@ impl Backup {
             Some(cause) => return Err(cause.into()),
             None => false,
         };
-        if is_moved && state.is_some() {
+        if let Some(known) = state.filter(|_| is_moved) {
             // The watermarks do not cover the writes of this store.
             let id = self.runtime.generate_u128();
             let reset_progress = |state: &mut BackupState| {
-                state.check_active(source.id)?;
+                state.check_active(known.source_id)?;
                 (state.id, state.progress) = (id, Progress::default());
                 Ok(())
             };

@@ -3,11 +3,9 @@
 //! A head replaces its copy only if it descends from it. A restore from the backup, an explicit
 //! overwrite and the purge of a deleted namespace make it so, by [`Head::supersede_copy`].
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::Backup;
 use super::rounds::create_error;
@@ -17,8 +15,6 @@ use crate::context::create_sweep_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Divergence, Head, Log, StoredHead};
 use crate::{EngineError, NamespaceName, Result, RowCounts, WriteOutcome};
-
-const HEAD_CONCURRENCY: usize = 32;
 
 impl Log {
     /// Fails unless this log of namespace `name` may replace the `copy` in the backup.
@@ -76,20 +72,13 @@ impl Backup {
     }
 
     /// Returns the copy of namespace `name`, and a head that is at least as new unless commits are lost.
-    async fn read_both_heads(&self, name: &NamespaceName) -> Result<[Arc<StoredHead>; 2]> {
+    pub(super) async fn read_both_heads(
+        &self,
+        name: &NamespaceName,
+    ) -> Result<[Arc<StoredHead>; 2]> {
         let copy = self.read_copy(name).await?;
         let context = create_sweep_context(&self.runtime);
         Ok([copy, self.catalog.read_uncached_head(name, &context).await?])
-    }
-
-    /// Fails if one of `names` has lost commits. Its copy may then use what collection has found unused.
-    pub(super) async fn check_copies(&self, names: &BTreeSet<NamespaceName>) -> Result<()> {
-        let check_copy = |name: NamespaceName| async move {
-            let [copy, stored] = self.read_both_heads(&name).await?;
-            stored.head.log.check_descent(&name, &copy.head.log)
-        };
-        let names = stream::iter(names.clone()).map(Ok);
-        names.try_for_each_concurrent(HEAD_CONCURRENCY, check_copy).await
     }
 
     /// Lets a purge reach a copy with lost commits if namespace `name` is deleted, and fails if it is

@@ -5,33 +5,37 @@
 //! So every head in the backup is a committed snapshot, and has all its objects.
 //!
 //! Commits queue their namespace in memory. A node that receives a slot lists it instead, for the heads
-//! that are newer than the slot's *watermark*: the time before which the backup has every acknowledged
-//! write. The least watermark of all slots is the time up to which the backup is complete.
+//! whose ETags the backup has not recorded. A slot's *watermark* is the time before which the backup has
+//! every acknowledged write. The least one is the reported time. No copy and no deletion depends on it.
 //!
 //! The backup deletes only what collection has found unused in the primary store, and only once its
 //! own head of that namespace is as new. An object that branches have shared, and the checkpoint of
-//! such a branch, also wait for the least watermark, since the branch's copy may be older.
+//! such a branch, also wait for the copies of those branches.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `records` | The state, the nodes' progress and the links of new branches, in the backup |
+//! | `records` | The state and the nodes' progress, in the backup |
 //! | `store` | Reads of heads and listings, in either store |
 //! | `source`, `attachment` | Whether the backup belongs to this store |
 //! | `activity` | The backups that the nodes of this store write |
 //! | `rounds` | The clock, the lease and the watermarks |
 //! | `transfer` | The task of one namespace |
 //! | `divergence` | Copies whose commits the primary store has lost |
+//! | `releases` | What waits for the copies of branches |
+//! | `copy_index` | The ETags of the copied heads |
 //! | `reconcile` | The listing of received and swept slots |
 //! | `purge` | Purges |
 //! | `promotion`, `verification` | Work on stores, without a node |
 
 mod activity;
 mod attachment;
+mod copy_index;
 pub(crate) mod divergence;
 pub(crate) mod promotion;
 mod purge;
 mod reconcile;
 pub(crate) mod records;
+mod releases;
 mod rounds;
 pub(crate) mod source;
 pub(crate) mod store;
@@ -47,6 +51,7 @@ use futures::future::{FutureExt, RemoteHandle};
 use parking_lot::Mutex;
 
 pub(crate) use self::activity::check_absent_backup;
+use self::copy_index::IndexUpdates;
 use self::records::BackupState;
 use self::source::{ForeignCause, Source};
 use crate::backup_queue::BackupQueue;
@@ -65,6 +70,7 @@ struct View {
     /// Why the backup is only read, according to its latest answer.
     foreign_cause: Option<ForeignCause>,
     is_store_verified: bool,
+    are_links_deleted: bool,
     state: Option<Arc<BackupState>>,
     /// The latest reading of the primary store's clock, and the start of its round.
     clock: Option<(i64, Instant)>,
@@ -99,6 +105,8 @@ pub(crate) struct Backup {
     node_id: u64,
     started_at: Instant,
     view: Mutex<View>,
+    index_updates: Mutex<IndexUpdates>,
+    release_permits: Arc<tokio::sync::Semaphore>,
     copied_bytes: AtomicU64,
     copied_head_count: AtomicU64,
 }
@@ -134,6 +142,8 @@ impl Backup {
             node_id: runtime.generate_u64(),
             started_at: runtime.now(),
             view: Mutex::default(),
+            index_updates: Mutex::default(),
+            release_permits: Self::create_release_permits(),
             copied_bytes: AtomicU64::new(0),
             copied_head_count: AtomicU64::new(0),
         });
@@ -141,6 +151,7 @@ impl Backup {
             backup.clone().run_rounds().boxed(),
             backup.clone().run_tasks().boxed(),
             backup.clone().run_listings().boxed(),
+            backup.clone().run_releases().boxed(),
         ];
         let spawn_task =
             |task| runtime.spawn_scoped(TaskClass::Normal, runtime.exit_on_panic(task));

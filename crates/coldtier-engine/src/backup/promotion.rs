@@ -4,38 +4,44 @@
 //! rewritten. Instead, a cluster that reads a head which is marked as a copy advances its counters
 //! beyond any that the former primary can have used, and no node of a backup replaces a head without
 //! that mark. So a paused node can at most complete one swap to a later complete snapshot, of a head
-//! that the new cluster has not yet fenced.
+//! that the new cluster has not yet fenced. The copy of a source may lack the checkpoint of a branch,
+//! which the new cluster's audit adds before it deletes any segment.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Runtime;
-use coldtier_storage::{Backend, Storage, SwapOutcome, keys};
-use futures::stream::{self, StreamExt, TryStreamExt};
+use coldtier_storage::{Backend, Storage, keys};
+use futures::future::try_join;
 
 use super::records::{
-    BackupState, BranchLink, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, PROMOTION_KEY, Phase,
-    STATE_KEY, read_intact_record, read_record, read_records, update_state,
+    BackupState, LOCATION_KEY, NodeProgress, PROGRESS_PREFIX, PROMOTION_KEY, Phase, STATE_KEY,
+    create_record, encode_record, read_intact_record, read_records, update_state,
 };
 use super::rounds::LEASE_DURATION;
-use super::store::{create_store_context, open_storage, read_head};
-use crate::head::{Checkpoint, Holder};
-use crate::{BackupStatus, EngineConfig, EngineError, NamespaceName, Result};
+use super::source::Source;
+use super::store::{create_store_context, open_storage};
+use crate::{BackupStatus, EngineError, Result};
 
 /// Exceeds the versions that a cluster adds to its own floor, or to its clock's microseconds.
 const VERSION_FLOOR_STEP: u64 = 1 << 39;
 /// Covers a clock that is 10% slow, and a request in flight.
 const LEASE_MARGIN: Duration = Duration::from_secs(4);
-const HEAD_CONCURRENCY: usize = 64;
 
 /// Returns the [`EngineConfig::version_floor`] of a cluster on `store`. Fails if that is a backup.
 pub async fn read_version_floor(store: Arc<dyn Backend>, runtime: &Runtime) -> Result<u64> {
     let storage = Storage::new(store, runtime.clone(), Default::default());
-    let state =
-        read_record::<BackupState>(&storage, STATE_KEY, &create_store_context(runtime)).await?;
-    match state.map(|(state, _)| state.phase) {
+    let context = &create_store_context(runtime);
+    let phase = match read_intact_record::<BackupState>(&storage, STATE_KEY, context).await? {
+        Some(state) => Some(state.phase),
+        None => {
+            let has_state = async { Ok(storage.contains_object(STATE_KEY, context).await?) };
+            let (phase, has_state) =
+                try_join(read_intact_record(&storage, PROMOTION_KEY, context), has_state).await?;
+            phase.or(has_state.then_some(Phase::Active))
+        }
+    };
+    match phase {
         None => Ok(0),
         Some(Phase::Promoted { version_floor }) => Ok(version_floor),
         Some(_) => Err(EngineError::InvalidRequest(
@@ -64,6 +70,7 @@ pub async fn promote_backup(
     runtime: &Runtime,
 ) -> Result<BackupStatus> {
     let storage = &open_storage(buckets, runtime);
+    replace_damaged_state(storage, runtime).await?;
     let fence = |state: &mut BackupState| {
         if state.phase != Phase::Active {
             return Ok(());
@@ -80,30 +87,14 @@ pub async fn promote_backup(
         Ok(())
     };
     let state = update_state(storage, &create_store_context(runtime), fence).await?;
+    record_phase(storage, &state, runtime).await?;
     if state.phase != Phase::Fenced {
         return Ok(state.describe_state());
     }
-    storage.put_object(PROMOTION_KEY, Default::default(), &create_store_context(runtime)).await?;
     runtime.sleep(LEASE_DURATION + LEASE_MARGIN).await;
 
     let context = &create_store_context(runtime);
     let nodes = read_records::<NodeProgress>(storage, PROGRESS_PREFIX, context).await?;
-    let links = read_records::<BranchLink>(storage, LINK_PREFIX, context).await?;
-    let mut branches = BTreeMap::<_, BTreeSet<_>>::new();
-    for (key, link) in links {
-        let reason = "the link of a branch is damaged".into();
-        let BranchLink { branch, origins } =
-            link.ok_or(EngineError::CorruptHead { key, reason })?;
-        for origin in origins {
-            branches.entry(origin).or_default().insert(branch.clone());
-        }
-    }
-    let add_checkpoints = |(origin, branches)| add_checkpoints(storage, origin, branches, runtime);
-    stream::iter(branches)
-        .map(Ok)
-        .try_for_each_concurrent(HEAD_CONCURRENCY, add_checkpoints)
-        .await?;
-
     let clock_floor = runtime.get_unix_time_ms().max(state.created_at_ms).max(0) as u64 * 1000;
     let version_floor = clock_floor.max(state.source_version_floor) + VERSION_FLOOR_STEP;
     let finish = |state: &mut BackupState| {
@@ -114,40 +105,37 @@ pub async fn promote_backup(
         }
         Ok(())
     };
-    Ok(update_state(storage, &create_store_context(runtime), finish).await?.describe_state())
+    let state = update_state(storage, &create_store_context(runtime), finish).await?;
+    record_phase(storage, &state, runtime).await?;
+    Ok(state.describe_state())
 }
 
-/// Makes the head of `origin` retain the objects that `branches` use.
-async fn add_checkpoints(
-    storage: &Storage,
-    origin: NamespaceName,
-    branches: BTreeSet<NamespaceName>,
-    runtime: &Runtime,
-) -> Result<()> {
-    let (key, context) = (keys::get_head_key(origin.as_str()), &create_store_context(runtime));
-    let create_checkpoint =
-        |name| Checkpoint { id: 0, holder: Holder::RecoveredBranch(name), segments: None };
-    let checkpoints = BTreeSet::from_iter(branches.into_iter().map(create_checkpoint));
-    loop {
-        let stored = match read_head(storage, &origin, &[], context).await {
-            // Collection deletes no object of a namespace with a damaged head.
-            Err(EngineError::CorruptHead { .. }) => return Ok(()),
-            result => result?,
-        };
-        let mut head = stored.head.clone();
-        if head.log.extension.checkpoints.inline.is_superset(&checkpoints) {
-            return Ok(());
-        }
-        head.log.extension.checkpoints.inline.extend(checkpoints.iter().cloned());
-        head.log.extension.is_backup_copy |= stored.etag.is_none();
-        head.log.record_swap(runtime.generate_u64(), EngineConfig::default().swap_id_count_max);
-        let body = head.encode(&origin, FormatVersion::V4);
-        match storage.swap_object(&key, body, stored.etag.as_ref(), context).await {
-            SwapOutcome::Committed(_) => return Ok(()),
-            SwapOutcome::Rejected => {}
-            SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
-                return Err(error.into());
-            }
-        }
+async fn record_phase(storage: &Storage, state: &BackupState, runtime: &Runtime) -> Result<()> {
+    let (body, context) = (encode_record(&state.phase), create_store_context(runtime));
+    Ok(storage.put_object(PROMOTION_KEY, body, &context).await?)
+}
+
+/// Recreates a damaged or lost state from the other records.
+async fn replace_damaged_state(storage: &Storage, runtime: &Runtime) -> Result<()> {
+    let context = &create_store_context(runtime);
+    if read_intact_record::<BackupState>(storage, STATE_KEY, context).await?.is_some() {
+        return Ok(());
     }
+    let source = read_intact_record::<Source>(storage, LOCATION_KEY, context).await?;
+    if source.is_none() && !storage.contains_object(STATE_KEY, context).await? {
+        return Ok(());
+    }
+    let now_ms = runtime.get_unix_time_ms();
+    // The source may have been promoted just before.
+    let unknown_floor = now_ms.max(0) as u64 * 1000 + 16 * VERSION_FLOOR_STEP;
+    let (source_id, floor) = source.map_or((0, unknown_floor), |s| (s.id, s.version_floor));
+    let mut state = BackupState::new(runtime.generate_u128(), source_id, floor, now_ms);
+    let nodes = read_records::<NodeProgress>(storage, PROGRESS_PREFIX, context).await?;
+    let nodes = Vec::from_iter(nodes.into_iter().flat_map(|(_, node)| node));
+    // The progress from before an adoption or a correction of the clock is wrong.
+    if nodes.iter().all(|node| node.state_id == nodes[0].state_id) {
+        state.progress = state.progress.merge_nodes(nodes.iter().map(|node| &node.progress));
+    }
+    state.phase = read_intact_record(storage, PROMOTION_KEY, context).await?.unwrap_or(state.phase);
+    create_record(storage, STATE_KEY, &state, context).await
 }

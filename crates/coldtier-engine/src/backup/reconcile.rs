@@ -1,8 +1,8 @@
 //! Finds the changes that no commit of this node has queued.
 //!
-//! A slot that this node has received may have changes of its earlier owners: the heads that are newer
-//! than its watermark. A slot that the sweep has visited is compared with the backup key by key, which
-//! finds what either store has lost, and the deletions that a failed node has not repeated.
+//! A slot that this node has received may have changes of its earlier owners: the heads that its index
+//! lacks. A slot that the sweep has visited is compared with the backup key by key, which finds what
+//! either store has lost, and the deletions that a failed node has not repeated.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use coldtier_storage::keys;
 use futures::FutureExt;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::{self, StreamExt};
 
 use super::Backup;
@@ -18,7 +19,8 @@ use super::store::{
     NamespaceListing, SLOT_GROUP_COUNT, SlotLister, SlotListing, create_store_context,
     list_group_slots,
 };
-use crate::backup_queue::{CLOCK_MARGIN_MS, Task};
+use crate::backup_queue::{NO_WATERMARK_MS, Task};
+use crate::catalog::objects::LIST_PAGE_SIZE;
 use crate::context::create_sweep_context;
 use crate::retention::references::parse_references;
 use crate::{NamespaceName, Result};
@@ -32,19 +34,11 @@ const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl Backup {
     pub(super) async fn run_listings(self: Arc<Self>) {
         // A sweep may take long, and must not delay the watermarks.
-        futures::join!(self.list_received_slots(), self.compare_swept_slots());
-    }
-
-    /// Returns the state, once this node may write to the backup.
-    async fn wait_for_state(&self) -> Arc<BackupState> {
-        loop {
-            self.runtime.sleep(self.get_round_interval() / 4).await;
-            if self.create_write_context().is_ok()
-                && let Some(state) = self.view.lock().state.clone()
-            {
-                return state;
-            }
-        }
+        futures::join!(
+            self.list_received_slots(),
+            self.compare_swept_slots(),
+            self.write_indexes()
+        );
     }
 
     async fn list_received_slots(&self) {
@@ -67,23 +61,50 @@ impl Backup {
         let slots = {
             // A round that finds another backup invalidates the slots under this lock.
             let view = self.view.lock();
-            if view.state.as_ref().is_none_or(|current| current.id != state.id) {
+            if view
+                .state
+                .as_ref()
+                .is_none_or(|current| current.get_backup_id() != state.get_backup_id())
+            {
                 return Ok(());
             }
             self.queue.start_listings(leased_slots.into_iter())
         };
-        let mut lister = SlotLister::new(&self.primary);
-        for slot in slots {
-            let listing = lister.list_slot(slot, || create_sweep_context(&self.runtime)).await?;
-            let watermark_ms = state.progress.watermarks.get_slot_time(slot);
-            let is_new = |ms: i64| ms >= watermark_ms.saturating_sub(CLOCK_MARGIN_MS);
-            for (name, listed) in &listing.namespaces {
-                if listed.head.as_ref().is_some_and(|head| head.modified_at_ms.is_none_or(is_new)) {
-                    let task = create_task(name, listed, &listing);
-                    self.add_listed_task(name, Task { since_ms: Some(watermark_ms), ..task }).await;
-                }
+        let (mut lister, mut slots) =
+            (SlotLister::new(&self.primary), slots.into_iter().peekable());
+        while slots.peek().is_some() {
+            // The indexes of small slots are read together.
+            let (mut listings, mut namespace_count) = (Vec::new(), 0);
+            while namespace_count < LIST_PAGE_SIZE
+                && let Some(slot) = slots.next()
+            {
+                let listing =
+                    lister.list_slot(slot, || create_sweep_context(&self.runtime)).await?;
+                namespace_count += listing.namespaces.len();
+                listings.push((slot, listing));
             }
-            self.queue.finish_listing(slot);
+            let read_index = |index: usize| {
+                let (slot, listing) = &listings[index];
+                let is_needed = !listing.namespaces.is_empty()
+                    && state.progress.watermarks.get_slot_time(*slot) != NO_WATERMARK_MS;
+                OptionFuture::from(is_needed.then(|| self.read_index(*slot)))
+            };
+            let indexes = join_all((0..listings.len()).map(read_index)).await;
+            for ((slot, listing), index) in listings.into_iter().zip(indexes) {
+                let index = index.transpose()?.unwrap_or_default();
+                for (name, listed) in &listing.namespaces {
+                    if listed
+                        .head
+                        .as_ref()
+                        .is_some_and(|head| !index.contains_head(name, head, None))
+                    {
+                        let task = create_task(name, listed, &listing);
+                        let since_ms = Some(NO_WATERMARK_MS);
+                        self.add_listed_task(name, Task { since_ms, ..task }).await;
+                    }
+                }
+                self.queue.finish_listing(slot);
+            }
         }
         Ok(())
     }
@@ -97,13 +118,10 @@ impl Backup {
 
     async fn compare_swept_slots(&self) {
         loop {
-            // While a node without the backup ran, checkpoints did not wait for the watermark.
-            let watermark_ms = self.wait_for_state().await.progress.watermarks.get_complete_time();
-            if watermark_ms < Some(self.view.lock().attached_at_ms) {
-                continue;
-            }
+            let state = self.wait_for_state().await;
+            let Some(failing) = &self.list_failing_namespaces(&state) else { continue };
             let compare_slot = |slot| async move {
-                if let Err(error) = self.compare_slot(slot).await {
+                if let Err(error) = self.compare_slot(slot, failing).await {
                     tracing::warn!(slot, %error, "cannot compare the slot with the backup");
                     self.queue.request_sweep(slot);
                 }
@@ -113,26 +131,49 @@ impl Backup {
         }
     }
 
-    async fn compare_slot(&self, slot: u16) -> Result<()> {
+    /// Returns the namespaces whose copies may be older than this node's first round, once all other
+    /// slots are newer. While a node without the backup ran, checkpoints did not wait for copies.
+    fn list_failing_namespaces(&self, state: &BackupState) -> Option<BTreeSet<NamespaceName>> {
+        let names =
+            BTreeSet::from_iter(state.progress.failures.iter().map(|(name, _)| name.clone()));
+        let slots = BTreeSet::from_iter(names.iter().map(NamespaceName::compute_slot));
+        let attached_at_ms = self.view.lock().attached_at_ms;
+        let mut times_ms = (0..).zip(state.progress.watermarks.iter_times());
+        times_ms.all(|(slot, ms)| ms >= attached_at_ms || slots.contains(&slot)).then_some(names)
+    }
+
+    async fn compare_slot(&self, slot: u16, failing: &BTreeSet<NamespaceName>) -> Result<()> {
         let [mut lister, mut copy_lister] = [&self.primary, &self.storage].map(SlotLister::new);
         let copies =
             copy_lister.list_whole_slot(slot, || create_store_context(&self.runtime)).await?;
         let listing = lister.list_whole_slot(slot, || create_sweep_context(&self.runtime)).await?;
         let names = BTreeSet::from_iter(listing.namespaces.keys().chain(copies.namespaces.keys()));
-        let absent = NamespaceListing::default();
+        if names.is_empty() {
+            return Ok(());
+        }
+        let (index, absent) = (self.read_index(slot).await?, NamespaceListing::default());
         for name in names {
             let [listed, copy] =
                 [&listing, &copies].map(|slot| slot.namespaces.get(name).unwrap_or(&absent));
-            // The clocks of two stores only select what is compared. No watermark depends on them.
-            let [time_ms, copy_ms] =
-                [listed, copy].map(|listed| listed.head.as_ref().and_then(|h| h.modified_at_ms));
-            if listed.keys == copy.keys && time_ms.is_some() && time_ms < copy_ms {
+            let heads = listed.head.as_ref().zip(copy.head.as_ref());
+            if listed.keys == copy.keys
+                && heads.is_some_and(|(head, copy)| index.contains_head(name, head, Some(copy)))
+            {
                 continue;
             }
-            let extra_keys = copy.keys.iter().filter(|key| !listed.keys.contains(key));
+            let mut extra_keys = copy.keys.clone();
+            extra_keys.retain(|key| !listed.keys.contains(key));
+            for other in failing.iter().filter(|&other| other != name) {
+                if !extra_keys.is_empty() {
+                    let objects = self.read_copy(other).await?.head.list_required_objects();
+                    let keys = Vec::from_iter(objects.into_keys().map(|o| o.get_key(other)));
+                    // A stripe's key contains that of its object.
+                    extra_keys.retain(|extra| !keys.iter().any(|key| extra.contains(key)));
+                }
+            }
             let task = Task {
                 needs_check: listed.keys != copy.keys,
-                extra_keys: extra_keys.cloned().collect(),
+                extra_keys,
                 ..create_task(name, listed, &listing)
             };
             self.add_listed_task(name, task).await;

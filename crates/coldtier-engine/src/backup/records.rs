@@ -6,11 +6,12 @@
 //! | primary | `backup-source` | Random bits that identify the store |
 //! | primary | `backup-clock` | Empty; its time of modification is the clock |
 //! | primary | `backup-clock-<hash>`, `backup-probe` | Empty; see [`super::activity`] |
+//! | primary | `backup-origins/<hash>/o-<origin>` | Empty; a former origin of a branch, for its purge |
+//! | backup | `backup-index/<slot>` | The backup's id and a [`super::copy_index::CopyIndex`] |
 //! | backup | `backup-location` | [`super::source::Source`] |
-//! | backup | `backup-promotion` | Empty; shows a promotion although the state is damaged |
+//! | backup | `backup-promotion` | The [`Phase`] of a promotion, which outlasts damage to the state |
 //! | backup | `backup-state` | [`BackupState`] |
-//! | backup | `backup-progress/<node>` | [`NodeProgress`] |
-//! | backup | `backup-links/<time>-<random>` | [`BranchLink`] |
+//! | backup | `backup-progress/<node>` | [`NodeProgress`] and, except from release 0.4.0, the number of its slots |
 
 use std::collections::BTreeSet;
 
@@ -23,6 +24,7 @@ use twox_hash::XxHash3_64;
 
 use super::source::ForeignCause;
 use crate::backup_queue::NO_WATERMARK_MS;
+use crate::catalog::head_store::is_stored_corrupt;
 use crate::{EngineError, NamespaceName, Result};
 
 pub(super) const SOURCE_KEY: &str = "store/backup-source";
@@ -30,7 +32,10 @@ pub(super) const CLOCK_KEY: &str = "store/backup-clock";
 pub(super) const STATE_KEY: &str = "store/backup-state";
 pub(super) const LOCATION_KEY: &str = "store/backup-location";
 pub(super) const PROMOTION_KEY: &str = "store/backup-promotion";
+pub(super) const INDEX_PREFIX: &str = "store/backup-index/";
+pub(super) const ORIGINS_PREFIX: &str = "store/backup-origins/";
 pub(super) const PROGRESS_PREFIX: &str = "store/backup-progress/";
+/// The records of new branches, by which release 0.4.0 promoted a backup.
 pub(super) const LINK_PREFIX: &str = "store/backup-links/";
 
 const HEADER: &[u8] = b"CTBK\x04\0\0\0";
@@ -38,7 +43,8 @@ const HEADER: &[u8] = b"CTBK\x04\0\0\0";
 /// The one mutable record of a backup.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct BackupState {
-    /// Random bits, which tell a backup from an earlier one in the same buckets.
+    /// Random bits. The high half tells a backup from an earlier one in the same buckets, and the low
+    /// half changes when the primary store's clock has been set back.
     pub(super) id: u128,
     pub(super) source_id: u128,
     /// The `version_floor` of the primary store.
@@ -66,6 +72,26 @@ impl BackupState {
 
     pub(super) fn get_backup_id(&self) -> u64 {
         (self.id >> 64) as u64
+    }
+
+    /// Returns the latest time that the state, or one of `nodes`, has got from the clock.
+    pub(super) fn get_latest_time(&self, nodes: &[NodeProgress]) -> i64 {
+        let times_ms = nodes.iter().filter(|node| node.state_id == self.id).map(|n| n.clock_ms);
+        times_ms.chain(self.progress.watermarks.get_latest_time()).fold(NO_WATERMARK_MS, i64::max)
+    }
+
+    /// Discards the times from before the clock was set back, by an unknown amount, to `clock_ms`.
+    pub(super) fn reset_times(&mut self, clock_ms: i64) {
+        let times_ms = Vec::from_iter(self.progress.watermarks.iter_times().map(|ms| ms.min(0)));
+        self.progress.watermarks = Watermarks::new(&times_ms);
+        (self.created_at_ms, self.flush_ms) = (self.created_at_ms.min(clock_ms), NO_WATERMARK_MS);
+    }
+
+    /// Like [`Self::reset_times`], and makes every node discard its own.
+    pub(super) fn start_clock_epoch(&mut self, clock_ms: i64) {
+        self.reset_times(clock_ms);
+        self.id =
+            u128::from(self.get_backup_id()) << 64 | u128::from((self.id as u64).wrapping_add(1));
     }
 
     pub(super) fn check_active(&self, source_id: u128) -> Result<()> {
@@ -107,14 +133,6 @@ pub(super) struct NodeProgress {
     pub(super) state_id: u128,
     pub(super) clock_ms: i64,
     pub(super) progress: Progress,
-}
-
-/// Precedes a head that shares further objects of `origins`. The backup's heads of those may lack
-/// its checkpoint until the watermark has passed, so a promotion adds one.
-#[derive(Serialize, Deserialize)]
-pub(super) struct BranchLink {
-    pub(super) branch: NamespaceName,
-    pub(super) origins: BTreeSet<NamespaceName>,
 }
 
 /// The watermark of each slot, as the distinct values and an index for each slot.
@@ -213,9 +231,36 @@ pub(super) async fn read_intact_record<T: DeserializeOwned>(
     key: &str,
     context: &RequestContext,
 ) -> Result<Option<T>> {
-    match read_record(storage, key, context).await {
-        Err(EngineError::CorruptHead { .. }) => Ok(None),
-        result => Ok(result?.map(|(value, _)| value)),
+    let error = match read_record(storage, key, context).await {
+        Err(error @ EngineError::CorruptHead { .. }) => error,
+        result => return Ok(result?.map(|(value, _)| value)),
+    };
+    let GetOutcome::Found { bytes, etag } = storage.get_object(key, None, context).await? else {
+        return Ok(None);
+    };
+    match decode_record(&bytes) {
+        None if !is_stored_corrupt(storage, key, &bytes, &etag, context).await? => Err(error),
+        value => Ok(value),
+    }
+}
+
+/// Stores `value` at `key`, unless that has an intact record.
+pub(super) async fn create_record<T: Serialize + DeserializeOwned>(
+    storage: &Storage,
+    key: &str,
+    value: &T,
+    context: &RequestContext,
+) -> Result<()> {
+    let etag = match storage.get_object(key, None, context).await? {
+        GetOutcome::Found { etag, .. } => Some(etag),
+        _ => None,
+    };
+    if etag.is_some() && read_intact_record::<T>(storage, key, context).await?.is_some() {
+        return Ok(());
+    }
+    match storage.swap_object(key, encode_record(value), etag.as_ref(), context).await {
+        SwapOutcome::Committed(_) | SwapOutcome::Rejected => Ok(()),
+        SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => Err(error.into()),
     }
 }
 

@@ -1,7 +1,8 @@
 //! Every few seconds, each node reads the primary store's clock, renews its lease on the backup and
 //! stores its progress. The owner of slot 0 merges the progress of all nodes into the state.
 //!
-//! One clock dates every watermark and every listed head, so the nodes' clocks do not matter.
+//! One clock dates every watermark, so the nodes' clocks do not matter. A recorded time that is ahead
+//! of it shows that it has been set back, and all watermarks then start anew.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,22 +14,22 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{RequestClass, RequestContext, keys};
 use futures::future::{try_join, try_join_all};
 
-use super::Backup;
 use super::attachment::Attachment;
+use super::copy_index::IndexUpdates;
 use super::records::{
     BackupState, CLOCK_KEY, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, Progress, Watermarks,
     encode_record, read_records, update_state,
 };
+use super::{Backup, View};
 use crate::backup_queue::{CLOCK_MARGIN_MS, NO_WATERMARK_MS};
+use crate::context::create_sweep_context;
 use crate::{BackupStatus, EngineError, OwnershipError, Result};
 
-const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(4);
+pub(super) const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(4);
 /// A node writes to the backup for this long after the start of a round that has found it active.
 pub(super) const LEASE_DURATION: Duration = Duration::from_secs(15);
 /// The progress of a node that has stored none for this long is deleted.
 const PROGRESS_AGE_MAX_MS: i64 = 30_000;
-/// A branch has committed at most this long after the time in the key of its link.
-const LINK_DELAY_MAX_MS: i64 = 2 * LEASE_DURATION.as_millis() as i64;
 /// The most links that one round deletes.
 const LINK_COUNT_MAX: usize = 1000;
 
@@ -43,23 +44,31 @@ impl Backup {
 
     pub(super) async fn run_rounds(self: Arc<Self>) {
         loop {
+            if self.check_format().is_err() {
+                self.runtime.sleep(self.get_round_interval() / 16).await;
+                continue;
+            }
             let started_at = self.runtime.now();
             let error = self.run_round(started_at).await.err();
             let previous = std::mem::replace(&mut self.view.lock().error, error.clone());
             let [error, previous] = [error, previous].map(|error| error.map(|e| e.to_string()));
-            let is_member = self.format.get_write_version() >= FormatVersion::V4;
-            if let Some(error) = error.filter(|error| is_member && previous.as_ref() != Some(error))
-            {
+            if let Some(error) = error.filter(|error| previous.as_ref() != Some(error)) {
                 tracing::warn!(%error, "the backup is interrupted");
             }
             self.runtime.sleep_until(started_at + self.get_round_interval()).await;
         }
     }
 
-    async fn run_round(self: &Arc<Self>, started_at: Instant) -> Result<()> {
-        if self.format.get_write_version() < FormatVersion::V4 {
-            return Err(create_error("the backup starts once the cluster writes format version 4"));
+    fn check_format(&self) -> Result<()> {
+        match self.format.get_write_version() >= FormatVersion::V4 {
+            true => Ok(()),
+            false => {
+                Err(create_error("the backup starts once the cluster writes format version 4"))
+            }
         }
+    }
+
+    async fn run_round(&self, started_at: Instant) -> Result<()> {
         let lease_end = started_at + LEASE_DURATION;
         let context = &RequestContext::new(RequestClass::Foreground, 0, lease_end);
         let state = match self.attach_backup(context).await {
@@ -71,38 +80,43 @@ impl Backup {
                 self.queue.invalidate_slots(None);
                 return Err(cause.into());
             }
-            Err(error) => return self.renew_activity().await.and(Err(error)),
+            Err(error) => {
+                self.renew_activity().await?;
+                if self.view.lock().clock.is_some() {
+                    let clock_ms = self.read_clock(&create_sweep_context(&self.runtime)).await?;
+                    self.view.lock().record_clock(clock_ms, self.runtime.now());
+                }
+                return Err(error);
+            }
         };
         let (clock_ms, ()) =
             try_join(self.read_clock(context), self.record_activity(context)).await?;
         {
             let mut view = self.view.lock();
-            if view.state.replace(state.clone()).is_none_or(|known| known.id != state.id) {
+            let known = view.state.replace(state.clone()).filter(|_| view.foreign_cause.is_none());
+            if known.as_ref().is_none_or(|known| known.get_backup_id() != state.get_backup_id()) {
                 self.queue.invalidate_slots(None);
+                *self.index_updates.lock() = IndexUpdates::new(state.get_backup_id());
+            }
+            if known.is_none_or(|known| known.id != state.id) {
+                self.queue.lower_times(NO_WATERMARK_MS);
                 view.attached_at_ms = clock_ms;
             }
-            (view.clock, view.lease_end) = (Some((clock_ms, started_at)), lease_end);
+            view.record_clock(clock_ms, started_at);
+            view.lease_end = lease_end;
             (view.foreign_cause, view.error) = (None, None);
         }
-        self.queue.record_clock(clock_ms, started_at);
+        self.queue.record_clock(clock_ms);
         self.queue.flush_tasks(state.flush_ms);
-        let watermark_ms = state.progress.watermarks.get_complete_time();
-        let releases = self.queue.take_releases(watermark_ms.unwrap_or(NO_WATERMARK_MS));
-        for (name, unused, branches) in releases {
-            let backup = self.clone();
-            self.runtime.spawn(async move {
-                let remove_checkpoints = async {
-                    backup.check_copies(&branches).await?;
-                    backup.retention.remove_unused_checkpoints(&name, unused).await
-                };
-                if let Err(error) = remove_checkpoints.await {
-                    tracing::debug!(namespace = %name, %error, "cannot remove unused checkpoints");
-                }
-            });
-        }
-        let progress = NodeProgress { state_id: state.id, clock_ms, progress: self.get_progress() };
+        let leased_slots = Vec::from_iter(self.list_leased_slots(0..keys::SLOT_COUNT as u16));
+        let progress = NodeProgress {
+            state_id: state.id,
+            clock_ms,
+            progress: self.get_progress(&leased_slots),
+        };
         let key = format!("{PROGRESS_PREFIX}{:016x}", self.node_id);
-        self.storage.put_object(&key, encode_record(&progress), context).await?;
+        let body = encode_record(&(progress, leased_slots.len()));
+        self.storage.put_object(&key, body, context).await?;
         if self.ownership.get_activation_time(0).is_some() {
             self.merge_progress(&state, clock_ms, context).await?;
         }
@@ -125,13 +139,12 @@ impl Backup {
         slots.filter_map(|slot| Some((slot, self.ownership.get_activation_time(slot)?)))
     }
 
-    fn get_progress(&self) -> Progress {
-        let leased_slots = Vec::from_iter(self.list_leased_slots(0..keys::SLOT_COUNT as u16));
+    fn get_progress(&self, leased_slots: &[(u16, Instant)]) -> Progress {
         let (pending_count, mut failures) = self.queue.describe_tasks();
         let failure_count = failures.len() as u64;
         failures.truncate(Progress::FAILURE_COUNT_MAX);
         Progress {
-            watermarks: Watermarks::new(&self.queue.compute_watermarks(&leased_slots)),
+            watermarks: Watermarks::new(&self.queue.compute_watermarks(leased_slots)),
             pending_count: pending_count as u64,
             failure_count,
             failures,
@@ -154,20 +167,27 @@ impl Backup {
             })
         };
         let mut expired_keys = Vec::from_iter(nodes.extract_if(.., is_expired).map(|(key, _)| key));
+        let nodes = Vec::from_iter(nodes.into_iter().flat_map(|(_, node)| node));
+        // Other nodes may have read the clock after this one.
+        let is_ahead = |clock_ms| known.get_latest_time(&nodes) > clock_ms + CLOCK_MARGIN_MS;
+        let clock_ms = if is_ahead(clock_ms) { self.read_clock(context).await? } else { clock_ms };
         let merge = |state: &mut BackupState| {
             state.check_active(known.source_id)?;
-            let nodes = nodes.iter().flat_map(|(_, node)| node).filter(|n| n.state_id == state.id);
+            if state.id == known.id && is_ahead(clock_ms) {
+                state.start_clock_epoch(clock_ms);
+            }
+            let nodes = nodes.iter().filter(|node| node.state_id == state.id);
             state.progress = state.progress.merge_nodes(nodes.map(|node| &node.progress));
             Ok(())
         };
-        let list_links = async {
-            Ok(self.storage.list_objects(LINK_PREFIX, None, LINK_COUNT_MAX, context).await?)
-        };
-        let (state, links) =
-            try_join(update_state(&self.storage, context, merge), list_links).await?;
-        if let Some(watermark_ms) = state.progress.watermarks.get_complete_time() {
-            let first_key = format_link_prefix(watermark_ms - LINK_DELAY_MAX_MS);
-            expired_keys.extend(links.into_iter().map(|e| e.key).filter(|key| *key < first_key));
+        let state = update_state(&self.storage, context, merge).await?;
+        if self.format.get_write_version() >= FormatVersion::V5
+            && !self.view.lock().are_links_deleted
+        {
+            let links =
+                self.storage.list_objects(LINK_PREFIX, None, LINK_COUNT_MAX, context).await?;
+            self.view.lock().are_links_deleted = links.is_empty();
+            expired_keys.extend(links.into_iter().map(|entry| entry.key));
         }
         if state.id == known.id {
             self.view.lock().state = Some(Arc::new(state));
@@ -181,6 +201,7 @@ impl Backup {
     pub(super) fn create_write_context(&self) -> Result<RequestContext> {
         let view = self.view.lock();
         if self.runtime.now() >= view.lease_end {
+            self.check_format()?;
             let cause = view.error.as_ref().map(EngineError::to_string);
             return Err(create_error(
                 cause.unwrap_or_else(|| "the backup has not answered".into()),
@@ -192,20 +213,66 @@ impl Backup {
     /// Makes every node copy its changes now. Returns the watermark that will include all writes that
     /// were acknowledged before this call.
     pub(crate) async fn request_flush(&self) -> Result<i64> {
+        self.wait_for_attachment().await;
         // No retry helps with a wrong `--backup-store`.
         if let Some(error @ EngineError::InvalidRequest(_)) = self.view.lock().error.clone() {
             return Err(error);
         }
         let context = &self.create_write_context()?;
-        let flush_ms = self.read_clock(context).await? + CLOCK_MARGIN_MS;
-        let source_id = self.view.lock().source.as_ref().map_or(0, |source| source.id);
+        let source_id = self.view.lock().state.as_ref().map_or(0, |state| state.source_id);
+        let (known, nodes) = try_join(
+            update_state(&self.storage, context, |state| state.check_active(source_id)),
+            read_records::<NodeProgress>(&self.storage, PROGRESS_PREFIX, context),
+        )
+        .await?;
+        let nodes = Vec::from_iter(nodes.into_iter().flat_map(|(_, node)| node));
+        let (latest_ms, clock_ms) =
+            (known.get_latest_time(&nodes), self.read_clock(context).await?);
+        let is_set_back = latest_ms > clock_ms + CLOCK_MARGIN_MS;
+        // No earlier reading of the clock may satisfy the request.
+        let flush_ms =
+            CLOCK_MARGIN_MS + if is_set_back { clock_ms } else { clock_ms.max(latest_ms) };
         let request = |state: &mut BackupState| {
             state.check_active(source_id)?;
+            if is_set_back && state.id == known.id {
+                state.start_clock_epoch(clock_ms);
+            }
             state.flush_ms = state.flush_ms.max(flush_ms);
             Ok(())
         };
         update_state(&self.storage, context, request).await?;
+        let reports_later_time = self.get_status().complete_until_ms >= Some(flush_ms);
+        if is_set_back || reports_later_time {
+            // Every node reports the earlier times until its next round.
+            self.runtime.sleep(2 * self.get_round_interval()).await;
+        }
         Ok(flush_ms)
+    }
+
+    /// Waits for the first round of a node that has just joined its cluster.
+    pub(super) async fn wait_for_attachment(&self) {
+        let deadline = self.runtime.now() + 2 * ROUND_INTERVAL_MAX;
+        let is_first_round = || {
+            let view = self.view.lock();
+            self.check_format().is_ok()
+                && view.state.is_none()
+                && !matches!(view.error, Some(EngineError::InvalidRequest(_)))
+        };
+        while is_first_round() && self.runtime.now() < deadline {
+            self.runtime.sleep(self.get_round_interval() / 16).await;
+        }
+    }
+
+    /// Returns the state, once this node may write to the backup.
+    pub(super) async fn wait_for_state(&self) -> Arc<BackupState> {
+        loop {
+            self.runtime.sleep(self.get_round_interval() / 4).await;
+            if self.create_write_context().is_ok()
+                && let Some(state) = self.view.lock().state.clone()
+            {
+                return state;
+            }
+        }
     }
 
     /// Reports whether the latest round has found that the backup belongs to another primary store,
@@ -227,9 +294,20 @@ impl Backup {
         };
         let own_state = view.state.as_ref().filter(|_| view.foreign_cause.is_none());
         status.backup_id = own_state.map(|state| state.get_backup_id());
-        status.error = view.error.as_ref().map(EngineError::to_string);
+        status.error = self.check_format().err().or(view.error.clone()).map(|e| e.to_string());
         status.node_copied_bytes = self.copied_bytes.load(Ordering::Relaxed);
         status
+    }
+}
+
+impl View {
+    fn record_clock(&mut self, clock_ms: i64, read_at: Instant) {
+        self.clock = Some((clock_ms, read_at));
+        if let Some(state) = &mut self.state
+            && state.get_latest_time(&[]) > clock_ms + CLOCK_MARGIN_MS
+        {
+            Arc::make_mut(state).reset_times(clock_ms);
+        }
     }
 }
 
@@ -247,9 +325,4 @@ impl BackupState {
             ..BackupStatus::default()
         }
     }
-}
-
-/// Returns the start of the keys of the links from `time_ms`. They sort by time.
-pub(super) fn format_link_prefix(time_ms: i64) -> String {
-    format!("{LINK_PREFIX}{:016}-", time_ms.max(0))
 }

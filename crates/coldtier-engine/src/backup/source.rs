@@ -5,10 +5,10 @@
 
 use std::fmt;
 
-use coldtier_storage::{RequestContext, Storage, StoreLocation};
+use coldtier_storage::{RequestContext, Storage, StoreLocation, read_store_id};
 use serde::{Deserialize, Serialize};
 
-use super::records::{BackupState, CLOCK_KEY, Phase, SOURCE_KEY, read_record};
+use super::records::{BackupState, CLOCK_KEY, Phase, SOURCE_KEY, read_intact_record};
 use crate::{EngineError, Result};
 
 /// A store's timestamps may be whole seconds.
@@ -17,7 +17,10 @@ const TIMESTAMP_RESOLUTION_MS: i64 = 1000;
 /// Identifies a primary store.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Source {
+    /// The value of [`SOURCE_KEY`], which is in one bucket.
     pub(super) id: u128,
+    /// The id that every bucket has.
+    store_id: Option<String>,
     buckets: Vec<String>,
     endpoints: Vec<String>,
     /// The time of modification of [`SOURCE_KEY`], which an S3 client cannot give to a copy.
@@ -69,22 +72,22 @@ pub(super) async fn read_modification_time(
 }
 
 impl Source {
-    /// Describes the store `primary` at `location`, unless it has never had a backup.
+    /// Describes the store `primary` at `location`, unless it has no id.
     pub(super) async fn read_store(
         primary: &Storage,
         location: &StoreLocation,
         version_floor: u64,
         context: &RequestContext,
     ) -> Result<Option<Self>> {
-        let Some((id, _)) = read_record(primary, SOURCE_KEY, context).await? else {
-            return Ok(None);
-        };
+        let id = read_intact_record(primary, SOURCE_KEY, context).await?;
+        let store_id = read_store_id(primary, context).await?;
+        let Some(id) = id.or(store_id.as_ref().map(|_| 0)) else { return Ok(None) };
         let created_at_ms = read_modification_time(primary, SOURCE_KEY, context).await?;
         let StoreLocation { buckets, endpoints } = location.clone();
-        Ok(Some(Self { id, buckets, endpoints, created_at_ms, version_floor }))
+        Ok(Some(Self { id, store_id, buckets, endpoints, created_at_ms, version_floor }))
     }
 
-    pub(super) fn has_same_location(&self, other: &Self) -> bool {
+    fn has_same_location(&self, other: &Self) -> bool {
         self.buckets == other.buckets && self.endpoints == other.endpoints
     }
 
@@ -98,7 +101,9 @@ impl Source {
         context: &RequestContext,
     ) -> Result<Option<ForeignCause>> {
         let source_id = state.map(|state| state.source_id).or(recorded.map(|source| source.id));
-        if source_id.is_some_and(|id| id != self.id) {
+        let has_store_id =
+            self.store_id.is_some() && recorded.is_some_and(|r| r.store_id == self.store_id);
+        if source_id.is_some_and(|id| id != self.id) && !has_store_id {
             return Ok(Some(ForeignCause::OtherStore));
         }
         if state.is_some_and(|state| state.phase != Phase::Active) {

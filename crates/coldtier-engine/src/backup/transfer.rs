@@ -8,19 +8,18 @@ use std::time::Duration;
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
 use coldtier_storage::{ETag, GetOutcome, RequestClass, StorageError, SwapOutcome, keys};
-use futures::future::{try_join, try_join_all, try_join3};
+use futures::future::{try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
 use super::Backup;
-use super::records::{BranchLink, encode_record};
-use super::rounds::{create_error, format_link_prefix};
+use super::rounds::create_error;
 use super::store::{create_store_context, read_head};
 use crate::backup_queue::Task;
 use crate::catalog::markers::CONFIRMED_BODY;
 use crate::context::{MAINTENANCE_TIMEOUT, create_context, create_sweep_context};
 use crate::error::{CommitError, CommitResult};
-use crate::head::{CheckpointPage, Head, IndexRecord, ObjectName, StoredHead};
+use crate::head::{CheckpointPage, Head, IndexRecord, MisplacedHead, ObjectName, StoredHead};
 use crate::{EngineError, NamespaceName, Result};
 
 /// The sum of the heads of the running tasks. Each task holds about three times its head.
@@ -114,14 +113,14 @@ impl Backup {
                 if task.deletions.is_empty() {
                     return Ok(());
                 }
-                self.check_copies(&BTreeSet::from([name.clone()])).await?;
-                read_head(&self.storage, name, &[], &create_store_context(&self.runtime)).await?
+                let [copy, stored] = self.read_both_heads(name).await?;
+                stored.head.log.check_descent(name, &copy.head.log)?;
+                copy
             }
         };
         if task.deletions.is_empty() {
             return Ok(());
         }
-        self.check_copies(&task.branches).await?;
         // The sequence of a copy that has been superseded, but not yet replaced, proves nothing.
         let required = stored.head.list_required_objects().into_keys();
         let required = BTreeSet::from_iter(required.map(|object| object.get_key(name)));
@@ -153,6 +152,12 @@ impl Backup {
         name: &NamespaceName,
         task: &Task,
     ) -> CommitResult<Arc<StoredHead>> {
+        let backup_id = self.get_backup_id();
+        let record_copy = |stored: &StoredHead, copy_etag: Option<ETag>| {
+            if let Some((etag, copy_etag)) = stored.etag.as_ref().zip(copy_etag) {
+                self.record_copy(backup_id, name, etag, &copy_etag);
+            }
+        };
         let sequence =
             task.deletions.iter().map(|(head, _)| head.sequence).fold(task.sequence, u64::max);
         let mut cached = (self.registry.find_namespace(name))
@@ -164,7 +169,9 @@ impl Backup {
             let known_segments =
                 cached.as_ref().map_or(&[][..], |stored| stored.head.get_segments());
             let copy = match read_head(&self.storage, name, known_segments, &context).await {
-                Err(EngineError::CorruptHead { key, .. }) => self.read_damaged_head(&key).await?,
+                Err(EngineError::CorruptHead { key, .. }) => {
+                    self.read_damaged_head(name, &key).await?
+                }
                 result => result?,
             };
             let stored = match cached.take() {
@@ -192,6 +199,7 @@ impl Backup {
                 continue;
             }
             if stored.etag.is_none() || !(log.is_newer_than(copied_log) || task.needs_check) {
+                record_copy(&stored, copy.etag.clone());
                 return Ok(stored);
             }
             let transfer = tokio::select! {
@@ -200,7 +208,10 @@ impl Backup {
                 never = self.retention.retain_source(name, &stored.head) => match never {},
             };
             match transfer {
-                Ok(()) => return Ok(stored),
+                Ok(copy_etag) => {
+                    record_copy(&stored, copy_etag);
+                    return Ok(stored);
+                }
                 Err(CommitError::Stale) => {}
                 Err(CommitError::Failed(EngineError::Storage(StorageError::NotFound { key }))) => {
                     let context = create_sweep_context(&self.runtime);
@@ -215,11 +226,16 @@ impl Backup {
     }
 
     /// Returns an empty head with the ETag of the damaged head `key` of the backup.
-    async fn read_damaged_head(&self, key: &str) -> Result<Arc<StoredHead>> {
+    async fn read_damaged_head(&self, name: &NamespaceName, key: &str) -> Result<Arc<StoredHead>> {
         let context = &create_store_context(&self.runtime);
         match self.storage.get_object(key, None, context).await? {
             GetOutcome::Found { bytes, etag }
-                if self.backup_catalog.is_stored_corrupt(key, &bytes, &etag, context).await? =>
+                if Head::decode(name, &bytes, &[])
+                    .is_err_and(|error| error.is::<MisplacedHead>())
+                    || self
+                        .backup_catalog
+                        .is_stored_corrupt(key, &bytes, &etag, context)
+                        .await? =>
             {
                 Ok(StoredHead::new(Head::default(), etag, 0))
             }
@@ -227,14 +243,15 @@ impl Backup {
         }
     }
 
-    /// Replaces `copy` by `head`. With `needs_check`, the backup may lack what `copy` references.
+    /// Replaces `copy` by `head`, and returns the ETag of the result. With `needs_check`, the backup may
+    /// lack what `copy` references.
     async fn copy_head(
         &self,
         name: &NamespaceName,
         head: &Head,
         copy: &StoredHead,
         needs_check: bool,
-    ) -> CommitResult<()> {
+    ) -> CommitResult<Option<ETag>> {
         if copy.etag.is_none() && head.contents.is_some() && head.log.incarnation > 0 {
             // Without a head, even a pending marker of a later incarnation means that the head is lost.
             let mut tombstone = Head::default();
@@ -245,12 +262,14 @@ impl Backup {
         }
         let (mut objects, copied) =
             (head.list_required_objects(), copy.head.list_required_objects());
-        let get_origin = |object: &ObjectName| match object {
-            ObjectName::Shared(origin, _) if !copied.contains_key(object) => Some(origin.clone()),
-            _ => None,
-        };
-        let origins = objects.keys().filter_map(get_origin).collect();
-        objects.retain(|object, _| needs_check || !copied.contains_key(object));
+        // The backup may lack an object that only restore points of `copy` use.
+        let [live, copied_live] =
+            [head, &copy.head].map(|h| BTreeSet::from_iter(h.list_live_objects()));
+        objects.retain(|object, _| {
+            needs_check
+                || !copied.contains_key(object)
+                || (live.contains(object) && !copied_live.contains(object))
+        });
         let copy_object = |(object, length): (ObjectName, _)| async move {
             match self.copy_object(name, head, object.clone(), length).await {
                 Err(EngineError::Storage(
@@ -270,14 +289,13 @@ impl Backup {
         let get_incarnation = |head: &Head| head.contents.as_ref().map(|_| head.log.incarnation);
         let (old, new) = (get_incarnation(&copy.head), get_incarnation(head));
         let (old, new) = if old == new { (None, new.filter(|_| needs_check)) } else { (old, new) };
-        let (new_etag, ..) = try_join3(
-            self.store_pending_marker(name, new),
-            self.store_pending_marker(name, old),
-            self.store_link(name, origins),
-        )
-        .await?;
+        let (new_etag, ..) =
+            try_join(self.store_pending_marker(name, new), self.store_pending_marker(name, old))
+                .await?;
+        let mut copy_etag = copy.etag.clone();
         if head.log.is_newer_than(&copy.head.log) {
-            self.swap_copy(name, head, copy.etag.as_ref()).await?;
+            self.record_dropped_origins(name, head, &copy.head).await?;
+            copy_etag = Some(self.swap_copy(name, head, copy.etag.as_ref()).await?);
         }
         let context = &self.create_write_context()?;
         let confirm = async {
@@ -289,7 +307,7 @@ impl Backup {
         };
         let old = Vec::from_iter(old);
         try_join(confirm, self.backup_catalog.delete_markers(name, &old, context)).await?;
-        Ok(())
+        Ok(copy_etag)
     }
 
     /// Reports whether the absent or corrupt `object` is lost, and `head` needs it only for restore points. A restore
@@ -334,42 +352,28 @@ impl Backup {
         }
     }
 
-    async fn store_link(
-        &self,
-        branch: &NamespaceName,
-        origins: BTreeSet<NamespaceName>,
-    ) -> Result<()> {
-        if origins.is_empty() {
-            return Ok(());
-        }
-        let context = self.create_write_context()?;
-        let clock_ms = self.view.lock().clock.map_or(0, |(clock_ms, _)| clock_ms);
-        let key = format!("{}{:016x}", format_link_prefix(clock_ms), self.runtime.generate_u64());
-        let body = encode_record(&BranchLink { branch: branch.clone(), origins });
-        Ok(self.storage.put_object(&key, body, &context).await?)
-    }
-
     async fn swap_copy(
         &self,
         name: &NamespaceName,
         head: &Head,
         etag: Option<&ETag>,
-    ) -> CommitResult<()> {
+    ) -> CommitResult<ETag> {
         let mut head = head.clone();
         head.log.extension.is_backup_copy = true;
         head.log.forget_deletion_object();
         let (key, body) = (keys::get_head_key(name.as_str()), head.encode(name, FormatVersion::V4));
         let byte_count = body.len() as u64;
-        match self.storage.swap_object(&key, body, etag, &self.create_write_context()?).await {
-            SwapOutcome::Committed(_) => {}
+        let context = &self.create_write_context()?;
+        let etag = match self.storage.swap_object(&key, body, etag, context).await {
+            SwapOutcome::Committed(etag) => etag,
             SwapOutcome::Rejected => return Err(CommitError::Stale),
             SwapOutcome::NotApplied(error) | SwapOutcome::Unknown(error) => {
                 return Err(error.into());
             }
-        }
+        };
         self.copied_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.copied_head_count.fetch_add(1, Ordering::Relaxed);
-        Ok(())
+        Ok(etag)
     }
 
     /// Copies `object` of `head`, unless the backup has it. `length` is that of a paged object.

@@ -1,5 +1,8 @@
 //! The backup: its copies, collection and purges, restores from it, its promotion and verification.
 
+mod clock;
+mod promotion;
+mod purges;
 mod shared_segments;
 mod source;
 mod verification;
@@ -302,6 +305,8 @@ async fn purge_and_sweep_erase_what_a_failed_node_has_left_in_the_backup() {
         fixture.wait_for_backup().await;
         *fixture.backup.is_unreachable.lock() = true;
         branch.delete_namespace().await.unwrap();
+        // It would keep the failed node and its queue alive.
+        drop(branch);
         fixture.node.delete_namespace().await.unwrap();
         sleep_seconds(400).await;
         assert_eq!(list_objects(&fixture.node.store), Vec::<String>::new());

@@ -149,10 +149,11 @@ impl State {
             .objects
             .range::<str, _>((start, Bound::Unbounded))
             .take_while(|(key, _)| key.starts_with(prefix))
-            .map(|(key, (bytes, _))| ObjectEntry {
+            .map(|(key, (bytes, etag))| ObjectEntry {
                 key: key.clone(),
                 length: bytes.len() as u64,
                 modified_at_ms: None,
+                etag: Some(etag.clone()),
             });
         let entries: Vec<_> = matches.by_ref().take(limit).collect();
         let next_page_token = matches.next().and(entries.last()).map(|entry| entry.key.clone());

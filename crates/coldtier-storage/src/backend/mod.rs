@@ -205,6 +205,8 @@ pub struct ObjectEntry {
     pub length: u64,
     /// The Unix time of the last write, on the store's clock if it has one.
     pub modified_at_ms: Option<i64>,
+    /// Its version, if the store lists it. Some stores omit the quotes that a header has.
+    pub etag: Option<ETag>,
 }
 
 /// The failure of one attempt. A write may have applied after [`Self::Unknown`] or [`Self::Throttled`].

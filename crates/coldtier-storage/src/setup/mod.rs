@@ -10,7 +10,7 @@ use coldtier_runtime::Runtime;
 use url::Url;
 
 pub use self::error::SetupError;
-pub use self::verify::{check_existing_store, verify_store};
+pub use self::verify::{check_existing_store, read_store_id, verify_store};
 use crate::backend::{Backend, BucketRouter, S3Backend, S3Config, S3Credentials};
 
 /// The buckets share these. An idle connection keeps a read buffer of up to 64 KiB.

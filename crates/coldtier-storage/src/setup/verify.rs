@@ -61,6 +61,26 @@ pub async fn check_existing_store(
     Ok(())
 }
 
+/// Returns the id of an initialized store. Each bucket has it, so it outlasts the loss of one.
+pub async fn read_store_id(
+    storage: &Storage,
+    context: &RequestContext,
+) -> Result<Option<String>, StorageError> {
+    let read_id = async || match storage.get_object(IDENTITY_KEY, None, context).await? {
+        GetOutcome::Found { bytes, .. } => Ok::<_, StorageError>(
+            String::from_utf8_lossy(&bytes).split(' ').nth(1).map(String::from),
+        ),
+        _ => Ok(None),
+    };
+    // The record has no checksum.
+    loop {
+        let (first, second) = try_join(read_id(), read_id()).await?;
+        if first == second {
+            return Ok(first);
+        }
+    }
+}
+
 fn open_buckets(buckets: &[Arc<dyn Backend>], runtime: &Runtime, deadline: Instant) -> Vec<Bucket> {
     let open_bucket = |(backend, position): (&Arc<dyn Backend>, usize)| Bucket {
         position,

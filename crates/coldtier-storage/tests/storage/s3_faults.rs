@@ -103,7 +103,10 @@ async fn listing_continues_after_empty_truncated_pages() {
         .list_objects("x0/", None, 10, &client.create_context(RequestClass::Foreground))
         .await;
     let modified_at_ms = Some(1_577_836_800_000);
-    assert_eq!(entries, Ok(vec![ObjectEntry { key: "x0/a".into(), length: 0, modified_at_ms }]));
+    assert_eq!(
+        entries,
+        Ok(vec![ObjectEntry { key: "x0/a".into(), length: 0, modified_at_ms, etag: None }])
+    );
 }
 
 async fn send_swap(endpoint: &str) -> Result<Response, BackendError> {

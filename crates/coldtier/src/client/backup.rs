@@ -14,7 +14,7 @@ const BACKUP_PATH: [&str; 2] = ["admin", "backup"];
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval of progress lines, where no progress bar is shown.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
-/// The command fails if one namespace has failed for this long, or the backup has without any progress.
+/// The command fails if one namespace has failed for this long, or the backup has.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -49,7 +49,7 @@ pub(super) async fn run_backup(args: BackupArgs) -> Result<()> {
                 Some(request) => request,
                 None => client.post_document(&BACKUP_PATH).await?,
             };
-            wait_for_backup(&client, &request).await?
+            wait_for_backup(&client, request).await?
         }
     };
     let text = match (args.json, args.status) {
@@ -68,11 +68,20 @@ fn get_text(value: &Value) -> &str {
 }
 
 /// Interrupting it does not stop the backup.
-async fn wait_for_backup(client: &ApiClient, request: &Value) -> Result<Value> {
+async fn wait_for_backup(client: &ApiClient, mut request: Value) -> Result<Value> {
+    let (mut complete_until, mut has_repeated_request) = (String::new(), false);
     let bar = create_progress_bar(None)?;
     let (mut reported_at, mut progress) = (Instant::now(), (Instant::now(), Value::Null));
     loop {
         let status = client.get_document(&BACKUP_PATH).await?;
+        let previous =
+            std::mem::replace(&mut complete_until, get_text(&status["complete_until"]).into());
+        // The store's clock may have been set back, far before the requested time.
+        if complete_until < previous && !has_repeated_request {
+            request = client.post_document(&BACKUP_PATH).await?;
+            has_repeated_request = true;
+            continue;
+        }
         // Both times have one format, in UTC.
         if get_text(&status["complete_until"]) >= get_text(&request["requested_until"]) {
             return Ok(status);
@@ -89,8 +98,8 @@ async fn wait_for_backup(client: &ApiClient, request: &Value) -> Result<Value> {
             Some(error) => Some(format!("namespace {}: {error}", failure["namespace"])),
             None => status["error"].as_str().map(str::to_owned),
         };
-        // Other namespaces make progress beside one that fails.
-        let state = failure.get("namespace").unwrap_or(&status["copied_bytes"]);
+        // Other namespaces and nodes make progress beside one that fails.
+        let state = failure.get("namespace").unwrap_or(&status["copied_slot_count"]);
         match error {
             Some(error) if progress.1 == *state && progress.0.elapsed() >= STALL_TIMEOUT => {
                 bail!("the backup is stalled: {error}")

@@ -135,3 +135,23 @@ async fn damaged_state_stops_neither_the_backup_nor_its_verification() {
     fixture.wait_for_backup().await;
     fixture.assert_copy_ids(1..3000).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_that_has_lost_the_bucket_with_its_source_id_keeps_its_backup() {
+    let store = Arc::<TestStore>::default();
+    replace_object(&store, "store/identity", Some("coldtier-1 abc 1 3".into()));
+    let mut fixture = Fixture::start_on_store(store, Runtime::new(VirtualPlatform::new(0))).await;
+    fixture.node.write_rows(create_upsert(0..10)).await.unwrap();
+    fixture.wait_for_backup().await;
+    for key in fixture.node.store.objects.list_keys().iter().filter(|key| *key != "store/identity")
+    {
+        replace_object(&fixture.node.store, key, None);
+    }
+    let expected = [("repository".into(), DamageKind::Missing, false)];
+    assert_eq!(fixture.verify_store(false, false).await, expected);
+    fixture.fail_over().await;
+    fixture.restore_from_backup(&fixture.node, &fixture.node).await.unwrap();
+    fixture.node.write_rows(create_upsert(10..20)).await.unwrap();
+    fixture.wait_for_backup().await;
+    fixture.assert_copy_ids(0..20).await;
+}

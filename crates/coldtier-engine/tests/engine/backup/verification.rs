@@ -55,3 +55,39 @@ async fn restore_point_with_a_corrupt_object_does_not_stop_the_backup() {
     fixture.wait_for_backup().await;
     fixture.assert_copy_ids(0..15).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn backup_copies_an_object_that_was_put_back_once_it_is_live() {
+    let fixture = Fixture::start_with_restore_points().await;
+    let node = &fixture.node;
+    node.write_rows(create_upsert(0..10)).await.unwrap();
+    fixture.wait_for_backup().await;
+    let version = node.write_rows(create_upsert(10..3000)).await.unwrap().snapshot_version;
+    let key = list_objects(&node.store).remove(0);
+    let object = node.store.objects.get_object(&key);
+    replace_object(&node.store, &key, None);
+    fixture.restore_from_backup(node, node).await.unwrap();
+    fixture.wait_for_backup().await;
+    replace_object(&node.store, &key, object);
+    let selector = SnapshotSelector::Version(version);
+    node.engine.restore_namespace(&node.name, selector, node.create_options()).await.unwrap();
+    fixture.wait_for_backup().await;
+    fixture.assert_copy_ids(0..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_replaces_a_corrupt_or_misplaced_head_of_the_backup() {
+    for is_misplaced in [false, true] {
+        let fixture = Fixture::start().await;
+        StoreClock::install(&fixture.backup, &fixture.node.runtime);
+        for name in ["repository", "other"] {
+            fixture.node.select_namespace(name).write_rows(create_upsert(0..1)).await.unwrap();
+        }
+        sleep_seconds(300).await;
+        let other = fixture.backup.objects.get_object(&keys::get_head_key("other"));
+        let body = other.filter(|_| is_misplaced).unwrap_or("damaged".into());
+        replace_object(&fixture.backup, &keys::get_head_key("repository"), Some(body));
+        sweep_and_collect(&[&fixture.node]).await;
+        fixture.assert_copy_ids(0..1).await;
+    }
+}

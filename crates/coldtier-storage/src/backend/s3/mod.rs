@@ -152,7 +152,13 @@ impl S3Backend {
             let key = object.location.as_ref().strip_prefix(&self.prefix);
             let (length, modified_at_ms) =
                 (object.size, Some(object.last_modified.timestamp_millis()));
-            entries.extend(key.map(|key| ObjectEntry { key: key.into(), length, modified_at_ms }));
+            let etag = object.e_tag.as_deref().map(ETag::new);
+            entries.extend(key.map(|key| ObjectEntry {
+                key: key.into(),
+                length,
+                modified_at_ms,
+                etag,
+            }));
         }
         Ok(Response::Listing { entries, next_page_token: page.page_token })
     }
