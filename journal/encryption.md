@@ -54,10 +54,10 @@ The SDK test looks for a vector in a plaintext namespace as its control. A page 
 
 ## Not built
 
+See also [the attempts at these limits](bugs/known-42-43-46-limits-of-isolation.md).
+
 - Authenticated segments. A writer of the bucket can also replace the routing map or roll a head back, so a tag alone would not exclude one.
 - Encrypting an existing namespace, or a copy of one: both rewrite every segment.
 - Removing plaintext from memory at a revocation. A head that is open may also still be compacted.
-- Limiting an API key to some encryption keys. A tenant can name any key that the nodes may use, which gives it none of that key's data.
 - Keyed hashes in receipts. A reader of the bucket can test a guess of a whole recent request.
-- A clean answer to `read_only` while the key is revoked. It commits, so that the namespace can be deleted, but the metadata of its response is unreadable: a 503.
 - Merges, purges and the erasure of overdue rows wait while the key is revoked. Deleting the namespace works.

@@ -25,9 +25,9 @@ Version 0.4.0 reads a session's `visible_rows` only for BM25, and expects the fi
 | The schema | It belongs to the namespace, and a token may read it |
 | Which neighbors `ANN` misses | The clusters are trained on all rows. `kNN` is exact |
 | The last bit of a float `Sum` whose values span about 2^53, and which of two invalid rows fails an aggregate | They follow the order of the visible rows in their segments |
-| The refusal of row sets above 128 MiB and 32 bytes a row | It takes over 256 filters in one score, and 110,000 stored rows with the most operators. Without it, one query could exhaust the node |
+| The refusal of row sets above 128 MiB and 32 bytes a row | It takes over 128 scored or inexact filters, and over 50,000 stored rows with the most operators. Without it, one query could exhaust the node |
 
-None of them but latency answers a question about a value that the holder chooses.
+That refusal shows sizes. Only latency is known to answer a question about a value that the holder chooses.
 
 ## Cost
 

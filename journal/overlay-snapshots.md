@@ -9,12 +9,13 @@ The two namespaces have separate logs and owners. Snapshots that were taken inde
 Each session reports how long ago its snapshot was installed, and last confirmed. If neither was installed after the other's confirmation, both were current at one time. Otherwise the earlier one is opened again, through the usual routing,
 which confirms or replaces it. The ages follow the session's other fields, where version 0.4.0 ignores them. A server without them is opened twice.
 
-| Rejected, not built | Why |
+| Rejected | Why |
 |---|---|
 | The overlay first, then the base | It adds a round to each cold query, loses a row that moves to the overlay, and does nothing for a stale base |
 | Confirming both versions in every query | Two more messages each, and no eventual query in an outage |
 | A message that asks a session's server for its version | A replica would read storage, whereas routing lets it ask the owner |
-| Repeating until the periods overlap | It never ends if both namespaces commit in every round trip. After four rounds, the base is made the later one |
+| Making the base the later one after four rounds | Built first. It never fails, and is right for a merge. But a test that moved a row in both directions over slow links got no row. A query now fails after 32 rounds |
+| Pausing the overlay's commits for a round trip | It would always end, but lets a reader delay writes |
 
 An owner's confirmation lasts to the end of its lease. With only the time of its last read of the map, a write in the half second before an outage would fail every eventual query during it.
 For the same reason, the ages count at face value: a margin of 10% on each would fail them after about 10 s. Clock rates matter only if one snapshot is stale, and then by their difference times its age.

@@ -31,8 +31,7 @@ a pattern, and a subquery may have 10,000 operators. Found by reading, not by fu
 long lists of cheap globs and still admit hundreds of megabytes. Binding now builds each forward automaton once
 more and charges its size to a budget of 2 MiB a subquery.
 
-Still open: a write condition is compiled again for each row, because `$ref_new` changes its operands. A large
-pattern in a condition therefore costs its compilation time for every row of the write.
+A write condition was compiled again for each row, and [its automaton's states](bugs/known-47-condition-pattern-for-each-row.md) for longer.
 
 ## Fuzzing
 

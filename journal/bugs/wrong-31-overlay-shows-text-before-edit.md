@@ -12,6 +12,6 @@ An eventual query did the same with a base that was up to 60 s old.
 **Cost.** One further message if a write has just committed, and up to two conditional head reads in a cold query, beside its other rounds.
 An eventual query is a 503 if one namespace has changed since the other was last confirmed, and that one is unreachable.
 
-**Limit.** If both namespaces commit during each of four round trips between their servers, the base is only known to be the later one. That is right for a merge.
+**Limit.** If both namespaces commit during each of 32 round trips between their servers, the query is a 503. That takes a link that is slower than a commit.
 
 **Test.** `cluster/overlay_snapshots.rs`.

@@ -171,7 +171,7 @@ impl Context<'_> {
         }
         let get_limit = |row_count| WORKING_BYTES_MAX + WORKING_BYTES_PER_ROW * row_count;
         let (segments, stored_count) = (&self.snapshot.segments, self.count_stored_rows());
-        if !segments.iter().any(|live| live.hides_rows) {
+        if !self.hides_rows() {
             return check_working_size(size, get_limit(stored_count));
         }
         // A client chooses the size of its operands to the byte. With one limit for both parts, it
@@ -183,6 +183,11 @@ impl Context<'_> {
             get_limit(stored_count.saturating_sub(deleted_count)),
         )?;
         check_working_size(layout_size, get_limit(stored_count))
+    }
+
+    /// Reports whether no limit may tell a client about the rows that are not live.
+    pub(super) fn hides_rows(self) -> bool {
+        self.snapshot.segments.iter().any(|live| live.hides_rows)
     }
 
     /// Includes deleted rows.

@@ -103,6 +103,20 @@ impl ApiKeys {
         key.cloned().ok_or_else(|| reject("the API key is not valid"))
     }
 
+    /// Fails unless `grant` may make encryption key `name` that of a namespace.
+    pub(super) fn check_encryption_key(&self, grant: &Grant, name: &str) -> Result<()> {
+        let KeySource::File(keys) = &self.0 else { return Ok(()) };
+        let is_shared = || {
+            grant.namespace_prefixes == [""]
+                || !keys.read().iter().any(|key| key.owns_encryption_key(name))
+        };
+        if grant.owns_encryption_key(name) || grant.encryption_keys.is_none() && is_shared() {
+            return Ok(());
+        }
+        let message = format!("the API key's encryption_keys lack {name:?}");
+        Err(ApiError::new(ErrorKind::Forbidden, message))
+    }
+
     /// Returns the keys whose [`Grant::get_key_id`] is `key_id`.
     pub(super) fn list_grants(&self, key_id: u32) -> Vec<Arc<Grant>> {
         let keys = match &self.0 {
@@ -141,11 +155,13 @@ pub(super) struct TokenScope {
 
 impl TokenScope {
     fn has_namespace(&self, name: &str) -> bool {
-        self.namespaces.iter().any(|pattern| match pattern.strip_suffix('*') {
-            Some(prefix) => name.starts_with(prefix),
-            None => name == pattern,
-        })
+        self.namespaces.iter().any(|pattern| matches_name(pattern, name))
     }
+}
+
+/// `pattern` is a name, or a prefix that ends with `*`.
+fn matches_name(pattern: &str, name: &str) -> bool {
+    pattern.strip_suffix('*').map_or(name == pattern, |prefix| name.starts_with(prefix))
 }
 
 /// What one API key, or one of its tokens, may do.
@@ -160,6 +176,8 @@ pub(super) struct Grant {
     /// Sorted; none starts with another.
     namespace_prefixes: Vec<String>,
     permissions: Vec<Permission>,
+    /// Patterns of [`matches_name`] for the only encryption keys that it may name.
+    encryption_keys: Option<Vec<String>>,
 }
 
 impl Grant {
@@ -187,6 +205,18 @@ impl Grant {
 
     pub(super) fn get_prefixes(&self) -> &[String] {
         &self.namespace_prefixes
+    }
+
+    /// Without `encryption_keys`, the prefix `acme-` owns `file:acme` and `file:acme-*`.
+    fn owns_encryption_key(&self, name: &str) -> bool {
+        if let Some(patterns) = &self.encryption_keys {
+            return patterns.iter().any(|pattern| matches_name(pattern, name));
+        }
+        let Some(name) = name.strip_prefix("file:") else { return false };
+        let mut prefixes = self.namespace_prefixes.iter().filter(|prefix| !prefix.is_empty());
+        prefixes.any(|prefix| {
+            name.starts_with(prefix) || name == prefix.trim_end_matches(['-', '_', '.'])
+        })
     }
 
     /// The result does not depend on whether `namespace` exists.
@@ -237,6 +267,7 @@ struct KeyEntry {
     requests_per_second_per_node: Option<NonZeroU32>,
     namespace_prefixes: Vec<String>,
     permissions: Vec<Permission>,
+    encryption_keys: Option<Vec<String>>,
 }
 
 /// Returns the keys in ascending order of digest.
@@ -248,7 +279,7 @@ fn read_key_file(path: &Path) -> Result<Vec<Arc<Grant>>, ApiKeyError> {
         serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| {
             reject(format!(
                 "line {}, column {}: expected {{\"keys\": [{{\"name\", \"sha256\", \
-             \"namespace_prefixes\", \"permissions\", \"max_stored_bytes\"?, \
+             \"namespace_prefixes\", \"permissions\", \"encryption_keys\"?, \"max_stored_bytes\"?, \
              \"requests_per_second\"?, \"requests_per_second_per_node\"?}}]}}",
                 error.line(),
                 error.column()
@@ -261,6 +292,7 @@ fn read_key_file(path: &Path) -> Result<Vec<Arc<Grant>>, ApiKeyError> {
             .map_err(|_| reject(format!("sha256 of key {name:?} is not 64 hexadecimal digits")))?;
         keys.push(Arc::new(Grant {
             digest,
+            encryption_keys: entry.encryption_keys,
             max_stored_bytes: entry.max_stored_bytes,
             requests_per_second: entry.requests_per_second,
             requests_per_second_per_node: entry.requests_per_second_per_node,

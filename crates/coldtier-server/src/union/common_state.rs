@@ -12,11 +12,11 @@ use futures::future::try_join;
 
 use super::coordinator::Attempt;
 use super::dispatch::{Failure, Participant};
+use crate::api::{ApiError, ErrorKind};
 use crate::rpc::SessionRequest;
 
-/// Two namespaces that each commit in every round trip between the nodes never have known periods that
-/// overlap. After this many rounds the base is the later one, which is right for a merge into it.
-const OVERLAY_ROUND_COUNT_MAX: usize = 4;
+/// A round fails only if both namespaces commit within about a round trip between their servers.
+const ROUND_COUNT_MAX: usize = 32;
 
 impl Attempt<'_> {
     /// Returns what it has read, and participants in place of `base` and `overlay`, whose session has
@@ -27,29 +27,36 @@ impl Attempt<'_> {
         overlay_request: &SessionRequest,
     ) -> Result<(ReadStatistics, [Participant; 2]), Failure> {
         let mut statistics = ReadStatistics::default();
-        for round_index in 0.. {
+        // The caller still uses these sessions.
+        let first_ids = [base.session.id, overlay.session.id];
+        for _ in 0..ROUND_COUNT_MAX {
             let is_base_earlier = base.confirmed_at < overlay.installed_at;
-            let is_overlay_earlier =
-                overlay.confirmed_at < base.installed_at && round_index < OVERLAY_ROUND_COUNT_MAX;
+            let is_overlay_earlier = overlay.confirmed_at < base.installed_at;
             if !is_base_earlier && !is_overlay_earlier {
-                break;
+                return Ok((statistics, [base, overlay]));
             }
             let (mut round_statistics, overlay_statistics) = try_join(
-                self.refresh_if(is_base_earlier, &mut base, self.request),
-                self.refresh_if(is_overlay_earlier, &mut overlay, overlay_request),
+                self.refresh_if(is_base_earlier, (&mut base, first_ids[0]), self.request),
+                self.refresh_if(is_overlay_earlier, (&mut overlay, first_ids[1]), overlay_request),
             )
             .await?;
             round_statistics.add_concurrent_statistics(overlay_statistics);
             statistics.add_statistics(round_statistics);
         }
-        Ok((statistics, [base, overlay]))
+        let message = format!(
+            "namespace '{}' and its overlay '{}' have both changed during each of {ROUND_COUNT_MAX} \
+             attempts to read them together",
+            base.name, overlay.name
+        );
+        Err(ApiError::new(ErrorKind::Unavailable, message).into())
     }
 
-    /// Confirms the snapshot of `participant` as of this call, or replaces it.
+    /// Confirms the snapshot of `participant` as of this call, or replaces it. The session that is
+    /// left over is closed, unless it has `first_id`.
     async fn refresh_if(
         &self,
         is_needed: bool,
-        participant: &mut Participant,
+        (participant, first_id): (&mut Participant, u128),
         request: &SessionRequest,
     ) -> Result<ReadStatistics, Failure> {
         if !is_needed {
@@ -58,12 +65,15 @@ impl Attempt<'_> {
         let max_staleness = request.max_staleness.map(|_| Duration::ZERO);
         let request = SessionRequest { max_staleness, ..request.clone() };
         let target = (participant.namespace_index, &participant.name);
-        let later = Box::pin(self.request_session(target, &request, false)).await?;
-        let statistics = later.session.statistics;
-        if later.session.summary.snapshot_version == participant.session.summary.snapshot_version {
-            participant.confirmed_at = later.confirmed_at;
+        let mut other = Box::pin(self.request_session(target, &request, false)).await?;
+        let statistics = other.session.statistics;
+        if other.session.summary.snapshot_version == participant.session.summary.snapshot_version {
+            participant.confirmed_at = other.confirmed_at;
         } else {
-            *participant = later;
+            std::mem::swap(participant, &mut other);
+        }
+        if other.session.id != first_id {
+            self.open_sessions.close_session(&other.session);
         }
         Ok(statistics)
     }

@@ -287,6 +287,15 @@ impl OpenSessions {
             .1
             .push(*id);
     }
+
+    pub(super) fn close_session(&self, session: &OpenedSession) {
+        if let Some((_, ids)) = self.by_server.lock().get_mut(&session.server.incarnation) {
+            ids.retain(|&id| id != session.id);
+        }
+        let closed = Self { sessions: self.sessions.clone(), by_server: Mutex::default() };
+        closed.add_session(session);
+        drop(closed);
+    }
 }
 
 impl Drop for OpenSessions {

@@ -319,7 +319,7 @@ impl<'a> CompiledFilter<'a> {
                     condition.read_index(*attribute, reader, segment).await
                 }
                 Self::Revised(attribute, condition) => {
-                    condition.read_index(*attribute, reader, segment).await
+                    condition.read_index(*attribute, reader, segment, context.hides_rows()).await
                 }
                 Self::Tokens(attribute, condition) => {
                     condition.read_index(*attribute, reader, segment).await

@@ -144,16 +144,18 @@ impl RevisedCondition {
         self.filter.matches_value(reader, value)
     }
 
-    /// Takes the rounds of [`read_variant_rows`].
+    /// Takes the rounds of [`read_variant_rows`]. If the query `hides_rows`, they do not decide the
+    /// kind of the result, whose memory counts against a limit.
     pub(super) async fn read_index(
         self: &Arc<Self>,
         attribute: AttributeRef<'_>,
         reader: &Reader,
         segment: &Segment,
+        hides_rows: bool,
     ) -> Result<IndexResult> {
         let rows =
             read_variant_rows(attribute, reader, &self.revision, &self.variants, segment).await?;
-        if rows.count_rows() == 0 {
+        if rows.count_rows() == 0 && !hides_rows {
             return Ok(IndexResult::Exact(rows));
         }
         Ok(IndexResult::from_candidates(

@@ -99,7 +99,10 @@ impl ValueCondition {
             KeySet::List(list) => Ok(keys.any(|key| list.binary_search(&key).is_ok())),
             KeySet::Range(range, matcher) => {
                 let mut matcher = KeyMatcher::new(matcher.as_ref(), reader);
-                try_any(keys, |key| Ok(range.contains(&key) && matcher.matches_key(&key)?))
+                let result =
+                    try_any(keys, |key| Ok(range.contains(&key) && matcher.matches_key(&key)?));
+                matcher.retain_states();
+                result
             }
         }
     }

@@ -98,7 +98,13 @@ impl AccumulatorMerger {
         let decode = |key: &Vec<u8>| decode_key(scalar_type, key);
         Ok(match aggregate {
             Aggregate::Count | Aggregate::Sum(_) => {
-                Some(Total::sum_totals(&mut totals).to_value(scalar_type))
+                let sum = Total::sum_totals(&mut totals).to_value(scalar_type);
+                Some(sum.ok_or_else(|| {
+                    IndexError::InvalidRequest(format!(
+                        "the result of Sum is outside the range of {scalar_type}; use Avg, or Cast \
+                         integers to float"
+                    ))
+                })?)
             }
             Aggregate::Average(_) => {
                 Total::sum_totals(&mut totals).compute_mean().map(Value::Float)

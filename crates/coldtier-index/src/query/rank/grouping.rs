@@ -174,7 +174,7 @@ impl<'a> KeyColumn<'a> {
         }
         *keys = entries.iter().map(|entry| entry.0).collect();
         self.elements = KeyElements::Computed(elements);
-        context.reserve_memory(size_of_val(keys.as_slice())).await
+        context.reserve_layout_memory(size_of_val(keys.as_slice())).await
     }
 
     pub(super) fn has_key(&self, rank: u32) -> bool {

@@ -87,16 +87,15 @@ impl Total {
         self.large_float.merge_sum(other.large_float);
     }
 
-    /// An integer sum that overflows its type becomes a float, and a float sum becomes null.
-    pub(super) fn to_value(self, scalar_type: ScalarType) -> Value {
-        let integer = match scalar_type {
-            ScalarType::Int => self.integer.try_into().map(Value::Int),
-            ScalarType::Uint => self.integer.try_into().map(Value::Uint),
+    /// Returns `None` if the sum is outside the range of `scalar_type`.
+    pub(super) fn to_value(self, scalar_type: ScalarType) -> Option<Value> {
+        match scalar_type {
+            ScalarType::Int => self.integer.try_into().ok().map(Value::Int),
+            ScalarType::Uint => self.integer.try_into().ok().map(Value::Uint),
             _ => {
                 let sum = self.large_float.get_value() * LARGE_FLOAT_UNIT + self.float.get_value();
-                return if sum.is_finite() { Value::Float(sum) } else { Value::Null };
+                sum.is_finite().then_some(Value::Float(sum))
             }
-        };
-        integer.unwrap_or(Value::Float(self.integer as f64))
+        }
     }
 }

@@ -110,7 +110,25 @@ pub(super) fn generate_partition(random: &mut impl Rng, namespace: &Namespace) -
 
 /// The comparison has no tolerance: scores and sums have the same bits in every partition.
 fn assert_partitions_agree(random: &mut impl Rng, namespace: &Namespace, request: &QueryRequest) {
-    let expected = namespace.run_request(request).0.unwrap();
+    let (mut request, mut expected) = (request.clone(), namespace.run_request(request).0);
+    if let Err(error) = &expected {
+        // An integer sum overflows in every partition alike, and its float form is compared instead.
+        let bound = bind_request(namespace, &request);
+        let partition = Vec::from_iter((0..namespace.snapshot.segments.len()).map(|i| vec![i]));
+        let units = create_units(namespace, &bound, &partition, None);
+        assert_eq!(coordinate_units(&bound, &units).now_or_never(), Some(Err(error.clone())));
+        for query in &mut request.queries {
+            let Query::Aggregate(query) = query else { continue };
+            for (_, aggregate) in &mut query.aggregates {
+                if *aggregate == Aggregate::Sum("size".into()) {
+                    let size = Box::new("size".into());
+                    *aggregate = Aggregate::Sum(RowExpression::Cast(ScalarType::Float, size));
+                }
+            }
+        }
+        expected = namespace.run_request(&request).0;
+    }
+    let (request, expected) = (&request, expected.unwrap());
     let partition = generate_partition(random, namespace);
     assert_eq!(
         run_partitioned(namespace, request, &partition).0,

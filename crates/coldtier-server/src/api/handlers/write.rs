@@ -1,10 +1,11 @@
 //! The routes that commit.
 
+use coldtier_crypto::TenantKey;
 use coldtier_engine::{
     CloneMode, DelegatedWrite, EngineError, Idempotency, MetadataChange, NamespaceMetadata,
     NamespaceName, Preparation, RequestAttempt, WriteOptions, WriteOutcome,
 };
-use coldtier_index::model::WriteRequest;
+use coldtier_index::model::{Schema, WriteRequest};
 use coldtier_runtime::BodyStage;
 use serde_json::json;
 
@@ -12,7 +13,7 @@ use super::tenant::find_quota_error;
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
 use crate::api::body::{SMALL_BODY_BYTES, run_body_work};
-use crate::api::error::{ApiError, ErrorKind, Result};
+use crate::api::error::{ApiError, Result};
 use crate::api::retry::{estimate_operation_start, parse_retry_count};
 use crate::api::wire::{
     ParsedWrite, WriteSummary, encode_write_response, parse_metadata_update, parse_schema_update,
@@ -95,6 +96,7 @@ async fn commit_body(
         let (reservation, write) = parse.map_err(EngineError::from)??;
         match write {
             ParsedWrite::Rows(request, summary) => {
+                check_encryption_key(scope, request.encryption.as_deref())?;
                 if summary.has_values()
                     && let Some(error) =
                         find_quota_error(scope, summary.logical_bytes, None).await?
@@ -138,6 +140,16 @@ async fn commit_body(
         }
     };
     Ok((outcome, summary))
+}
+
+fn check_encryption_key(scope: &RequestScope<'_>, key: Option<&TenantKey>) -> Result<()> {
+    let Some(key) = key else { return Ok(()) };
+    scope.api.api_keys.check_encryption_key(scope.get_grant()?, &key.name)
+}
+
+/// The response to a write describes the namespace only to a key that could also read it.
+fn may_read(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<bool> {
+    Ok(scope.get_grant()?.check_permission(Permission::Read, Some(name)).is_ok())
 }
 
 fn may_destroy_data(request: &WriteRequest) -> bool {
@@ -197,7 +209,13 @@ pub(super) async fn update_schema(
     };
     let options = identify_write(scope, name).await?;
     let (outcome, _) = commit_body(scope, name, options, Preparation::Concurrent, parse).await?;
-    scope.encode_schema(&outcome.schema, outcome.snapshot_version)
+    if may_read(scope, name)? {
+        return scope.encode_schema(&outcome.schema, outcome.snapshot_version);
+    }
+    let changes = scope.parse_body(parse_schema_update).await?.schema;
+    let mut attributes = outcome.schema.attributes.clone();
+    attributes.retain(|name, _| changes.contains_key(name));
+    scope.encode_schema(&Schema { attributes, ..Schema::default() }, outcome.snapshot_version)
 }
 
 pub(super) async fn update_metadata(
@@ -206,8 +224,13 @@ pub(super) async fn update_metadata(
 ) -> Result<Vec<u8>> {
     let change = scope.parse_body(parse_metadata_update).await?;
     if change == MetadataChange::default() {
-        return namespace::get_metadata(scope.api, name).await;
+        if may_read(scope, name)? {
+            return namespace::get_metadata(scope.api, name).await;
+        }
+        let snapshot_version = scope.api.engine.get_metadata(name).await?.snapshot_version;
+        return encode_json(&json!({"snapshot_version": snapshot_version}));
     }
+    check_encryption_key(scope, change.encryption.as_deref())?;
     if change.pinned_replica_count.is_some() {
         let check = scope.get_grant()?.check_permission(Permission::Admin, Some(name));
         check.map_err(|error| error.add_context("pinning reserves the caches of several nodes"))?;
@@ -215,15 +238,16 @@ pub(super) async fn update_metadata(
     let (engine, options) = (&scope.api.engine, build_write_options(scope).await?);
     let snapshot_version =
         engine.update_metadata(name, change.clone(), options).await?.snapshot_version;
+    let encode_version = || encode_json(&json!({"snapshot_version": snapshot_version}));
+    if !may_read(scope, name)? {
+        return encode_version();
+    }
     let metadata = match engine.get_verified_metadata(name).await {
         // A repeat is acknowledged even if a deletion has followed the update.
         Err(EngineError::NamespaceNotFound(_)) => NamespaceMetadata::default(),
-        // Any other error kind would claim that the update was not applied.
-        result => result.map_err(|error| {
-            let message =
-                format!("the update is committed, but reading the metadata failed: {error}");
-            ApiError::new(ErrorKind::UnknownOutcome, message)
-        })?,
+        // The update is committed, even if the namespace's encryption key is revoked.
+        Err(_) => return encode_version(),
+        Ok(metadata) => metadata,
     };
     let metadata = NamespaceMetadata {
         snapshot_version,

@@ -178,7 +178,7 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
             QuerySnapshot => ("Query a pinned snapshot", Some("QueryRequest"), "QueryResponse"),
             MeasureRecall => ("Measure ANN recall", Some("RecallRequest"), "RecallResponse"),
             GetMetadata => ("Read the metadata", None, "Metadata"),
-            UpdateMetadata => ("Change the metadata", Some("MetadataUpdate"), "Metadata"),
+            UpdateMetadata => ("Change the metadata", Some("MetadataUpdate"), "UpdatedMetadata"),
             GetSchema => ("Read the schema", None, "Schema"),
             UpdateSchema => ("Change the schema", Some("Schema"), "Schema"),
             WarmCache => ("Start loading the namespace into the cache", None, "Status"),

@@ -3,7 +3,8 @@
 use serde_json::{Value, json};
 
 use super::schema::{
-    describe_array, describe_integer, describe_map, describe_object, describe_type, refer_to,
+    describe_array, describe_integer, describe_map, describe_object, describe_type, describe_union,
+    refer_to,
 };
 use crate::rpc::Usage;
 
@@ -18,6 +19,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         "retaining_branches": describe_array(string.clone()),
         "snapshot_version": describe_integer(),
     });
+    let version = describe_object(json!({"snapshot_version": describe_integer()}), json!({}));
     vec![
         ("Error", describe_object(error, json!({}))),
         ("Status", describe_object(json!({"status": string}), status_details)),
@@ -38,6 +40,7 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
         ("CopyToken", describe_object(json!({"token": string}), json!({}))),
         ("CopyOperation", describe_copy_operation()),
         ("Metadata", describe_metadata()),
+        ("UpdatedMetadata", describe_union(&[&refer_to("Metadata"), &version])),
         ("WriteResponse", describe_write()),
         ("PurgeResponse", describe_object(purge, json!({}))),
         ("QueryResponse", describe_query("snapshot_version")),

@@ -58,12 +58,25 @@ async fn a_float_sum_survives_an_intermediate_overflow() {
         ([1e308, 1e308, -1e308, -1e308, 5.0], json!(5.0)),
         ([5e-324, f64::MAX, f64::MAX, f64::MIN, f64::MIN], json!(5e-324)),
         ([1e308, 1e308, 1e308, -1e308, -1e308], json!(1e308)),
-        ([1e308; 5], json!(null)),
     ] {
         node.write(json!({"upsert_columns": {"id": [1, 2, 3, 4, 5], "n": values}})).await;
         let response = node.query(json!({"aggregate_by": {"sum": ["Sum", "n"]}})).await;
         assert_eq!(response["aggregations"]["sum"], expected, "{values:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sum_outside_the_range_of_its_type_is_refused() {
+    let node = TestNode::start().await;
+    let (signed, unsigned, float) = ([-2 * LARGE - 1; 5], [u64::MAX; 5], [1e308; 5]);
+    let columns = json!({"id": [1, 2, 3, 4, 5], "int": signed, "uint": unsigned, "float": float});
+    node.write(json!({"upsert_columns": columns, "schema": {"uint": "uint"}})).await;
+    for name in ["int", "uint", "float"] {
+        let reply = node.post(QUERY_PATH, json!({"aggregate_by": {"sum": ["Sum", name]}})).await;
+        reply.assert_error(400, &format!("outside the range of {name}"));
+    }
+    let query = json!({"aggregate_by": {"sum": ["Sum", ["Cast", "float", "uint"]]}});
+    assert_eq!(node.query(query).await["aggregations"]["sum"], 5.0 * u64::MAX as f64);
 }
 
 #[tokio::test(start_paused = true)]

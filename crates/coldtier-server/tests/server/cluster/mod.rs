@@ -34,6 +34,7 @@ mod scratch;
 mod sdk_retries;
 mod slow_nodes;
 mod snapshot_pins;
+mod tenant_isolation;
 mod tenants;
 mod traffic;
 mod unions;

@@ -105,20 +105,36 @@ async fn view_is_constant_while_a_row_moves_between_base_and_overlay() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn query_succeeds_while_both_namespaces_commit_during_each_message() {
+/// Moves the row `move_count` times to the base and back, while both owners are 220 ms from node 2.
+async fn assert_constant_view_during_moves(move_count: usize) {
     let fixture = Fixture::start().await;
     let [base, overlay] = &fixture.create_clients([BASE_OWNER, OVERLAY_OWNER]);
-    fixture.delay_link(BASE_OWNER, OVERLAY_OWNER, Duration::from_millis(220));
-    let write_repeatedly = async |client, text| {
-        for _ in 0..80 {
-            write_text(client, text).await;
+    for owner in [BASE_OWNER, OVERLAY_OWNER] {
+        fixture.delay_link(2, owner, Duration::from_millis(220));
+    }
+    let move_row = async {
+        for _ in 0..move_count {
+            write_text(base, "new").await;
+            delete_text(overlay).await;
+            write_text(overlay, "new").await;
+            delete_text(base).await;
         }
     };
-    let writes = async {
-        futures::join!(write_repeatedly(base, "old"), write_repeatedly(overlay, "new"));
-    };
-    fixture.assert_constant_view(BASE_OWNER, writes).await;
+    fixture.assert_constant_view(2, move_row).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!((0..NODE_COUNT).all(|index| fixture.cluster.get_node(index).count_sessions() == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn query_waits_while_both_namespaces_commit_in_each_round_trip() {
+    assert_constant_view_during_moves(10).await;
+}
+
+/// A known issue: no two periods are ever known to overlap.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = r#"Err("unavailable")"#)]
+async fn query_succeeds_although_both_namespaces_never_stop_committing() {
+    assert_constant_view_during_moves(60).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,7 +2,8 @@
 
 use std::sync::OnceLock;
 
-use regex_automata::hybrid::dfa::DFA;
+use parking_lot::Mutex;
+use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson::{NFA, WhichCaptures};
 use regex_automata::util::prefilter::Prefilter;
 use regex_automata::{MatchKind, Span};
@@ -20,6 +21,9 @@ use crate::segment::{Field, Row};
 const CHUNK_ROW_COUNT: usize = 512;
 const PREFETCH_DISTANCE: usize = 8;
 
+/// A retained cache has at most this many bytes besides twice those of the NFA, which a budget has bounded.
+const RETAINED_CACHE_BYTES_EXTRA: usize = 8 << 10;
+
 pub(in crate::query) struct Expression {
     syntax: Hir,
     /// Finds a literal that every match contains.
@@ -29,13 +33,15 @@ pub(in crate::query) struct Expression {
     relaxed: OnceLock<Box<Self>>,
     dfa: OnceLock<Option<DFA>>,
     trigram_query: OnceLock<TrigramQuery>,
+    /// The states of `dfa` that the earlier rows of a write condition have computed.
+    retained_cache: Mutex<Option<Box<Cache>>>,
 }
 
 impl Expression {
     /// The binder has limited the compiled size of `syntax`.
     pub(super) fn new(syntax: Hir) -> Self {
-        let (prefilter, nfa, relaxed, dfa, trigram_query) = Default::default();
-        Self { syntax, prefilter, nfa, relaxed, dfa, trigram_query }
+        let (prefilter, nfa, relaxed, dfa, trigram_query, retained_cache) = Default::default();
+        Self { syntax, prefilter, nfa, relaxed, dfa, trigram_query, retained_cache }
     }
 
     /// Matches with `nfa`. Every text that it matches must also match `superset`, which selects candidates.
@@ -61,6 +67,17 @@ impl Expression {
 
     pub(super) fn get_dfa(&self) -> Option<&DFA> {
         self.dfa.get_or_init(|| self.compile_dfa()).as_ref()
+    }
+
+    pub(super) fn take_cache(&self) -> Option<Box<Cache>> {
+        self.retained_cache.lock().take()
+    }
+
+    /// Keeps `cache` for [`Self::take_cache`], unless it is large.
+    pub(super) fn retain_cache(&self, cache: Box<Cache>) {
+        if cache.memory_usage() <= RETAINED_CACHE_BYTES_EXTRA + 2 * self.get_nfa().memory_usage() {
+            *self.retained_cache.lock() = Some(cache);
+        }
     }
 
     /// Returns an expression for a superset of the matches, if this one has a Unicode word boundary.

@@ -49,6 +49,11 @@ impl<'a> KeyMatcher<'a> {
         Self { matcher, reader, text_matcher: None }
     }
 
+    /// Lets the next matcher of the same pattern continue with the states of this one.
+    pub(super) fn retain_states(self) {
+        self.text_matcher.into_iter().for_each(TextMatcher::retain_states);
+    }
+
     #[inline]
     pub(super) fn matches_key(&mut self, key: &[u8]) -> Result<bool> {
         match self.matcher {

@@ -15,7 +15,7 @@ use crate::plan::Reader;
 /// The bytes between two checks for cancellation.
 const CHUNK_LENGTH: usize = 128;
 
-/// The state of the searches of one scan. It takes megabytes, so an [`Expression`] does not keep it.
+/// The state of the searches of one scan. It can take megabytes, so an [`Expression`] keeps only a small one.
 pub(in crate::query) struct TextMatcher<'a> {
     expression: &'a Expression,
     reader: &'a Reader,
@@ -25,7 +25,13 @@ pub(in crate::query) struct TextMatcher<'a> {
 
 impl<'a> TextMatcher<'a> {
     pub(super) fn new(expression: &'a Expression, reader: &'a Reader) -> Self {
-        Self { expression, reader, cache: None, relaxed: None }
+        Self { expression, reader, cache: expression.take_cache(), relaxed: None }
+    }
+
+    /// Leaves the computed states to the next matcher of the expression.
+    pub(super) fn retain_states(self) {
+        self.cache.into_iter().for_each(|cache| self.expression.retain_cache(cache));
+        self.relaxed.into_iter().for_each(|relaxed| relaxed.retain_states());
     }
 
     pub(super) fn matches_text(&mut self, text: &[u8]) -> Result<bool> {
@@ -84,4 +90,37 @@ fn simulate_nfa(nfa: &NFA, reader: &Reader, text: &[u8]) -> Result<bool> {
         std::mem::swap(&mut active, &mut next);
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::super::Pattern;
+    use crate::model::Value;
+    use crate::model::pattern::{PatternBudget, PatternPermit};
+    use crate::plan::{EmptyCache, Plan};
+
+    #[test]
+    fn rows_of_a_condition_share_the_states_of_its_automaton() {
+        let permit = PatternPermit::assume_pool_thread();
+        let pattern = Pattern::from_regex(r"(\w?){20}\d", &PatternBudget::new(&permit)).unwrap();
+        let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+            ["abc1", "a1", "abcdefghijkl1", "abc1"].map(|text| {
+                assert_eq!(
+                    pattern.condition.matches_value(&reader, &Value::String(text.into())),
+                    Ok(true)
+                );
+                let cache = pattern.expression.take_cache().expect("the cache is retained");
+                let byte_count = cache.memory_usage();
+                pattern.expression.retain_cache(cache);
+                byte_count
+            })
+        });
+        let ([first, prefix, longer, repeated], _) = plan.run_synchronously(|_, _| unreachable!());
+        assert!(
+            first <= prefix && prefix < longer && longer == repeated,
+            "{first} {prefix} {longer} {repeated}"
+        );
+    }
 }
