@@ -129,10 +129,10 @@ impl LoadTable {
     }
 
     /// Returns whether a new read of `holder` lets the ready tasks run first.
-    pub(super) fn should_yield(&self, holder: Holder, now: Instant) -> bool {
+    pub(super) fn should_yield(&self, holder: Holder, has_backlog: bool, now: Instant) -> bool {
         let key_load = self.key_loads.get(&holder.api_key).map_or(0.0, |load| load.get_rate(now));
         self.is_heavy_tenant(RequestKind::Read, holder.tenant, now)
-            || key_load >= self.light_key_load_max && self.is_light_load_high(now)
+            || key_load >= self.light_key_load_max && (has_backlog || self.is_light_load_high(now))
     }
 
     /// Records a read that does not yield, for whose sake the others take exclusive turns.

@@ -13,6 +13,7 @@
 //! - A new request is refused if it would wait over 750 ms in the queues. The queue is then
 //!   *standing* until it is empty: it serves the newest request first, and refuses at once what it
 //!   cannot serve within 25 ms. Every 4 s it tries the longer wait again.
+//! - While the request threads' timers are late, a node counts as busy, whatever CPU time it uses.
 //! - On a busy node, only the namespaces with the lowest loads are *light*, up to two thirds of the load
 //!   together. The others yield the request threads to them, and compute at a low priority.
 //! - A namespace is *slow* for a minute once a function of it has used 100 ms of CPU time. Slow
@@ -30,6 +31,7 @@
 //!   work yields to queries. If it would wait longer, it gets a 429 at once, with `Retry-After:
 //!   30`.
 
+mod executor_delay;
 mod functions;
 mod load_ranking;
 mod loads;
@@ -47,6 +49,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use self::executor_delay::ExecutorDelay;
 use self::loads::LoadTable;
 pub use self::loads::{LoadConfig, RequestKind};
 use self::retry_budget::RetryBudgets;
@@ -88,6 +91,7 @@ pub struct Admission {
     /// The same for [`Budget::Units`].
     oversized_units: Arc<FairQueue>,
     loads: Mutex<LoadTable>,
+    executor_delay: ExecutorDelay,
     shedding: Mutex<SheddingState>,
     retry_budgets: RetryBudgets,
     ticket_count: AtomicU64,
@@ -115,6 +119,7 @@ impl Admission {
             oversized_units: FairQueue::new("query memory", 1, 1),
             memory,
             loads: LoadTable::new(config).into(),
+            executor_delay: ExecutorDelay::default(),
             shedding: Mutex::new(SheddingState::new(config.core_count)),
             retry_budgets: RetryBudgets::new(config.core_count),
             ticket_count: AtomicU64::new(0),
@@ -194,6 +199,11 @@ impl Admission {
         queues.iter().map(|queue| queue.get_delay(tenant, now)).max().unwrap_or_default()
     }
 
+    /// Returns whether tasks have recently waited long for a request thread.
+    pub fn has_executor_backlog(&self) -> bool {
+        self.executor_delay.check_backlog(&self.runtime)
+    }
+
     /// Returns the memory that queries have reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
         self.memory[Budget::Queries].get_held_amount()
@@ -219,7 +229,12 @@ impl Admission {
     }
 
     fn is_light_load_high(&self) -> bool {
-        self.loads.lock().is_light_load_high(self.runtime.now())
+        self.has_executor_backlog() || self.loads.lock().is_light_load_high(self.runtime.now())
+    }
+
+    fn should_yield(&self, holder: Holder) -> bool {
+        let has_backlog = self.has_executor_backlog();
+        self.loads.lock().should_yield(holder, has_backlog, self.runtime.now())
     }
 
     fn get_load(&self, kind: RequestKind, tenant: u64) -> f64 {

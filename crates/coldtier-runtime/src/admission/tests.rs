@@ -660,8 +660,8 @@ async fn tenant_that_saturates_the_node_yields_however_many_namespaces_it_has() 
             Vec::from_iter((1..=namespace_count).map(|tenant| Holder { tenant, api_key }));
         charge_loads(&admission, &holders, load / namespace_count as f64, 0.into()).await;
         let (loads, now) = (admission.loads.lock(), admission.runtime.now());
-        assert!(holders.iter().all(|&holder| loads.should_yield(holder, now)));
-        assert!(!loads.should_yield(0.into(), now), "{namespace_count} namespaces");
+        assert!(holders.iter().all(|&holder| loads.should_yield(holder, false, now)));
+        assert!(!loads.should_yield(0.into(), false, now), "{namespace_count} namespaces");
     }
 }
 

@@ -293,8 +293,7 @@ impl Ticket {
         let signal = Arc::<WakeSignal>::default();
         let waker = Waker::from(signal.clone());
         self.admission.charge_time(self.kind, self.holder, REQUEST_OVERHEAD);
-        let mut should_yield =
-            is_read && self.admission.loads.lock().should_yield(self.holder, runtime.now());
+        let mut should_yield = is_read && self.admission.should_yield(self.holder);
         if is_read && !should_yield {
             self.admission.loads.lock().record_light_read(runtime.now());
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::{Incarnation, Member, TransportError};
-use http::{HeaderMap, HeaderName, HeaderValue, Request};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -173,7 +173,7 @@ impl Routing {
         headers.insert(FORWARD_HEADER, encode_header(&header));
         self.metrics.forward_count.fetch_add(1, Ordering::Relaxed);
 
-        let response = match self.cluster.send_request(owner, forwarded).await {
+        let mut response = match self.cluster.send_request(owner, forwarded).await {
             Ok(response) => response,
             Err(error @ (TransportError::ConnectionLimit | TransportError::ResponseMemory(_))) => {
                 let error = ApiError::new(ErrorKind::Overloaded, error.to_string());
@@ -184,6 +184,14 @@ impl Routing {
             }
             Err(error) => return ForwardOutcome::Unknown(error.to_string()),
         };
+        // A starved owner offers a read to its cold successor. If this node lacks CPU time too, so
+        // does probably every node.
+        if header.read_timeout.is_some()
+            && response.status() == StatusCode::TOO_MANY_REQUESTS
+            && self.replicator.admission.has_executor_backlog()
+        {
+            response.headers_mut().remove(REFUSAL_HEADER);
+        }
         if response.headers().contains_key(REFUSAL_HEADER) {
             return ForwardOutcome::Refused {
                 map_epoch: decode_header(response.headers(), REFUSAL_HEADER).unwrap_or(0),
