@@ -70,6 +70,18 @@ pub(crate) const PROBE_REUSE_DURATION: Duration = Duration::from_millis(100);
 /// A reported member is not evicted if it answers the coordinator within this duration.
 pub(crate) const VETO_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// A node's *local delay* is what its own ticks or most of its heartbeats show. It extends the timeouts
+/// by which the node judges a peer. Below the first duration it counts as zero, and the second makes
+/// [`SUSPICION_TIMEOUT`] seven times as long. No duration of leases or pauses depends on it.
+pub(crate) const LOCAL_DELAY_MIN: Duration = Duration::from_millis(20);
+pub(crate) const LOCAL_DELAY_MAX: Duration = Duration::from_secs(2);
+
+/// The longest interval between the heartbeats of a node whose ticks are late.
+pub(crate) const HEARTBEAT_INTERVAL_MAX: Duration = Duration::from_millis(750);
+
+/// In this period, at most a tenth of the members, or else one, give up their slots for slowness.
+pub(crate) const DEMOTION_PERIOD: Duration = Duration::from_secs(30);
+
 /// A gap of this length between heartbeat ticks means that the process was paused.
 pub(crate) const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 

@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use http::{HeaderName, HeaderValue, Request, Response, StatusCode};
 use parking_lot::Mutex;
 
-use super::peer_state::{PeerHealth, Route};
+use super::peer_state::{PeerHealth, REQUEST_ROUND_TRIP_COUNT, Route};
 use super::peer_table::PeerTable;
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::peer::{CONTROL_PATH, Message, SigningClient, TransportError};
@@ -88,13 +88,29 @@ impl Links {
         self.client.send_request(map, relay, target, request, report_failure)
     }
 
-    pub(crate) fn get_round_trip(&self, member: &Member) -> Duration {
-        self.get_route(member).round_trip
+    /// Returns the time to add to the wait for one reply on an established connection to `member`.
+    pub(crate) fn get_reply_delay(&self, member: &Member) -> Duration {
+        self.get_route(member).round_trip.max(self.get_local_timeout())
+    }
+
+    /// Returns the time to add to every timeout while all exchanges of this node are slow.
+    pub(super) fn get_local_timeout(&self) -> Duration {
+        self.peer_table.get_extra_timeout(self.runtime.now())
     }
 
     /// Returns the time to add to the timeout of a request to `member`.
     pub(crate) fn get_extra_timeout(&self, member: &Member) -> Duration {
-        self.get_route(member).get_extra_timeout()
+        (self.get_route(member).round_trip * REQUEST_ROUND_TRIP_COUNT).max(self.get_local_timeout())
+    }
+
+    /// Sleeps for `duration` and the local timeout, which may have grown by the end of the sleep.
+    pub(super) async fn sleep_with_local_timeout(&self, duration: Duration) {
+        let started_at = self.runtime.now();
+        self.runtime.sleep(duration).await;
+        let extra_timeout = self.get_local_timeout();
+        if !extra_timeout.is_zero() {
+            self.runtime.sleep_until(started_at + duration + extra_timeout).await;
+        }
     }
 
     /// Sends `request` at most once, on the current route to `member`.
@@ -273,7 +289,11 @@ impl Links {
             attempts.push(self.measure_route(map, relay, member, plan.search_depth));
         }
         let mut routes = attempts.filter_map(std::future::ready);
-        self.runtime.run_until(self.runtime.now() + LINK_CHECK_TIMEOUT, routes.next()).await.ok()?
+        self.runtime.run_until(self.compute_check_deadline(), routes.next()).await.ok()?
+    }
+
+    fn compute_check_deadline(&self) -> Instant {
+        self.runtime.now() + LINK_CHECK_TIMEOUT + self.get_local_timeout()
     }
 
     async fn measure_route(
@@ -284,7 +304,7 @@ impl Links {
         search_depth: Option<u8>,
     ) -> Option<Route> {
         if relay.is_some() {
-            self.runtime.sleep(RELAY_DELAY).await;
+            self.sleep_with_local_timeout(RELAY_DELAY).await;
         }
         let message = match relay.is_some() && self.requires_connection_test(map, member) {
             true => Message::TestConnection,
@@ -299,7 +319,9 @@ impl Links {
             return None;
         }
         Some(match (relay, self.runtime.now() - sent_at) {
-            (None, round_trip) if round_trip < VETO_TIMEOUT => Route::default(),
+            (None, round_trip) if round_trip < VETO_TIMEOUT + self.get_local_timeout() => {
+                Route::default()
+            }
             (_, round_trip) => Route { relay: relay.map(|relay| relay.incarnation), round_trip },
         })
     }
@@ -323,7 +345,7 @@ impl Links {
         request: Request<Bytes>,
     ) -> bool {
         let exchange = self.exchange_request(map, None, member, request);
-        self.runtime.run_until(self.runtime.now() + LINK_CHECK_TIMEOUT, exchange).await == Ok(true)
+        self.runtime.run_until(self.compute_check_deadline(), exchange).await == Ok(true)
     }
 
     async fn exchange_request(

@@ -12,6 +12,9 @@
 //! | `delay_monitor` | Every heartbeat interval | Whether this node is much slower than its peers |
 //! | `bucket_check` | A failed storage request | Whether this node alone cannot write to the bucket |
 //!
+//! Only a node whose other exchanges are fast takes a late reply for a fault: its `local_delay` extends
+//! the timeouts of these checks, and so defers them.
+//!
 //! [`NodeHealth`] derives this node's status and readiness from them. Membership acts on the statuses.
 
 mod bucket_check;
@@ -19,6 +22,7 @@ mod bucket_state;
 mod connection_check;
 mod delay_monitor;
 mod links;
+mod local_delay;
 mod node;
 mod peer_client;
 mod peer_state;

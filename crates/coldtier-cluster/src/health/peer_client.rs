@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::links::Links;
-use super::peer_state::{Probe, Route};
+use super::peer_state::Probe;
 use super::peer_table::PeerTable;
 use crate::map::{Incarnation, Member, RoutingMap};
 use crate::peer::{CONTROL_PATH, Message, Status};
@@ -75,14 +75,18 @@ impl PeerClient {
         async move {
             let (sent_at, timeout) = (runtime.now(), timeout + links.get_extra_timeout(&member));
             let mut exchange = std::pin::pin!(links.send_request(&map, &member, request));
-            let mut result = runtime.run_until(sent_at + VETO_TIMEOUT, &mut exchange).await;
-            if !matches!(result, Ok(Ok(_))) {
+            let mut result = tokio::select! {
+                biased;
+                result = &mut exchange => Some(result),
+                () = links.sleep_with_local_timeout(VETO_TIMEOUT) => None,
+            };
+            if !matches!(result, Some(Ok(_))) {
                 links.start_check(&map, &member);
             }
-            if result.is_err() {
-                result = runtime.run_until(sent_at + timeout, exchange).await;
+            if result.is_none() {
+                result = runtime.run_until(sent_at + timeout, exchange).await.ok();
             }
-            Status::decode(&extract_reply(&member.address, result.ok()?.ok()?)?, &map)
+            Status::decode(&extract_reply(&member.address, result?.ok()?)?, &map)
                 .filter(|status| status.incarnation == member.incarnation)
         }
     }
@@ -103,19 +107,19 @@ impl PeerClient {
         member: &Member,
     ) -> impl Future<Output = Option<Status>> + use<'_> {
         let Probe { unanswered_since, result, .. } = self.start_probe(map, member);
-        let timeout = AVAILABILITY_TIMEOUT + self.links.get_round_trip(member);
+        let timeout = AVAILABILITY_TIMEOUT + self.links.get_reply_delay(member);
         self.runtime.run_until(unanswered_since + timeout, result).map(|result| result.ok()?)
     }
 
     fn start_probe(&self, map: &Arc<RoutingMap>, member: &Member) -> Probe {
-        let spawn_probe = |route: Route| {
+        let timeout = PROBE_TIMEOUT + self.links.get_extra_timeout(member);
+        let interval = PROBE_REPEAT_INTERVAL + self.links.get_reply_delay(member);
+        let spawn_probe = || {
             let attempts = [(); PROBE_ATTEMPT_COUNT]
                 .map(|()| self.send(map, member, &Message::Heartbeat, PROBE_TIMEOUT));
-            let (runtime, timeout) =
-                (self.runtime.clone(), PROBE_TIMEOUT + route.get_extra_timeout());
+            let runtime = self.runtime.clone();
             let request = async move {
-                let reply =
-                    race_attempts(&runtime, attempts, PROBE_REPEAT_INTERVAL + route.round_trip);
+                let reply = race_attempts(&runtime, attempts, interval);
                 runtime.run_until(runtime.now() + timeout, reply).await.ok()?
             };
             (timeout, self.runtime.spawn_scoped(TaskClass::Control, request).shared())

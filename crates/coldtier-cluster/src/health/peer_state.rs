@@ -15,20 +15,13 @@ use crate::timing::{
 };
 
 /// A request on a new TLS connection takes this many round trips.
-const REQUEST_ROUND_TRIP_COUNT: u32 = 3;
+pub(super) const REQUEST_ROUND_TRIP_COUNT: u32 = 3;
 
 /// The default is a direct link whose round trip is negligible.
 #[derive(Clone, Copy, Default, Debug, PartialEq)]
 pub(super) struct Route {
     pub(super) relay: Option<Incarnation>,
     pub(super) round_trip: Duration,
-}
-
-impl Route {
-    /// Returns the time to add to the timeout of a request on this route.
-    pub(super) fn get_extra_timeout(self) -> Duration {
-        self.round_trip * REQUEST_ROUND_TRIP_COUNT
-    }
 }
 
 /// The result of the latest link check. Any state can follow any other.
@@ -187,7 +180,7 @@ impl PeerHealth {
     pub(super) fn get_or_start_probe(
         &mut self,
         now: Instant,
-        start: impl FnOnce(Route) -> (Duration, ProbeResult),
+        start: impl FnOnce() -> (Duration, ProbeResult),
     ) -> Probe {
         let unanswered_since = match &self.probe {
             Some(probe) if probe.is_reusable(now) => return probe.clone(),
@@ -196,7 +189,7 @@ impl PeerHealth {
             }
             _ => now,
         };
-        let (timeout, result) = start(self.get_route());
+        let (timeout, result) = start();
         self.probe.insert(Probe { started_at: now, unanswered_since, timeout, result }).clone()
     }
 

@@ -1,12 +1,14 @@
 //! The [`PeerHealth`] of every peer, and the conclusions that concern several peers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use coldtier_runtime::Instant;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
-use super::peer_state::PeerHealth;
+use super::local_delay::LocalDelay;
+use super::peer_state::{PeerHealth, REQUEST_ROUND_TRIP_COUNT};
 use crate::map::Incarnation;
 use crate::timing::SUSPICION_TIMEOUT;
 
@@ -15,6 +17,7 @@ pub(crate) struct PeerTable {
     peers: RwLock<BTreeMap<Incarnation, PeerHealth>>,
     /// Since when at least half of this node's successors have been healthy.
     successors_healthy_since: RwLock<Option<Instant>>,
+    local_delay: RwLock<LocalDelay>,
     pub(super) connection_check_requested: Notify,
 }
 
@@ -37,7 +40,28 @@ impl PeerTable {
         update(self.peers.write().entry(peer).or_default())
     }
 
-    pub(crate) fn remove_expired_results(&self, now: Instant) {
+    pub(crate) fn record_round_trip(&self, peer: Incarnation, duration: Duration, now: Instant) {
+        self.local_delay.write().record_round_trip(peer, duration, now);
+    }
+
+    /// Returns the delay that all exchanges of this node have. It is zero on a healthy node.
+    pub(crate) fn get_local_delay(&self, now: Instant) -> Duration {
+        self.local_delay.read().get_delay(now)
+    }
+
+    /// Returns the part of the local delay that a lack of CPU time causes.
+    pub(crate) fn get_tick_delay(&self, now: Instant) -> Duration {
+        self.local_delay.read().get_tick_delay(now)
+    }
+
+    /// Returns the time to add to the timeout of any request for the local delay.
+    pub(crate) fn get_extra_timeout(&self, now: Instant) -> Duration {
+        self.get_local_delay(now) * REQUEST_ROUND_TRIP_COUNT
+    }
+
+    /// Records a tick of the failure detector, and removes the results that have expired.
+    pub(crate) fn record_tick(&self, now: Instant) {
+        self.local_delay.write().record_tick(now);
         self.peers.write().retain(|_, health| health.expire_results(now));
     }
 
@@ -99,13 +123,12 @@ impl PeerTable {
         successor_count: usize,
         now: Instant,
     ) -> Vec<Incarnation> {
+        let timeout = SUSPICION_TIMEOUT + self.get_extra_timeout(now);
         let mut peers = self.peers.write();
         let unobserved = peers.iter_mut().filter(|(peer, _)| !observed.contains(peer));
         unobserved.for_each(|(_, health)| health.end_observation());
         let suspects: Vec<_> = (observed.iter().copied())
-            .filter(|&peer| {
-                peers.entry(peer).or_default().continue_observation(now) >= SUSPICION_TIMEOUT
-            })
+            .filter(|&peer| peers.entry(peer).or_default().continue_observation(now) >= timeout)
             .collect();
         drop(peers);
         let failed_count =
@@ -119,7 +142,8 @@ impl PeerTable {
     /// Returns whether one of `observed` is more than half way to becoming a suspect.
     pub(crate) fn has_silent_peer(&self, observed: &[Incarnation], now: Instant) -> bool {
         let get_silence = |&peer| self.update_peer(peer, |health| health.continue_observation(now));
-        observed.iter().map(get_silence).any(|silence| silence > SUSPICION_TIMEOUT / 2)
+        let silence_max = SUSPICION_TIMEOUT / 2 + self.get_extra_timeout(now);
+        observed.iter().map(get_silence).any(|silence| silence > silence_max)
     }
 
     pub(super) fn get_successors_healthy_since(&self) -> Option<Instant> {

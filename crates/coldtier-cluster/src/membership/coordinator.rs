@@ -73,7 +73,19 @@ impl Coordinator {
             BTreeMap::new()
         };
         changes.extend(self.inbox.take_changes());
+        self.remove_excess_demotions(&mut changes);
         self.commit_changes(&changes, &statuses).await;
+    }
+
+    /// Several members may ask at once. Those that stay slow ask again.
+    fn remove_excess_demotions(&self, changes: &mut Vec<Change>) {
+        let count_max = self.view.read_state().count_permitted_demotions(self.runtime.now());
+        let mut count = 0;
+        changes.retain(|change| {
+            let is_demotion = matches!(change, Change::SetSlow(_, true));
+            count += usize::from(is_demotion);
+            !is_demotion || count <= count_max
+        });
     }
 
     /// A join or a promotion rebalances at once. The first member finishes what was not movable then, and does so

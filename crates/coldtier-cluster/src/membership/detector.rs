@@ -4,15 +4,16 @@
 
 use std::sync::Arc;
 
-use coldtier_runtime::Runtime;
-use futures::future::{join, join_all};
+use coldtier_runtime::{Instant, Runtime};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join, join_all};
 
 use super::inbox::Inbox;
 use crate::health::{BucketMonitor, Links, PeerClient, PeerTable};
 use crate::map::{Member, RoutingMap};
 use crate::peer::Message;
 use crate::periodic::run_periodically;
-use crate::timing::{HEARTBEAT_INTERVAL, SUSPICION_TIMEOUT};
+use crate::timing::{HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL_MAX, SUSPICION_TIMEOUT};
 use crate::view::View;
 
 pub(crate) struct FailureDetector {
@@ -27,13 +28,23 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     pub(crate) async fn detect_failures(self) {
-        run_periodically(&self.runtime, HEARTBEAT_INTERVAL, || self.run_tick()).await;
+        let mut observed_at = Instant::default();
+        let start_tick = || {
+            let now = self.runtime.now();
+            self.view.write_state().record_tick(now);
+            self.peer_table.record_tick(now);
+            // A node that lacks CPU time sends fewer heartbeats, which leaves it more for its lease.
+            let is_due = now - observed_at
+                >= (self.peer_table.get_tick_delay(now) * 3).min(HEARTBEAT_INTERVAL_MAX);
+            if is_due {
+                observed_at = now;
+            }
+            OptionFuture::from(is_due.then(|| self.observe_members(now))).map(drop)
+        };
+        run_periodically(&self.runtime, HEARTBEAT_INTERVAL, start_tick).await;
     }
 
-    async fn run_tick(&self) {
-        let now = self.runtime.now();
-        self.view.write_state().record_tick(now);
-        self.peer_table.remove_expired_results(now);
+    async fn observe_members(&self, now: Instant) {
         let (map, observer) = (self.view.get_map(), self.view.get_incarnation());
         let mut observed = map.list_observed_members(observer);
         let successor_count = map.get_ring_successors(observer).count().min(observed.len());
@@ -67,6 +78,7 @@ impl FailureDetector {
         let Some(status) = reply.await else { return };
         let now = self.runtime.now();
         let (peer, round_trip) = (member.incarnation, now - sent_at);
+        self.peer_table.record_round_trip(peer, round_trip, now);
         self.view.write_state().delays.record_heartbeat(peer, round_trip, status.delays, now);
         if status.is_operational() {
             self.peer_table.record_healthy_reply(member.incarnation, now);

@@ -24,6 +24,9 @@ use crate::view::View;
 /// The number of observers whose reports an eviction requires, if the cluster has that many.
 const REQUIRED_REPORT_COUNT: usize = 2;
 
+/// A suspect has this many times as long to answer as the majority has just needed.
+const VETO_TIMEOUT_FACTOR: u32 = 4;
+
 /// A storage fault is shared if it affects several voters, and more than one in this many.
 const SHARED_FAULT_DIVISOR: usize = 10;
 
@@ -73,13 +76,15 @@ impl EvictionPolicy {
         {
             return Vec::new();
         }
+        let started_at = self.runtime.now();
         if !self.check_majority(map).await {
             self.takeover.advance_takeover().await;
             return Vec::new();
         }
         // These probes follow the majority's replies, which show that this node's links work.
+        let timeout = VETO_TIMEOUT.max((self.runtime.now() - started_at) * VETO_TIMEOUT_FACTOR);
         let statuses =
-            self.health.collect_statuses(map, suspects.clone(), usize::MAX, VETO_TIMEOUT).await;
+            self.health.collect_statuses(map, suspects.clone(), usize::MAX, timeout).await;
         // A suspect may answer only because its connection is older than the fault.
         for (&suspect, _) in statuses.iter().filter(|(_, status)| status.is_operational()) {
             self.peer_table.request_connection_check(suspect);

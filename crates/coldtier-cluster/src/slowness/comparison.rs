@@ -107,8 +107,14 @@ impl DelayReport {
                 let stall = stall.filter(|_| resource == SlowResource::PeerLinks);
                 get_delay(peer).into_iter().chain(stall).map(|delay| delay.higher).reduce(f32::max)
             };
+            // This node's own stalls delay the start and the end of each exchange that it measures.
+            let own_stall = match resource {
+                SlowResource::Threads | SlowResource::Cores => None,
+                _ => self.delays[SlowResource::Threads as usize],
+            };
+            let tolerance = own_stall.map_or(0.0, |stall| 2.0 * stall.higher);
             let limit = compute_upper_median(peers.iter().filter_map(get_peer_delay))
-                .map(|peer_delay| resource.compute_delay_limit(peer_delay));
+                .map(|peer_delay| resource.compute_delay_limit(peer_delay) + tolerance);
             !is_explained
                 && get_delay(self).zip(limit).is_some_and(|(delay, limit)| delay.lower > limit)
         })

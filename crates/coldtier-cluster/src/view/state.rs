@@ -12,7 +12,7 @@ use crate::lease::{LeaseTable, OwnershipTerm, PauseDetector};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::placement::SlotPin;
 use crate::slowness::{DelayRecorder, Demotion};
-use crate::timing::{EDIT_DELAY_MAX, LEASE_DURATION, TAKEOVER_BACKOFF};
+use crate::timing::{DEMOTION_PERIOD, EDIT_DELAY_MAX, LEASE_DURATION, TAKEOVER_BACKOFF};
 
 /// The reason why a node refuses a new write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +79,8 @@ pub(crate) struct ViewState {
     pub(crate) pauses: PauseDetector,
     pub(crate) delays: DelayRecorder,
     pub(crate) demotion: Demotion,
+    /// When this node saw each of the recent demotions of any member.
+    demotion_times: Vec<Instant>,
     /// After an own pause or storage failure, this node suspects nobody until this instant.
     pub(crate) suspicion_resumes_at: Instant,
     /// Since when this node has seen the map's takeover request without interruption.
@@ -115,6 +117,7 @@ impl ViewState {
             pauses: PauseDetector::new(now),
             delays: DelayRecorder::default(),
             demotion: Demotion::default(),
+            demotion_times: Vec::new(),
             suspicion_resumes_at: now,
             takeover_seen_at: now,
             takeover_allowed_at: now,
@@ -163,6 +166,12 @@ impl ViewState {
         // A removed node that cannot read the map keeps sending under its incarnation.
         for member in self.map.members.iter().filter(|member| !map.has_member(member.incarnation)) {
             self.proven_peers.add_incarnation(member.incarnation);
+        }
+        self.demotion_times.retain(|&time| now - time < DEMOTION_PERIOD);
+        for member in map.members.iter().filter(|member| member.is_slow) {
+            if self.map.find_member(member.incarnation).is_some_and(|old| !old.is_slow) {
+                self.demotion_times.push(now);
+            }
         }
         let duration = map.estimate_propagation_duration(self.map.epoch).min(EDIT_DELAY_MAX);
         self.propagated_at = self.propagated_at.max(now + duration);
@@ -273,6 +282,14 @@ impl ViewState {
             && self.is_established(now)
             && self.leases.is_fully_active(now)
             && self.map.may_become_slow(self.identity.incarnation)
+            && self.count_permitted_demotions(now) > 0
+    }
+
+    /// Returns how many more members may give up their slots now. Their successors load those slots,
+    /// which can make them slow in turn.
+    pub(crate) fn count_permitted_demotions(&self, now: Instant) -> usize {
+        let recent_times = self.demotion_times.iter().filter(|&&time| now - time < DEMOTION_PERIOD);
+        (self.map.members.len() / 10).max(1).saturating_sub(recent_times.count())
     }
 
     pub(crate) fn demote_if_slow(&mut self, now: Instant) {

@@ -32,6 +32,7 @@ mod scale;
 mod scatter;
 mod scratch;
 mod sdk_retries;
+mod shared_delay;
 mod slow_nodes;
 mod snapshot_pins;
 mod tenant_isolation;

@@ -1,0 +1,79 @@
+//! Estimates the delay that all exchanges of this node have, as Lifeguard does for SWIM (Dadgar et al.,
+//! 2018). A peer that is late by no more than that has not failed. Callers supply the time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use coldtier_runtime::Instant;
+
+use crate::map::Incarnation;
+use crate::timing::{HEARTBEAT_INTERVAL, LOCAL_DELAY_MAX, LOCAL_DELAY_MIN};
+
+/// A sample counts for this long.
+const RETENTION: Duration = Duration::from_secs(2);
+
+/// Durations with the time of their measurement, the oldest first.
+#[derive(Default)]
+struct Samples(VecDeque<(Instant, Duration)>);
+
+impl Samples {
+    /// Removes the expired samples, and returns the longest of the others.
+    fn update_maximum(&mut self, now: Instant) -> Option<Duration> {
+        self.0.retain(|&(time, _)| now - time < RETENTION);
+        self.0.iter().map(|&(_, duration)| duration).max()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LocalDelay {
+    ticked_at: Option<Instant>,
+    tick_delays: Samples,
+    round_trips: BTreeMap<Incarnation, Samples>,
+    /// Both as of the latest tick.
+    tick_delay: Duration,
+    shared_round_trip: Duration,
+}
+
+impl LocalDelay {
+    pub(super) fn record_round_trip(
+        &mut self,
+        peer: Incarnation,
+        duration: Duration,
+        now: Instant,
+    ) {
+        self.round_trips.entry(peer).or_default().0.push_back((now, duration));
+    }
+
+    pub(super) fn record_tick(&mut self, now: Instant) {
+        self.tick_delays.0.push_back((now, self.compute_overdue_time(now)));
+        self.tick_delay = self.tick_delays.update_maximum(now).unwrap_or_default();
+        self.ticked_at = Some(now);
+        let mut round_trips = Vec::new();
+        self.round_trips.retain(|_, samples| {
+            samples.update_maximum(now).map(|duration| round_trips.push(duration)).is_some()
+        });
+        // More than half of the peers that answer have this round trip. That of one peer may be its own.
+        round_trips.sort();
+        self.shared_round_trip = match round_trips.len() {
+            0 | 1 => Duration::ZERO,
+            count => round_trips[(count - 1) / 2],
+        };
+    }
+
+    /// Returns how late the control thread has recently been, or is.
+    pub(super) fn get_tick_delay(&self, now: Instant) -> Duration {
+        limit_delay(self.tick_delay.max(self.compute_overdue_time(now)))
+    }
+
+    pub(super) fn get_delay(&self, now: Instant) -> Duration {
+        self.get_tick_delay(now).max(limit_delay(self.shared_round_trip))
+    }
+
+    fn compute_overdue_time(&self, now: Instant) -> Duration {
+        self.ticked_at.map_or(Duration::ZERO, |time| now - (time + HEARTBEAT_INTERVAL))
+    }
+}
+
+fn limit_delay(delay: Duration) -> Duration {
+    if delay < LOCAL_DELAY_MIN { Duration::ZERO } else { delay.min(LOCAL_DELAY_MAX) }
+}
