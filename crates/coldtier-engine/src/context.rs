@@ -18,7 +18,9 @@ pub(crate) fn create_context(
     class: RequestClass,
     deadline: Instant,
 ) -> RequestContext {
-    RequestContext::new(class, name.compute_tenant(), deadline)
+    let context = RequestContext::new(class, name.compute_tenant(), deadline);
+    // Queries cause the congestion of a link, so only they are refused for it.
+    RequestContext { is_sheddable: false, ..context }
 }
 
 /// Creates the context of storage requests that no client waits for.

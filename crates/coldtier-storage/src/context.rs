@@ -38,6 +38,8 @@ pub struct RequestContext {
     pub deadline: Instant,
     /// Whether a read that stalls may be sent again before it times out.
     pub is_hedged: bool,
+    /// Whether the first read is refused while a congested link or bucket has a backlog.
+    pub is_sheddable: bool,
     /// Accumulates the cost of all calls with this context.
     pub counters: Arc<RequestCounters>,
 }
@@ -45,7 +47,14 @@ pub struct RequestContext {
 impl RequestContext {
     /// Creates a context with new counters.
     pub fn new(class: RequestClass, tenant: u64, deadline: Instant) -> Self {
-        Self { class, tenant, deadline, is_hedged: true, counters: Arc::default() }
+        Self {
+            class,
+            tenant,
+            deadline,
+            is_hedged: true,
+            is_sheddable: true,
+            counters: Arc::default(),
+        }
     }
 }
 
@@ -75,6 +84,10 @@ pub struct RequestCounters {
     activity_nanos: [AtomicU64; Activity::Compute as usize + 1],
     is_exempt: AtomicBool,
     is_admitted: AtomicBool,
+    /// Whether the windows have admitted the caller, from its first read on.
+    pub(crate) has_passed_windows: OnceLock<bool>,
+    /// Whether the windows admit the caller behind a longer queue than others.
+    pub(crate) is_preferred: AtomicBool,
     pub(crate) first_request_at: OnceLock<Instant>,
 }
 

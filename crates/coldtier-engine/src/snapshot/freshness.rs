@@ -223,6 +223,6 @@ impl HeadCache {
             Ticket::get_current().map_or(deadline, |ticket| ticket.get_deadline().min(deadline));
         let context = create_context(name, RequestClass::Foreground, deadline);
         // As a tenant of their own, a namespace's queries cannot starve its commits.
-        RequestContext { tenant: !context.tenant, ..context }
+        RequestContext { tenant: !context.tenant, is_sheddable: true, ..context }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::slice;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -141,7 +142,7 @@ impl CachedObject {
             return Ok(blocks);
         }
         let result = self.load_from_store(&missing, &token, context, &mut blocks).await;
-        self.record_miss();
+        self.record_miss(sum_lengths(&missing));
         if let Err(error) = result {
             // A disk that exceeded `DISK_READ_TIMEOUT` is now the only source.
             let load = self.load_from_disk(missing, context.deadline, &token, context, &mut blocks);
@@ -258,9 +259,6 @@ impl CachedObject {
         let (is_busy, stored_key) = (scheduler.is_busy(), &self.object.stored_keys[0]);
         let is_retained = is_resident && (is_request_limited || self.are_ranges_retained(ranges));
         let is_congested = scheduler.is_congested(stored_key);
-        let is_urgent = is_congested
-            && is_retained
-            && self.object.demand.lock().has_reached_break_even(scheduler.runtime.now());
         let has_slow_bodies = scheduler.has_slow_bodies(stored_key);
         let mut pending = self.object.pending_reads.lock();
         let grid = UnitGrid::select(
@@ -270,8 +268,12 @@ impl CachedObject {
             is_retained,
             has_slow_bodies,
         );
-        if is_urgent || is_request_limited && is_retained && grid.is_some() {
-            // The load has begun, and these GETs read parts of it. A refusal would save no bytes.
+        if is_congested && pending.count_reads(Load..) > 0 {
+            // These GETs read parts of the running load, so they cost no further bytes.
+            context.counters.is_preferred.store(true, Ordering::Relaxed);
+        }
+        if is_request_limited && is_resident && grid.is_some() {
+            // These few GETs end the object's demand, which a refusal would only postpone.
             context.counters.exempt_from_refusal();
         }
         // Only a round that reads units waits for a load. A throttled round joins no short read,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
 
-use super::congestion::CONTENTION;
+use super::contention::is_body_delayed;
 
 /// A read can also be late on an idle link, so an estimate expires this long after the last one.
 const ESTIMATE_DURATION: Duration = Duration::from_secs(1);
@@ -92,7 +92,7 @@ impl BandwidthEstimator {
         now: Instant,
     ) {
         let total_bytes = self.count_received_bytes() - earlier_bytes;
-        if CONTENTION.is_slow(byte_count, now - start)
+        if is_body_delayed(byte_count, now - start)
             && total_bytes >= LINK_SAMPLE_FACTOR_MIN * byte_count
         {
             self.peak.lock().record_link_sample(total_bytes, start, now);

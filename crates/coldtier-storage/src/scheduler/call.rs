@@ -8,9 +8,11 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use futures::future::{FutureExt, select_all};
 
+use super::congestion::INTERVAL;
 use super::fair_queue::Caller;
 use super::limiter::{Permits, RequestLimiter};
 use super::transfer::{Progress, Transfer, wait_for_expiry};
+use super::window::Window;
 use super::{BucketClient, Outcome, PACING_DURATION, Permit, Scheduler, policy};
 use crate::backend::{BodySink, Operation, Request};
 use crate::{BackendError, RequestClass, RequestContext};
@@ -88,35 +90,73 @@ impl<'a> Call<'a> {
                     .bulk_controller
                     .lock()
                     .record_foreground_read(tenant, self.created_at);
-                let _pending_read = self.admit_read()?;
                 let byte_count = policy::estimate_bytes(&self.operation);
                 let _pending_bytes = self.scheduler.pending_bytes.try_acquire(byte_count);
+                let _permits = self.acquire_window_permits().await?;
                 self.send_until_outage().await
             }
             _ if matches!(self.operation, Operation::List { .. }) => self.send_until_outage().await,
             _ if policy::is_swap(&self.operation) => self.send_swap().await,
+            (RequestClass::Bulk, true) => {
+                let _permits = self.acquire_window_permits().await?;
+                self.send_with_retries().await
+            }
             _ => self.send_with_retries().await,
         }
     }
 
-    /// Refuses a new caller while another one reads from a congested bucket. A conditional read
-    /// usually has no body, so it neither is refused nor counts.
-    fn admit_read(&self) -> Result<Option<Permit>, BackendError> {
-        if matches!(self.operation, Operation::Get { if_none_match: Some(_), .. }) {
-            return Ok(None);
+    /// Waits for the windows of a read, or refuses a new query. A conditional read usually has no body.
+    async fn acquire_window_permits(&self) -> Result<Vec<Permit>, BackendError> {
+        let Self { scheduler, runtime, context, created_at, .. } = *self;
+        let byte_count = match &self.operation {
+            Operation::Get { range: Some(range), .. } => range.end - range.start,
+            Operation::Get { if_none_match: None, .. } => scheduler.pacer.get_whole_object_bytes(),
+            _ => return Ok(Vec::new()),
+        };
+        let iter_windows = || scheduler.congestion.iter_windows(self.bucket_index);
+        let refuse_read = || {
+            scheduler.metrics.lock().overload_count += 1;
+            BackendError::Throttled
+        };
+        // The reads of a first round may start on several threads, and share one decision.
+        let mut is_new = false;
+        let is_admitted = *context.counters.has_passed_windows.get_or_init(|| {
+            is_new = context.class == RequestClass::Foreground;
+            let has_backlog = |window: &Window| {
+                window.is_limited()
+                    && window.check_backlog(context, scheduler.is_busy(), created_at)
+            };
+            !(is_new && context.is_sheddable && iter_windows().any(has_backlog))
+        });
+        if !is_admitted {
+            return Err(refuse_read());
         }
-        // The lock keeps the first read of a round from refusing its others.
-        let is_busy = self.scheduler.is_busy();
-        let (congestion, counters) = (self.bucket.congestion.lock(), &self.context.counters);
-        if is_busy && congestion.is_congested(self.created_at) {
-            let is_new = !counters.is_admitted() && !counters.is_exempt_from_refusal();
-            if is_new && self.bucket.pending_reads.get_usage().used > 0 {
-                self.scheduler.metrics.lock().overload_count += 1;
-                return Err(BackendError::Throttled);
+        let caller = Caller::new(context, created_at);
+        let mut acquire = pin!(async {
+            let mut permits = Vec::new();
+            for window in iter_windows() {
+                if context.class == RequestClass::Bulk {
+                    permits.push(window.acquire_bulk_permit(byte_count, caller).await);
+                    continue;
+                }
+                permits
+                    .push(window.acquire_permit(byte_count, caller, is_new, runtime.now()).await);
+                if is_new {
+                    window.record_query_start(runtime.now());
+                }
             }
-            counters.record_admission();
+            permits
+        });
+        loop {
+            // While no bytes arrive, the waiters keep the windows growing.
+            scheduler.congestion.update_windows(runtime.now());
+            let deadline = context.deadline.min(runtime.now() + INTERVAL);
+            match runtime.run_until(deadline, &mut acquire).await {
+                Ok(permits) => return Ok(permits),
+                Err(_) if deadline == context.deadline => return Err(refuse_read()),
+                Err(_) => {}
+            }
         }
-        Ok(self.bucket.pending_reads.try_acquire(1))
     }
 
     async fn send_until_outage(&self) -> Outcome {
@@ -230,7 +270,11 @@ impl<'a> Call<'a> {
 
     async fn send_read(&self, idle_timeout: Duration) -> Outcome {
         let is_foreground = self.context.class == RequestClass::Foreground;
-        if is_foreground && let Some(rate) = self.scheduler.get_link_rate(PACING_DURATION) {
+        let iter_windows = || self.scheduler.congestion.iter_windows(self.bucket_index);
+        if is_foreground
+            && !iter_windows().any(Window::is_limited)
+            && let Some(rate) = self.scheduler.get_link_rate(PACING_DURATION)
+        {
             self.scheduler.pacer.wait_for_link(&self.operation, self.context, rate).await;
         }
         let (start, mut is_late) = (self.runtime.now(), false);
@@ -239,8 +283,11 @@ impl<'a> Call<'a> {
                 let earlier_bytes = self.bucket.bandwidth.count_received_bytes();
                 let (interval_start, now) = (self.wait_until_late().await, self.runtime.now());
                 self.bucket.bandwidth.record_late_read(earlier_bytes, interval_start, now);
-                let mut controller = self.scheduler.bulk_controller.lock();
-                controller.record_late_read(self.bucket_index, interval_start, now);
+                // Behind a queue, the loads keep their share. Only they end an overload.
+                if !iter_windows().any(|window| window.has_queue(now)) {
+                    let mut controller = self.scheduler.bulk_controller.lock();
+                    controller.record_late_read(self.bucket_index, interval_start, now);
+                }
                 is_late = true;
             }
         };

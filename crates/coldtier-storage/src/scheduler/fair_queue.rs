@@ -72,9 +72,12 @@ impl<T> FairQueue<T> {
         queue_key
     }
 
-    /// Removes the next item if `is_ready` accepts it.
-    pub(super) fn pop_if(&mut self, is_ready: impl FnOnce(&T) -> bool) -> Option<T> {
-        let (&queue_key, _) = self.items.first_key_value().filter(|(_, item)| is_ready(item))?;
+    pub(super) fn peek(&self) -> Option<&T> {
+        self.items.values().next()
+    }
+
+    pub(super) fn pop(&mut self) -> Option<T> {
+        let (&queue_key, _) = self.items.first_key_value()?;
         self.remove(queue_key)
     }
 

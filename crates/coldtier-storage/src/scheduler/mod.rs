@@ -11,8 +11,8 @@
 //!
 //! Each class has its own budgets for retries and hedges in each bucket, so a slow bucket takes
 //! nothing from the others. Queues serve the oldest query first, but the backlog of one namespace
-//! yields to the others. A busy node also [paces](pacer) its reads to a limited link, and refuses
-//! the excess queries of a [congested](congestion) bucket.
+//! yields to the others. A busy node also [paces](pacer) its reads to a limited link. While its link or a
+//! bucket is [congested](congestion), a [window] bounds the reads and refuses the excess queries.
 //!
 //! The lease, large uploads and all other requests have separate connection pools. A request that
 //! ends without a response after 0.9 s or more closes the idle connections of its pool, at most
@@ -31,6 +31,7 @@ mod budget;
 mod bulk_window;
 mod call;
 mod congestion;
+mod contention;
 mod fair_queue;
 mod latency;
 mod limiter;
@@ -40,6 +41,7 @@ mod policy;
 mod request_limit;
 mod semaphore;
 mod transfer;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,7 +53,8 @@ use self::bandwidth::BandwidthEstimator;
 use self::budget::AttemptBudgets;
 use self::bulk_window::{BulkController, WINDOW_BYTES_MIN};
 use self::call::Call;
-use self::congestion::CongestionDetector;
+use self::congestion::CongestionController;
+use self::contention::ContentionDetector;
 use self::fair_queue::Caller;
 use self::latency::LatencyBaseline;
 use self::limiter::RequestLimiter;
@@ -59,6 +62,7 @@ use self::outage::OutageDetector;
 use self::pacer::Pacer;
 use self::semaphore::FairSemaphore;
 pub(crate) use self::semaphore::Permit;
+use self::window::Window;
 use crate::backend::{BodySink, Operation, Response};
 use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics};
 
@@ -68,8 +72,8 @@ const READS_PER_QUERY: u64 = 4;
 const PACING_DURATION: Duration = Duration::from_secs(10);
 /// Loads stay paced meanwhile.
 const LOAD_PACING_DURATION: Duration = Duration::from_secs(60);
-/// A bottleneck serves connections equally, so under congestion the least bulk window has eight.
-const CONGESTED_LOAD_LENGTH: u64 = WINDOW_BYTES_MIN / 8;
+/// The loads' reads in flight while foreground reads wait. Their share of a window has fewer.
+const BULK_READ_COUNT_MAX: u64 = 12;
 /// One of 300 nodes' share of the reads of 16 partitions.
 const NODE_READS_PER_SECOND: f64 = 300.0;
 /// The mean wait of a throttled request for the store's next second.
@@ -101,35 +105,43 @@ pub(crate) struct Scheduler {
     /// Counts the bytes of the foreground reads that are queued or in flight. It has no limit.
     pending_bytes: FairSemaphore,
     bandwidth: Arc<BandwidthEstimator>,
+    congestion: Arc<CongestionController>,
     pacer: Pacer,
     metrics: Mutex<StorageMetrics>,
 }
 
 /// The scheduling state of one bucket.
 struct BucketClient {
+    index: usize,
     reads: RequestLimiter,
     writes: RequestLimiter,
     /// Indexed by [`RequestClass`].
     budgets: [Mutex<AttemptBudgets>; RequestClass::ALL.len()],
     latency: Mutex<LatencyBaseline>,
-    congestion: Mutex<CongestionDetector>,
-    /// Counts the foreground reads that are queued or in flight. It has no limit.
-    pending_reads: FairSemaphore,
+    contention: Mutex<ContentionDetector>,
     outage_detector: Arc<OutageDetector>,
-    /// Shared by all buckets.
+    /// These two are shared by all buckets.
     bandwidth: Arc<BandwidthEstimator>,
+    congestion: Arc<CongestionController>,
 }
 
 impl Scheduler {
     pub(crate) fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
         let bandwidth = Arc::<BandwidthEstimator>::default();
-        let create_client = |_| BucketClient {
+        let congestion =
+            Arc::new(CongestionController::new(backend.count_buckets(), runtime.now()));
+        let create_client = |index| BucketClient {
+            index,
             reads: RequestLimiter::new(&config, READS_PER_QUERY, runtime.clone()),
             writes: RequestLimiter::new(&config, 1, runtime.clone()),
-            budgets: Default::default(),
+            // The lease must be renewed through any one bucket.
+            budgets: RequestClass::ALL.map(|class| match class {
+                RequestClass::Lease => AttemptBudgets::new(1).into(),
+                _ => AttemptBudgets::new(backend.count_buckets()).into(),
+            }),
             latency: Mutex::default(),
-            congestion: Mutex::default(),
-            pending_reads: FairSemaphore::new(u64::MAX),
+            contention: Mutex::default(),
+            congestion: congestion.clone(),
             outage_detector: OutageDetector::new(backend.clone(), runtime.clone()),
             bandwidth: bandwidth.clone(),
         };
@@ -140,6 +152,7 @@ impl Scheduler {
             pacer: Pacer::new(runtime.clone()),
             metrics: Mutex::default(),
             bandwidth,
+            congestion,
             backend,
             runtime,
         }
@@ -182,7 +195,7 @@ impl Scheduler {
     /// Returns whether the bodies from the bucket of `key` wait for others.
     pub(crate) fn has_slow_bodies(&self, key: &str) -> bool {
         let bucket = &self.buckets[self.backend.select_bucket(key)];
-        bucket.congestion.lock().is_contended(self.runtime.now())
+        bucket.contention.lock().is_contended(self.runtime.now()) || self.is_congested(key)
     }
 
     /// Returns whether this node is busy, and the bucket of `key` has slow bodies.
@@ -190,10 +203,10 @@ impl Scheduler {
         self.is_busy() && self.has_slow_bodies(key)
     }
 
-    /// Returns whether this node is busy, and refuses new callers of the bucket of `key`.
+    /// Returns whether a window limits the reads of `key`.
     pub(crate) fn is_congested(&self, key: &str) -> bool {
-        let bucket = &self.buckets[self.backend.select_bucket(key)];
-        self.is_busy() && bucket.congestion.lock().is_congested(self.runtime.now())
+        self.congestion.update_windows(self.runtime.now());
+        self.congestion.iter_windows(self.backend.select_bucket(key)).any(Window::is_limited)
     }
 
     /// Returns the bytes that a request is worth if the partition of any of `keys` is saturated. The
@@ -258,25 +271,34 @@ impl Scheduler {
 
     /// Returns how many of `max_length` bytes a load may read of `key` now, if any.
     pub(crate) fn select_load_length(&self, key: &str, max_length: u64) -> Option<u64> {
-        let (is_link_shared, now) =
-            (self.get_link_rate(LOAD_PACING_DURATION).is_some(), self.runtime.now());
+        let (bucket_index, now) = (self.backend.select_bucket(key), self.runtime.now());
+        let iter_windows = || self.congestion.iter_windows(bucket_index);
+        if iter_windows().any(Window::has_bulk_queue) {
+            return None;
+        }
+        let queued_length = iter_windows()
+            .filter(|window| window.has_queue(now))
+            .map(Window::get_bulk_read_length)
+            .min();
+        let is_link_shared =
+            queued_length.is_none() && self.get_link_rate(LOAD_PACING_DURATION).is_some();
         if is_link_shared && !self.pacer.is_load_due(now) {
             return None;
         }
-        let bucket_index = self.backend.select_bucket(key);
         let semaphores = self.bulk_controller.lock().update_semaphores(bucket_index, now);
         let [bucket, node] = semaphores.map(|semaphore| semaphore.get_usage());
         let window = bucket.limit.min(node.limit);
         // A store that has narrowed the window, or throttles, is short of connections or requests.
-        let is_short = is_link_shared
-            && window >= 2 * WINDOW_BYTES_MIN
-            && !self.buckets[bucket_index].reads.is_throttled(key);
-        let length = match self.is_congested(key) {
-            true => CONGESTED_LOAD_LENGTH,
-            false if is_short => pacer::LOAD_LENGTH,
-            false => window,
+        let length = match self.buckets[bucket_index].reads.is_throttled(key) {
+            false if let Some(length) = queued_length => length,
+            false if is_link_shared && window >= 2 * WINDOW_BYTES_MIN => pacer::LOAD_LENGTH,
+            _ => window,
         };
         let length = max_length.min(length);
+        // One pass of the loader starts its reads before any of them reaches a queue.
+        if queued_length.is_some() && node.used >= BULK_READ_COUNT_MAX * length {
+            return None;
+        }
         (bucket.has_capacity(length) && node.has_capacity(length)).then_some(length)
     }
 
@@ -296,7 +318,8 @@ impl Scheduler {
     pub(crate) fn get_metrics(&self) -> StorageMetrics {
         let limiters = self.buckets.iter().flat_map(|bucket| [&bucket.reads, &bucket.writes]);
         let mut metrics = self.metrics.lock().clone();
-        metrics.queued_request_count = limiters.map(RequestLimiter::count_queued).sum();
+        metrics.queued_request_count = limiters.map(RequestLimiter::count_queued).sum::<u64>()
+            + self.congestion.count_queued();
         metrics.bulk_window_bytes =
             self.bulk_controller.lock().update_widest_limit(self.runtime.now());
         metrics

@@ -66,7 +66,7 @@ impl Pacer {
         let mut permit = None;
         let byte_count = match operation {
             Operation::Get { range: Some(range), .. } => range.end - range.start,
-            _ => *self.whole_object_bytes.lock(),
+            _ => self.get_whole_object_bytes(),
         };
         if matches!(operation, Operation::Get { range: Some(_), .. })
             && byte_count >= QUEUED_BYTES_MIN
@@ -85,6 +85,11 @@ impl Pacer {
                 drop(permit);
             });
         }
+    }
+
+    /// Returns the expected length of a read without a range.
+    pub(super) fn get_whole_object_bytes(&self) -> u64 {
+        *self.whole_object_bytes.lock()
     }
 
     /// Records that a foreground read without a range has received `byte_count` bytes.

@@ -14,6 +14,8 @@ pub(super) struct FairSemaphore(Arc<Mutex<State>>);
 struct State {
     usage: Usage,
     queue: FairQueue<Waiter>,
+    /// Whether the last permit may exceed the limit, so that a heavy one need not wait for all others.
+    may_overcommit: bool,
 }
 
 /// The limit of a semaphore and the total weight of its permits.
@@ -44,14 +46,21 @@ impl Usage {
 
 impl FairSemaphore {
     pub(super) fn new(limit: u64) -> Self {
-        let state = State { usage: Usage { limit, used: 0 }, queue: FairQueue::new() };
-        Self(Arc::new(state.into()))
+        let usage = Usage { limit, used: 0 };
+        Self(Arc::new(State { usage, queue: FairQueue::new(), may_overcommit: false }.into()))
+    }
+
+    /// Creates a semaphore that grants any weight while it is below `limit`.
+    pub(super) fn with_overcommit(limit: u64) -> Self {
+        let semaphore = Self::new(limit);
+        semaphore.0.lock().may_overcommit = true;
+        semaphore
     }
 
     /// Returns a permit if one is available without waiting.
     pub(super) fn try_acquire(&self, weight: u64) -> Option<Permit> {
         let mut state = self.0.lock();
-        (state.queue.len() == 0 && state.usage.has_capacity(weight)).then(|| {
+        (state.queue.len() == 0 && state.can_grant(weight)).then(|| {
             state.usage.used += weight;
             Permit { semaphore: self.clone(), weight, queue_key: None }
         })
@@ -93,8 +102,13 @@ impl FairSemaphore {
 }
 
 impl State {
+    fn can_grant(&self, weight: u64) -> bool {
+        self.usage.has_capacity(if self.may_overcommit { 1 } else { weight })
+    }
+
     fn dispatch_waiters(&mut self) {
-        while let Some(waiter) = self.queue.pop_if(|waiter| self.usage.has_capacity(waiter.weight))
+        while self.queue.peek().is_some_and(|waiter| self.can_grant(waiter.weight))
+            && let Some(waiter) = self.queue.pop()
         {
             self.usage.used += waiter.weight;
             // If the receiver is gone, its `Permit` is being dropped and releases the weight.

@@ -9,7 +9,6 @@ use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
 use super::BucketClient;
-use super::congestion::CONGESTION;
 use crate::backend::{BodySink, Operation, Response};
 
 /// The state that all attempts of one request share.
@@ -46,8 +45,6 @@ struct Body {
     /// The bytes that the node had received at `started_at`.
     earlier_bytes: u64,
     length: u64,
-    /// Whether the bucket's congestion detector has counted it before its end.
-    is_reported: bool,
     /// Empty if the body is shared.
     bytes: Vec<u8>,
 }
@@ -158,7 +155,7 @@ impl Drop for Transfer {
     fn drop(&mut self) {
         let (Progress { runtime, bucket, .. }, body) = (&*self.progress, self.body.get_mut());
         if let Some(start) = body.started_at {
-            bucket.congestion.lock().record_body(body.length, start, runtime.now());
+            bucket.contention.lock().record_body(body.length, start, runtime.now());
         }
     }
 }
@@ -187,12 +184,10 @@ impl BodySink for Transfer {
         let mut body = self.body.lock();
         let offset = self.start_offset + body.length;
         body.length += part.len() as u64;
-        // In a severe overload, no body ends for many seconds.
-        let start = body.started_at.unwrap_or(now);
-        if !body.is_reported && CONGESTION.is_slow(body.length, now - start) {
-            body.is_reported = true;
-            self.progress.bucket.congestion.lock().record_body(body.length, start, now);
-        }
+        let (bucket, start) = (&self.progress.bucket, body.started_at.unwrap_or(now));
+        let (lengths, durations) =
+            ((part.len() as u64, body.length), (start - self.sent_at, now - start));
+        bucket.congestion.record_part(bucket.index, lengths, durations, now);
         let Some(shared) = &self.progress.shared_body else {
             return body.bytes.extend_from_slice(part);
         };

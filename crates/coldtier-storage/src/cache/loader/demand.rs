@@ -34,6 +34,8 @@ pub(in crate::cache) struct Demand {
     pub(super) last_load: Option<(Vec<Range<u64>>, Instant)>,
     /// When the last foreground round that missed the cache ended.
     pub(super) missed_at: Instant,
+    /// The bytes that foreground rounds have missed since `last_load`.
+    pub(super) missed_bytes: u64,
     /// No speculative load starts before this.
     pub(super) deferred_until: Instant,
     use_rate: MovingRate<DECAY_SECONDS>,
@@ -88,12 +90,6 @@ impl Demand {
     pub(super) fn estimate_query_bytes(&self, now: Instant) -> u64 {
         let query_bytes = QUERY_BYTES.max(sum_lengths(&self.ranges) as f64 * QUERY_SHARE_MIN);
         (self.count_uses(now) * query_bytes) as u64
-    }
-
-    /// Returns whether the recent uses are many, and would have read as many bytes as a load.
-    pub(in crate::cache) fn has_reached_break_even(&self, now: Instant) -> bool {
-        self.count_uses(now) >= REUSE_COUNT_MAX
-            && self.estimate_query_bytes(now) >= sum_lengths(&self.ranges)
     }
 
     /// Returns whether the reuse so far justifies a load. `byte_cost` is relative to the usual cost.

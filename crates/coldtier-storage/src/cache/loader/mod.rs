@@ -47,7 +47,7 @@ use super::planner::{ReadRanges, select_chunk_length};
 use super::shared_read::{Fill, ReadKind};
 use super::{BlockCache, CacheMetrics, CachedObject, Tiers};
 use crate::object::pages::{BLOCK_SIZE, align_range};
-use crate::object::ranges::{get_length, sum_lengths};
+use crate::object::ranges::{get_length, normalize_ranges, sum_lengths};
 use crate::scheduler::Permit;
 use crate::{RequestClass, RequestContext, StorageError};
 
@@ -169,13 +169,28 @@ impl CachedObject {
         self.tiers.loader.queue.lock().loads.contains_key(&self.object.id)
     }
 
-    /// Records the end of a foreground round that read from the store.
-    pub(super) fn record_miss(&self) {
+    /// Records the end of a foreground round that read `byte_count` bytes from the store.
+    pub(super) fn record_miss(&self, byte_count: u64) {
         let mut demand = self.object.demand.lock();
         demand.missed_at = self.tiers.storage.get_runtime().now();
-        demand.last_load = None;
+        demand.missed_bytes += byte_count;
+        let (last_load, missed_bytes) = (demand.last_load.clone(), demand.missed_bytes);
         drop(demand);
-        if self.is_resident() {
+        let is_resident = self.is_resident();
+        // Memory evicts the unused blocks of a resident. To load them again at each miss would evict
+        // those of the next one, without end. So that waits until the misses have cost as much.
+        if let Some((ranges, _)) = last_load
+            && is_resident
+            && self.tiers.has_residents_in_memory()
+            && (missed_bytes + 1..sum_lengths(&ranges) / 4 * 3)
+                .contains(&self.count_missing_bytes(&normalize_ranges(ranges)))
+        {
+            return;
+        }
+        let mut demand = self.object.demand.lock();
+        (demand.last_load, demand.missed_bytes) = (None, 0);
+        drop(demand);
+        if is_resident {
             self.queue_load(LoadPolicy::Speculative);
         }
     }
