@@ -7,7 +7,7 @@ const SATURATED_UTILIZATION: f32 = 0.6;
 
 /// From these usages on, twice the usage of the peers explains a delay.
 const UTILIZATION_MIN: f32 = 0.2;
-const STORE_BYTES_PER_SECOND_MIN: f32 = 20e6;
+const STORE_BYTES_PER_SECOND_MIN: f32 = 4e6;
 const DISK_BYTES_PER_SECOND_MIN: f32 = 50e6;
 
 /// What makes a node slow.

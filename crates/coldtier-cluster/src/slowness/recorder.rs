@@ -41,10 +41,15 @@ impl Samples {
     }
 }
 
-/// Returns the shortest round trip of `links`. A slow peer lengthens only its own.
-fn find_shortest<'a>(links: impl Iterator<Item = &'a Samples>, now: Instant) -> Option<Delay> {
-    let delays = links.filter_map(|link| link.compute_delay(SlowResource::PeerLinks, now));
-    delays.reduce(|left, right| left.combine(right, f32::min))
+/// Returns the round trip that `links` share. A slow peer lengthens only its own, so the lower value is
+/// the shortest. A peer on the same machine has a short one at any load, so the higher value, by which
+/// the peers judge themselves, is the lower median.
+fn find_shared_delay<'a>(links: impl Iterator<Item = &'a Samples>, now: Instant) -> Option<Delay> {
+    let mut delays =
+        Vec::from_iter(links.filter_map(|link| link.compute_delay(SlowResource::PeerLinks, now)));
+    let lower = delays.iter().map(|delay| delay.lower).reduce(f32::min)?;
+    delays.sort_by(|left, right| left.higher.total_cmp(&right.higher));
+    Some(Delay { lower, higher: delays[(delays.len() - 1) / 2].higher })
 }
 
 /// Counters since the start of the process.
@@ -133,8 +138,8 @@ impl DelayRecorder {
         let seconds = (now - started_at).as_secs_f32().max(0.1);
         let compute_delay = |resource: SlowResource| match resource {
             SlowResource::PeerLinks => {
-                let outbound = find_shortest(self.peers.values().map(|entry| &entry.0), now);
-                let inbound = find_shortest(self.observers.values(), now);
+                let outbound = find_shared_delay(self.peers.values().map(|entry| &entry.0), now);
+                let inbound = find_shared_delay(self.observers.values(), now);
                 outbound
                     .into_iter()
                     .chain(inbound)
@@ -178,6 +183,32 @@ mod tests {
             result = recorder.find_slow_resource(totals, |_| true, now);
         }
         result
+    }
+
+    #[test]
+    fn peer_on_the_same_machine_hides_no_queue_from_the_others() {
+        let create_report = |round_trips_ms: [u64; 4], peer_report: Option<DelayReport>| {
+            let (mut recorder, mut cause) = (DelayRecorder::default(), None);
+            for time_ms in (250..=3000).step_by(250) {
+                let now = Instant::from_origin(Duration::from_millis(time_ms));
+                for (peer, round_trip) in (1..).zip(round_trips_ms.map(Duration::from_millis)) {
+                    recorder.record_heartbeat(
+                        Incarnation::from_bits(peer),
+                        round_trip,
+                        peer_report,
+                        now,
+                    );
+                }
+                cause = recorder.find_slow_resource(UsageTotals::default(), |_| true, now);
+            }
+            (recorder.report, cause)
+        };
+        for (peer_round_trips, expected_cause) in
+            [([0, 60, 60, 60], None), ([1, 1, 60, 60], Some(SlowResource::PeerLinks))]
+        {
+            let (peer_report, _) = create_report(peer_round_trips, None);
+            assert_eq!(create_report([60; 4], Some(peer_report)).1, expected_cause);
+        }
     }
 
     #[test]
