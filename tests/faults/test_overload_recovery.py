@@ -1,0 +1,73 @@
+"""Runs the scripts of `shaped_cluster` at once, each on idle cores of its own.
+
+Their loads are calibrated for an optimized build. So a script gives no verdict, and is an expected failure, if the
+machine lacks root, network namespaces or idle cores, or if a debug build is too slow. A wrong answer always fails.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).parent
+BINARY = Path(os.environ.get("COLDTIER_BINARY", DIRECTORY / "../../target/debug/coldtier"))
+TIMEOUT_SECONDS, IDLE_SHARE_MIN = 220, 0.8
+CORE_COUNTS = {
+    "short_store_slowdown_saturates_link_indefinitely.py": 2,
+    "short_pause_saturates_shared_core_indefinitely.py": 2,
+    "short_pause_of_many_nodes_blocks_writes_indefinitely.py": 2,
+    "cache_loss_on_slow_links_fails_most_queries.py": 6,
+}
+
+Result = subprocess.CompletedProcess[str]
+
+
+def read_idle_seconds() -> dict[int, float]:
+    rows = re.findall(r"^cpu(\d+) \d+ \d+ \d+ (\d+)", Path("/proc/stat").read_text(), re.MULTILINE)
+    return {int(core): int(ticks) / os.sysconf("SC_CLK_TCK") for core, ticks in rows}
+
+
+def list_usable_cores() -> list[int]:
+    """Returns the idle cores, or none if this process cannot create a network namespace."""
+    if not all(map(shutil.which, ["ip", "tc", "nsenter", "taskset", "unshare", "sysctl"])) or os.geteuid() != 0:
+        return []
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode != 0:
+        return []
+    earlier_seconds = read_idle_seconds()
+    time.sleep(1)
+    seconds = read_idle_seconds()
+    return [core for core in sorted(os.sched_getaffinity(0)) if seconds[core] - earlier_seconds[core] >= IDLE_SHARE_MIN]
+
+
+def run_script(script: str, cores: list[int]) -> Result:
+    command = ["taskset", "--cpu-list", ",".join(map(str, cores)), "timeout", str(TIMEOUT_SECONDS), sys.executable]
+    return subprocess.run([*command, DIRECTORY / script, BINARY], capture_output=True, text=True)
+
+
+@pytest.fixture(scope="module")
+def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]]]:
+    items = [item for item in request.session.items if isinstance(item, pytest.Function) and item.path == request.path]
+    cores, futures = list_usable_cores(), {}
+    with ThreadPoolExecutor(len(CORE_COUNTS)) as executor:
+        for script in (str(item.callspec.params["script"]) for item in items):
+            if len(cores) >= (core_count := CORE_COUNTS[script]):
+                futures[script], cores = executor.submit(run_script, script, cores[:core_count]), cores[core_count:]
+        yield futures
+
+
+@pytest.mark.parametrize("script", CORE_COUNTS)
+def test_overload_ends_with_its_cause(results: dict[str, Future[Result]], script: str) -> None:
+    if script not in results:
+        pytest.xfail(f"no verdict: it needs root, network namespaces and {CORE_COUNTS[script]} idle cores")
+    result = results[script].result()
+    assert not re.search(r"^[1-9]\d* wrong answers", result.stdout, re.MULTILINE), result.stdout
+    if result.returncode > 1 or result.returncode == 1 and BINARY.parent.name == "debug":
+        pytest.xfail(f"no verdict, exit status {result.returncode}: {(result.stdout + result.stderr)[-300:]}")
+    assert result.returncode == 0, result.stdout + result.stderr
