@@ -40,6 +40,9 @@ pub enum EngineError {
     /// The namespace has no such restore point.
     #[error("the namespace has no restore point {0}; its route restore_points lists them")]
     NoRestorePoint(SnapshotSelector),
+    /// A repair has found its namespace intact.
+    #[error("namespace '{0}' does not have the reported damage")]
+    NotDamaged(NamespaceName),
     /// Compaction did not make room for the write before its deadline.
     #[error("namespace '{0}' has too many writes awaiting compaction")]
     CompactionBehind(NamespaceName),
@@ -115,6 +118,7 @@ impl EngineError {
             Self::InvalidRequest(_)
                 | Self::NamespaceNotFound(_)
                 | Self::NoRestorePoint(_)
+                | Self::NotDamaged(_)
                 | Self::ReadOnly(_)
                 | Self::QuotaExceeded(_)
                 | Self::Key(KeyError::Refused(_))

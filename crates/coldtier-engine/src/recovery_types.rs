@@ -179,3 +179,26 @@ impl fmt::Display for DamageKind {
         })
     }
 }
+
+/// A restore of a snapshot in the backup.
+#[derive(Clone, Debug)]
+pub struct BackupRestoreRequest {
+    /// The namespace in the backup.
+    pub source: NamespaceName,
+    /// The snapshot, or `None` for the newest.
+    pub selector: Option<SnapshotSelector>,
+    /// The state in which the commit must find the destination.
+    pub condition: RestoreCondition,
+}
+
+/// When a restore from the backup may replace its destination.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RestoreCondition {
+    /// In any state.
+    Always,
+    /// If it has no rows.
+    Empty,
+    /// If its head is damaged or lacks commits of its copy, or a live object with one of these keys
+    /// is damaged.
+    Damaged(Vec<String>),
+}

@@ -4,6 +4,7 @@
 //! A fingerprint never acknowledges a write, since two calls may have one body. It only makes an
 //! attempt *ambiguous*, and such an attempt commits only if it changes nothing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -134,6 +135,22 @@ impl Committer {
         let (mut head, time) = (head.clone(), self.read_receipt_time(slot));
         remove_expired_writes(&mut head, time);
         is_ambiguous_attempt(&head.log, options, time)
+    }
+
+    /// Makes `log` of a namespace in `slot` recognize the repeats of the writes in `copy`, whose commits
+    /// it has lost.
+    pub(crate) fn inherit_writes(&self, slot: u16, log: &mut Log, copy: &Log) {
+        let time = self.read_receipt_time(slot);
+        let own_keys = BTreeSet::from_iter(log.list_receipts().map(|receipt| receipt.key));
+        for receipt in copy.list_receipts().filter(|receipt| !own_keys.contains(&receipt.key)) {
+            log.add_receipt(*receipt, self.config.receipt_count_max);
+        }
+        if let Some(requests) = copy.request_history.as_ref().filter(|r| r.count_bytes() > 0) {
+            log.request_history.get_or_insert_default().add_history(requests, time.logical_ms);
+            let calls = &mut log.extension.calls;
+            calls.retries.add_history(&copy.extension.calls.retries, time.logical_ms);
+            calls.unconfirmed_until_ms = Some(time.logical_ms);
+        }
     }
 
     /// Adds the receipt and the fingerprint of an applied write to `log`.

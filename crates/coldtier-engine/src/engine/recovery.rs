@@ -8,8 +8,8 @@ use crate::context::create_sweep_context;
 use crate::environment::Environment;
 use crate::head::Log;
 use crate::{
-    BackupStatus, Engine, EngineError, NamespaceName, QueryOutcome, RestorePointList, Result,
-    SnapshotSelector, WriteOptions, WriteOutcome,
+    BackupRestoreRequest, BackupStatus, Engine, EngineError, NamespaceName, QueryOutcome,
+    RestorePointList, Result, SnapshotSelector, WriteOptions, WriteOutcome,
 };
 
 impl Engine {
@@ -60,18 +60,15 @@ impl Engine {
         self.get_backup()?.adopt_backup().await
     }
 
-    /// Atomically gives namespace `name` a snapshot of `source` in the backup: the one that `selector`
-    /// names, or else the newest. Its deadline is extended by the size of that snapshot.
+    /// Atomically gives namespace `name` a snapshot in the backup. Its deadline is extended by the size
+    /// of that snapshot.
     pub async fn restore_from_backup(
         &self,
-        source: &NamespaceName,
-        selector: Option<SnapshotSelector>,
+        request: &BackupRestoreRequest,
         name: &NamespaceName,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
-        self.lifecycle
-            .restore_from_backup(self.get_backup()?, source, selector, name, options)
-            .await
+        self.lifecycle.restore_from_backup(self.get_backup()?, request, name, options).await
     }
 
     /// Lets the backup replace its copy of namespace `name`, although the store has lost commits of it.

@@ -86,7 +86,8 @@ impl Head {
             return bytes;
         }
         // A node with an outdated map must not drop the records of a later version.
-        let version = write_version.max(self.log.format_version).max(self.get_required_version());
+        let schema_version = self.contents.as_ref().map_or(FormatVersion::V3, get_schema_version);
+        let version = write_version.max(self.log.format_version).max(schema_version);
         self.log.format_version = version;
         if version < FormatVersion::V4 {
             self.log.extension.ancestry = Ancestry::create_unrecorded(self.log.sequence);
@@ -114,17 +115,6 @@ impl Head {
         bytes.extend(extension);
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes.into()
-    }
-
-    fn get_required_version(&self) -> FormatVersion {
-        let attributes = self.contents.iter().flat_map(|c| c.schema.attributes.values());
-        let fuzzy_version = attributes.clone().any(|a| a.fuzzy).then_some(FormatVersion::V4);
-        let text_versions = attributes.flat_map(|a| &a.full_text).map(|o| o.get_required_version());
-        let encryption_version = self.is_encrypted().then_some(FormatVersion::V4);
-        text_versions
-            .chain(fuzzy_version)
-            .chain(encryption_version)
-            .fold(FormatVersion::V3, Ord::max)
     }
 
     fn encode_extension(&self) -> Vec<u8> {
@@ -257,6 +247,24 @@ impl Head {
         };
         Ok(Self { log, contents })
     }
+}
+
+impl Contents {
+    /// Returns the lowest format version whose nodes can read these open contents.
+    pub(crate) fn get_required_version(&self) -> FormatVersion {
+        let versions = self.segments.iter().map(|s| s.live.segment.get_format_version());
+        versions.fold(get_schema_version(self), Ord::max)
+    }
+}
+
+/// Returns the lowest format version of a head with the schema and the encryption of `contents`.
+fn get_schema_version(contents: &Contents) -> FormatVersion {
+    let attributes = contents.schema.attributes.values();
+    let needs_version_4 = contents.encryption.is_some() || attributes.clone().any(|a| a.fuzzy);
+    let text_versions = attributes.flat_map(|a| &a.full_text).map(|o| o.get_required_version());
+    text_versions
+        .chain(needs_version_4.then_some(FormatVersion::V4))
+        .fold(FormatVersion::V3, Ord::max)
 }
 
 fn decode_contents(

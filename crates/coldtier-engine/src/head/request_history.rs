@@ -73,6 +73,12 @@ impl RequestHistory {
         }
     }
 
+    /// Adds the requests of `other`, as of `time_ms`.
+    pub(crate) fn add_history(&mut self, other: &Self, time_ms: i64) {
+        let date_block = |block: &Block| Block { latest_ms: time_ms, ..block.clone() };
+        self.blocks.extend(other.blocks.iter().map(date_block));
+    }
+
     /// Records that requests up to `time_ms` may be missing.
     pub(crate) fn mark_incomplete(&mut self, time_ms: i64) {
         self.incomplete_until_ms = self.incomplete_until_ms.max(Some(time_ms));

@@ -15,7 +15,7 @@ use crate::{EngineError, NamespaceName, RestorePointReason, Result, SnapshotSele
 /// The restore points of one namespace. They outlive its deletion.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RestorePointTable {
-    /// In ascending order of version.
+    /// The oldest first. Only the points from a diverged copy break the order of versions.
     points: Vec<RestorePoint>,
     objects: Vec<RetainedObject>,
 }
@@ -60,12 +60,30 @@ impl RestorePointTable {
         &self.points
     }
 
-    /// Adds `point`, whose snapshot has `contents` and is newer than that of every other point.
+    /// Adds `point` of the head's own snapshot, which has `contents`.
     pub(crate) fn add_point(&mut self, point: RestorePoint, contents: &Contents) {
+        self.insert_point(point, contents, |other| other.snapshot_version < point.snapshot_version);
+    }
+
+    /// Adds `point` of a diverged copy, whose version does not tell its age.
+    pub(crate) fn add_foreign_point(&mut self, point: RestorePoint, contents: &Contents) {
+        self.insert_point(point, contents, |_| false);
+    }
+
+    /// Inserts `point` after the last one that `is_older` selects, or that has no later write.
+    fn insert_point(
+        &mut self,
+        point: RestorePoint,
+        contents: &Contents,
+        is_older: impl Fn(&RestorePoint) -> bool,
+    ) {
         let version = point.snapshot_version;
         for (object, length) in contents.list_objects() {
             match self.objects.iter_mut().find(|retained| retained.object == object) {
-                Some(retained) => retained.last_version = version,
+                Some(retained) => {
+                    retained.first_version = retained.first_version.min(version);
+                    retained.last_version = retained.last_version.max(version);
+                }
                 None => self.objects.push(RetainedObject {
                     object,
                     length,
@@ -74,7 +92,9 @@ impl RestorePointTable {
                 }),
             }
         }
-        self.points.push(point);
+        let previous_index = (self.points.iter())
+            .rposition(|other| is_older(other) || other.written_at_ms <= point.written_at_ms);
+        self.points.insert(previous_index.map_or(0, |index| index + 1), point);
     }
 
     /// Returns the objects that hold the rows of the restore points, with their lengths.

@@ -1,25 +1,25 @@
 //! Restores a namespace from the backup, also over a head that is damaged or has lost commits.
 //!
-//! The objects get new names, so no collection of the earlier ones can delete them. They are copied
-//! before the one swap that shows the restore. So a damaged head is never replaced by a tombstone,
-//! which the backup would copy.
+//! The objects are copied before the one swap that shows the restore. So a damaged head is never
+//! replaced by a tombstone, which the backup would copy.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use coldtier_index::plan::SegmentName;
 use coldtier_storage::{RequestClass, RequestContext, Storage, StorageError};
 use futures::future::ready;
-use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
 use super::Lifecycle;
-use super::clone::replace_segments;
-use super::copy::rename_segment;
+use super::backup_import::{BackupImport, ImportedPoints};
+use super::clone::DestinationRule;
+use super::deletion::remove_contents;
 use super::restore::replace_contents;
 use crate::backup::Backup;
 use crate::backup::divergence::CopyOverwrite;
 use crate::backup::store::{create_store_context, read_head};
-use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
+use crate::commit::{CommitScope, Committer, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult, is_damaged_head};
 use crate::head::{Contents, Head, HeadSegment, ObjectName, StoredHead};
@@ -27,30 +27,32 @@ use crate::namespace::Namespace;
 use crate::ordering::WriteSet;
 use crate::retention::restore_points::read_record;
 use crate::snapshot::swap::SwapResult;
-use crate::{EngineError, NamespaceName, Result, SnapshotSelector, WriteOptions, WriteOutcome};
+use crate::{
+    BackupRestoreRequest, EngineError, NamespaceName, RestoreCondition, Result, WriteOptions,
+    WriteOutcome,
+};
 
-const OBJECT_CONCURRENCY: usize = 4;
-
-/// A snapshot in the backup.
-struct BackupSnapshot<'a> {
+/// One attempt to restore a snapshot of the backup.
+struct RestoreAttempt<'a> {
     storage: &'a Storage,
-    name: &'a NamespaceName,
-    contents: &'a Contents,
+    request: &'a BackupRestoreRequest,
+    /// `None` if the backup has the deletion of the destination.
+    contents: Option<&'a Contents>,
     /// The backup's head of the destination, if that is the source. The restore supersedes it.
     own_copy: Option<Arc<StoredHead>>,
+    uploaded_keys: Mutex<Vec<String>>,
 }
 
 impl Lifecycle {
     /// Implements [`crate::Engine::restore_from_backup`].
     pub(crate) async fn restore_from_backup(
-        &self,
+        self: &Arc<Self>,
         backup: &Backup,
-        source: &NamespaceName,
-        selector: Option<SnapshotSelector>,
+        request: &BackupRestoreRequest,
         name: &NamespaceName,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
-        let restore = self.run_backup_restore(backup, source, selector, name, options.clone());
+        let restore = self.run_backup_restore(backup, request, name, options.clone());
         match Box::pin(restore).await {
             // An earlier attempt may have read another copy. A commit follows its swap, and finds its receipt.
             Err(refusal) if refusal.is_refusal() => {
@@ -62,58 +64,80 @@ impl Lifecycle {
     }
 
     async fn run_backup_restore(
-        &self,
+        self: &Arc<Self>,
         backup: &Backup,
-        source: &NamespaceName,
-        selector: Option<SnapshotSelector>,
+        request: &BackupRestoreRequest,
         name: &NamespaceName,
         mut options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let (namespace, storage) = (&self.registry.open_namespace(name), &backup.storage);
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
         options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
-        let deadline = options.deadline;
+        let (BackupRestoreRequest { source, selector, condition }, deadline) =
+            (request, options.deadline);
         loop {
             let context = create_store_context(&self.runtime);
             let copy = read_head(storage, source, &[], &context).await?;
+            // After a rotation, the current key also governs the earlier snapshots.
+            let copy = copy.unseal(&self.key_ring).await?;
             let point = selector.map(|selector| copy.head.select_restore_point(source, selector));
             let stored = match point.transpose()?.flatten() {
                 Some(point) => read_record(storage, source, &point, &context).await?,
                 None => copy.clone(),
             };
             let stored = stored.unseal(&self.key_ring).await?;
-            let contents = stored.head.get_contents(source)?;
+            let contents = stored.head.contents.as_ref();
             if source == name {
                 self.retention.add_holders_of_copy(name, storage, &copy.head.log).await?;
             }
             let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
-            let snapshot = &BackupSnapshot { storage, name: source, contents, own_copy };
-            options.deadline =
-                options.deadline.max(deadline + stored.head.compute_rewrite_timeout());
+            if own_copy.is_none() || copy.etag.is_none() {
+                stored.head.get_contents(source)?;
+            }
+            let uploaded_keys = Mutex::default();
+            let attempt = &RestoreAttempt { storage, request, contents, own_copy, uploaded_keys };
+            // The restore points of an own copy may be copied too, at the same 1 s for each MB.
+            let copies = attempt.own_copy.iter().map(|copy| &copy.head);
+            let objects = copies.flat_map(|head| head.log.get_restore_points().list_data_objects());
+            let timeout =
+                stored.head.compute_rewrite_timeout().max(copy.head.compute_rewrite_timeout())
+                    + Duration::from_micros(objects.map(|(_, length)| length).sum());
+            options.deadline = options.deadline.max(deadline + timeout);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
 
-            let is_intact = match self.head_cache.read_head(namespace, context).await {
-                Ok(_) => true,
-                Err(error) if is_damaged_head(&error) => false,
+            let options = &options;
+            let result = match self.head_cache.read_head(namespace, context).await {
+                Ok(_) => {
+                    let prepare = |current: Arc<StoredHead>| async move {
+                        let restore =
+                            self.prepare_restore(attempt, name, &current.head, true, context);
+                        self.committer.run_until_moved(name, options, restore).await?
+                    };
+                    self.committer.attempt_mutation(namespace, options, context, prepare).await
+                }
+                // A damaged namespace may have rows.
+                Err(error) if is_damaged_head(&error) && *condition != RestoreCondition::Empty => {
+                    self.restore_damaged_head(attempt, namespace, options, context).await
+                }
                 Err(error) => return Err(error),
             };
-            let options = &options;
-            let result = if is_intact {
-                let prepare = |current: Arc<StoredHead>| async move {
-                    let copy = self.copy_from_backup(snapshot, namespace, &current.head, context);
-                    let contents = self.committer.run_until_moved(name, options, copy).await??;
-                    Ok(BackupRestore {
-                        contents,
-                        incarnation: current.head.log.incarnation,
-                        own_copy: snapshot.own_copy.clone(),
-                        recovery_id: self.runtime.generate_u128(),
-                    })
-                };
-                self.committer.attempt_mutation(namespace, options, context, prepare).await
-            } else {
-                self.restore_damaged_head(snapshot, namespace, options, context).await
+            let may_have_applied = match &result {
+                Ok(outcome) => outcome.is_some(),
+                Err(error) => {
+                    error.is_unknown_outcome() || matches!(error, EngineError::Panicked(_))
+                }
             };
+            if !may_have_applied {
+                self.discard_uploads(name, attempt);
+            }
             match result {
+                Ok(Some(outcome)) if contents.is_none() => {
+                    let listed = self.catalog.list_markers(name, context).await.unwrap_or_default();
+                    return self
+                        .unlist_namespace(namespace, listed, context)
+                        .await
+                        .map(|()| outcome);
+                }
                 Ok(Some(outcome)) => return Ok(outcome),
                 Ok(None) => {}
                 // The backup deletes the objects that a newer head has replaced.
@@ -136,6 +160,21 @@ impl Lifecycle {
         }
         let namespace = self.registry.open_namespace(name);
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        // This node's cached head may have lost commits too, and so may those of other nodes.
+        if self.head_cache.read_head(&namespace, context).await.is_err_and(|e| is_damaged_head(&e))
+        {
+            self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
+            let (copy, recovery_id) =
+                (namespace.get_cached_head().stored, self.runtime.generate_u128());
+            self.head_cache.reload_head(&namespace, context).await?;
+            let overwrite =
+                Arc::new(CopyOverwrite { copy, recovery_id, requires_tombstone: false });
+            if let Err(CommitError::Failed(error)) =
+                self.committer.commit_mutation(&namespace, overwrite, None).await
+            {
+                return Err(error);
+            }
+        }
         let prepare = |current: Arc<StoredHead>| async move {
             let (copy, recovery_id) = (backup.read_copy(name).await?, self.runtime.generate_u128());
             if copy.etag.is_none() {
@@ -150,24 +189,23 @@ impl Lifecycle {
     /// Returns `None` if the head is not damaged, or another swap has replaced it.
     async fn restore_damaged_head(
         &self,
-        snapshot: &BackupSnapshot<'_>,
+        attempt: &RestoreAttempt<'_>,
         namespace: &Arc<Namespace>,
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<Option<WriteOutcome>> {
         let name = &namespace.name;
-        let sequence_min = snapshot.own_copy.as_ref().map_or(0, |copy| copy.head.log.sequence);
+        let sequence_min = attempt.own_copy.as_ref().map_or(0, |copy| copy.head.log.sequence);
         // The swap names the head from before the copy, so it fails if a sweep has fenced the objects.
         let Some(damaged) = self.find_damaged_head(namespace, sequence_min, context).await? else {
             return Ok(None);
         };
         let mut head =
             self.catalog.create_replacement_head(name, damaged.known_sequence, context).await?;
-        if let Some(copy) = &snapshot.own_copy {
-            head.supersede_copy(&copy.head.log, self.runtime.generate_u128());
-        }
-        let copy = self.copy_from_backup(snapshot, namespace, &head, context);
-        head.contents = Some(self.committer.run_until_moved(name, options, copy).await??);
+        let restore = self.prepare_restore(attempt, name, &head, false, context);
+        let restore = self.committer.run_until_moved(name, options, restore).await??;
+        restore.supersede_copy(&self.committer, namespace, &mut head);
+        head.contents = restore.contents;
         if self.replace_damaged_head(namespace, &damaged, Some(head), options, context).await?
             != SwapResult::Committed
         {
@@ -179,76 +217,173 @@ impl Lifecycle {
         result.map(Some).map_err(|error| EngineError::UnknownOutcome(error.to_string()))
     }
 
-    /// Stores the objects and the marker that a successor of `head` needs for `snapshot`.
-    async fn copy_from_backup(
+    /// Stores the objects and the marker that a successor of `head` needs. Unless `is_stored`, that
+    /// head stands for a damaged one.
+    async fn prepare_restore(
         &self,
-        snapshot: &BackupSnapshot<'_>,
-        destination: &Arc<Namespace>,
+        attempt: &RestoreAttempt<'_>,
+        name: &NamespaceName,
         head: &Head,
+        is_stored: bool,
         context: &RequestContext,
-    ) -> Result<Contents> {
-        let (name, source) = (&destination.name, snapshot.contents);
-        head.check_writable(name)?;
-        let rename = |segment| {
-            let segment_name = self.segment_writer.create_segment_name(destination);
-            rename_segment(
-                segment,
-                SegmentName { generation: head.log.upload_generation, ..segment_name },
-            )
+    ) -> Result<BackupRestore> {
+        let RestoreAttempt { storage, request, own_copy, uploaded_keys, .. } = attempt;
+        let lost_copy =
+            own_copy.clone().filter(|c| head.log.find_divergence(&c.head.log).is_some());
+        let precondition = match &request.condition {
+            RestoreCondition::Damaged(keys) if is_stored || lost_copy.is_some() => {
+                Precondition::Damage(self.find_damaged_objects(name, head, keys, context).await?)
+            }
+            RestoreCondition::Always if lost_copy.is_some() && request.selector.is_none() => {
+                Precondition::Damage(Vec::new())
+            }
+            RestoreCondition::Empty => Precondition::Rule(DestinationRule::RequireEmpty),
+            _ => Precondition::Rule(DestinationRule::Replace),
         };
-        let segments = source.segments.iter().map(rename).collect::<Result<Vec<_>>>()?;
-        let contents = Contents {
-            created_at_ms: source.created_at_ms,
-            updated_at_ms: source.updated_at_ms,
-            ..replace_segments(source, segments)
+        precondition.check_head(name, head, lost_copy.as_deref())?;
+        if attempt.contents.is_none() && lost_copy.is_none() {
+            return Err(EngineError::NamespaceNotFound(name.clone()));
+        }
+
+        let guard = scopeguard::guard((), |()| self.discard_uploads(name, attempt));
+        let source = (*storage, &request.source);
+        let import = BackupImport::new(self, source, (name, head), context, uploaded_keys);
+        let (mut contents, mut points) = (None, ImportedPoints::default());
+        if let Some(source) = attempt.contents {
+            let copy = contents.insert(import.copy_contents(source).await?);
+            // A repair leaves the namespace's settings as they were.
+            if matches!(precondition, Precondition::Damage(_)) {
+                let current = head.contents.as_ref().filter(|_| lost_copy.is_none());
+                copy.read_only = current.unwrap_or(source).read_only;
+                copy.extension = source.extension.clone();
+            }
+        }
+        if let Some(copy) = &lost_copy {
+            points = import.copy_restore_points(copy, head).await?;
+        }
+        if contents.is_some() {
+            self.catalog.store_marker(name, head, context).await?;
+        }
+        scopeguard::ScopeGuard::into_inner(guard);
+        let (incarnation, recovery_id) = (head.log.incarnation, self.runtime.generate_u128());
+        Ok(BackupRestore { contents, incarnation, precondition, lost_copy, points, recovery_id })
+    }
+
+    fn discard_uploads(&self, name: &NamespaceName, attempt: &RestoreAttempt<'_>) {
+        let keys = std::mem::take(&mut *attempt.uploaded_keys.lock());
+        self.segment_writer.cleaner.start_cleanup(name, keys, Duration::ZERO, Arc::new(()));
+    }
+
+    /// Reads the live segment objects of `head` that `keys` names, and returns the damaged ones.
+    async fn find_damaged_objects(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        keys: &[String],
+        context: &RequestContext,
+    ) -> Result<Vec<ObjectName>> {
+        let context = &create_context(name, RequestClass::Bulk, context.deadline);
+        let mut damaged = Vec::new();
+        for (object, length) in head.contents.iter().flat_map(Contents::list_objects) {
+            let key = object.get_key(name);
+            if keys.contains(&key) {
+                match self.copier.verify_object(&key, length, context).await {
+                    Err(StorageError::NotFound { .. } | StorageError::Corrupt { .. }) => {
+                        damaged.push(object)
+                    }
+                    result => result?,
+                }
+            }
+        }
+        Ok(damaged)
+    }
+}
+
+/// What the head that a restore replaces must satisfy.
+enum Precondition {
+    Rule(DestinationRule),
+    /// It uses one of these objects, or lacks commits of its copy. It may be read-only.
+    Damage(Vec<ObjectName>),
+}
+
+impl Precondition {
+    fn check_head(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        copy: Option<&StoredHead>,
+    ) -> Result<()> {
+        let objects = match self {
+            Self::Rule(rule) => return rule.check_head(name, head),
+            Self::Damage(objects) => objects,
         };
-        let segments = scopeguard::guard(&contents.segments, |segments| {
-            self.segment_writer.discard_segments(name, segments)
-        });
-        let bulk_context = &create_context(name, RequestClass::Bulk, context.deadline);
-        let pairs = source.list_objects().into_iter().zip(contents.list_objects());
-        let copy_object = |((from, length), (to, _)): ((ObjectName, u64), (ObjectName, u64))| async move {
-            let (from, to) = (from.get_key(snapshot.name), to.get_key(name));
-            self.copier.transfer_object(snapshot.storage, &from, &to, length, bulk_context).await
-        };
-        stream::iter(pairs)
-            .map(Ok)
-            .try_for_each_concurrent(OBJECT_CONCURRENCY, copy_object)
-            .await?;
-        self.catalog.store_marker(name, head, context).await?;
-        scopeguard::ScopeGuard::into_inner(segments);
-        Ok(contents)
+        if copy.is_some_and(|copy| head.log.find_divergence(&copy.head.log).is_some())
+            || head.list_live_objects().any(|object| objects.contains(&object))
+        {
+            return Ok(());
+        }
+        Err(EngineError::NotDamaged(name.clone()))
     }
 }
 
 struct BackupRestore {
-    contents: Contents,
+    /// `None` for a deletion.
+    contents: Option<Contents>,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
-    own_copy: Option<Arc<StoredHead>>,
+    precondition: Precondition,
+    /// The namespace's copy, if the head lacks commits of it, and its snapshots.
+    lost_copy: Option<Arc<StoredHead>>,
+    points: ImportedPoints,
     recovery_id: u128,
+}
+
+impl BackupRestore {
+    fn supersede_copy(&self, committer: &Committer, namespace: &Namespace, head: &mut Head) {
+        if let Some(copy) = &self.lost_copy {
+            head.supersede_copy(&copy.head.log, self.recovery_id);
+            committer.inherit_writes(namespace.slot, &mut head.log, &copy.head.log);
+            self.points.add_to_head(head);
+        }
+    }
 }
 
 impl PreparedMutation for BackupRestore {
     fn get_new_segments(&self) -> Vec<HeadSegment> {
-        self.contents.segments.clone()
+        self.contents.iter().flat_map(|contents| contents.segments.clone()).collect()
     }
 }
 
 #[async_trait]
 impl Mutation for BackupRestore {
+    fn is_repeat_refusal(&self, refusal: &EngineError) -> bool {
+        matches!(self.precondition, Precondition::Rule(DestinationRule::RequireEmpty))
+            && matches!(refusal, EngineError::InvalidRequest(_))
+    }
+
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.check_writable(&scope.namespace.name)?;
+        match self.precondition.check_head(&scope.namespace.name, head, self.lost_copy.as_deref()) {
+            Err(EngineError::NotDamaged(_)) => return Err(CommitError::Stale),
+            result => result?,
+        }
         scope.check_change()?;
-        check_generation(head, &self.contents.segments)?;
+        check_generation(head, &self.get_new_segments())?;
+        self.points.check_head(head)?;
         if head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
-        let mut contents = self.contents.clone();
+        let Some(mut contents) = self.contents.clone() else {
+            self.supersede_copy(scope.committer, scope.namespace, head);
+            if head.contents.is_some() {
+                remove_contents(head, scope.now_ms);
+            }
+            return Ok(WriteOutcome::default());
+        };
         head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
-        if let Some(copy) = &self.own_copy {
-            head.supersede_copy(&copy.head.log, self.recovery_id);
-        }
-        Ok(replace_contents(head, contents, scope.now_ms))
+        self.supersede_copy(scope.committer, scope.namespace, head);
+        let read_only = contents.read_only;
+        let outcome = replace_contents(head, contents, scope.now_ms);
+        head.contents.iter_mut().for_each(|contents| contents.read_only = read_only);
+        Ok(outcome)
     }
 }

@@ -101,11 +101,13 @@ impl Lifecycle {
         };
         let reads = try_join(head, self.catalog.list_stored_keys(name));
         let (mut head, stored_keys) = self.runtime.run_until(context.deadline, reads).await??;
-        let live_objects = Vec::from_iter(head.list_live_objects());
+        let used_objects = Vec::from_iter(
+            head.list_live_objects().chain(head.log.get_restore_points().list_objects()),
+        );
         let upserted = head.contents.as_ref().map_or(0, Contents::count_rows);
         let (log, now_ms) = (&mut head.log, self.runtime.get_unix_time_ms());
         for object in parse_segment_names(&stored_keys).into_iter().map(ObjectName::Segment) {
-            if !live_objects.contains(&object) {
+            if !used_objects.contains(&object) {
                 log.add_garbage(object, now_ms);
             }
         }

@@ -57,7 +57,7 @@ impl Lifecycle {
 
     /// Deletes the markers of an absent namespace: those in its garbage, and the listed
     /// `incarnations`. Any others are left to the sweep. It also stores the head record.
-    async fn unlist_namespace(
+    pub(super) async fn unlist_namespace(
         self: &Arc<Self>,
         namespace: &Namespace,
         mut incarnations: BTreeSet<u64>,
@@ -158,11 +158,16 @@ impl Mutation for Deletion {
         head.get_possibly_sealed_contents(&scope.namespace.name)?;
         head.check_writable(&scope.namespace.name)?;
         scope.check_change()?;
-        head.remove_segments(scope.now_ms, |_| true);
-        head.contents = None;
-        head.log.add_garbage(ObjectName::Marker(head.log.incarnation), scope.now_ms);
-        // The sweep may have deleted the markers below the upload generation.
-        head.log.incarnation = head.log.upload_generation.max(head.log.incarnation + 1);
+        remove_contents(head, scope.now_ms);
         Ok(WriteOutcome::default())
     }
+}
+
+/// Makes `head` a tombstone.
+pub(super) fn remove_contents(head: &mut Head, now_ms: i64) {
+    head.remove_segments(now_ms, |_| true);
+    head.contents = None;
+    head.log.add_garbage(ObjectName::Marker(head.log.incarnation), now_ms);
+    // The sweep may have deleted the markers below the upload generation.
+    head.log.incarnation = head.log.upload_generation.max(head.log.incarnation + 1);
 }

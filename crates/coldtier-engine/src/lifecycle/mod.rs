@@ -1,6 +1,7 @@
 //! Mutations of a whole namespace: deletion, copy, branch, restore and settings.
 
 mod async_copy;
+mod backup_import;
 mod backup_restore;
 mod branch;
 pub(crate) mod clone;

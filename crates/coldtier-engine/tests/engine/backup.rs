@@ -3,6 +3,7 @@
 mod clock;
 mod promotion;
 mod purges;
+mod restores;
 mod shared_segments;
 mod source;
 mod verification;
@@ -125,7 +126,8 @@ impl Fixture {
         destination: &TestNode,
     ) -> Result<WriteOutcome> {
         let options = self.node.create_options();
-        self.node.engine.restore_from_backup(&source.name, None, &destination.name, options).await
+        let request = create_restore_request(source);
+        self.node.engine.restore_from_backup(&request, &destination.name, options).await
     }
 
     /// Checks the rows that the backup has for the node's namespace.
@@ -184,6 +186,11 @@ impl Fixture {
             _ => objects.apply_request(request),
         });
     }
+}
+
+fn create_restore_request(source: &TestNode) -> BackupRestoreRequest {
+    let (source, condition) = (source.name.clone(), RestoreCondition::Always);
+    BackupRestoreRequest { source, selector: None, condition }
 }
 
 fn list_objects(store: &TestStore) -> Vec<String> {
@@ -534,9 +541,10 @@ async fn repeat_of_an_applied_restore_succeeds_after_the_backup_has_dropped_its_
     source.write_rows(create_upsert(0..10)).await.unwrap();
     fixture.wait_for_backup().await;
     let commit_id = node.create_options().commit_id;
+    let request = create_restore_request(&source);
     let restore = |commit_id| {
         let options = WriteOptions { commit_id, ..node.create_options() };
-        node.engine.restore_from_backup(&source.name, None, &node.name, options)
+        node.engine.restore_from_backup(&request, &node.name, options)
     };
     let version = restore(commit_id).await.unwrap().snapshot_version;
     source.delete_namespace().await.unwrap();

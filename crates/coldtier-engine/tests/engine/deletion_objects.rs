@@ -93,7 +93,10 @@ async fn lost_object_fails_queries_and_the_backup_restores_its_deletions() {
     assert!(matches!(result, Err(EngineError::CorruptHead { .. })), "{:?}", result.map(drop));
 
     let options = node.create_options();
-    node.engine.restore_from_backup(&node.name, None, &node.name, options).await.unwrap();
+    let (source, condition) =
+        (node.name.clone(), coldtier_engine::RestoreCondition::Damaged(Vec::new()));
+    let request = coldtier_engine::BackupRestoreRequest { source, selector: None, condition };
+    node.engine.restore_from_backup(&request, &node.name, options).await.unwrap();
     node.fail_over().await.assert_ids(DELETED_COUNT..ROW_COUNT).await;
 }
 

@@ -39,6 +39,8 @@ pub(crate) enum ErrorKind {
     IndexNotReady,
     /// The query's snapshot is no longer pinned.
     SnapshotExpired,
+    /// A repair has found its namespace intact.
+    NotDamaged,
     /// The request's body exceeds a size limit.
     BodyTooLarge,
     /// The body is JSON of the wrong shape.
@@ -75,6 +77,7 @@ impl ErrorKind {
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "body_timeout"),
             Self::IndexNotReady => (StatusCode::CONFLICT, "index_not_ready"),
             Self::SnapshotExpired => (StatusCode::GONE, "snapshot_expired"),
+            Self::NotDamaged => (StatusCode::PRECONDITION_FAILED, "not_damaged"),
             Self::BodyTooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large"),
             Self::WrongShape => (StatusCode::UNPROCESSABLE_ENTITY, "wrong_shape"),
             Self::Overloaded | Self::BulkBacklog | Self::RateLimited => {
@@ -194,6 +197,7 @@ impl From<EngineError> for ApiError {
             | EngineError::NoRestorePoint(_)
             | EngineError::SnapshotLacksIndex(..) => ErrorKind::SnapshotExpired,
             EngineError::QuotaExceeded(_) => ErrorKind::QuotaExceeded,
+            EngineError::NotDamaged(_) => ErrorKind::NotDamaged,
             EngineError::ReadOnly(_) | EngineError::Key(KeyError::Refused(_)) => {
                 ErrorKind::Forbidden
             }

@@ -100,8 +100,8 @@ impl Write {
             }
             Self::RestoreFromBackup { source_index, version } => {
                 let name = namespaces[*source_index].as_str();
-                let body = json!({"source_namespace": name, "as_of": version}).to_string();
-                Request::post(format!("{path}/restore_from_backup")).body(body.into())
+                let body = json!({"source_namespace": name, "as_of": version, "replace": true});
+                Request::post(format!("{path}/restore_from_backup")).body(body.to_string().into())
             }
             Self::Restore { source_index, version } => {
                 let name = namespaces[*source_index].as_str();

@@ -28,7 +28,7 @@ pub(crate) struct RestoreArgs {
     /// Take the snapshot from the cluster's backup. This also replaces a damaged namespace.
     #[arg(long, conflicts_with = "promote")]
     from_backup: bool,
-    /// Restore under this name, or under this prefix, and leave the original unchanged.
+    /// Restore under this name or prefix, which must have no rows, and leave the original unchanged.
     #[arg(long, value_name = "NAME", conflicts_with = "promote")]
     into: Option<String>,
     /// Make `--backup-store` the store of a new cluster. Its former cluster can no longer write to it.
@@ -44,10 +44,11 @@ pub(crate) struct RestoreArgs {
 }
 
 /// Selects the snapshot of a namespace.
-#[derive(Default)]
 pub(super) struct RestoreSource {
     pub(super) as_of: Option<String>,
     pub(super) from_backup: bool,
+    /// For a repair, the objects whose damage the owner must confirm.
+    pub(super) damaged_keys: Option<Vec<String>>,
 }
 
 pub(super) async fn run_restore(args: RestoreArgs) -> Result<()> {
@@ -55,8 +56,10 @@ pub(super) async fn run_restore(args: RestoreArgs) -> Result<()> {
     if args.promote {
         return promote_backup(&args.stores, args.allow_incomplete).await;
     }
-    let (client, source) =
-        (&ApiClient::new(args.connection)?, &RestoreSource { as_of, from_backup });
+    let (client, source) = (
+        &ApiClient::new(args.connection)?,
+        &RestoreSource { as_of, from_backup, damaged_keys: None },
+    );
     if source.as_of.is_none() && !from_backup {
         let namespace = namespace.filter(|_| into.is_none());
         let namespace = namespace.context("a restore needs --as-of or --from-backup")?;
@@ -94,7 +97,10 @@ impl RestoreSource {
         name: &str,
         destination: &str,
     ) -> Result<()> {
-        let source = json!({"source_namespace": name, "as_of": self.as_of});
+        let mut source = json!({"source_namespace": name, "as_of": self.as_of});
+        if let Some(keys) = &self.damaged_keys {
+            source["damaged_keys"] = json!(keys);
+        }
         let (suffix, body): (&[&str], _) = match self.from_backup {
             true => (&["restore_from_backup"], source),
             false if name == destination => (&["restore"], json!({"as_of": self.as_of})),

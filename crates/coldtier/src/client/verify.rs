@@ -8,8 +8,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use coldtier_engine::{ForeignCause, VerificationOptions, VerifiedNamespace, Verifier};
 use coldtier_index::model::format_datetime;
+use reqwest::StatusCode;
 
-use super::api::{ApiClient, ConnectionArgs};
+use super::api::{ApiClient, ConnectionArgs, get_api_error};
 use super::restore::RestoreSource;
 use super::stores::{BackupStoreArgs, start_runtime};
 use super::{create_progress_bar, print_notice};
@@ -122,13 +123,21 @@ pub(super) async fn verify_store(args: VerifyArgs) -> Result<()> {
     for VerifiedNamespace { name, damages, .. } in &damaged {
         let mut unrepaired = damages.iter().filter(|damage| !damage.is_repaired);
         if args.repair && is_other_backup && unrepaired.clone().any(|damage| damage.is_current) {
-            let source = RestoreSource { from_backup: true, ..RestoreSource::default() };
+            let damaged_keys = Some(unrepaired.clone().map(|damage| damage.key.clone()).collect());
+            let source = RestoreSource { as_of: None, from_backup: true, damaged_keys };
             let restore = async {
                 check_cluster(&client, &backup).await?;
                 source.restore_namespace(&client, name.as_str(), name.as_str()).await
             };
             match restore.await {
                 Ok(()) => continue,
+                Err(error)
+                    if get_api_error(&error)
+                        .is_some_and(|e| e.status == StatusCode::PRECONDITION_FAILED) =>
+                {
+                    writeln!(io::stdout(), "{name} is intact by now")?;
+                    continue;
+                }
                 Err(error) => print_notice(format_args!("Cannot restore {name}: {error:#}")),
             }
         }

@@ -1,6 +1,9 @@
 //! The routes of restore points and backups.
 
-use coldtier_engine::{NamespaceName, RestorePointMetadata, SLOT_GROUP_COUNT, WriteOutcome};
+use coldtier_engine::{
+    BackupRestoreRequest, NamespaceName, RestoreCondition, RestorePointMetadata, SLOT_GROUP_COUNT,
+    WriteOutcome,
+};
 use coldtier_index::model::format_datetime;
 use coldtier_storage::keys::SLOT_COUNT;
 use serde::Deserialize;
@@ -57,6 +60,9 @@ pub(super) async fn restore_namespace(
 struct BackupRestoreBody {
     source_namespace: Option<String>,
     as_of: Option<AsOf>,
+    #[serde(default)]
+    replace: bool,
+    damaged_keys: Option<Vec<String>>,
 }
 
 /// The backup may be that of another cluster, whose names belong to other tenants.
@@ -67,8 +73,15 @@ pub(super) async fn restore_from_backup(
     let body: BackupRestoreBody = scope.parse_body(|body| parse_json(body)).await?;
     let source = NamespaceName::parse(body.source_namespace.as_deref().unwrap_or(name.as_str()))?;
     scope.get_grant()?.check_permission(Permission::Admin, Some(&source))?;
-    let (selector, options) = (body.as_of.map(|as_of| as_of.0), build_write_options(scope).await?);
-    run_restore(scope, scope.api.engine.restore_from_backup(&source, selector, name, options)).await
+    let condition = match body.damaged_keys {
+        Some(keys) => RestoreCondition::Damaged(keys),
+        None if body.replace || source == *name => RestoreCondition::Always,
+        None => RestoreCondition::Empty,
+    };
+    let request =
+        BackupRestoreRequest { source, selector: body.as_of.map(|as_of| as_of.0), condition };
+    let options = build_write_options(scope).await?;
+    run_restore(scope, scope.api.engine.restore_from_backup(&request, name, options)).await
 }
 
 pub(super) async fn overwrite_backup(

@@ -29,7 +29,12 @@ pub(super) fn list_schemas() -> Vec<(&'static str, Value)> {
     let restored =
         json!({"status": {"enum": ["OK"]}, "snapshot_version": integer, "row_count": integer});
     let (string, null) = (describe_type("string"), describe_type("null"));
-    let source = json!({"source_namespace": string, "as_of": refer_to("AsOf")});
+    let source = json!({
+        "source_namespace": string,
+        "as_of": refer_to("AsOf"),
+        "replace": describe_type("boolean"),
+        "damaged_keys": describe_array(string.clone()),
+    });
     let failure = describe_object(json!({"namespace": string, "error": string}), json!({}));
     let status = json!({
         "backup_id": describe_union(&[&string, &null]),

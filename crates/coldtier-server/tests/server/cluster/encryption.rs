@@ -552,11 +552,7 @@ async fn no_request_removes_the_encryption_or_claims_it_for_plaintext() {
         (Method::PATCH, "/v1/namespaces/{}/metadata", json!({"encryption": {"mode": "default"}})),
         (Method::POST, "/v2/namespaces/{}", json!({"copy_from_namespace": source})),
         (Method::POST, "/v2/namespaces/{}", json!({"branch_from_namespace": source})),
-        (
-            Method::POST,
-            "/v2/namespaces/{}/restore_from_backup",
-            json!({"source_namespace": "plaintext"}),
-        ),
+        (Method::POST, "/v2/namespaces/{}/restore_from_backup", source.clone()),
         (Method::POST, "/v2/namespaces/other", json!({"copy_from_namespace": copy})),
         (
             Method::POST,

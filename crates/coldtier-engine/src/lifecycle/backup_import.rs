@@ -1,0 +1,202 @@
+//! Copies snapshots from the backup into the store.
+//!
+//! The objects get new names, so no collection of the earlier ones can delete them. A head that
+//! supersedes a diverged copy lets the backup drop it. So the same swap adds every snapshot of that copy
+//! as a restore point. See `journal/bugs/loss-30-restore-discards-only-copy.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use coldtier_crypto::KeyError;
+use coldtier_index::format::FormatVersion;
+use coldtier_index::plan::SegmentName;
+use coldtier_storage::{RequestClass, RequestContext, Storage, StorageError};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+
+use super::Lifecycle;
+use super::clone::replace_segments;
+use super::copy::rename_segment;
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
+use crate::head::{
+    Contents, Head, HeadSegment, ObjectName, RestorePoint, SUPERSESSION_STEP, StoredHead,
+};
+use crate::retention::restore_points::read_record;
+use crate::{EngineError, NamespaceName, RestorePointReason, Result};
+
+const OBJECT_CONCURRENCY: usize = 4;
+
+/// The copies of snapshots of one namespace. They share the objects that their originals share.
+pub(super) struct BackupImport<'a> {
+    lifecycle: &'a Lifecycle,
+    backup: &'a Storage,
+    source: &'a NamespaceName,
+    destination: &'a NamespaceName,
+    /// The upload generation of the head that the import is for.
+    generation: u64,
+    context: RequestContext,
+    /// The new name of each object that was copied.
+    names: Mutex<BTreeMap<ObjectName, SegmentName>>,
+    /// The keys of all uploads, which may be incomplete.
+    uploaded_keys: &'a Mutex<Vec<String>>,
+}
+
+/// Restore points whose objects and records are stored, and which no head has yet.
+#[derive(Default)]
+pub(super) struct ImportedPoints(Vec<(RestorePoint, Contents)>);
+
+impl<'a> BackupImport<'a> {
+    pub(super) fn new(
+        lifecycle: &'a Lifecycle,
+        (backup, source): (&'a Storage, &'a NamespaceName),
+        (destination, head): (&'a NamespaceName, &Head),
+        context: &RequestContext,
+        uploaded_keys: &'a Mutex<Vec<String>>,
+    ) -> Self {
+        Self {
+            lifecycle,
+            backup,
+            source,
+            destination,
+            generation: head.log.upload_generation,
+            context: create_context(destination, RequestClass::Bulk, context.deadline),
+            names: Mutex::default(),
+            uploaded_keys,
+        }
+    }
+
+    fn create_name(&self) -> SegmentName {
+        SegmentName { generation: self.generation, nonce: self.lifecycle.runtime.generate_u128() }
+    }
+
+    /// Returns `source` with its objects in the store.
+    pub(super) async fn copy_contents(&self, source: &Contents) -> Result<Contents> {
+        self.lifecycle.committer.require_version(source.get_required_version(), "the snapshot")?;
+        let copies = source.segments.iter().map(|segment| self.copy_segment(segment));
+        let copies = stream::iter(Vec::from_iter(copies)).buffered(OBJECT_CONCURRENCY);
+        Ok(Contents {
+            created_at_ms: source.created_at_ms,
+            updated_at_ms: source.updated_at_ms,
+            search_depth_level: source.search_depth_level,
+            ..replace_segments(source, copies.try_collect().await?)
+        })
+    }
+
+    async fn copy_segment(&self, segment: &HeadSegment) -> Result<HeadSegment> {
+        let known_name = segment.get_object().and_then(|o| self.names.lock().get(&o).copied());
+        let name = known_name.unwrap_or_else(|| self.create_name());
+        let copy = rename_segment(segment, name)?;
+        if let (None, Some((from, to))) = (known_name, segment.get_object().zip(copy.get_object()))
+        {
+            let (from_key, to_key) = (from.get_key(self.source), to.get_key(self.destination));
+            let (copier, length) = (&self.lifecycle.copier, segment.live.segment.get_data_length());
+            self.uploaded_keys.lock().push(to_key.clone());
+            copier.transfer_object(self.backup, &from_key, &to_key, length, &self.context).await?;
+            self.names.lock().insert(from, name);
+        }
+        Ok(copy)
+    }
+
+    /// Copies the newest snapshot of the diverged `copy`, and its restore points that `head` lacks. A
+    /// snapshot keeps its version, unless `head` has given that to another one.
+    pub(super) async fn copy_restore_points(
+        &self,
+        copy: &Arc<StoredHead>,
+        head: &Head,
+    ) -> Result<ImportedPoints> {
+        let Lifecycle { committer, runtime, .. } = self.lifecycle;
+        let mut imported = ImportedPoints::default();
+        if !committer.creates_restore_points(&head.log) {
+            return Ok(imported);
+        }
+        let (log, now_ms) = (&copy.head.log, runtime.get_unix_time_ms());
+        let newest = copy.head.contents.as_ref().map(|contents| RestorePoint {
+            snapshot_version: log.snapshot_version,
+            record: self.create_name(),
+            reason: RestorePointReason::Restore,
+            row_count: contents.count_rows(),
+            written_at_ms: contents.updated_at_ms,
+            replaced_at_ms: now_ms,
+            first_deletion_ms: contents.deletion_times_ms.values().min().copied(),
+        });
+        let (own_points, used_versions) =
+            (head.log.get_restore_points().get_points(), list_versions(head));
+        // Above the versions of both heads, and below that of the superseding one.
+        let mut free_version =
+            log.snapshot_version.max(head.log.snapshot_version) + SUPERSESSION_STEP / 2;
+        for mut point in log.get_restore_points().get_points().iter().copied().chain(newest) {
+            if own_points.contains(&point) || committer.get_restore_point_expiry(&point) <= now_ms {
+                continue;
+            }
+            let contents = async {
+                let stored = match Some(point) == newest {
+                    true => copy.clone(),
+                    false => read_record(self.backup, self.source, &point, &self.context).await?,
+                };
+                let stored = stored.unseal(&self.lifecycle.key_ring).await?;
+                self.copy_contents(stored.head.get_contents(self.source)?).await
+            };
+            let contents = match contents.await {
+                Err(error) if is_unreadable(&error) => {
+                    let (namespace, version) = (self.source, point.snapshot_version);
+                    tracing::warn!(%namespace, version, %error, "the backup cannot give a snapshot");
+                    continue;
+                }
+                result => result?,
+            };
+            if used_versions.contains(&point.snapshot_version) {
+                free_version += 1;
+                point.snapshot_version = free_version;
+            }
+            point.record = self.create_name();
+            self.store_record(&point, &contents).await?;
+            imported.0.push((point, contents));
+        }
+        Ok(imported)
+    }
+
+    async fn store_record(&self, point: &RestorePoint, contents: &Contents) -> Result<()> {
+        let mut record = Head { contents: Some(contents.clone()), ..Head::default() };
+        record.log.snapshot_version = point.snapshot_version;
+        let key = point.get_record().get_key(self.destination);
+        self.uploaded_keys.lock().push(key.clone());
+        let body = record.encode(self.destination, FormatVersion::V4);
+        Ok(self.lifecycle.storage.put_object(&key, body, &self.context).await?)
+    }
+}
+
+/// Reports whether `error` shows that nobody can restore a snapshot of the backup.
+fn is_unreadable(error: &EngineError) -> bool {
+    matches!(
+        error,
+        EngineError::NoRestorePoint(_)
+            | EngineError::CorruptHead { .. }
+            | EngineError::Key(KeyError::Refused(_))
+            | EngineError::Storage(StorageError::NotFound { .. } | StorageError::Corrupt { .. })
+    )
+}
+
+/// Returns the versions of the restore points of `head`, and of the one that replacing it adds.
+fn list_versions(head: &Head) -> BTreeSet<u64> {
+    let points = head.log.get_restore_points().get_points().iter();
+    let current = head.contents.as_ref().map(|_| head.log.snapshot_version);
+    points.map(|point| point.snapshot_version).chain(current).collect()
+}
+
+impl ImportedPoints {
+    /// Fails if a sweep may have deleted the objects, or a snapshot of `head` has one of the versions.
+    pub(super) fn check_head(&self, head: &Head) -> CommitResult<()> {
+        let versions = list_versions(head);
+        let is_stale = self.0.iter().any(|(point, _)| {
+            point.record.generation < head.log.upload_generation
+                || versions.contains(&point.snapshot_version)
+        });
+        if is_stale { Err(CommitError::Stale) } else { Ok(()) }
+    }
+
+    pub(super) fn add_to_head(&self, head: &mut Head) {
+        let table = &mut head.log.extension.checkpoints.restore_points;
+        self.0.iter().for_each(|(point, contents)| table.add_foreign_point(*point, contents));
+    }
+}
