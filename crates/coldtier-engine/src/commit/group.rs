@@ -18,7 +18,9 @@ use crate::namespace::Namespace;
 use crate::namespace::observer::MaintenanceEvent;
 use crate::ordering::{WritePosition, WriteStage};
 use crate::snapshot::swap::SwapResult;
-use crate::{EngineError, OwnershipError, Result, RowCounts, WriteOptions, WriteOutcome};
+use crate::{
+    EngineError, OwnershipError, RestorePointReason, Result, RowCounts, WriteOptions, WriteOutcome,
+};
 
 /// The least time allowed for learning the outcome of a swap that is sent near its deadline.
 const SWAP_TIMEOUT_MIN: Duration = Duration::from_secs(3);
@@ -153,6 +155,12 @@ impl Committer {
         let mut outcomes = Vec::with_capacity(group.len());
         let mut earliest_deadline = None::<Instant>;
         for pending in group.iter_mut() {
+            // A restore point has the group's base, so no client's write may precede a destructive one.
+            let follows_write = head.log.snapshot_version > base.head.log.snapshot_version
+                && self.creates_restore_points(&base.head.log);
+            if follows_write && pending.is_destructive {
+                break;
+            }
             let deadline = pending.deadline;
             let apply = apply_within_limits(
                 scope,
@@ -163,6 +171,11 @@ impl Committer {
                 earliest_deadline,
             );
             let Some(outcome) = apply.await else { break };
+            if follows_write && outcome.as_ref().is_ok_and(|outcome| outcome.destruction.is_some())
+            {
+                pending.is_destructive = true;
+                return Ok(None);
+            }
             if outcome.is_ok() {
                 earliest_deadline = Some(earliest_deadline.map_or(deadline, |d| d.min(deadline)));
             }
@@ -196,9 +209,19 @@ impl Committer {
             head.contents.iter_mut().for_each(|c| c.record_deletion_times(scope.now_ms));
             self.update_deletion_object(scope, &base.head, &mut head).await;
             let destruction = outcomes.iter().flatten().find_map(|outcome| outcome.destruction);
+            let prior = base.head.contents.as_ref().map(PriorState::new);
+            let mut row_counts = RowCounts::default();
+            for counts in outcomes.iter().flatten().map(|outcome| outcome.row_counts) {
+                row_counts.upserted += counts.upserted;
+                row_counts.patched += counts.patched;
+            }
+            let has_changed_rows =
+                prior.is_some_and(|prior| prior.count_changed_rows(&head, row_counts) > 0);
+            let cause = destruction.or(has_changed_rows.then_some(RestorePointReason::Periodic));
             let expiry_ms = receipt_time.expiry_ms;
+            let upload = group.iter_mut().find_map(|pending| pending.record_upload.take());
             let record = self
-                .update_restore_points(scope, &base.head, &mut head, destruction, expiry_ms)
+                .update_restore_points(scope, &base.head, &mut head, cause, upload, expiry_ms)
                 .await?;
             // The lease of an ownership term that has ended could expire during the swap. A refusal before
             // it lets the next owner commit the group's writes.
@@ -210,12 +233,24 @@ impl Committer {
             }
             let deadline = context.deadline.max(now + SWAP_TIMEOUT_MIN);
             let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
+            // The record that a deferred destructive write needs is stored during the swap.
+            let next = group.get_mut(outcomes.len()).filter(|next| {
+                next.is_destructive
+                    && head.contents.is_some()
+                    && head.log.snapshot_version > base.head.log.snapshot_version
+            });
+            let next_upload =
+                next.map(|next| (next, self.start_record_upload(scope, &head, false)));
             let result = self.swap_head(namespace, &base, &mut head, &context).await;
             if let Some(record) = record.filter(|_| !matches!(result, Ok(SwapResult::Rejected))) {
                 record.keep_record();
             }
             if result? == SwapResult::Rejected {
                 return Ok(None);
+            }
+            if let Some((next, mut upload)) = next_upload {
+                upload.sequence = head.log.sequence;
+                next.record_upload = Some(upload);
             }
             // Without the lease, a new owner may have cached the head from before the swap.
             let create_error = |error| EngineError::UnknownOutcome(format!("lease lost: {error}"));
@@ -326,7 +361,7 @@ async fn apply_pending(
                 }
                 _ => error,
             })?;
-            let find_destruction = || prior?.find_destruction(head, outcome.row_counts);
+            let find_destruction = || prior.as_ref()?.find_destruction(head, outcome.row_counts);
             outcome.destruction = outcome.destruction.or_else(find_destruction);
             let version = base.head.log.get_next_version(scope.committer.config.version_floor);
             outcome.snapshot_version = version.max(head.log.snapshot_version);

@@ -165,6 +165,8 @@ impl Committer {
             queued_at,
             deadline,
             is_postponed: false,
+            is_destructive: false,
+            record_upload: None,
             ticket,
             claim: claim.clone(),
             reply,

@@ -38,6 +38,8 @@ impl Committer {
             queued_at,
             deadline: queued_at + MAINTENANCE_TIMEOUT,
             is_postponed: true,
+            is_destructive: false,
+            record_upload: None,
             ticket: None,
             claim: Arc::new(OnceLock::new()),
             reply,

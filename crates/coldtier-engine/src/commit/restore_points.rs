@@ -9,23 +9,26 @@ use std::time::Duration;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::Schema;
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::RequestClass;
+use coldtier_storage::{RequestClass, StorageError};
 use tokio::sync::oneshot;
 
 use super::{CommitScope, Committer};
 use crate::context::{MAINTENANCE_TIMEOUT, create_context};
-use crate::head::{Contents, Head, Log, RestorePoint};
+use crate::head::{Contents, Head, Log, ObjectName, RestorePoint};
 use crate::{EngineError, NamespaceName, RestorePointReason, Result, RowCounts};
 
-/// Bounds the head. Beyond it only periodic restore points are added, and none is removed early, so
-/// no series of writes can remove one.
-const RESTORE_POINT_COUNT_MAX: usize = 128;
+/// These bound the head. No write removes one of the oldest restore points or an hourly one. Of the
+/// others, the newest are kept, so that the latest writes can always be undone.
+const OLDEST_POINT_COUNT: usize = 128;
+const NEWEST_POINT_COUNT: usize = 128;
 
 /// A write is destructive if it deletes or patches this share of the rows, and at least the minimum.
 const DESTRUCTIVE_PERCENT: u64 = 10;
 const DESTRUCTIVE_ROW_COUNT_MIN: u64 = 100;
 /// This many rows suffice in a namespace of any size.
 const DESTRUCTIVE_ROW_COUNT_MAX: u64 = 100_000;
+/// So is a write that changes half of the rows, unless it deletes none and is as small as a save.
+const HALF_ROW_COUNT_MIN: u64 = 20;
 
 /// What a write may destroy.
 pub(super) struct PriorState {
@@ -36,6 +39,13 @@ pub(super) struct PriorState {
 impl PriorState {
     pub(super) fn new(contents: &Contents) -> Self {
         Self { schema: contents.schema.clone(), row_count: contents.count_rows() }
+    }
+
+    /// Returns the rows that the writes with `row_counts`, which have produced `head`, have deleted,
+    /// overwritten or patched.
+    pub(super) fn count_changed_rows(&self, head: &Head, row_counts: RowCounts) -> u64 {
+        let row_count = head.contents.as_ref().map_or(0, Contents::count_rows);
+        (self.row_count + row_counts.upserted).saturating_sub(row_count) + row_counts.patched
     }
 
     /// Returns what the write with `row_counts`, which has produced `head`, has destroyed.
@@ -56,13 +66,38 @@ impl PriorState {
         let large_count = (self.row_count * DESTRUCTIVE_PERCENT)
             .div_ceil(100)
             .clamp(DESTRUCTIVE_ROW_COUNT_MIN, DESTRUCTIVE_ROW_COUNT_MAX);
-        let is_halved = row_counts.deleted > 0 && contents.count_rows() <= self.row_count / 2;
-        if is_halved || row_counts.deleted >= large_count {
+        let changed_count = self.count_changed_rows(head, row_counts);
+        let has_changed_half = 2 * changed_count >= self.row_count;
+        if row_counts.deleted >= large_count || has_changed_half && row_counts.deleted > 0 {
             return Some(RestorePointReason::RowDeletion);
         }
-        (row_counts.deleted + row_counts.patched >= large_count)
+        (row_counts.deleted + row_counts.patched >= large_count
+            || has_changed_half && changed_count >= HALF_ROW_COUNT_MIN)
             .then_some(RestorePointReason::RowPatch)
     }
+}
+
+/// Returns the restore point that exceeds the bound. The first one of each interval is hourly.
+fn select_excess_point(points: &[RestorePoint], interval_ms: i64) -> Option<RestorePoint> {
+    let get_interval = |point: &RestorePoint| point.replaced_at_ms.div_euclid(interval_ms.max(1));
+    let pairs = points.get(OLDEST_POINT_COUNT - 1..)?.windows(2);
+    let is_removable = |pair: &&[RestorePoint]| {
+        pair[1].reason != RestorePointReason::Periodic
+            && get_interval(&pair[0]) == get_interval(&pair[1])
+    };
+    let removable = Vec::from_iter(pairs.filter(is_removable).map(|pair| pair[1]));
+    // Frequent overwrites do not displace a deletion.
+    let (_, older) = removable.split_last().filter(|_| removable.len() > NEWEST_POINT_COUNT)?;
+    older.iter().min_by_key(|point| point.reason != RestorePointReason::RowPatch).copied()
+}
+
+/// The running upload of a restore point's record.
+pub(super) struct RecordUpload {
+    name: SegmentName,
+    /// Of the head whose snapshot it has.
+    pub(super) sequence: u64,
+    result: oneshot::Receiver<Result<(), StorageError>>,
+    guard: RecordGuard,
 }
 
 /// Deletes the record of a new restore point when it is dropped.
@@ -83,13 +118,14 @@ impl Committer {
     }
 
     /// Returns the time at which `point` expires: after the retention, or before the erasure
-    /// deadline of its deleted rows.
+    /// deadline of its deleted rows. Rows that were overdue when it was created do not end it at once.
     pub(crate) fn get_restore_point_expiry(&self, point: &RestorePoint) -> i64 {
         let add_period = |ms: i64, period: Duration| ms.saturating_add(period.as_millis() as i64);
         let expiry_ms = add_period(point.replaced_at_ms, self.config.restore_point_retention);
         let erasure_ms =
             point.first_deletion_ms.map(|ms| add_period(ms, self.config.get_pin_age_max()));
-        expiry_ms.min(erasure_ms.unwrap_or(expiry_ms))
+        let earliest_ms = add_period(point.replaced_at_ms, self.config.erasure_deadline / 16);
+        expiry_ms.min(erasure_ms.unwrap_or(expiry_ms).max(earliest_ms))
     }
 
     /// Returns the time until a commit removes a restore point from `log`, if it has any.
@@ -104,14 +140,16 @@ impl Committer {
         Some(Duration::from_millis(expiry_ms.saturating_sub(now_ms).max(0) as u64))
     }
 
-    /// Adds a restore point of `base` to its successor `head` if one is due, or after a `destruction`.
-    /// It also removes those that have expired at `expiry_ms`.
+    /// Adds a restore point of `base` to its successor `head` if one is due, or for a `cause`, which
+    /// is periodic for a small change of rows. It also removes those that have expired at `expiry_ms`.
+    /// An earlier group may have started the `upload` of its record.
     pub(super) async fn update_restore_points(
         &self,
         scope: &CommitScope<'_>,
         base: &Head,
         head: &mut Head,
-        destruction: Option<RestorePointReason>,
+        cause: Option<RestorePointReason>,
+        upload: Option<RecordUpload>,
         expiry_ms: i64,
     ) -> Result<Option<RecordGuard>> {
         let mut guard = None;
@@ -124,53 +162,78 @@ impl Committer {
             let interval_ms = self.config.get_restore_point_interval().as_millis() as u64;
             // A clock that is behind must not postpone restore points.
             let is_due = scope.now_ms.abs_diff(latest_ms) >= interval_ms;
-            let reason = destruction
-                .filter(|_| is_due || points.len() < RESTORE_POINT_COUNT_MAX)
-                .or(is_due.then_some(RestorePointReason::Periodic));
+            // In its first interval, a namespace gets one before the first change of an existing row.
+            let has_own_point = latest_ms > contents.created_at_ms;
+            let reason = match cause {
+                Some(RestorePointReason::Periodic) | None if is_due => {
+                    Some(RestorePointReason::Periodic)
+                }
+                Some(RestorePointReason::Periodic)
+                    if has_own_point || points.len() >= OLDEST_POINT_COUNT =>
+                {
+                    None
+                }
+                cause => cause,
+            };
             if let Some(reason) = reason {
-                let (generation, nonce) =
-                    (base.log.upload_generation, self.runtime.generate_u128());
+                let is_periodic = reason == RestorePointReason::Periodic;
+                let upload = (upload.filter(|upload| upload.sequence == base.log.sequence))
+                    .unwrap_or_else(|| self.start_record_upload(scope, base, is_periodic));
                 let point = RestorePoint {
                     snapshot_version: base.log.snapshot_version,
-                    record: SegmentName { generation, nonce },
+                    record: upload.name,
                     reason,
                     row_count: contents.count_rows(),
                     written_at_ms: contents.updated_at_ms,
                     replaced_at_ms: scope.now_ms,
                     first_deletion_ms: contents.deletion_times_ms.values().min().copied(),
                 };
-                guard = Some(self.store_record(scope, base, &point).await?);
-                head.log.extension.checkpoints.restore_points.add_point(point, contents);
+                if !is_periodic {
+                    upload.result.await.map_err(|_| EngineError::DeadlineExceeded)??;
+                }
+                guard = Some(upload.guard);
+                let version = self.format.get_write_version().max(base.log.format_version);
+                head.log.extension.checkpoints.restore_points.add_point(point, contents, version);
                 self.restore_point_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             }
         }
         head.remove_restore_points(scope.now_ms, |p| self.get_restore_point_expiry(p) <= expiry_ms);
+        let interval_ms = self.config.get_restore_point_interval().as_millis() as i64;
+        if let Some(excess) =
+            select_excess_point(head.log.get_restore_points().get_points(), interval_ms)
+        {
+            head.remove_restore_points(scope.now_ms, |point| *point == excess);
+        }
         Ok(guard)
     }
 
-    /// Stores the contents of `base` as the record of `point`, in a task that a purge waits for. The
+    /// Stores the contents of `base` as a record, in a task that a purge waits for. The
     /// record is of the base's generation, so no earlier sweep deletes it.
-    async fn store_record(
+    pub(super) fn start_record_upload(
         &self,
         scope: &CommitScope<'_>,
         base: &Head,
-        point: &RestorePoint,
-    ) -> Result<RecordGuard> {
+        is_periodic: bool,
+    ) -> RecordUpload {
         let name = scope.namespace.name.clone();
         let mut record = Head { contents: base.contents.clone(), ..Head::default() };
         (record.log.sequence, record.log.snapshot_version) =
             (base.log.sequence, base.log.snapshot_version);
-        let is_periodic = point.reason == RestorePointReason::Periodic;
+        let record_name = SegmentName {
+            generation: base.log.upload_generation,
+            nonce: self.runtime.generate_u128(),
+        };
         let context = match is_periodic {
             true => {
                 create_context(&name, RequestClass::Bulk, self.runtime.now() + MAINTENANCE_TIMEOUT)
             }
             false => scope.context.clone(),
         };
-        let (key, storage) = (point.get_record().get_key(&name), self.storage.clone());
+        let (key, storage) =
+            (ObjectName::CheckpointPage(record_name).get_key(&name), self.storage.clone());
         let segment_writer = self.segment_writer.clone();
         let token = segment_writer.cleaner.register_upload(&name);
-        let ((reply, upload_result), (guard, is_kept)) = (oneshot::channel(), oneshot::channel());
+        let ((reply, result), (guard, is_kept)) = (oneshot::channel(), oneshot::channel());
         self.runtime.spawn(async move {
             let body = record.encode(&name, FormatVersion::V4);
             if let Err(Err(error)) = reply.send(storage.put_object(&key, body, &context).await) {
@@ -180,9 +243,11 @@ impl Committer {
                 segment_writer.cleaner.start_cleanup(&name, vec![key], Duration::ZERO, token);
             }
         });
-        if !is_periodic {
-            upload_result.await.map_err(|_| EngineError::DeadlineExceeded)??;
+        RecordUpload {
+            name: record_name,
+            sequence: base.log.sequence,
+            result,
+            guard: RecordGuard(guard),
         }
-        Ok(RecordGuard(guard))
     }
 }

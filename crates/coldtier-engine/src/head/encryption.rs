@@ -70,10 +70,21 @@ impl Contents {
         let Some(Encryption::Open(key)) = &current.encryption else { return Ok(()) };
         if self.encryption.is_none() {
             return Err(EngineError::InvalidRequest(
-                "a snapshot without encryption cannot replace an encrypted namespace".into(),
+                "a snapshot without encryption cannot replace an encrypted namespace; delete that first".into(),
             ));
         }
         self.set_key(key.clone());
+        Ok(())
+    }
+
+    /// Fails if replacing the rows of `current` by these of another namespace would encrypt it, which
+    /// no restore could undo.
+    pub(crate) fn check_added_encryption(&self, current: &Self) -> Result<()> {
+        if self.encryption.is_some() && current.encryption.is_none() && current.count_rows() > 0 {
+            return Err(EngineError::InvalidRequest(
+                "an encrypted snapshot cannot replace a namespace without encryption; delete that first".into(),
+            ));
+        }
         Ok(())
     }
 
@@ -166,6 +177,14 @@ impl Contents {
 impl Head {
     pub(crate) fn is_sealed(&self) -> bool {
         self.contents.as_ref().is_some_and(Contents::is_sealed)
+    }
+
+    /// Returns the key of a decrypted head.
+    pub(crate) fn get_key(&self) -> Option<NamespaceKey> {
+        match self.contents.as_ref()?.encryption.as_ref()? {
+            Encryption::Open(key) => Some(key.clone()),
+            Encryption::Sealed(_) => None,
+        }
     }
 
     pub(crate) fn is_encrypted(&self) -> bool {

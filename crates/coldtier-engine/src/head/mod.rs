@@ -101,7 +101,10 @@ pub(crate) struct LogExtension {
 
 /// The fields that format version 5 adds to the log. A head of an earlier version has the defaults.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct LogExtensionV5 {}
+pub(crate) struct LogExtensionV5 {
+    /// The last rotation of the key, or 0. It orders the keys of a head and its diverged copy.
+    pub(crate) key_rotated_at_ms: i64,
+}
 
 /// The result of a recent write, so that a repeat of it is not applied again.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -4,8 +4,9 @@
 //! the objects of all records, so collection needs no read to keep them. Such an object is never in
 //! the head's garbage: it moves there when its last restore point is removed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Serialize};
 
@@ -60,26 +61,37 @@ impl RestorePointTable {
         &self.points
     }
 
-    /// Adds `point` of the head's own snapshot, which has `contents`.
-    pub(crate) fn add_point(&mut self, point: RestorePoint, contents: &Contents) {
-        self.insert_point(point, contents, |other| other.snapshot_version < point.snapshot_version);
+    /// Adds `point` of the head's own snapshot, which has `contents`. The head has `format_version`.
+    pub(crate) fn add_point(
+        &mut self,
+        point: RestorePoint,
+        contents: &Contents,
+        format_version: FormatVersion,
+    ) {
+        self.retain_objects(point.snapshot_version, contents, format_version);
+        self.insert_point(point, |other| other.snapshot_version < point.snapshot_version);
     }
 
     /// Adds `point` of a diverged copy, whose version does not tell its age.
     pub(crate) fn add_foreign_point(&mut self, point: RestorePoint, contents: &Contents) {
-        self.insert_point(point, contents, |_| false);
+        self.retain_objects(point.snapshot_version, contents, FormatVersion::V4);
+        self.insert_point(point, |_| false);
     }
 
-    /// Inserts `point` after the last one that `is_older` selects, or that has no later write.
-    fn insert_point(
-        &mut self,
-        point: RestorePoint,
-        contents: &Contents,
-        is_older: impl Fn(&RestorePoint) -> bool,
-    ) {
-        let version = point.snapshot_version;
+    /// Since format version 5, an object has a range for each series of points that use it. So a point
+    /// in between, whose expiry does not depend on the object's deleted rows, does not retain it.
+    fn retain_objects(&mut self, version: u64, contents: &Contents, format_version: FormatVersion) {
+        let previous =
+            self.points.iter().map(|point| point.snapshot_version).filter(|&v| v < version).max();
+        let is_extensible = |retained: &RetainedObject| {
+            format_version < FormatVersion::V5 || previous <= Some(retained.last_version)
+        };
         for (object, length) in contents.list_objects() {
-            match self.objects.iter_mut().find(|retained| retained.object == object) {
+            match self
+                .objects
+                .iter_mut()
+                .find(|retained| retained.object == object && is_extensible(retained))
+            {
                 Some(retained) => {
                     retained.first_version = retained.first_version.min(version);
                     retained.last_version = retained.last_version.max(version);
@@ -92,6 +104,10 @@ impl RestorePointTable {
                 }),
             }
         }
+    }
+
+    /// Inserts `point` after the last one that `is_older` selects, or that has no later write.
+    fn insert_point(&mut self, point: RestorePoint, is_older: impl Fn(&RestorePoint) -> bool) {
         let previous_index = (self.points.iter())
             .rposition(|other| is_older(other) || other.written_at_ms <= point.written_at_ms);
         self.points.insert(previous_index.map_or(0, |index| index + 1), point);
@@ -99,7 +115,9 @@ impl RestorePointTable {
 
     /// Returns the objects that hold the rows of the restore points, with their lengths.
     pub(crate) fn list_data_objects(&self) -> impl Iterator<Item = (ObjectName, u64)> {
-        self.objects.iter().map(|retained| (retained.object.clone(), retained.length))
+        let objects =
+            self.objects.iter().map(|retained| (retained.object.clone(), retained.length));
+        BTreeMap::from_iter(objects).into_iter()
     }
 
     /// Reports whether `object` is the record of a periodic restore point, which a failure of its
@@ -107,6 +125,14 @@ impl RestorePointTable {
     pub(crate) fn may_lack_record(&self, object: &ObjectName) -> bool {
         let mut periodic = self.points.iter().filter(|p| p.reason == RestorePointReason::Periodic);
         periodic.any(|point| point.get_record() == *object)
+    }
+
+    /// Returns the points with the last keys of the snapshot in `point`: that of the deletion which
+    /// has ended its incarnation, and that of the latest deletion.
+    pub(crate) fn list_later_deletions(&self, point: &RestorePoint) -> Vec<RestorePoint> {
+        let later = self.points.iter().copied().skip_while(|other| other != point);
+        let mut deletions = later.filter(|p| p.reason == RestorePointReason::NamespaceDeletion);
+        deletions.next().into_iter().chain(deletions.last()).collect()
     }
 
     /// Returns the records and the data objects.
@@ -137,7 +163,8 @@ impl Head {
         if !released.is_empty() {
             let unused =
                 objects.extract_if(.., |o| !points.iter().any(|point| o.is_used_by(point)));
-            released.extend(unused.map(|retained| retained.object));
+            released.extend(BTreeSet::from_iter(unused.map(|retained| retained.object)));
+            released.retain(|object| objects.iter().all(|retained| retained.object != *object));
         }
         if !objects.is_empty() && !self.log.garbage.is_empty() {
             let retained = BTreeSet::from_iter(objects.iter().map(|retained| &retained.object));
@@ -150,11 +177,13 @@ impl Head {
         }
     }
 
-    /// Returns the restore point that `selector` names, or `None` for the current snapshot.
+    /// Returns the restore point that `selector` names, or `None` for the current snapshot. A time
+    /// passes over the `unstored` ones, and selects none after the deletion of the namespace.
     pub(crate) fn select_restore_point(
         &self,
         name: &NamespaceName,
         selector: SnapshotSelector,
+        unstored: &[RestorePoint],
     ) -> Result<Option<RestorePoint>> {
         let is_match = |version, written_at_ms| match selector {
             SnapshotSelector::Version(selected) => version == selected,
@@ -168,8 +197,16 @@ impl Head {
         if points.is_empty() {
             self.get_contents(name)?;
         }
-        let point = points.iter().rfind(|p| is_match(p.snapshot_version, p.written_at_ms));
-        point.map(|&point| Some(point)).ok_or(EngineError::NoRestorePoint(selector))
+        let is_deleted = |point: &RestorePoint| {
+            point.reason == RestorePointReason::NamespaceDeletion
+                && matches!(selector, SnapshotSelector::Time(time_ms) if point.replaced_at_ms < time_ms)
+        };
+        let point = (points.iter().copied())
+            .rfind(|p| is_match(p.snapshot_version, p.written_at_ms) && !unstored.contains(p));
+        point
+            .filter(|point| !is_deleted(point))
+            .map(Some)
+            .ok_or(EngineError::NoRestorePoint(selector))
     }
 }
 

@@ -170,8 +170,7 @@ impl<'a> BackupImport<'a> {
 fn is_unreadable(error: &EngineError) -> bool {
     matches!(
         error,
-        EngineError::NoRestorePoint(_)
-            | EngineError::CorruptHead { .. }
+        EngineError::CorruptHead { .. }
             | EngineError::Key(KeyError::Refused(_))
             | EngineError::Storage(StorageError::NotFound { .. } | StorageError::Corrupt { .. })
     )

@@ -23,9 +23,10 @@ use crate::commit::{CommitScope, Committer, Mutation, PreparedMutation, check_ge
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult, is_damaged_head};
 use crate::head::{Contents, Head, HeadSegment, ObjectName, StoredHead};
+use crate::key_ring::NamespaceKey;
 use crate::namespace::Namespace;
 use crate::ordering::WriteSet;
-use crate::retention::restore_points::read_record;
+use crate::retention::restore_points::{SnapshotSelection, select_snapshot};
 use crate::snapshot::swap::SwapResult;
 use crate::{
     BackupRestoreRequest, EngineError, NamespaceName, RestoreCondition, Result, WriteOptions,
@@ -38,6 +39,8 @@ struct RestoreAttempt<'a> {
     request: &'a BackupRestoreRequest,
     /// `None` if the backup has the deletion of the destination.
     contents: Option<&'a Contents>,
+    /// The newest key of the source.
+    key: Option<NamespaceKey>,
     /// The backup's head of the destination, if that is the source. The restore supersedes it.
     own_copy: Option<Arc<StoredHead>>,
     uploaded_keys: Mutex<Vec<String>>,
@@ -80,12 +83,28 @@ impl Lifecycle {
             let copy = read_head(storage, source, &[], &context).await?;
             // After a rotation, the current key also governs the earlier snapshots.
             let copy = copy.unseal(&self.key_ring).await?;
-            let point = selector.map(|selector| copy.head.select_restore_point(source, selector));
-            let stored = match point.transpose()?.flatten() {
-                Some(point) => read_record(storage, source, &point, &context).await?,
-                None => copy.clone(),
-            };
-            let stored = stored.unseal(&self.key_ring).await?;
+            let mut selection = SnapshotSelection::default();
+            if let Some(selector) = *selector {
+                match select_snapshot(
+                    storage,
+                    &self.key_ring,
+                    source,
+                    &copy.head,
+                    selector,
+                    &context,
+                )
+                .await
+                {
+                    Err(EngineError::Storage(StorageError::NotFound { .. }))
+                        if read_head(storage, source, &[], &context).await?.etag != copy.etag =>
+                    {
+                        continue;
+                    }
+                    result => selection = result?,
+                }
+            }
+            let stored = selection.record.map_or_else(|| copy.clone(), |(_, record)| record);
+            let key = copy.head.get_key().or(selection.last_key);
             let contents = stored.head.contents.as_ref();
             if source == name {
                 self.retention.add_holders_of_copy(name, storage, &copy.head.log).await?;
@@ -95,7 +114,8 @@ impl Lifecycle {
                 stored.head.get_contents(source)?;
             }
             let uploaded_keys = Mutex::default();
-            let attempt = &RestoreAttempt { storage, request, contents, own_copy, uploaded_keys };
+            let attempt =
+                &RestoreAttempt { storage, request, contents, key, own_copy, uploaded_keys };
             // The restore points of an own copy may be copied too, at the same 1 s for each MB.
             let copies = attempt.own_copy.iter().map(|copy| &copy.head);
             let objects = copies.flat_map(|head| head.log.get_restore_points().list_data_objects());
@@ -251,6 +271,14 @@ impl Lifecycle {
         let (mut contents, mut points) = (None, ImportedPoints::default());
         if let Some(source) = attempt.contents {
             let copy = contents.insert(import.copy_contents(source).await?);
+            if let Some(key) = attempt.key.clone().filter(|_| copy.encryption.is_some()) {
+                copy.set_key(key);
+            }
+            if request.source != *name {
+                head.contents
+                    .iter()
+                    .try_for_each(|current| copy.check_added_encryption(current))?;
+            }
             // A repair leaves the namespace's settings as they were.
             if matches!(precondition, Precondition::Damage(_)) {
                 let current = head.contents.as_ref().filter(|_| lost_copy.is_none());
@@ -343,6 +371,8 @@ impl BackupRestore {
         if let Some(copy) = &self.lost_copy {
             head.supersede_copy(&copy.head.log, self.recovery_id);
             committer.inherit_writes(namespace.slot, &mut head.log, &copy.head.log);
+            let rotated_at_ms = &mut head.log.extension_v5.key_rotated_at_ms;
+            *rotated_at_ms = copy.head.log.extension_v5.key_rotated_at_ms.max(*rotated_at_ms);
             self.points.add_to_head(head);
         }
     }
@@ -379,7 +409,13 @@ impl Mutation for BackupRestore {
             }
             return Ok(WriteOutcome::default());
         };
-        head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
+        // The head's key is the older one, unless it was rotated after the copy's.
+        let get_time = |head: &Head| head.log.extension_v5.key_rotated_at_ms;
+        let has_lost_key = contents.encryption.is_some()
+            && self.lost_copy.as_ref().is_some_and(|copy| get_time(&copy.head) >= get_time(head));
+        if !has_lost_key {
+            head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
+        }
         self.supersede_copy(scope.committer, scope.namespace, head);
         let read_only = contents.read_only;
         let outcome = replace_contents(head, contents, scope.now_ms);

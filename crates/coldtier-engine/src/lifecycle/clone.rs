@@ -73,6 +73,9 @@ impl Lifecycle {
                 _ => None,
             };
             options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
+            if selector.is_some() {
+                self.committer.require_version(FormatVersion::V4, "a branch with as_of")?;
+            }
             let source = self.registry.open_namespace(source);
             self.branch_namespace(&source, selector, &destination, rule, options).await
         } else {
@@ -204,6 +207,7 @@ impl Mutation for PreparedClone {
         }
         scope.check_change()?;
         check_generation(head, &self.get_new_segments())?;
+        head.contents.iter().try_for_each(|current| contents.check_added_encryption(current))?;
         head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
         let is_fenced = self.attempt.as_ref().is_some_and(|attempt| attempt.is_fenced(head));
         if is_fenced || head.log.incarnation != self.incarnation {

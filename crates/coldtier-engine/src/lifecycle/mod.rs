@@ -178,6 +178,10 @@ impl Mutation for MetadataUpdate {
         }
         (contents.read_only, contents.extension.pinned_replica_count) = new;
         head.contents = Some(contents);
+        if new_key.is_some() {
+            let rotated_at_ms = &mut head.log.extension_v5.key_rotated_at_ms;
+            *rotated_at_ms = scope.now_ms.max(*rotated_at_ms + 1);
+        }
         Ok(WriteOutcome::default())
     }
 }

@@ -14,7 +14,6 @@ use crate::commit::{CommitScope, Mutation, PreparedMutation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment, RestorePoint, StoredHead};
-use crate::retention::restore_points::read_record;
 use crate::{
     EngineError, NamespaceName, RestorePointReason, Result, RowCounts, SnapshotSelector,
     WriteOptions, WriteOutcome,
@@ -31,16 +30,20 @@ impl Lifecycle {
         let namespace = self.registry.open_namespace(name);
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
         let prepare = |stored: Arc<StoredHead>| async move {
-            let mut snapshot = None;
-            // Any refusal comes from the commit, which knows that its head is current.
-            if let Ok(Some(point)) = stored.head.select_restore_point(name, selector) {
-                let record = read_record(&self.storage, name, &point, context);
+            let (mut snapshot, mut unstored) = (None, Vec::new());
+            // Any refusal of the selection comes from the commit, which knows that its head is current.
+            if let Ok(Some(_)) = stored.head.select_restore_point(name, selector, &[]) {
+                let selection = self.retention.select_snapshot(name, &stored, selector, context);
                 let marker = self.catalog.store_marker(name, &stored.head, context);
-                let (record, ()) = try_join(record, marker).await?;
-                let record = record.unseal(&self.key_ring).await?;
-                snapshot = Some((point, self.renew_segment_ids(record.head.get_contents(name)?)));
+                let (selection, ()) = try_join(selection, marker).await?;
+                if let Some((point, record)) = selection.record {
+                    let mut contents = self.renew_segment_ids(record.head.get_contents(name)?);
+                    selection.last_key.into_iter().for_each(|key| contents.set_key(key));
+                    snapshot = Some((point, contents));
+                }
+                unstored = selection.unstored;
             }
-            Ok(Restore { selector, snapshot, incarnation: stored.head.log.incarnation })
+            Ok(Restore { selector, snapshot, unstored, incarnation: stored.head.log.incarnation })
         };
         self.committer.commit_write(&namespace, &options, context, prepare).await
     }
@@ -62,6 +65,8 @@ struct Restore {
     selector: SnapshotSelector,
     /// The selected restore point and its contents.
     snapshot: Option<(RestorePoint, Contents)>,
+    /// The restore points that the selection has passed over.
+    unstored: Vec<RestorePoint>,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
 }
@@ -76,7 +81,7 @@ impl Mutation for Restore {
         // A restore point of the replaced head is added only at the end of the group.
         let base = scope.namespace.get_cached_head().stored;
         let is_changed = base.head.log.snapshot_version != head.log.snapshot_version;
-        let selected = base.head.select_restore_point(name, self.selector)?;
+        let selected = base.head.select_restore_point(name, self.selector, &self.unstored)?;
         if is_changed && selected.is_none() {
             return Err(CommitError::Stale);
         }

@@ -210,6 +210,15 @@ impl Namespace {
         }
     }
 
+    /// Replaces the cached head, if it is still `known`, by a head of any sequence that was read later.
+    pub(crate) fn replace_lost_head(&self, known: &Arc<StoredHead>, stored: &Arc<StoredHead>) {
+        let mut cached = self.cached.lock();
+        if Arc::ptr_eq(&cached.stored, known) {
+            self.unknown_sequence.fetch_min(stored.head.log.sequence + 1, Ordering::SeqCst);
+            self.replace_head(&mut cached, stored.clone());
+        }
+    }
+
     /// Replaces the cached head by its decrypted form `unsealed`, if it is still `sealed`.
     pub(crate) fn install_unsealed_head(
         &self,

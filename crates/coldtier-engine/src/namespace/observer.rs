@@ -51,19 +51,3 @@ impl MaintenanceNotifier {
         }
     }
 }
-
-impl Namespace {
-    /// Replaces the cached head, if it is still `known`, by a head of any sequence that was read later.
-    pub(crate) fn replace_lost_head(
-        &self,
-        known: &std::sync::Arc<crate::head::StoredHead>,
-        stored: &std::sync::Arc<crate::head::StoredHead>,
-    ) {
-        let mut cached = self.cached.lock();
-        if std::sync::Arc::ptr_eq(&cached.stored, known) {
-            self.unknown_sequence
-                .fetch_min(stored.head.log.sequence + 1, std::sync::atomic::Ordering::SeqCst);
-            self.replace_head(&mut cached, stored.clone());
-        }
-    }
-}

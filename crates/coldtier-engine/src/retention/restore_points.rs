@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use coldtier_storage::{GetOutcome, RequestContext, Storage};
+use coldtier_storage::{GetOutcome, RequestContext, Storage, StorageError};
 use futures::future::try_join_all;
 
 use super::Retention;
 use crate::head::{Head, RestorePoint, StoredHead};
+use crate::key_ring::{KeyRing, NamespaceKey};
 use crate::{
     EngineError, NamespaceName, RestorePointList, RestorePointMetadata, RestorePointReason, Result,
     SnapshotSelector,
@@ -25,7 +26,7 @@ pub(crate) async fn read_record(
     for _ in 0..2 {
         let GetOutcome::Found { bytes, etag } = storage.get_object(&key, None, context).await?
         else {
-            return Err(EngineError::NoRestorePoint(SnapshotSelector::Version(version)));
+            return Err(StorageError::NotFound { key }.into());
         };
         reason = match Head::decode(name, &bytes, &[]) {
             Ok(head) if head.log.snapshot_version == version && head.contents.is_some() => {
@@ -38,7 +39,95 @@ pub(crate) async fn read_record(
     Err(EngineError::CorruptHead { key, reason })
 }
 
+/// The result of [`select_snapshot`].
+#[derive(Default)]
+pub(crate) struct SnapshotSelection {
+    /// The restore point and its decrypted record, or `None` for the current snapshot.
+    pub(crate) record: Option<(RestorePoint, Arc<StoredHead>)>,
+    /// The newer periodic points that lack their record.
+    pub(crate) unstored: Vec<RestorePoint>,
+    /// The key that the namespace had at its latest deletion after an encrypted snapshot.
+    pub(crate) last_key: Option<NamespaceKey>,
+}
+
+/// Reads the snapshot that `selector` names in `head`, which belongs to namespace `name` in `storage`.
+/// A key that has replaced the snapshot's own must be usable too, also after a deletion.
+pub(crate) async fn select_snapshot(
+    storage: &Storage,
+    key_ring: &Arc<KeyRing>,
+    name: &NamespaceName,
+    head: &Head,
+    selector: SnapshotSelector,
+    context: &RequestContext,
+) -> Result<SnapshotSelection> {
+    let (table, mut selection) = (head.log.get_restore_points(), SnapshotSelection::default());
+    while let Some(point) = head.select_restore_point(name, selector, &selection.unstored)? {
+        let record = match read_record(storage, name, &point, context).await {
+            Err(EngineError::Storage(StorageError::NotFound { .. }))
+                if table.may_lack_record(&point.get_record()) =>
+            {
+                selection.unstored.push(point);
+                continue;
+            }
+            result => result?.unseal(key_ring).await?,
+        };
+        for deletion in
+            table.list_later_deletions(&point).into_iter().filter(|_| record.head.is_encrypted())
+        {
+            let last = match deletion == point {
+                true => record.clone(),
+                false => {
+                    read_record(storage, name, &deletion, context).await?.unseal(key_ring).await?
+                }
+            };
+            selection.last_key = last.head.get_key().or(selection.last_key);
+        }
+        selection.record = Some((point, record));
+        break;
+    }
+    Ok(selection)
+}
+
 impl Retention {
+    /// Like [`select_snapshot`] in this store, where a purge or an expiry may have outdated `current`.
+    pub(crate) async fn select_snapshot(
+        &self,
+        name: &NamespaceName,
+        current: &Arc<StoredHead>,
+        selector: SnapshotSelector,
+        context: &RequestContext,
+    ) -> Result<SnapshotSelection> {
+        let (namespace, mut stored) = (self.registry.open_namespace(name), current.clone());
+        loop {
+            match select_snapshot(
+                &self.storage,
+                &self.key_ring,
+                name,
+                &stored.head,
+                selector,
+                context,
+            )
+            .await
+            {
+                Err(error) => {
+                    if !self
+                        .head_cache
+                        .reload_if_collected(&namespace, &stored, &error, context)
+                        .await?
+                    {
+                        return Err(error);
+                    }
+                    stored = namespace.get_cached_head().stored;
+                }
+                // The caller has another current snapshot.
+                Ok(SnapshotSelection { record: None, .. }) if !Arc::ptr_eq(&stored, current) => {
+                    return Err(EngineError::NoRestorePoint(selector));
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Implements [`crate::Engine::list_restore_points`].
     pub(crate) async fn list_restore_points(
         &self,
@@ -83,12 +172,7 @@ impl Retention {
     ) -> Result<Arc<StoredHead>> {
         // After a rotation, the current key also governs the earlier snapshots.
         current.head.check_key()?;
-        match current.head.select_restore_point(name, selector)? {
-            Some(point) => {
-                let record = read_record(&self.storage, name, &point, context).await?;
-                Ok(record.unseal(&self.key_ring).await?)
-            }
-            None => Ok(current.clone()),
-        }
+        let selection = self.select_snapshot(name, current, selector, context).await?;
+        Ok(selection.record.map_or_else(|| current.clone(), |(_, record)| record))
     }
 }

@@ -1,5 +1,7 @@
 //! Restore points: their creation, cost, use and expiry.
 
+mod undo;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -184,7 +186,7 @@ async fn no_series_of_writes_removes_a_restore_point() {
         node.write_rows(create_upsert(0..1)).await.unwrap();
         node.delete_namespace().await.unwrap();
     }
-    assert_eq!(node.list_points().await.len(), 128);
+    assert_eq!(node.list_points().await.len(), 201);
     node.collect_all_garbage().await;
     node.restore_version(version).await.unwrap();
     node.assert_ids(0..3010).await;
@@ -272,6 +274,9 @@ async fn cluster_that_writes_format_version_3_has_no_restore_points() {
     node.write_rows(create_delete(0..1000)).await.unwrap();
     let list = node.engine.list_restore_points(&node.name).await.unwrap();
     assert_eq!((list.is_enabled, list.restore_points.len()), (false, 0));
+    let mode = CloneMode::BranchAsOf(SnapshotSelector::Version(list.snapshot_version));
+    let result = node.select_namespace("branch").clone_namespace(&node, mode).await;
+    assert!(matches!(result, Err(EngineError::InvalidRequest(_))), "{result:?}");
 
     node.set_write_version(FormatVersion::V4);
     let version = node.delete_namespace().await.unwrap().snapshot_version - 1;

@@ -82,6 +82,7 @@ async fn execute_request(
     let started_at = api.runtime.now();
     let route: &Route = get_extension(parts)?;
     let ticket: &Arc<Ticket> = get_extension(parts)?;
+    check_parameter_names(route, parts.uri.query().unwrap_or_default())?;
     let decode = api.bodies.decode_body(&parts.headers, body, route, ticket);
     let body = match (route, parts.extensions.get()) {
         (Route::Namespace(name, NamespaceOperation::Write), Some(options)) => {
@@ -163,6 +164,37 @@ fn dispatch_operation<'a>(
         WarmCache => namespace::warm_cache(scope.api, name).boxed(),
         Inspect => namespace::inspect_namespace(scope.api, name).boxed(),
     }
+}
+
+/// Refuses a parameter in `query` that changes the meaning of another route, and that `route` would
+/// ignore. The SDKs add others, such as `stainless_overload`.
+fn check_parameter_names(route: &Route, query: &str) -> Result<()> {
+    use NamespaceOperation::{Query, QuerySnapshot};
+    use Route::*;
+    let parameters: Vec<(String, String)> = serde_urlencoded::from_str(query).unwrap_or_default();
+    for (name, _) in parameters {
+        let (is_used, expected_route) = match &*name {
+            "as_of" => (
+                matches!(route, Namespace(_, Query) | QueryNamespaces),
+                "query, or a field of a branch or a restore",
+            ),
+            "snapshot_version" => (matches!(route, Namespace(_, QuerySnapshot)), "query_snapshot"),
+            "from_backup" | "partition" => {
+                (matches!(route, ListStoredNamespaces), "stored-namespaces")
+            }
+            "cursor" | "page_size" => (matches!(route, ListNamespaces), "namespaces"),
+            "prefix" => (
+                matches!(route, ListNamespaces | ListStoredNamespaces | GetUsage),
+                "namespaces or usage",
+            ),
+            _ => continue,
+        };
+        if !is_used {
+            let message = format_args!("the parameter {name} requires the route {expected_route}");
+            return Err(ApiError::reject_value(message));
+        }
+    }
+    Ok(())
 }
 
 /// Returns an extension that an earlier layer must have inserted.

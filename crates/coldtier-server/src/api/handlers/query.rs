@@ -58,17 +58,6 @@ pub(super) async fn execute_query(
     name: Option<&NamespaceName>,
     pinned_version: Option<u64>,
 ) -> Result<Vec<u8>> {
-    if pinned_version.is_none()
-        && scope
-            .parts
-            .uri
-            .query()
-            .is_some_and(|query| query.split('&').any(|pair| pair.starts_with("snapshot_version=")))
-    {
-        return Err(ApiError::reject_value(
-            "the parameter snapshot_version requires the route query_snapshot",
-        ));
-    }
     let selector = match scope.parts.uri.query() {
         Some(_) if pinned_version.is_none() => scope.parse_parameters::<QueryParameters>()?.as_of,
         _ => None,
@@ -98,7 +87,15 @@ pub(super) async fn execute_query(
             api.engine.query_visible_rows(name, request, row_filter, consistency).await?
         }
         (None, Some(name), Some(AsOf(selector))) if row_filter.is_none() => {
-            Box::pin(api.engine.query_restore_point(name, request, selector)).await?
+            let outcome = Box::pin(api.engine.query_restore_point(name, request, selector)).await?;
+            let (requested, selected) =
+                (consistency.min_snapshot_version, outcome.snapshot_version);
+            if selected < requested {
+                return Err(ApiError::reject_value(format_args!(
+                    "min_snapshot_version {requested} is above snapshot_version {selected} of as_of"
+                )));
+            }
+            outcome
         }
         (Some(targets), _, None) if pinned_version.is_none() => {
             let union = Box::pin(execute_union(scope, targets, request, consistency)).await?;

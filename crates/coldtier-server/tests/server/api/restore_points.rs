@@ -40,6 +40,28 @@ async fn deleted_namespace_is_queried_branched_and_restored_by_version_and_time(
 }
 
 #[tokio::test(start_paused = true)]
+async fn route_refuses_a_parameter_that_it_would_ignore() {
+    let node = TestNode::start_with_documents().await;
+    node.post(NAMESPACE_PATH, json!({"deletes": [1, 2, 3]})).await.expect_json();
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 10});
+    for (path, body) in [
+        ("branch?as_of=1", json!({"branch_from_namespace": "documents"})),
+        ("documents/pin_snapshot?as%5Fof=1", json!({})),
+        ("documents/explain_query?as_of=1", query.clone()),
+        ("documents/query_snapshot?snapshot_version=2&as_of=1", query.clone()),
+        ("documents/pin_snapshot?snapshot_version=1", json!({})),
+        ("documents/restore?from_backup=true", json!({"as_of": 1})),
+    ] {
+        node.post(&format!("/v2/namespaces/{path}"), body).await.assert_error(400, "the parameter");
+    }
+    node.get("/v2/namespaces/documents/metadata?as_of=1").await.assert_error(400, "as_of");
+    let mut query = query;
+    query["consistency"] = json!({"min_snapshot_version": 2});
+    let response = node.post(&format!("{QUERY_PATH}?as_of=1"), query).await;
+    response.assert_error(400, "min_snapshot_version 2");
+}
+
+#[tokio::test(start_paused = true)]
 async fn invalid_selection_changes_nothing() {
     let node = TestNode::start_with_documents().await;
     let query = json!({"rank_by": ["id", "asc"], "top_k": 10});

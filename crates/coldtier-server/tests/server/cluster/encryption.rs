@@ -1,5 +1,7 @@
 //! Encrypted namespaces, with a key service in memory. Durations are virtual.
 
+mod restores;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;

@@ -173,7 +173,10 @@ async fn node_erases_the_rows_of_a_purge_that_it_missed_while_paused_or_down() {
 #[tokio::test(start_paused = true)]
 async fn purge_asks_the_owner_of_a_branch_for_its_pins() {
     for is_pinned in [false, true] {
-        let cluster = TestCluster::start_configured(2, |config| config.engine.tail_bytes = 1).await;
+        let cluster = TestCluster::start_configured(2, |config| {
+            (config.engine.tail_bytes, config.engine.restore_point_retention) = (1, Duration::ZERO);
+        })
+        .await;
         let names = [0, 1].map(|index| cluster.find_namespace(index));
         let [source, branch] = [0, 1].map(|index| cluster.create_client(0, &names[index]));
         source.write_value(1).await.unwrap();
@@ -325,6 +328,7 @@ async fn start_cluster_with_slow_copies() -> (TestCluster, [String; 2]) {
     let cluster = TestCluster::start_configured(2, |config| {
         config.engine.tail_bytes = 1;
         config.engine.garbage_grace_period = Duration::from_secs(2);
+        config.engine.restore_point_retention = Duration::ZERO;
     })
     .await;
     let names = [0, 1].map(|index| cluster.find_namespace(index));

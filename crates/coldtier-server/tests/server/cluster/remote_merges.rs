@@ -22,6 +22,7 @@ async fn start_cluster() -> (TestCluster, String, Client) {
         config.engine.segment_row_count_max = 1000;
         config.engine.delegated_merge_bytes_min = 0;
         config.engine.garbage_grace_period = Duration::from_secs(1);
+        config.engine.restore_point_retention = Duration::ZERO;
     })
     .await;
     let name = cluster.find_namespace(0);

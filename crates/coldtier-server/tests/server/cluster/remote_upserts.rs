@@ -23,6 +23,7 @@ async fn start_cluster(write_count_min: u64) -> (TestCluster, String, Client) {
         config.engine.delegated_body_bytes_min = 1000;
         config.engine.delegating_write_count_min = write_count_min;
         config.engine.garbage_grace_period = Duration::from_secs(1);
+        config.engine.restore_point_retention = Duration::ZERO;
     })
     .await;
     let name = cluster.find_namespace(0);
