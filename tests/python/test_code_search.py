@@ -2,6 +2,7 @@
 
 import os
 import re
+import sys
 import zlib
 from pathlib import Path
 from unittest.mock import Mock, call
@@ -240,3 +241,49 @@ def test_edits_are_searched_with_the_current_base_and_other_repositories(
     assert sync_and_search() == kept | {(namespace_name, "edited.py")}
     checkout.run_git(tmp_path, "checkout", ".")
     assert sync_and_search() == kept | {(base_name, "edited.py"), (base_name, "removed.py")}
+
+
+def create_repository(root: Path, *paths: str) -> None:
+    root.mkdir(exist_ok=True)
+    for path in paths:
+        (root / path).write_text("text")
+    commit = ["-c", "user.name=a", "-c", "user.email=a@example.invalid", "commit", "--message=a"]
+    for arguments in (["init"], ["add", "--all"], commit):
+        checkout.run_git(root, *arguments)
+
+
+def test_edited_file_that_git_ignores_is_a_tombstone(tmp_path: Path) -> None:
+    create_repository(tmp_path, ".env", "untracked.py")
+    checkout.run_git(tmp_path, "rm", "--cached", ".env", "untracked.py")
+    (tmp_path / ".gitignore").write_text(".env")
+    (tmp_path / ".env").write_text("PASSWORD=confidential")
+    texts = {file.path: file.text for file in checkout.read_edited_files(tmp_path, "HEAD")}
+    assert texts == {".env": "", ".gitignore": ".env", "untracked.py": "text"}
+
+
+def test_new_file_without_text_needs_no_tombstone(tmp_path: Path) -> None:
+    create_repository(tmp_path, "committed")
+    for path in ["committed", "staged", "untracked"]:
+        (tmp_path / path).write_text("\0")
+    checkout.run_git(tmp_path, "add", "staged")
+    expected = [checkout.SourceFile("committed", "")]
+    assert list(checkout.read_edited_files(tmp_path, "HEAD")) == expected
+
+
+def test_checkouts_with_one_path_have_their_own_namespaces(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for module in ["platformdirs", "tqdm"]:
+        monkeypatch.setitem(sys.modules, module, Mock())
+    from code_search.cli import derive_namespace_name
+
+    root, names = tmp_path / "workspace", set()
+    for machine in ["first", "second"]:
+        create_repository(root, "main.py")
+        checkout.run_git(root, "worktree", "add", "linked/workspace")
+        for directory in [root, root / "linked/workspace"]:
+            name = derive_namespace_name(directory)
+            assert derive_namespace_name(directory) == name
+            names.add(name)
+        root.rename(tmp_path / machine)
+    assert len(names) == 4

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import re
+import secrets
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ CHUNK_CHARACTERS_MAX = 800
 CHUNK_CHARACTERS_MIN = 400
 # In a git hook, these describe the outer repository.
 REPOSITORY_VARIABLES = ("GIT_DIR", "GIT_COMMON_DIR", "GIT_INDEX_FILE", "GIT_WORK_TREE")
+CLONE_ID_SETTING = "code-search.cloneId"
 
 
 class CheckoutError(Exception):
@@ -69,6 +71,16 @@ def find_checkout_root(directory: Path) -> Path:
     return Path(run_git(directory, "rev-parse", "--show-toplevel").rstrip("\n"))
 
 
+def get_or_create_clone_id(root: Path) -> str:
+    """Returns a random id from the repository's local configuration, which no clone inherits."""
+    options = ["config", "--local"]
+    clone_id = run_git(root, *options, "--default=", "--get", CLONE_ID_SETTING).strip()
+    if not clone_id:
+        clone_id = secrets.token_hex(16)
+        run_git(root, *options, CLONE_ID_SETTING, clone_id)
+    return clone_id
+
+
 def resolve_path(root: Path, directory: Path, path: str) -> str | None:
     """Converts `path`, which starts at `directory`, to a glob from `root`; `None` for `root`."""
     resolved_path = (directory / path).resolve()
@@ -90,11 +102,23 @@ def read_source_files(root: Path) -> Iterator[SourceFile]:
 
 
 def read_edited_files(root: Path, commit: str) -> Iterator[SourceFile]:
-    """Yields the files that differ from `commit`. A deleted or skipped one has no text."""
-    changed = run_git(root, "diff", "-z", "--name-only", "--no-renames", commit, "--")
-    untracked = run_git(root, "ls-files", "-z", "--others", "--exclude-standard")
-    for path in sorted(set(filter(None, (changed + untracked).split("\0")))):
-        yield read_source_file(root, path) or SourceFile(escape_path(path), "")
+    """Yields the files that differ from `commit`.
+
+    A file of `commit` that is now deleted, ignored or skipped has no text.
+    """
+
+    def list_changes(diff_filter: str) -> set[str]:
+        options = ["-z", "--name-only", "--no-renames", f"--diff-filter={diff_filter}"]
+        return set(run_git(root, "diff", *options, commit, "--").split("\0"))
+
+    added_paths, committed_paths = list_changes("A"), list_changes("a")
+    untracked = run_git(root, "ls-files", "-z", "--others", "--exclude-standard").split("\0")
+    readable_paths = set(list_paths(root))
+    for path in sorted(filter(None, added_paths.union(committed_paths, untracked))):
+        if path in readable_paths and (file := read_source_file(root, path)):
+            yield file
+        elif path in committed_paths:
+            yield SourceFile(escape_path(path), "")
 
 
 def list_paths(root: Path, is_in_submodule: bool = False) -> Iterator[str]:

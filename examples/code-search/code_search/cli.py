@@ -29,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     common = argparse.ArgumentParser(add_help=False, argument_default=argparse.SUPPRESS)
     common.add_argument("-C", dest="directory", type=Path, help="the git checkout [default: .]")
     common.add_argument("--url", help=f"any node [default: $COLDTIER_URL or {DEFAULT_URL}]")
-    common.add_argument("--namespace", help="[default: derived from the checkout's path]")
+    common.add_argument("--namespace", help="[default: one for each checkout]")
     common.add_argument(
         "--base", help="a namespace of the main branch, on which the edits are laid"
     )
@@ -80,9 +80,10 @@ def format_count(count: int, noun: str) -> str:
 
 
 def derive_namespace_name(root: Path) -> str:
-    """Includes a hash of `root`, so that checkouts with one name do not overwrite each other."""
+    """The clone id separates machines that use one path, and `root` the worktrees of a clone."""
     name = re.sub(r"[^A-Za-z0-9_.-]", "_", root.name)[:100]
-    return f"code-{name}-{hashlib.sha256(bytes(root)).hexdigest()[:8]}"
+    identity = checkout.get_or_create_clone_id(root).encode() + bytes(root)
+    return f"code-{name}-{hashlib.sha256(identity).hexdigest()[:16]}"
 
 
 def sync_files(namespace: Namespace, files: Iterable[checkout.SourceFile]) -> None:
