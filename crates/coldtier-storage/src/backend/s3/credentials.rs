@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use object_store::aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
 use object_store::{CredentialProvider, StaticCredentialProvider};
 use tokio::sync::watch;
 
@@ -40,13 +40,33 @@ pub(crate) fn create_provider(config: &S3Config) -> object_store::Result<AwsCred
                 token: session_token,
             })))
         }
-        // A separate client, so that the metadata service's statuses are not taken for the store's.
         S3Credentials::Instance => {
-            let builder = AmazonS3Builder::from_env().with_region(&config.region);
-            let client = builder.with_bucket_name(&config.bucket).build()?;
-            Ok(Arc::new(BackgroundProvider::start(client.credentials().clone())))
+            let variables = std::env::vars_os().filter_map(|(name, value)| {
+                Some((name.into_string().ok()?, value.into_string().ok()?))
+            });
+            let source = create_role_provider(&config.region, &config.bucket, variables)?;
+            Ok(Arc::new(BackgroundProvider::start(source)))
         }
     }
+}
+
+/// Returns the provider that the environment `variables` select, without a request. Unlike
+/// `AmazonS3Builder::from_env`, it ignores static keys, which the library prefers to any role.
+fn create_role_provider(
+    region: &str,
+    bucket: &str,
+    variables: impl Iterator<Item = (String, String)>,
+) -> object_store::Result<AwsCredentialProvider> {
+    use AmazonS3ConfigKey::{AccessKeyId, SecretAccessKey, Token};
+    // A separate client, so that the metadata service's statuses are not taken for the store's.
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in variables.filter(|(name, _)| name.starts_with("AWS_")) {
+        match name.to_ascii_lowercase().parse() {
+            Ok(AccessKeyId | SecretAccessKey | Token) | Err(_) => {}
+            Ok(key) => builder = builder.with_config(key, value),
+        }
+    }
+    Ok(builder.with_region(region).with_bucket_name(bucket).build()?.credentials().clone())
 }
 
 /// Holds the latest keys of a provider that a background task polls. The library's own providers
@@ -134,6 +154,25 @@ mod tests {
                     Err(object_store::Error::Generic { store: "S3", source: "status 500".into() })
                 }
                 Behavior::Hang => std::future::pending().await,
+            }
+        }
+    }
+
+    /// It only describes each provider. Asking one for its keys would send a request.
+    #[test]
+    fn role_is_used_although_static_keys_are_set() {
+        let static_keys = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"];
+        for (role_variables, expected) in [
+            (&[][..], "InstanceCredentialProvider"),
+            (&["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"], "WebIdentityProvider"),
+            (&["AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"], "TaskCredentialProvider"),
+        ] {
+            for key_count in (0..=static_keys.len()).rev() {
+                let names = static_keys[..key_count].iter().chain(role_variables);
+                let variables = names.map(|name| (name.to_string(), "value".to_owned()));
+                let provider = create_role_provider("us-east-1", "bucket", variables).unwrap();
+                let description = format!("{provider:?}");
+                assert!(description.contains(expected), "{description} is no {expected}");
             }
         }
     }
