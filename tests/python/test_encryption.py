@@ -241,3 +241,18 @@ def test_invalid_key_file_prevents_the_start_and_is_not_quoted(tmp_path: Path) -
     )
     assert result.returncode != 0
     assert '"acme" is not 32 bytes' in result.stderr and "c2hvcnQ" not in result.stderr
+
+
+@pytest.mark.parametrize("file_name", ["rows.parquet", "rows.jsonl"])
+def test_export_is_imported_with_its_key(
+    deployment: Deployment, namespace_name: str, tmp_path: Path, file_name: str
+) -> None:
+    source, copy, existing = (f"{namespace_name}-{suffix}" for suffix in "abc")
+    deployment.open_namespace(source).write(upsert_rows=[{"id": 1}], encryption=KMS_KEY)
+    deployment.open_namespace(existing).write(upsert_rows=[{"id": 2}])
+    path, schema_path = tmp_path / file_name, tmp_path / "schema.json"
+    deployment.cluster.run_command("export", source, path, f"--schema-output={schema_path}")
+    options = [f"--schema-file={schema_path}"] if file_name == "rows.jsonl" else []
+    for name, expected in [(copy, KMS_KEY), (existing, {"mode": "default"})]:
+        deployment.cluster.run_command("import", name, path, *options)
+        assert deployment.open_namespace(name).metadata().to_dict()["encryption"] == expected

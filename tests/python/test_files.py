@@ -49,10 +49,11 @@ def test_parquet_logical_types_are_kept(
     pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "input.parquet")
     cluster.run_command("import", namespace_name, tmp_path / "input.parquet")
     cluster.run_command("export", namespace_name, tmp_path / "output.jsonl")
+    digit_count, suffix = {"ms": 3, "us": 6, "ns": 9}[unit], "Z" if zone else ""
     assert json.loads((tmp_path / "output.jsonl").read_text()) == {
         "id": str(row_id),
-        "time": "2024-01-02T03:04:05.678Z",
-        "times": ["1969-12-31T23:59:59.999Z"],
+        "time": f"2024-01-02T03:04:05.{'678':0<{digit_count}}{suffix}",
+        "times": [f"1969-12-31T23:59:59.{'9' * digit_count}{suffix}"],
     }
 
 

@@ -3,68 +3,16 @@
 import base64
 import json
 import struct
-import subprocess
-from dataclasses import dataclass
 from decimal import Decimal
-from pathlib import Path
 from typing import Any
 
 import pyarrow
-import pyarrow.parquet
 import pytest
-from conftest import BINARY, Cluster
-from turbopuffer import NotFoundError
-from turbopuffer.lib.namespace import Namespace
+from import_support import Importer, Rows
+
+pytest_plugins = ["import_support"]
 
 VECTOR = [0.5, -0.25, 0.125, 3.0]
-Rows = list[dict[str, Any]]
-
-
-@dataclass(frozen=True)
-class Importer:
-    url: str
-    namespace: Namespace
-    namespace_name: str
-    directory: Path
-
-    def run_import(self, rows: Rows | pyarrow.Table, *options: str) -> tuple[int, str]:
-        """Imports each row with a write of its own. JSON Lines arrive on standard input."""
-        path, text = str(self.directory / "rows.parquet"), ""
-        if isinstance(rows, list):
-            path, text = "-", "\n".join(json.dumps({"id": id} | row) for id, row in enumerate(rows))
-        else:
-            pyarrow.parquet.write_table(rows.append_column("id", [range(len(rows))]), path)
-        command = [str(BINARY), "import", self.namespace_name, path, f"--url={self.url}", *options]
-        result = subprocess.run(
-            [*command, "--batch-size=1"], input=text, capture_output=True, text=True
-        )
-        return result.returncode, result.stderr
-
-    def import_column(
-        self, rows: Rows | pyarrow.Table, name: str, *options: str
-    ) -> tuple[str, Any]:
-        """Returns the stored type and values of the attribute `name`."""
-        exit_status, messages = self.run_import(rows, *options)
-        assert exit_status == 0, messages
-        command = [str(BINARY), "export", self.namespace_name, f"--url={self.url}"]
-        values = [
-            json.loads(line).get(name) for line in subprocess.check_output(command).splitlines()
-        ]
-        return str(self.namespace.schema()[name].type), values
-
-    def get_refusal(self, rows: Rows | pyarrow.Table, *options: str) -> str:
-        exit_status, messages = self.run_import(rows, *options)
-        assert exit_status == 1, messages
-        with pytest.raises(NotFoundError):
-            self.namespace.schema()
-        return messages
-
-
-@pytest.fixture
-def importer(
-    cluster: Cluster, namespace: Namespace, namespace_name: str, tmp_path: Path
-) -> Importer:
-    return Importer(cluster.node_urls[0], namespace, namespace_name, tmp_path)
 
 
 def create_table(name: str, values: list[Any], value_type: pyarrow.DataType) -> pyarrow.Table:

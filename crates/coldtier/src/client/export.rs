@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use coldtier_index::model::limits::RESULT_BYTES_MAX;
 use reqwest::StatusCode;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -14,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::api::{ApiClient, ApiError, ConnectionArgs, parse_response};
 use super::compression::Compression;
-use super::format::{FileFormat, MISSING_VECTORS_SETTING, STANDARD_STREAM};
+use super::format::{ENCRYPTION_SETTING, FileFormat, MISSING_VECTORS_SETTING, STANDARD_STREAM};
 use super::output_file::{OutputFile, resolve_regular_file};
 use super::parquet_writer::ParquetWriter;
 use super::{create_progress_bar, parse_json, print_notice};
@@ -107,6 +108,9 @@ async fn write_rows(
     output: &File,
 ) -> Result<Value> {
     let mut schema = metadata.get("restore_schema").unwrap_or(&metadata["schema"]).clone();
+    if metadata["encryption"]["key_name"].is_string() && schema["id"].is_object() {
+        schema["id"][ENCRYPTION_SETTING] = metadata["encryption"].clone();
+    }
     let attributes = schema.as_object().into_iter().flatten();
     let vector_names = attributes.filter(|(_, options)| options["ann"].is_object());
     let vector_names = Vec::from_iter(vector_names.map(|(name, _)| name.clone()));
@@ -166,6 +170,12 @@ async fn fetch_page(
     }
 }
 
+/// Undoes the halving of [`fetch_page`] after the large rows, while twice the page is far from the limit.
+fn compute_next_page_size(row_count: usize, byte_count: usize) -> usize {
+    let factor = if byte_count <= RESULT_BYTES_MAX / 8 { 2 } else { 1 };
+    (row_count * factor).min(PAGE_ROW_COUNT)
+}
+
 /// Visits the rows of the pinned snapshot that `metadata` describes, in order of id.
 async fn scan_pages(
     client: &ApiClient,
@@ -190,6 +200,7 @@ async fn scan_pages(
         progress_bar.set_message(format!("{} rows", progress_bar.position()));
         let Some(last_row) = rows.last().filter(|_| query["top_k"] == rows.len()) else { break };
         query["filters"] = json!(["id", "Gt", parse_json(last_row.get())?["id"]]);
+        query["top_k"] = json!(compute_next_page_size(rows.len(), body.len()));
     }
     let row_count = progress_bar.position();
     progress_bar.finish_and_clear();
@@ -197,4 +208,17 @@ async fn scan_pages(
         "Exported {row_count} rows of {namespace} at snapshot_version {snapshot_version}."
     ));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn page_size_recovers_after_large_rows() {
+        assert_eq!(compute_next_page_size(7, RESULT_BYTES_MAX / 2), 7);
+        let row_count =
+            (0..11).fold(1, |row_count, _| compute_next_page_size(row_count, row_count * 1000));
+        assert_eq!(row_count, PAGE_ROW_COUNT);
+    }
 }

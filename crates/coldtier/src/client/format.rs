@@ -8,6 +8,8 @@ pub(super) const STANDARD_STREAM: &str = "-";
 pub(super) const SCHEMA_METADATA_KEY: &str = "coldtier.schema";
 /// In an exported schema, marks a vector column that some rows lack.
 pub(super) const MISSING_VECTORS_SETTING: &str = "allow_missing_vectors";
+/// In an exported schema, the setting of `id` that holds the `encryption` of the namespace.
+pub(super) const ENCRYPTION_SETTING: &str = "encryption";
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub(super) enum FileFormat {

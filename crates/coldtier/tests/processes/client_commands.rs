@@ -166,7 +166,7 @@ async fn imports_nested_and_decimal_parquet_columns() {
     shell.get_output("import rows rows.parquet --skip-column score --vector-column point");
     let expected = json!({
         "id": 12, "point": [1.0, 0.5], "price": -0.05, "opens": "09:30:00", "labels": r#"{"a":1}"#,
-        "meta.path": "a.rs", "meta.edit.time": "2023-11-14T22:13:20.000Z",
+        "meta.path": "a.rs", "meta.edit.time": "2023-11-14T22:13:20.000000000",
         "spans": r#"[{"end":2,"start":1}]"#,
     });
     assert_eq!(shell.export_rows("rows"), [expected]);

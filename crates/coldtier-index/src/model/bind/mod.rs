@@ -32,6 +32,7 @@ pub(crate) use expression::bind_comparison;
 pub use number::find_inexact_integer;
 pub use query::{bind_filter, bind_query};
 pub use vacuous_filter::check_token_filter;
+pub use value::{coerce_id, coerce_scalar};
 pub use vector::{decode_base64_vector, read_vector_elements};
 pub use write::{bind_write, bind_write_and_free_upserts, check_patched_document};
 
@@ -44,7 +45,7 @@ fn add_context(error: IndexError, context: impl Display) -> IndexError {
 }
 
 /// Checks an attribute name or a label.
-fn check_name(name: &str) -> Result<()> {
+pub fn check_name(name: &str) -> Result<()> {
     if name.is_empty() || name.len() > NAME_BYTES_MAX || name.starts_with('$') {
         let name = quote_text(name);
         reject!("invalid name {name}, expected 1 to {NAME_BYTES_MAX} bytes and no leading $");

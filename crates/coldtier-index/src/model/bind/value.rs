@@ -21,7 +21,8 @@ const EXACT_FLOAT_BOUND: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 const EPOCH_MILLISECONDS: [RangeInclusive<i64>; 2] =
     [-62_135_596_800_000..=-100_000_000_000, 100_000_000_000..=253_402_300_799_999];
 
-pub(super) fn coerce_id(value: &Value, id_type: ScalarType) -> Result<Id> {
+/// Converts `value` to an id of `id_type`.
+pub fn coerce_id(value: &Value, id_type: ScalarType) -> Result<Id> {
     match convert_scalar(value, id_type) {
         Some(Value::Uint(id)) => Ok(Id::Uint(id)),
         Some(Value::Uuid(id)) => Ok(Id::Uuid(id)),
@@ -34,7 +35,7 @@ pub(super) fn coerce_id(value: &Value, id_type: ScalarType) -> Result<Id> {
 }
 
 /// Converts a value that is not null to `scalar_type`.
-pub(super) fn coerce_scalar(value: &Value, scalar_type: ScalarType) -> Result<Value> {
+pub fn coerce_scalar(value: &Value, scalar_type: ScalarType) -> Result<Value> {
     match convert_scalar(value, scalar_type) {
         Some(value) => Ok(value),
         None if scalar_type == ScalarType::Datetime => {

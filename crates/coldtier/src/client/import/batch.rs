@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use serde_json::Value;
+use twox_hash::XxHash3_64;
 
 use super::mapping::MappedRow;
 use crate::client::api::get_api_error;
@@ -45,11 +46,12 @@ impl Batch {
         ((self.byte_count + row.json.len()) as u64) < batch_bytes
     }
 
-    fn add_row(&mut self, row: MappedRow, has_uuids: bool) {
+    fn add_row(&mut self, mut row: MappedRow, has_uuids: bool) {
         self.row_count += 1;
         self.byte_count += row.json.len() + 1;
-        let index =
-            *self.indexes_by_id.entry(normalize_id(&row.id, has_uuids)).or_insert(self.rows.len());
+        let id = normalize_id(&row.id, has_uuids);
+        row.id_hash = XxHash3_64::oneshot(id.to_string().as_bytes());
+        let index = *self.indexes_by_id.entry(id).or_insert(self.rows.len());
         match self.rows.get_mut(index) {
             Some(previous_row) => *previous_row = row,
             None => self.rows.push(row),

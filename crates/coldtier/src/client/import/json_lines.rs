@@ -1,15 +1,15 @@
 //! Reading JSON Lines.
 
-use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use coldtier_server::api::{BODY_BYTES_MAX, replace_lone_surrogates};
 use serde::Deserializer;
-use serde::de::{MapAccess, Visitor};
-use serde_json::value::RawValue;
 
+use super::json_objects::{MemberVisitor, OBJECT_DEPTH_MAX, convert_object, remove_skipped_fields};
+use super::read_options::ReadOptions;
 use super::row::{Cell, Rows, SourceRow};
 use crate::client::compression::Compression;
 
@@ -17,26 +17,24 @@ use crate::client::compression::Compression;
 /// into memory.
 const LINE_LENGTH_MAX: u64 = 2 * BODY_BYTES_MAX as u64;
 const READ_BUFFER_BYTES: usize = 256 << 10;
-/// Bounds the recursion. The name of a deeper field would exceed the limit of a node.
-const OBJECT_DEPTH_MAX: usize = 128;
 
 pub(super) fn read_file(
     file: File,
     compression: Compression,
-    skipped_columns: Vec<String>,
+    options: Arc<ReadOptions>,
 ) -> Result<Rows> {
     let input = BufReader::with_capacity(READ_BUFFER_BYTES, compression.create_decoder(file)?);
     let read_failure = match compression {
         Compression::None => "cannot read the file",
         _ => "the file is damaged, or not compressed as its name says",
     };
-    Ok(Box::new(read_rows(input, read_failure, skipped_columns)))
+    Ok(Box::new(read_rows(input, read_failure, options)))
 }
 
 fn read_rows(
     mut input: impl BufRead,
     read_failure: &'static str,
-    skipped_columns: Vec<String>,
+    options: Arc<ReadOptions>,
 ) -> impl Iterator<Item = Result<SourceRow>> {
     let mut number = 0;
     let mut read_row = move || loop {
@@ -54,16 +52,13 @@ fn read_rows(
         })?;
         let json = line.trim_start_matches('\u{feff}').trim_end();
         if !json.is_empty() {
-            return Ok(Some(SourceRow {
-                number,
-                cells: parse_line(json, number, &skipped_columns)?,
-            }));
+            return Ok(Some(SourceRow { number, cells: parse_line(json, number, &options)? }));
         }
     };
     std::iter::from_fn(move || read_row().transpose())
 }
 
-fn parse_line(json: &str, number: u64, skipped_columns: &[String]) -> Result<Vec<(String, Cell)>> {
+fn parse_line(json: &str, number: u64, options: &ReadOptions) -> Result<Vec<(String, Cell)>> {
     ensure!(
         number > 1 || !json.starts_with('['),
         "line 1: expected one JSON object per line; convert an array with `jq -c '.[]'`"
@@ -71,7 +66,7 @@ fn parse_line(json: &str, number: u64, skipped_columns: &[String]) -> Result<Vec
     ensure!(json.trim_start().starts_with('{'), "line {number}: expected a JSON object");
     let json = replace_lone_surrogates(json.as_bytes());
     let mut cells = Vec::new();
-    append_cells(&mut cells, "", 0, &json, skipped_columns)
+    append_cells(&mut cells, "", 0, &json, options)
         .map_err(|error| anyhow!("line {number}, {error}"))?;
     Ok(cells)
 }
@@ -83,7 +78,7 @@ fn append_cells(
     prefix: &str,
     depth: usize,
     json: &[u8],
-    skipped_columns: &[String],
+    options: &ReadOptions,
 ) -> Result<()> {
     ensure!(depth < OBJECT_DEPTH_MAX, "key {prefix:?}: objects exceed {OBJECT_DEPTH_MAX} levels");
     let (mut deserializer, mut open_key) = (serde_json::Deserializer::from_slice(json), None);
@@ -91,18 +86,16 @@ fn append_cells(
     let members = members.and_then(|members| deserializer.end().map(|()| members));
     for (key, value) in members.map_err(|error| explain_error(&error, json, open_key))? {
         let (name, value) = (if depth == 0 { key } else { format!("{prefix}{key}") }, value.get());
-        if skipped_columns.contains(&name) {
+        if options.is_skipped(&name) {
             continue;
         }
-        match value.starts_with('{') {
-            true => append_cells(
-                cells,
-                &format!("{name}."),
-                depth + 1,
-                value.as_bytes(),
-                skipped_columns,
-            )?,
-            false => cells.push((name, Cell::Json(value.to_owned()))),
+        let json = match value.starts_with('{') {
+            true => convert_object(&name, value, options)?,
+            false => Some(remove_skipped_fields(&name, value, options, depth)?),
+        };
+        match json {
+            Some(json) => cells.push((name, Cell::Json(json))),
+            None => append_cells(cells, &format!("{name}."), depth + 1, value.as_bytes(), options)?,
         }
     }
     Ok(())
@@ -134,34 +127,12 @@ fn explain_error(error: &serde_json::Error, json: &[u8], key: Option<String>) ->
     anyhow!("column {}: {key}{cause}", error.column())
 }
 
-struct MemberVisitor<'a> {
-    /// Receives the key of a value that cannot be parsed.
-    open_key: &'a mut Option<String>,
-}
-
-impl<'de> Visitor<'de> for MemberVisitor<'_> {
-    type Value = Vec<(String, &'de RawValue)>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a JSON object")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let mut members = Vec::new();
-        while let Some(key) = map.next_key::<String>()? {
-            let value = map.next_value().inspect_err(|_| *self.open_key = Some(key.clone()))?;
-            members.push((key, value));
-        }
-        Ok(members)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn parse_bytes(input: &[u8]) -> Result<Vec<SourceRow>> {
-        read_rows(input, "", Vec::new()).collect()
+        read_rows(input, "", Arc::default()).collect()
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Converts the rows of a file to the rows of a write.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
@@ -33,6 +34,8 @@ pub(super) struct RowMapping {
 pub(super) struct MappedRow {
     pub(super) number: u64,
     pub(super) id: Value,
+    /// Equal for all spellings of `id`, once the row is in a batch.
+    pub(super) id_hash: u64,
     /// A JSON object.
     pub(super) json: String,
 }
@@ -55,27 +58,36 @@ impl RowMapping {
     }
 
     fn convert_cell(&self, attribute: &str, cell: Cell) -> Result<String> {
-        let (is_text, number_form) = match self.conversions.get(attribute) {
-            _ if cell.is_null() => return cell.into_json(),
+        Ok(match self.conversions.get(attribute) {
+            _ if cell.is_null() => "null".into(),
             Some(Conversion::Vector(vector_type)) => {
-                return Ok(encode_api_vector(&vector_type.read_vector(&cell)?));
+                encode_api_vector(&vector_type.read_vector(&cell)?)
             }
-            Some(&Conversion::Attribute { is_text, number_form }) => (is_text, number_form),
+            Some(&Conversion::Attribute { is_text, number_form }) => {
+                convert_attribute(&cell.to_json()?, is_text, number_form)?.into_owned()
+            }
             None => bail!("the file has changed during the import"),
-        };
-        let json = cell.into_json()?;
-        Ok(match (classify_list(&json), number_form) {
-            (Some(ListShape::Empty), _) if is_text => r#""[]""#.into(),
-            (Some(ListShape::Objects | ListShape::Nulls), _) if is_text => {
-                serde_json::to_string(&json)?
-            }
-            (Some(ListShape::Other), Some(form)) => {
-                let elements: Vec<&RawValue> = serde_json::from_str(&json)?;
-                let elements = elements.iter().map(|element| form.convert_scalar(element.get()));
-                format!("[{}]", Vec::from_iter(elements).join(","))
-            }
-            (None, Some(form)) => form.convert_scalar(&json).into_owned(),
-            _ => json,
         })
     }
+}
+
+/// Applies the fields of [`Conversion::Attribute`] to `json`.
+pub(super) fn convert_attribute(
+    json: &str,
+    is_text: bool,
+    number_form: Option<NumberForm>,
+) -> Result<Cow<'_, str>> {
+    Ok(match (classify_list(json), number_form) {
+        (Some(ListShape::Empty), _) if is_text => r#""[]""#.into(),
+        (Some(ListShape::Objects | ListShape::Nulls), _) if is_text => {
+            serde_json::to_string(json)?.into()
+        }
+        (Some(ListShape::Other), Some(form)) => {
+            let elements: Vec<&RawValue> = serde_json::from_str(json)?;
+            let elements = elements.iter().map(|element| form.convert_scalar(element.get()));
+            format!("[{}]", Vec::from_iter(elements).join(",")).into()
+        }
+        (None, Some(form)) => form.convert_scalar(json),
+        _ => json.into(),
+    })
 }

@@ -103,14 +103,9 @@ pub(super) enum NumberKind {
     Overflow,
 }
 
-/// Classifies the JSON number `literal`. One with a fraction or an exponent is taken for a float,
-/// however many digits its writer printed, unless it `is_decimal`.
+/// Classifies the JSON number `literal`. One with a fraction or an exponent is a float if a writer
+/// could have printed it for one, with any number of digits, unless it `is_decimal`.
 pub(super) fn classify_number(literal: &str, is_decimal: bool) -> NumberKind {
-    let has_exponent = literal.bytes().any(|byte| matches!(byte, b'e' | b'E'));
-    let has_fraction = literal.contains('.');
-    if has_fraction && !has_exponent && !is_decimal && literal.len() <= f64::MAX_10_EXP as usize {
-        return NumberKind::Float;
-    }
     if let Ok(value) = literal.parse()
         && (i64::MIN.into()..=u64::MAX.into()).contains(&value)
     {
@@ -119,13 +114,40 @@ pub(super) fn classify_number(literal: &str, is_decimal: bool) -> NumberKind {
     let Some(value) = literal.parse::<f64>().ok().filter(|value| value.is_finite()) else {
         return NumberKind::Overflow;
     };
+    let has_fraction = literal.contains('.');
     let digits =
         if has_fraction { literal.trim_end_matches('0').trim_end_matches('.') } else { literal };
     let is_exact = || value.to_string() == digits || format!("{value:.0}") == digits;
-    match (has_exponent || has_fraction) && !is_decimal || is_exact() {
-        true => NumberKind::Float,
-        false => NumberKind::Rounded,
+    let is_float = match !is_decimal && literal.contains(['.', 'e', 'E']) {
+        true => has_digits_of_float(literal, value),
+        false => is_exact(),
+    };
+    if is_float { NumberKind::Float } else { NumberKind::Rounded }
+}
+
+/// Reports whether `literal` differs from `value`, its nearest float, by less than one unit of its
+/// last significant digit. Not every writer rounds that digit to nearest.
+fn has_digits_of_float(literal: &str, value: f64) -> bool {
+    /// The exact decimal form of a float has at most this many.
+    const DIGIT_COUNT_MAX: usize = 767;
+    let mut digits = read_significant_digits(literal);
+    if digits.is_empty() || value.is_normal() && digits.len() <= f64::DIGITS as usize {
+        return true;
     }
+    let format_digits = |count: usize| read_significant_digits(&format!("{value:.*e}", count - 1));
+    if format_digits(digits.len().min(DIGIT_COUNT_MAX)) == digits {
+        return true;
+    }
+    let exact = format_digits(DIGIT_COUNT_MAX);
+    let is_truncated = exact.starts_with(&digits);
+    *digits.last_mut().expect("it is not empty") -= 1;
+    is_truncated || exact.len() > digits.len() && exact.starts_with(&digits)
+}
+
+/// Returns the ASCII digits of the mantissa of `literal`, without leading and trailing zeros.
+fn read_significant_digits(literal: &str) -> Vec<u8> {
+    let mantissa = literal.split(['e', 'E']).next().unwrap_or_default();
+    mantissa.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).collect()
 }
 
 #[cfg(test)]
@@ -150,6 +172,21 @@ mod tests {
     }
 
     #[test]
+    fn float_is_accepted_with_any_number_of_digits() {
+        let bit_patterns = (1..5000_u64).map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let powers_of_two = (0..2047).map(|exponent| exponent << 52);
+        for value in bit_patterns.chain(powers_of_two).map(f64::from_bits).filter(|x| x.is_finite())
+        {
+            let literals = [16, 17, 20, 60].map(|precision| format!("{value:.precision$e}"));
+            for literal in
+                literals.into_iter().chain([format!("{value:?}"), format!("{value:.20}")])
+            {
+                assert_eq!(classify_number(&literal, false), NumberKind::Float, "{literal}");
+            }
+        }
+    }
+
+    #[test]
     fn number_is_rounded_only_if_its_digits_are_significant() {
         for (literal, is_decimal, expected) in [
             ("0.10000000000000000555", false, NumberKind::Float),
@@ -159,6 +196,17 @@ mod tests {
             ("18446744073709551616", false, NumberKind::Float),
             ("18446744073709551617", false, NumberKind::Rounded),
             ("-9223372036854775809", false, NumberKind::Rounded),
+            ("0.10000000000000001", false, NumberKind::Float),
+            ("0.10000000000000000556", false, NumberKind::Float),
+            ("0.10000000000000000554", false, NumberKind::Rounded),
+            ("0.29999999999999998", false, NumberKind::Float),
+            ("-0.0e0", false, NumberKind::Float),
+            ("4.9e-324", false, NumberKind::Float),
+            ("1e-400", false, NumberKind::Rounded),
+            ("12345678901234567.01", false, NumberKind::Rounded),
+            ("1.234567890123456701E+16", false, NumberKind::Rounded),
+            ("999999999999999.01", false, NumberKind::Rounded),
+            ("9007199254740993.0", false, NumberKind::Rounded),
             ("1e400", false, NumberKind::Overflow),
             ("-1", true, NumberKind::Integer { value: -1, fits_float: true }),
         ] {

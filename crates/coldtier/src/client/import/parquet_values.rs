@@ -2,141 +2,138 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use chrono::{NaiveTime, TimeDelta};
-use parquet::basic::{LogicalType, TimeUnit};
-use parquet::record::Field;
-use parquet::schema::types::Type;
-use serde_json::Value;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::to_string;
+use serde_json::value::RawValue;
 
-use super::numbers::{FloatWidth, normalize_decimal};
+use super::numbers::FloatWidth;
+use super::read_options::ReadOptions;
 use super::row::Cell;
 
-pub(super) fn convert_cell(field: &Field, field_type: &Type) -> Result<Cell> {
-    let elements = match field {
-        Field::ListInternal(list) => list.elements(),
-        Field::Bytes(bytes) if get_logical_type(field_type) != Some(&LogicalType::Uuid) => {
-            return Ok(Cell::Binary(bytes.data().to_vec()));
-        }
-        _ => std::slice::from_ref(field),
-    };
-    if let (Field::ListInternal(_), Some((_, width))) =
-        (field, elements.first().and_then(read_float))
-        && let Some(floats) = elements.iter().map(|field| Some(read_float(field)?.0)).collect()
-    {
-        return Ok(Cell::Floats(floats, width));
-    }
-    let json = Box::<str>::from(convert_field(field, field_type)?).into_string();
-    let is_decimal = elements.iter().any(|element| matches!(element, Field::Decimal(_)));
-    Ok(if is_decimal { Cell::Decimals(json) } else { Cell::Json(json) })
+pub(super) enum ParquetValue {
+    Null,
+    /// A scalar as JSON text.
+    Json(String),
+    Decimal(String),
+    Float(f64, FloatWidth),
+    Binary(Vec<u8>),
+    /// It is an error unless its field is skipped.
+    Invalid(anyhow::Error),
+    List(Vec<Self>),
+    Struct(Vec<(String, Self)>),
+    /// Each element is a struct of a key and a value.
+    Map(Vec<Self>),
 }
 
-/// Returns `None` unless `field` is a finite float.
-fn read_float(field: &Field) -> Option<(f64, FloatWidth)> {
-    let (value, width) = match *field {
-        Field::Float16(value) => (value.to_f64(), FloatWidth::Half),
-        Field::Float(value) => (value.into(), FloatWidth::Single),
-        Field::Double(value) => (value, FloatWidth::Double),
-        _ => return None,
-    };
-    value.is_finite().then_some((value, width))
-}
-
-/// Descends through the groups of one field, such as those around the elements of a list.
-fn unwrap_type(field_type: &Type) -> &Type {
-    match field_type {
-        Type::GroupType { fields, .. } if fields.len() == 1 => unwrap_type(&fields[0]),
-        _ => field_type,
-    }
-}
-
-fn get_logical_type(field_type: &Type) -> Option<&LogicalType> {
-    unwrap_type(field_type).get_basic_info().logical_type_ref()
-}
-
-/// A [`Field`] lacks its logical type, and presents nanoseconds as integers and UUIDs as bytes.
-fn convert_field(field: &Field, field_type: &Type) -> Result<Box<RawValue>> {
-    let (field_type, logical_type) = (unwrap_type(field_type), get_logical_type(field_type));
-    let value: Value = match field {
-        Field::Null => Value::Null,
-        Field::Bool(value) => (*value).into(),
-        Field::Byte(value) => (*value).into(),
-        Field::Short(value) => (*value).into(),
-        Field::Int(value) => (*value).into(),
-        Field::Long(value) => match logical_type {
-            Some(LogicalType::Timestamp(timestamp)) if timestamp.unit == TimeUnit::NANOS => {
-                convert_timestamp(value.div_euclid(1_000_000))?
+/// Appends the cell of the column `name`, or those of its fields if it is a struct.
+pub(super) fn append_cells(
+    cells: &mut Vec<(String, Cell)>,
+    name: String,
+    value: ParquetValue,
+    options: &ReadOptions,
+) -> Result<()> {
+    match value {
+        _ if options.is_skipped(&name) => {}
+        ParquetValue::Struct(members) if options.get_declared_type(&name).is_none() => {
+            for (key, member) in members {
+                append_cells(cells, format!("{name}.{key}"), member, options)?;
             }
-            Some(LogicalType::Time(_)) => convert_time_of_day(TimeDelta::nanoseconds(*value)),
-            _ => (*value).into(),
-        },
-        Field::UByte(value) => (*value).into(),
-        Field::UShort(value) => (*value).into(),
-        Field::UInt(value) => (*value).into(),
-        Field::ULong(value) => (*value).into(),
-        Field::Float16(value) => convert_float(value.to_f64(), FloatWidth::Half)?,
-        Field::Float(value) => convert_float((*value).into(), FloatWidth::Single)?,
-        Field::Double(value) => convert_float(*value, FloatWidth::Double)?,
-        Field::Str(value) => return Ok(to_raw_value(value)?),
-        Field::Bytes(value) if logical_type == Some(&LogicalType::Uuid) => {
-            uuid::Uuid::from_slice(value.data())?.to_string().into()
         }
-        Field::Bytes(value) => BASE64_STANDARD.encode(value.data()).into(),
-        Field::Date(days) => convert_timestamp(i64::from(*days) * 86_400_000)?,
-        Field::TimestampMillis(value) => convert_timestamp(*value)?,
-        Field::TimestampMicros(value) => convert_timestamp(value.div_euclid(1000))?,
-        Field::TimeMillis(value) => convert_time_of_day(TimeDelta::milliseconds((*value).into())),
-        Field::TimeMicros(value) => convert_time_of_day(TimeDelta::microseconds(*value)),
-        Field::Decimal(_) => {
-            return Ok(RawValue::from_string(normalize_decimal(&field.to_string()))?);
+        _ => {
+            let encoder = CellEncoder { options, decodes_text: options.decodes_text(&name) };
+            let cell =
+                encoder.create_cell(&name, value).with_context(|| format!("column {name:?}"))?;
+            cells.push((name, cell));
         }
-        Field::ListInternal(list) => {
-            let elements = list.elements().iter().map(|element| convert_field(element, field_type));
-            return Ok(to_raw_value(&elements.collect::<Result<Vec<_>>>()?)?);
-        }
-        Field::Group(row) => {
-            let members = row.get_column_iter().enumerate().map(|(index, (name, member))| {
-                let member_type =
-                    if row.len() == 1 { field_type } else { &field_type.get_fields()[index] };
-                Ok((name, convert_field(member, member_type)?))
-            });
-            return Ok(to_raw_value(&members.collect::<Result<BTreeMap<_, _>>>()?)?);
-        }
-        // The keys of a map are unbounded, so they do not become attributes.
-        Field::MapInternal(map) => {
-            let types = field_type.get_fields();
-            let entries = map.entries().iter().map(|(key, value)| {
-                let key = convert_field(key, &types[0])?;
-                let key = serde_json::from_str(key.get()).unwrap_or_else(|_| key.to_string());
-                Ok((key, convert_field(value, &types[1])?))
-            });
-            serde_json::to_string(&entries.collect::<Result<BTreeMap<String, _>>>()?)?.into()
-        }
-    };
-    Ok(to_raw_value(&value)?)
+    }
+    Ok(())
 }
 
-/// JSON has no NaN or infinity, and writing null instead would drop the value silently.
-fn convert_float(value: f64, width: FloatWidth) -> Result<Value> {
-    ensure!(
-        value.is_finite(),
-        "value {value} is not finite; replace it with null, or add --skip-column"
-    );
-    Ok(width.widen_float(value).into())
+struct CellEncoder<'a> {
+    options: &'a ReadOptions,
+    /// Whether binary values are UTF-8 text.
+    decodes_text: bool,
 }
 
-/// Some writers store a duration as a time, so it may be negative or exceed a day.
-fn convert_time_of_day(since_midnight: TimeDelta) -> Value {
-    let sign = if since_midnight < TimeDelta::zero() { "-" } else { "" };
-    let time = (NaiveTime::MIN + since_midnight.abs()).to_string();
-    format!("{sign}{:02}{}", since_midnight.abs().num_hours(), &time[2..]).into()
+impl CellEncoder<'_> {
+    fn create_cell(&self, name: &str, value: ParquetValue) -> Result<Cell> {
+        let is_decimal = |value: &ParquetValue| matches!(value, ParquetValue::Decimal(_));
+        Ok(match value {
+            ParquetValue::Binary(bytes) if !self.decodes_text => Cell::Binary(bytes),
+            ParquetValue::Decimal(json) => Cell::Decimals(json),
+            ParquetValue::List(ref elements) if let Some(cell) = collect_floats(elements) => cell,
+            ParquetValue::List(ref elements) if elements.iter().any(is_decimal) => {
+                Cell::Decimals(self.encode_json(name, value)?)
+            }
+            // The keys of a map are unbounded, so they do not become attributes.
+            ParquetValue::Struct(_) | ParquetValue::Map(_) => {
+                Cell::Json(to_string(&self.encode_json(name, value)?)?)
+            }
+            _ => Cell::Json(self.encode_json(name, value)?),
+        })
+    }
+
+    /// `path` names `value` as `--skip-column` does.
+    fn encode_json(&self, path: &str, value: ParquetValue) -> Result<String> {
+        Ok(match value {
+            ParquetValue::Null => "null".into(),
+            ParquetValue::Json(json) | ParquetValue::Decimal(json) => json,
+            ParquetValue::Float(value, width) => {
+                // JSON has no NaN or infinity, and null would drop the value silently.
+                ensure!(
+                    value.is_finite(),
+                    "value {value} is not finite; replace it with null, or add --skip-column"
+                );
+                to_string(&width.widen_float(value))?
+            }
+            ParquetValue::Binary(bytes) if self.decodes_text => {
+                to_string(str::from_utf8(&bytes).context(
+                    "the binary value is not UTF-8; declare bytes, or no type for base64",
+                )?)?
+            }
+            ParquetValue::Binary(bytes) => format!("\"{}\"", BASE64_STANDARD.encode(bytes)),
+            ParquetValue::Invalid(error) => bail!("{error:#}; correct it, or add --skip-column"),
+            ParquetValue::List(elements) => {
+                let elements = elements.into_iter().map(|element| self.encode_json(path, element));
+                format!("[{}]", elements.collect::<Result<Vec<_>>>()?.join(","))
+            }
+            ParquetValue::Struct(members) => self.encode_object(path, members)?,
+            ParquetValue::Map(entries) => {
+                let members = entries.into_iter().map(|entry| self.split_entry(path, entry));
+                self.encode_object(path, members.collect::<Result<_>>()?)?
+            }
+        })
+    }
+
+    /// The last value of a repeated key wins, as the specification requires for a map.
+    fn encode_object(&self, path: &str, members: Vec<(String, ParquetValue)>) -> Result<String> {
+        let mut object = BTreeMap::new();
+        for (key, value) in members {
+            let path = format!("{path}.{key}");
+            if !self.options.is_skipped(&path) {
+                object.insert(key, RawValue::from_string(self.encode_json(&path, value)?)?);
+            }
+        }
+        Ok(to_string(&object)?)
+    }
+
+    /// A key that is no string becomes its JSON text.
+    fn split_entry(&self, path: &str, entry: ParquetValue) -> Result<(String, ParquetValue)> {
+        let ParquetValue::Struct(mut members) = entry else { bail!("a map's entry is damaged") };
+        let (_, value) = members.remove(1);
+        let key = self.encode_json(path, members.remove(0).1)?;
+        Ok((serde_json::from_str(&key).unwrap_or(key), value))
+    }
 }
 
-fn convert_timestamp(milliseconds: i64) -> Result<Value> {
-    let time = chrono::DateTime::from_timestamp_millis(milliseconds);
-    let time = time.with_context(|| format!("timestamp {milliseconds} ms is out of range"))?;
-    Ok(time.to_rfc3339_opts(chrono::SecondsFormat::Millis, true).into())
+/// Returns `None` unless `elements` are one or more finite floats.
+fn collect_floats(elements: &[ParquetValue]) -> Option<Cell> {
+    let &ParquetValue::Float(_, width) = elements.first()? else { return None };
+    let floats = elements.iter().map(|element| match element {
+        ParquetValue::Float(value, _) if value.is_finite() => Some(*value),
+        _ => None,
+    });
+    Some(Cell::Floats(floats.collect::<Option<_>>()?, width))
 }

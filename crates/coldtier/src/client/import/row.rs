@@ -1,5 +1,7 @@
 //! A row as a file has it.
 
+use std::borrow::Cow;
+
 use anyhow::Result;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -53,16 +55,24 @@ impl Cell {
     }
 
     /// Returns the JSON text of the value as an attribute that is not a vector.
-    pub(super) fn into_json(self) -> Result<String> {
+    pub(super) fn to_json(&self) -> Result<Cow<'_, str>> {
         Ok(match self {
-            Self::Json(json) | Self::Decimals(json) => json,
-            Self::Floats(mut elements, width) => {
-                elements.iter_mut().for_each(|element| *element = width.widen_float(*element));
-                serde_json::to_string(&elements)?
+            Self::Json(json) | Self::Decimals(json) => json.into(),
+            Self::Floats(elements, width) => {
+                let elements = elements.iter().map(|element| width.widen_float(*element));
+                serde_json::to_string(&Vec::from_iter(elements))?.into()
             }
-            Self::Binary(bytes) => format!("\"{}\"", BASE64_STANDARD.encode(bytes)),
+            Self::Binary(bytes) => format!("\"{}\"", BASE64_STANDARD.encode(bytes)).into(),
         })
     }
+}
+
+/// What the schema of a file says about a column.
+pub(super) struct ColumnType {
+    /// The attribute type of its lists, which `[]` does not show.
+    pub(super) list_type: Option<String>,
+    /// Whether it has binary values that become base64.
+    pub(super) has_base64: bool,
 }
 
 /// The lists that are not stored as arrays, or not in every column.

@@ -1,18 +1,20 @@
 //! The first pass over a file. It checks every row, and chooses the types that a node cannot infer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use coldtier_index::model::bind::check_name;
+use coldtier_index::model::limits::ATTRIBUTE_COUNT_MAX;
 use coldtier_server::api::BODY_BYTES_MAX;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use super::mapping::{Conversion, ID_ATTRIBUTE, RowMapping};
-use super::numbers::NumberForm;
 use super::parallel::convert_rows;
-use super::row::{Cell, ListShape, Rows, SourceRow, classify_list};
-use super::value_kinds::ValueKinds;
-use super::vector_detection::{ParsedVector, VectorEvidence, parse_undeclared_vector};
+use super::row::{Cell, ColumnType, ListShape, Rows, SourceRow, classify_list};
+use super::row_check::{CheckedRow, Declarations};
+use super::value_kinds::{KindSet, ValueKinds};
+use super::vector_detection::{ParsedVector, VectorEvidence, has_vector_name};
 use super::vectors::VectorType;
 use crate::client::print_notice;
 
@@ -23,31 +25,6 @@ const WRITE_ELEMENT_COUNT_MAX: usize = 8_000_000;
 /// The remainder of a body is for the schema.
 const WRITE_ROW_BYTES_MAX: usize = BODY_BYTES_MAX - (1 << 20);
 
-/// What the command line, the file and the namespace say about the columns.
-pub(super) struct Declarations {
-    pub(super) id_column: String,
-    /// The names of `--vector-column`.
-    pub(super) vector_columns: Vec<String>,
-    /// The type of each attribute that has one.
-    pub(super) types: BTreeMap<String, String>,
-    /// The types that `--schema` gives, which also convert between numbers and strings.
-    pub(super) explicit_types: BTreeMap<String, String>,
-    pub(super) allows_missing_vectors: bool,
-    pub(super) row_noun: &'static str,
-}
-
-impl Declarations {
-    /// Reads `cell` as the declared vector type of its column, or as any vector if there is no type.
-    fn parse_vector(&self, column_name: &str, cell: &Cell) -> ParsedVector {
-        let name = if column_name == self.id_column { ID_ATTRIBUTE } else { column_name };
-        match self.types.get(name) {
-            _ if cell.is_null() => None,
-            Some(type_name) => Some(VectorType::parse_name(type_name)?.read_vector(cell)),
-            None => parse_undeclared_vector(name, cell),
-        }
-    }
-}
-
 /// What the second pass needs from the first.
 pub(super) struct ImportPlan {
     pub(super) mapping: RowMapping,
@@ -56,52 +33,75 @@ pub(super) struct ImportPlan {
     pub(super) row_count: u64,
     /// The number of the first row that exceeds the limits of one write.
     pub(super) oversized_row_number: Option<u64>,
+    /// The attributes whose integer type must widen, each with the error if it cannot.
+    pub(super) widenings: BTreeMap<String, anyhow::Error>,
 }
 
 struct Column {
-    /// The values that are not null.
-    value_count: u64,
+    /// The number of columns that had a value before this one.
+    index: usize,
     vector_type: Option<VectorType>,
     kinds: ValueKinds,
     /// `None` if the column has a declared type, or holds the ids.
     evidence: Option<VectorEvidence>,
 }
 
-pub(super) fn scan_rows(rows: Rows, declarations: &Declarations) -> Result<ImportPlan> {
-    let mut scan = Scan { declarations, columns: BTreeMap::new(), row_count: 0 };
-    let mut oversized_row_number = None;
-    let parse_row = |row: SourceRow| {
-        let vectors = row.cells.iter().map(|(name, cell)| declarations.parse_vector(name, cell));
-        Ok((vectors.collect(), row))
+pub(super) fn scan_rows(
+    rows: Rows,
+    declarations: &Declarations,
+    column_types: &BTreeMap<String, ColumnType>,
+) -> Result<ImportPlan> {
+    let mut scan = Scan {
+        declarations,
+        column_types,
+        columns: BTreeMap::new(),
+        row_counts: HashMap::new(),
+        widenings: BTreeMap::new(),
     };
-    for row in convert_rows(rows, parse_row) {
-        let (vectors, row) = row?;
-        scan.add_row(&row, vectors)
-            .with_context(|| format!("{} {}", declarations.row_noun, row.number))?;
+    let (mut oversized_row_number, mut first_refusal) = (None, None);
+    for row in convert_rows(rows, |row| declarations.check_row(row)) {
+        let CheckedRow { row, cells, widenings, refusal } = row?;
+        let locate_row = || format!("{} {}", declarations.row_noun, row.number);
+        scan.add_row(&row, cells).with_context(locate_row)?;
+        for (name, error) in widenings {
+            scan.widenings.entry(name).or_insert_with(|| error.context(locate_row()));
+        }
+        first_refusal = first_refusal.or_else(|| Some(refusal?.context(locate_row())));
         oversized_row_number = oversized_row_number.or(is_oversized(&row).then_some(row.number));
     }
-    Ok(ImportPlan { oversized_row_number, ..scan.create_plan()? })
+    // The errors about a whole column come first, since they name a remedy.
+    let plan = ImportPlan { oversized_row_number, ..scan.create_plan()? };
+    first_refusal.map_or(Ok(plan), Err)
 }
 
 struct Scan<'a> {
     declarations: &'a Declarations,
+    column_types: &'a BTreeMap<String, ColumnType>,
     /// By attribute name.
     columns: BTreeMap<String, Column>,
-    row_count: u64,
+    /// By the indexes of the columns in which a row has what may be a vector.
+    row_counts: HashMap<Vec<usize>, u64>,
+    widenings: BTreeMap<String, anyhow::Error>,
 }
 
 impl Scan<'_> {
-    fn add_row(&mut self, row: &SourceRow, vectors: Vec<ParsedVector>) -> Result<()> {
+    fn add_row(&mut self, row: &SourceRow, cells: Vec<(ParsedVector, KindSet)>) -> Result<()> {
         let id_column = &self.declarations.id_column;
         ensure!(
             row.cells.iter().any(|(name, cell)| name == id_column && !cell.is_null()),
             "column {id_column:?} is absent or null; --id-column names the column of ids"
         );
-        for ((name, cell), vector) in row.cells.iter().zip(vectors) {
-            self.add_cell(row.number, name, cell, vector)
+        let mut vector_indexes = Vec::new();
+        for ((name, cell), (vector, kinds)) in row.cells.iter().zip(cells) {
+            let is_vector = matches!(vector, Some(Ok(_)));
+            self.add_cell(row.number, name, cell, vector, kinds)
                 .with_context(|| format!("column {name:?}"))?;
+            if is_vector {
+                vector_indexes.push(self.columns[self.declarations.get_attribute_name(name)].index);
+            }
         }
-        self.row_count += 1;
+        vector_indexes.sort_unstable();
+        *self.row_counts.entry(vector_indexes).or_default() += 1;
         Ok(())
     }
 
@@ -111,6 +111,7 @@ impl Scan<'_> {
         name: &str,
         cell: &Cell,
         vector: ParsedVector,
+        kinds: KindSet,
     ) -> Result<()> {
         let Declarations { id_column, vector_columns, types, .. } = self.declarations;
         let is_id = name == id_column;
@@ -130,16 +131,15 @@ impl Scan<'_> {
             );
             let is_requested = vector_columns.iter().any(|requested| requested == name);
             let column = Column {
-                value_count: 0,
+                index: self.columns.len(),
                 vector_type: types.get(name).and_then(|name| VectorType::parse_name(name)),
-                kinds: ValueKinds::default(),
+                kinds: self.create_kinds(name),
                 evidence: (!is_id && !types.contains_key(name))
                     .then(|| VectorEvidence::new(name, is_requested)),
             };
             self.columns.insert(name.to_owned(), column);
         }
         let column = self.columns.get_mut(name).expect("it was inserted");
-        column.value_count += 1;
         if column.vector_type.is_some() {
             return vector.transpose().map(drop);
         }
@@ -149,11 +149,25 @@ impl Scan<'_> {
                 return Ok(());
             }
         }
-        column.kinds.add_value(number, cell)
+        column.kinds.add_value(number, cell, kinds)
     }
 
-    fn create_plan(&self) -> Result<ImportPlan> {
-        let Declarations { id_column, types, explicit_types, row_noun, .. } = self.declarations;
+    fn create_kinds(&self, name: &str) -> ValueKinds {
+        let mut kinds = ValueKinds::default();
+        if self.get_list_type(name) == Some("string") {
+            kinds.mark_object_list();
+        }
+        kinds
+    }
+
+    /// Returns the type that the file gives to the lists of `name`, unless it has a declared one.
+    fn get_list_type(&self, name: &str) -> Option<&str> {
+        let has_type = self.declarations.types.contains_key(name);
+        self.column_types.get(name).filter(|_| !has_type)?.list_type.as_deref()
+    }
+
+    fn create_plan(self) -> Result<ImportPlan> {
+        let Declarations { id_column, types, row_noun, .. } = self.declarations;
         let (mut conversions, mut attributes) = (BTreeMap::new(), BTreeMap::new());
         for (name, type_name) in types {
             let vector_type = VectorType::parse_name(type_name);
@@ -177,31 +191,81 @@ impl Scan<'_> {
                 continue;
             }
             let declared_type = types.get(name).map(String::as_str);
-            let number_form =
-                explicit_types.get(name).and_then(|name| NumberForm::select_for_type(name));
-            let quotes_numbers = number_form == Some(NumberForm::Quoted);
+            let number_form = self.declarations.get_number_form(name);
             let column_name = if name == ID_ATTRIBUTE { id_column } else { name };
-            column.kinds.check_values(column_name, declared_type, quotes_numbers, row_noun)?;
-            if let (None, Some(type_name)) = (declared_type, column.kinds.infer_required_type()) {
+            let stable_type = self.declarations.fixed_types.get(name).map(String::as_str);
+            let stable_type =
+                stable_type.or(declared_type.filter(|_| !self.widenings.contains_key(name)));
+            column.kinds.check_values(column_name, stable_type, number_form, row_noun)?;
+            // An array type would prevent the detection of vectors in a later file.
+            let has_only_empty_lists = !column.kinds.has_typed_value() && !has_vector_name(name);
+            let file_type = self.get_list_type(name).filter(|_| has_only_empty_lists);
+            if let (None, Some(type_name)) =
+                (declared_type, column.kinds.infer_required_type().or(file_type))
+            {
                 attributes.insert(name.clone(), json!({"type": type_name, "inferred": true}));
             }
-            if declared_type.is_none() && column.kinds.has_only_quoted_numbers() {
-                print_notice(format_args!(
-                    "Column {column_name:?} has numbers in quotes, which are imported as strings; \
-                     --schema can declare a numeric type."
-                ));
-            }
+            self.print_notices(name, column_name, column);
             let is_text = declared_type == Some("string") || column.kinds.has_object_list();
             conversions.insert(name.clone(), Conversion::Attribute { is_text, number_form });
         }
         self.check_vector_columns(&conversions)?;
+        self.check_attributes(&attributes)?;
         let mapping = RowMapping { id_column: id_column.clone(), conversions };
         Ok(ImportPlan {
             mapping,
             attributes,
-            row_count: self.row_count,
+            row_count: self.row_counts.values().sum(),
             oversized_row_number: None,
+            widenings: self.widenings,
         })
+    }
+
+    /// Prints how the values of the attribute `name` differ from what the user may expect.
+    fn print_notices(&self, name: &str, column_name: &str, column: &Column) {
+        let types = &self.declarations.types;
+        if !types.contains_key(name) && column.kinds.has_only_quoted_numbers() {
+            print_notice(format_args!(
+                "Column {column_name:?} has numbers in quotes, which are imported as strings; \
+                 --schema can declare a numeric type."
+            ));
+        }
+        if self.column_types.get(column_name).is_some_and(|column| column.has_base64)
+            && types.get(name).is_none_or(|type_name| type_name != "bytes")
+        {
+            print_notice(format_args!(
+                "Column {column_name:?} has binary values, which are imported in base64; --schema \
+                 can declare string for UTF-8 text, or bytes."
+            ));
+        }
+        let mut parents = name.match_indices('.').map(|(offset, _)| &name[..offset]);
+        if !types.contains_key(name)
+            && let Some(parent) = parents.find(|parent| types.contains_key(*parent))
+        {
+            print_notice(format_args!(
+                "Column {name:?} is imported beside the attribute {parent:?}; --schema can declare \
+                 that as string, to store its objects as JSON."
+            ));
+        }
+    }
+
+    /// Checks the names and the number of the attributes. Each write declares those in `planned`.
+    fn check_attributes(&self, planned: &BTreeMap<String, Value>) -> Result<()> {
+        let columns = self.columns.iter().filter(|(_, column)| column.kinds.has_typed_value());
+        let names = columns.map(|(name, _)| name).chain(planned.keys());
+        let mut names = BTreeSet::from_iter(names.chain(self.declarations.types.keys()));
+        names.retain(|name| *name != ID_ATTRIBUTE);
+        for name in &names {
+            check_name(name)
+                .map_err(|error| anyhow!("{error}; rename it, or add --skip-column"))?;
+        }
+        ensure!(
+            names.len() <= ATTRIBUTE_COUNT_MAX,
+            "the attribute count is {}, expected at most {ATTRIBUTE_COUNT_MAX}; add --skip-column \
+             for an object whose keys vary, or declare it as string with --schema",
+            names.len()
+        );
+        Ok(())
     }
 
     /// Reports whether `name` is a field of an object with `indices`, such as its `values`.
@@ -220,13 +284,16 @@ impl Scan<'_> {
                 "--vector-column {name:?} has another declared type, or no value in the file"
             );
         }
-        let columns = names.iter().filter_map(|name| self.columns.get(*name));
-        let missing_count = self.row_count.saturating_sub(columns.map(|c| c.value_count).sum());
+        let indexes =
+            Vec::from_iter(names.iter().filter_map(|name| Some(self.columns.get(*name)?.index)));
+        let missing =
+            self.row_counts.iter().filter(|(row, _)| !row.iter().any(|x| indexes.contains(x)));
+        let missing_count: u64 = missing.map(|(_, row_count)| row_count).sum();
         ensure!(
             missing_count == 0 || names.is_empty() || self.declarations.allows_missing_vectors,
             "{missing_count} of {} rows have no vector in the columns {names:?}; add \
              --allow-missing-vectors",
-            self.row_count
+            self.row_counts.values().sum::<u64>()
         );
         Ok(())
     }

@@ -6,8 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
-use crate::client::format::MISSING_VECTORS_SETTING;
+use super::mapping::ID_ATTRIBUTE;
+use crate::client::format::{ENCRYPTION_SETTING, MISSING_VECTORS_SETTING};
 use crate::client::parse_json;
+
+const TEXT_INDEX_SETTINGS: [&str; 4] = ["full_text_search", "glob", "regex", "fuzzy"];
 
 pub(super) fn read_schema(path: &Path) -> Result<Value> {
     let read_json =
@@ -23,6 +26,29 @@ pub(super) fn list_types<'a>(
     let types = attributes.filter_map(|(name, attribute)| {
         Some((name.clone(), attribute.as_str().or(attribute["type"].as_str())?.to_owned()))
     });
+    types.collect()
+}
+
+/// Returns the types of `schema` that no value widens.
+pub(super) fn list_fixed_types(schema: &Option<Value>) -> BTreeMap<String, String> {
+    let mut types = list_types(schema);
+    types.retain(|name, _| schema.iter().all(|schema| schema[name]["inferred"] != true));
+    types
+}
+
+/// Returns the attributes of `schemas` that have a text index, which no import infers, with their types.
+pub(super) fn list_text_types<'a>(
+    schemas: impl IntoIterator<Item = &'a Value>,
+) -> BTreeMap<String, String> {
+    let attributes = schemas.into_iter().filter_map(Value::as_object).flatten();
+    let is_enabled = |setting: &Value| setting == true || setting.is_object();
+    let types = attributes
+        .filter(|(_, attribute)| {
+            TEXT_INDEX_SETTINGS.iter().any(|name| is_enabled(&attribute[name]))
+        })
+        .map(|(name, attribute)| {
+            (name.clone(), attribute["type"].as_str().unwrap_or("string").into())
+        });
     types.collect()
 }
 
@@ -69,10 +95,9 @@ fn remove_settings_of_old_type(attribute: &mut Value, new_type: &str) {
     let Value::Object(settings) = attribute else { return };
     let is_vector = new_type.starts_with('[') && !new_type.starts_with("[]");
     // A text index turns `filterable` off by default.
-    let has_text_index = ["full_text_search", "glob", "regex", "fuzzy"]
-        .iter()
-        .any(|name| settings.contains_key(*name));
+    let has_text_index = TEXT_INDEX_SETTINGS.iter().any(|name| settings.contains_key(*name));
     settings.retain(|name, _| match name.as_str() {
+        ENCRYPTION_SETTING => true,
         "ann" | MISSING_VECTORS_SETTING => is_vector,
         "filterable" => !is_vector && new_type != "bytes" && !has_text_index,
         _ => false,
@@ -97,6 +122,11 @@ fn merge_settings(current: &mut Value, change: Value) {
         }
         (current, change) => *current = change,
     }
+}
+
+/// Removes the key that `export` has recorded for an encrypted namespace, and returns it.
+pub(super) fn take_encryption(schema: &mut Option<Value>) -> Option<Value> {
+    schema.as_mut()?.get_mut(ID_ATTRIBUTE)?.as_object_mut()?.remove(ENCRYPTION_SETTING)
 }
 
 /// Removes the marks of `export` on vector columns that some rows lack, and reports if there were any.

@@ -1,13 +1,16 @@
 //! A file of rows that can be read more than once.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use super::row::Rows;
+use super::read_options::ReadOptions;
+use super::row::{ColumnType, Rows};
 use super::{json_lines, parquet_reader};
 use crate::client::compression::Compression;
 use crate::client::format::{FileFormat, STANDARD_STREAM};
@@ -16,7 +19,6 @@ pub(super) struct Source {
     file: File,
     format: FileFormat,
     compression: Compression,
-    skipped_columns: Vec<String>,
     /// The schema that the file carries.
     pub(super) schema: Option<Value>,
 }
@@ -25,24 +27,35 @@ impl Source {
     pub(super) fn open_path(
         path: &Path,
         format: FileFormat,
-        skipped_columns: Vec<String>,
+        skipped_columns: &[String],
     ) -> Result<Self> {
         let file = open_seekable_file(path)?;
         let schema = match format {
             FileFormat::Jsonl => None,
-            FileFormat::Parquet => parquet_reader::read_schema(&file, &skipped_columns)?,
+            FileFormat::Parquet => parquet_reader::read_schema(&file, skipped_columns)?,
         };
         let compression = Compression::infer_from_path(path);
-        Ok(Self { file, format, compression, skipped_columns, schema })
+        Ok(Self { file, format, compression, schema })
+    }
+
+    /// Returns nothing for a format without a schema.
+    pub(super) fn read_column_types(
+        &self,
+        options: &ReadOptions,
+    ) -> Result<BTreeMap<String, ColumnType>> {
+        match self.format {
+            FileFormat::Jsonl => Ok(BTreeMap::new()),
+            FileFormat::Parquet => parquet_reader::read_column_types(&self.file, options),
+        }
     }
 
     /// Starts at the first row. The rows of an earlier call must have been dropped.
-    pub(super) fn read_rows(&self) -> Result<Rows> {
-        let (mut file, skipped_columns) = (self.file.try_clone()?, self.skipped_columns.clone());
+    pub(super) fn read_rows(&self, options: Arc<ReadOptions>) -> Result<Rows> {
+        let mut file = self.file.try_clone()?;
         file.rewind()?;
         match self.format {
-            FileFormat::Jsonl => json_lines::read_file(file, self.compression, skipped_columns),
-            FileFormat::Parquet => parquet_reader::read_file(file, skipped_columns),
+            FileFormat::Jsonl => json_lines::read_file(file, self.compression, options),
+            FileFormat::Parquet => parquet_reader::read_file(file, options),
         }
     }
 }

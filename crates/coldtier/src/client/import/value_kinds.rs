@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use serde_json::value::RawValue;
 
-use super::numbers::{NumberKind, classify_number, unquote_number};
+use super::numbers::{NumberForm, NumberKind, classify_number, unquote_number};
 use super::row::{Cell, ListShape, classify_list, truncate_text};
 
 /// A property of a value, or of an element of a list.
@@ -53,83 +53,119 @@ const CONFLICTS: [(Kind, Kind, &str); 7] = [
     ),
 ];
 
-/// The row number and the text of the first value of each kind in a column.
-#[derive(Default)]
-pub(super) struct ValueKinds(BTreeMap<Kind, (u64, String)>);
-
-impl ValueKinds {
-    /// Records `cell` of row `number`, which is not null.
-    pub(super) fn add_value(&mut self, number: u64, cell: &Cell) -> Result<()> {
-        let json = match cell {
-            Cell::Json(json) | Cell::Decimals(json) => json,
-            Cell::Floats(..) => {
-                self.add_kinds(
-                    &[Kind::List, Kind::Number, Kind::Float],
-                    number,
-                    "a list of floats",
-                );
-                return Ok(());
-            }
-            Cell::Binary(_) => {
-                self.add_kinds(&[Kind::Scalar, Kind::String, Kind::Text], number, "binary");
-                return Ok(());
-            }
-        };
-        let is_decimal = matches!(cell, Cell::Decimals(_));
-        let kinds: &[Kind] = match classify_list(json) {
-            None => {
-                self.add_scalar(number, json, is_decimal);
-                &[Kind::Scalar]
-            }
-            Some(ListShape::Empty) => &[Kind::EmptyList],
-            Some(ListShape::Nulls) => &[Kind::NullList],
-            Some(ListShape::Objects) => &[Kind::ObjectList, Kind::Scalar, Kind::String, Kind::Text],
-            Some(ListShape::Other) => {
-                for element in serde_json::from_str::<Vec<&RawValue>>(json)? {
-                    match element.get().starts_with(['n', '[', '{']) {
-                        true => self.add_kinds(&[Kind::IrregularList], number, json),
-                        false => self.add_scalar(number, element.get(), is_decimal),
-                    }
+/// Calls `add_kinds` with the kinds and the text of `cell`, which is not null, and of its elements.
+fn visit_kinds(cell: &Cell, add_kinds: &mut impl FnMut(&[Kind], &str)) -> Result<()> {
+    let json = match cell {
+        Cell::Json(json) | Cell::Decimals(json) => json,
+        Cell::Floats(..) => {
+            add_kinds(&[Kind::List, Kind::Number, Kind::Float], "a list of floats");
+            return Ok(());
+        }
+        Cell::Binary(_) => {
+            add_kinds(&[Kind::Scalar, Kind::String, Kind::Text], "binary");
+            return Ok(());
+        }
+    };
+    let is_decimal = matches!(cell, Cell::Decimals(_));
+    let kinds: &[Kind] = match classify_list(json) {
+        None => {
+            visit_scalar_kinds(json, is_decimal, add_kinds);
+            &[Kind::Scalar]
+        }
+        Some(ListShape::Empty) => &[Kind::EmptyList],
+        Some(ListShape::Nulls) => &[Kind::NullList],
+        Some(ListShape::Objects) => &[Kind::ObjectList, Kind::Scalar, Kind::String, Kind::Text],
+        Some(ListShape::Other) => {
+            for element in serde_json::from_str::<Vec<&RawValue>>(json)? {
+                match element.get().starts_with(['n', '[', '{']) {
+                    true => add_kinds(&[Kind::IrregularList], json),
+                    false => visit_scalar_kinds(element.get(), is_decimal, add_kinds),
                 }
-                &[Kind::List]
             }
-        };
-        self.add_kinds(kinds, number, json);
-        Ok(())
+            &[Kind::List]
+        }
+    };
+    add_kinds(kinds, json);
+    Ok(())
+}
+
+fn visit_scalar_kinds(json: &str, is_decimal: bool, add_kinds: &mut impl FnMut(&[Kind], &str)) {
+    let mut add_kinds = |kinds: &[Kind]| add_kinds(kinds, json);
+    match json.as_bytes()[0] {
+        b'"' if unquote_number(json).is_some() => add_kinds(&[Kind::String]),
+        b'"' => add_kinds(&[Kind::String, Kind::Text]),
+        b't' | b'f' => add_kinds(&[Kind::Bool]),
+        _ => match classify_number(json, is_decimal) {
+            NumberKind::Float => add_kinds(&[Kind::Number, Kind::Float]),
+            NumberKind::Rounded => add_kinds(&[Kind::RoundedNumber]),
+            NumberKind::Overflow => add_kinds(&[Kind::OverflowingNumber]),
+            NumberKind::Integer { value, fits_float } => {
+                for (kind, is_present) in [
+                    (Kind::Number, true),
+                    (Kind::NegativeInteger, value < 0),
+                    (Kind::LargeInteger, value > i64::MAX.into()),
+                    (Kind::PreciseInteger, !fits_float),
+                ] {
+                    add_kinds(is_present.then_some(kind).as_slice());
+                }
+            }
+        },
+    }
+}
+
+/// A bit for each [`Kind`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct KindSet(u32);
+
+impl KindSet {
+    /// `cell` is not null.
+    pub(super) fn classify_cell(cell: &Cell) -> Result<Self> {
+        let mut set = Self::default();
+        visit_kinds(cell, &mut |kinds, _| set.insert_kinds(kinds))?;
+        Ok(set)
     }
 
-    fn add_scalar(&mut self, number: u64, json: &str, is_decimal: bool) {
-        let mut add_kinds = |kinds: &[Kind]| self.add_kinds(kinds, number, json);
-        match json.as_bytes()[0] {
-            b'"' if unquote_number(json).is_some() => add_kinds(&[Kind::String]),
-            b'"' => add_kinds(&[Kind::String, Kind::Text]),
-            b't' | b'f' => add_kinds(&[Kind::Bool]),
-            _ => match classify_number(json, is_decimal) {
-                NumberKind::Float => add_kinds(&[Kind::Number, Kind::Float]),
-                NumberKind::Rounded => add_kinds(&[Kind::RoundedNumber]),
-                NumberKind::Overflow => add_kinds(&[Kind::OverflowingNumber]),
-                NumberKind::Integer { value, fits_float } => {
-                    for (kind, is_present) in [
-                        (Kind::Number, true),
-                        (Kind::NegativeInteger, value < 0),
-                        (Kind::LargeInteger, value > i64::MAX.into()),
-                        (Kind::PreciseInteger, !fits_float),
-                    ] {
-                        add_kinds(is_present.then_some(kind).as_slice());
-                    }
-                }
-            },
+    fn insert_kinds(&mut self, kinds: &[Kind]) {
+        kinds.iter().for_each(|kind| self.0 |= 1 << *kind as u32);
+    }
+}
+
+/// The kinds of the values of a column.
+#[derive(Default)]
+pub(super) struct ValueKinds {
+    kinds: KindSet,
+    /// The row number and the text of the first value of each kind.
+    first_values: BTreeMap<Kind, (u64, String)>,
+}
+
+impl ValueKinds {
+    /// Records `cell` of row `number`, which is not null and has `kinds`.
+    pub(super) fn add_value(&mut self, number: u64, cell: &Cell, kinds: KindSet) -> Result<()> {
+        if kinds.0 & !self.kinds.0 == 0 {
+            return Ok(());
         }
+        visit_kinds(cell, &mut |kinds, text| self.add_kinds(kinds, number, text))
+    }
+
+    /// Records that the schema of the file gives objects to the lists of the column.
+    pub(super) fn mark_object_list(&mut self) {
+        self.add_kinds(&[Kind::ObjectList], 0, "");
     }
 
     fn add_kinds(&mut self, kinds: &[Kind], number: u64, text: &str) {
+        self.kinds.insert_kinds(kinds);
         for kind in kinds {
-            self.0.entry(*kind).or_insert_with(|| (number, truncate_text(text)));
+            self.first_values.entry(*kind).or_insert_with(|| (number, truncate_text(text)));
         }
     }
 
+    /// Reports whether a node can infer a type from the values.
+    pub(super) fn has_typed_value(&self) -> bool {
+        self.has_kind(Kind::Scalar) || self.has_kind(Kind::List)
+    }
+
     fn has_kind(&self, kind: Kind) -> bool {
-        self.0.contains_key(&kind)
+        self.first_values.contains_key(&kind)
     }
 
     /// A list of objects is stored as JSON text, and so are `[]` and lists of nulls in its column.
@@ -155,17 +191,18 @@ impl ValueKinds {
         (self.has_kind(Kind::List) && self.has_kind(Kind::EmptyList)).then_some(type_name)
     }
 
-    /// Fails if the column `name` would lose or change a value. A node checks the values of a column
-    /// against its `declared_type`.
+    /// Fails if the column `name` would lose or change a value. Only the `number_form` of
+    /// `--schema` permits rounding, since a `declared_type` of the namespace may have been inferred.
     pub(super) fn check_values(
         &self,
         name: &str,
         declared_type: Option<&str>,
-        quotes_numbers: bool,
+        number_form: Option<NumberForm>,
         row_noun: &str,
     ) -> Result<()> {
         let is_text = declared_type.map_or(self.has_object_list(), |name| name == "string");
-        let is_float = matches!(declared_type, Some("float" | "[]float"));
+        let quotes_numbers = number_form == Some(NumberForm::Quoted);
+        let is_float = number_form.is_some() && matches!(declared_type, Some("float" | "[]float"));
         for (kind, is_allowed, cause) in [
             (
                 Kind::IrregularList,
@@ -188,7 +225,7 @@ impl ValueKinds {
                 "which has more digits than a float; declare string with --schema to keep them, or float to round them",
             ),
         ] {
-            if let Some((number, text)) = self.0.get(&kind).filter(|_| !is_allowed) {
+            if let Some((number, text)) = self.first_values.get(&kind).filter(|_| !is_allowed) {
                 bail!(
                     "{row_noun} {number}: column {name:?}: value is {text}, {cause}, or add --skip-column"
                 );
@@ -203,7 +240,7 @@ impl ValueKinds {
                 _ => false,
             };
             if let (Some(first), Some(second), false) =
-                (self.0.get(&first), self.0.get(&second), is_allowed)
+                (self.first_values.get(&first), self.first_values.get(&second), is_allowed)
             {
                 let ((earlier_number, earlier), (number, text)) =
                     (first.min(second), first.max(second));

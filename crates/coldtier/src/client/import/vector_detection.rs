@@ -13,7 +13,7 @@ use super::vectors::{
     ElementType, VECTOR_ATTRIBUTE, VectorType, decode_api_vector, parse_elements, read_bytes,
 };
 
-const LONG_DIMENSION_COUNT_MIN: usize = 64;
+pub(super) const LONG_DIMENSION_COUNT_MIN: usize = 64;
 /// Shorter bytes may be a digest or an initialization vector.
 const LONG_BYTE_COUNT_MIN: usize = 128;
 /// Shorter bytes may be a word that is valid base64.
@@ -31,6 +31,23 @@ pub(super) fn parse_undeclared_vector(name: &str, cell: &Cell) -> ParsedVector {
     parse_elements(cell).or_else(decode_vector).map(|elements| {
         elements.and_then(|list| ElementType::F32.check_elements(&list).map(|()| list))
     })
+}
+
+/// Reports whether the column `name` is any evidence of vectors.
+pub(super) fn has_vector_name(name: &str) -> bool {
+    let lowercase = name.to_lowercase();
+    lowercase.contains("vector") || lowercase.contains("embedding")
+}
+
+/// Reports whether one value makes its column either a vector or refused, whatever the others are.
+pub(super) fn proves_vector_column(name: &str, is_requested: bool, value: &ParsedVector) -> bool {
+    let Some(Ok(elements)) = value else { return false };
+    let evidence = VectorEvidence::new(name, is_requested);
+    // A field may belong to a sparse vector.
+    evidence.is_certain()
+        || evidence.name == NameEvidence::Strong
+            && evidence.is_plain
+            && elements.iter().any(|element| element.fract() != 0.0)
 }
 
 /// What the name of a column says about its values.
@@ -85,7 +102,7 @@ impl VectorEvidence {
             NameEvidence::Certain
         } else if first == "vector" || last == "vector" || last.ends_with("embedding") {
             NameEvidence::Strong
-        } else if lowercase.contains("vector") || lowercase.contains("embedding") {
+        } else if has_vector_name(name) {
             NameEvidence::Weak
         } else {
             NameEvidence::None
@@ -152,6 +169,7 @@ impl VectorEvidence {
         };
         let alternative = match self.name {
             NameEvidence::Certain => "add --skip-column",
+            _ if matches!(shape, Shape::Bytes(_)) => "declare bytes, or add --skip-column",
             _ => "declare a type such as []float or string with --schema, or add --skip-column",
         };
         match shape {

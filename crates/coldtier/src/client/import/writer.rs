@@ -29,14 +29,15 @@ pub(super) struct BatchWriter<'a> {
     /// Whether a row may take several writes, because no reader uses `namespace`.
     pub(super) is_staging: bool,
     pub(super) row_noun: &'static str,
-    /// Its position is the number of rows that were written.
+    /// Its position is the number of the file's rows that were written.
     pub(super) progress_bar: &'a ProgressBar,
+    pub(super) written_id_hashes: Vec<u64>,
 }
 
 impl BatchWriter<'_> {
     /// Writes `batches` in order, and prepares each while the previous one is written.
     pub(super) async fn write_batches(
-        &self,
+        &mut self,
         mut batches: impl Iterator<Item = Result<Batch>> + Send + 'static,
     ) -> Result<()> {
         let (sender, mut receiver) = mpsc::channel(1);
@@ -50,6 +51,13 @@ impl BatchWriter<'_> {
         Ok(())
     }
 
+    /// Returns the number of distinct ids that were written. A collision of hashes can only lower it.
+    pub(super) fn count_stored_rows(&mut self) -> u64 {
+        self.written_id_hashes.sort_unstable();
+        self.written_id_hashes.dedup();
+        self.written_id_hashes.len() as u64
+    }
+
     /// Sends a write with the options and the JSON object member `operation`.
     pub(super) async fn send_operation(&self, operation: &str) -> Result<()> {
         let fields = self.options.as_object().into_iter().flatten();
@@ -59,7 +67,7 @@ impl BatchWriter<'_> {
     }
 
     /// Halves a batch that the node finds too large.
-    async fn write_batch(&self, batch: Batch) -> Result<()> {
+    async fn write_batch(&mut self, batch: Batch) -> Result<()> {
         let mut parts = vec![batch];
         while let Some(mut batch) = parts.pop() {
             let rows = Vec::from_iter(batch.rows.iter().map(|row| row.json.as_str()));
@@ -78,6 +86,7 @@ impl BatchWriter<'_> {
                 let location = batch.locate_error(&error, self.row_noun);
                 return Err(error).context(location);
             }
+            self.written_id_hashes.extend(batch.rows.iter().map(|row| row.id_hash));
             self.progress_bar.inc(batch.row_count as u64);
             self.progress_bar.set_message(format!("{} rows", self.progress_bar.position()));
         }
