@@ -23,7 +23,8 @@ its 17 adjacent clusters, has one match in the whole column. It needs no sample 
 
 Where it exceeds the prediction, the cluster gets a *cosine bound*: the shared cosine to the power of 3/4. A search reads every cluster in which a row at that cosine would be within its distance,
 whatever the price. Other clusters have a bound of 0, and are selected as before. The thresholds of the prediction are tuned on the columns below, not calibrated.
-The least temperature rose from 0.039 to 0.046, which covers features just below the threshold.
+Rows with a rare topic can also be too few in every window. So all clusters get a bound if 0.5% of the sample each match in three distant windows, at 1.25 times the prediction.
+The standard corpus reaches 1.04 times it, and the real embeddings 1.13. The least temperature rose from 0.039 to 0.046, which covers features just below the threshold.
 
 A bound takes four bits: the sign bits of the cluster's radii, which release 0.4.0 wrote as 0 and ignores. So the root does not grow, and a cluster that writes format version 4 has the bounds too.
 Zero bits mean a bound of 1. A segment of 0.4.0 thus has the recall at once, from most of its codes, until a request or the sweep has queued it and it is rewritten.
@@ -47,6 +48,7 @@ In process, one build each, 200 to 500 queries of a class. Cells are recall@10, 
 | | rows | 0.978, 2.36, 17.9 | 0.987, **4.51**, 18.8 |
 | Rare topics | rare and main topic | **0.743**, 0.90, 8.6 | 0.972, **4.39**, 12.6 |
 | | rows | 0.991, 0.06, 2.3 | 0.991, 0.10, 3.4 |
+| Rare topics in 2% of the rows | rare and main topic | **0.622**, 0.71, 6.5 | 0.973, **4.41**, 12.5 |
 | Minority of 10 dimensions | its rows | **0.831**, 0.27, 6.0 | 0.996, 1.02, 9.4 |
 
 ## Options
@@ -60,6 +62,7 @@ The first three were computed in NumPy from the product's clusters and first pro
 | The shared cosine itself as the bound | 0.92 to 0.94 for rare topics among noisy rows |
 | Its square root, which a query of only the shared feature reaches | The same recall as the power of 3/4, and up to eleven times the bytes for queries like the rows |
 | A threshold from the temperature alone | 0.64 for rare topics with a shared cosine of 0.36 in 768 isotropic dimensions, whose temperature is only the least candidate |
+| Only the windows | 0.66 to 0.83 if 2% to 10% of the rows have a rare topic, and the others a direction of their own |
 | A sketch of 16 regions' covariance, and two further classes of samples | Only modeled, by the independent test: 0.899 for rare topics, up to 37 KB of root, and nothing for existing segments |
 
 **Wrong guess:** that a rule on the query alone could protect the segments of 0.4.0 cheaply. The error factor of the codes varies by 13% between equal queries. The gap between the predicted and the found distance,

@@ -17,8 +17,8 @@ use crate::simd::Simd;
 use crate::vector::calibration::CALIBRATED_NEIGHBOR_COUNT;
 use crate::vector::chance::compute_logarithm;
 
-/// The adjacent clusters on either side whose rows are counted with a cluster's own, in two attempts.
-const WINDOW_RADII: [usize; 2] = [0, 8];
+/// The adjacent clusters on either side whose rows are counted with a cluster's own.
+const WINDOW_RADIUS: usize = 8;
 
 /// A window needs the matches that it has if each row has one in the whole column, and more than this many.
 const CHANCE_MATCH_COUNT: usize = 7;
@@ -35,6 +35,12 @@ const ISOTROPIC_COSINE_FACTOR: f32 = 8.5;
 /// A greater cosine is unpredicted in any column, since a wide model may only fit the other rows.
 const PREDICTED_COSINE_MAX: f32 = 0.65;
 
+/// A sampled residual is *scattered* if it has matches in this many other windows, at this multiple of the
+/// greatest predicted cosine. All clusters get a bound if over this share of the sample is.
+const SCATTERED_WINDOW_COUNT: usize = 3;
+const SCATTERED_COSINE_FACTOR: f32 = 1.25;
+const SCATTERED_SHARE_MAX: f32 = 0.005;
+
 /// The median magnitude of a standard normal variable.
 const NORMAL_MEDIAN: f32 = 0.6745;
 
@@ -46,7 +52,8 @@ pub(super) struct ResidualMatches {
     /// For each row of each cluster, the index of its best match in the sample, and their cosine.
     clusters: Vec<Vec<(u32, f32)>>,
     row_count: usize,
-    sample_count: usize,
+    /// The cluster of each sampled residual.
+    sample_clusters: Vec<usize>,
     dimension_count: u32,
     /// The median magnitude of the cosine of two residuals.
     median_cosine: f32,
@@ -70,8 +77,11 @@ impl ResidualMatches {
             }
             matches
         })?;
-        let (sample_count, median_cosine) = (matrix.get_steps().len(), find_median_cosine(&sample));
-        Ok(Self { clusters, row_count, sample_count, dimension_count, median_cosine })
+        let sample_clusters = (ranges.into_iter().enumerate())
+            .flat_map(|(index, range)| range.map(move |_| index))
+            .collect();
+        let median_cosine = find_median_cosine(&sample);
+        Ok(Self { clusters, row_count, sample_clusters, dimension_count, median_cosine })
     }
 
     /// Returns the bound of each cluster, which is 0 where a model with `temperature` suffices.
@@ -86,9 +96,36 @@ impl ResidualMatches {
         for matches in &mut self.clusters {
             matches.retain(|&(_, cosine)| cosine > cosine_min);
         }
+        let cosines = Vec::from_iter((0..sizes.len()).map(|i| self.find_shared_cosine(&sizes, i)));
+        for (matches, &shared) in self.clusters.iter_mut().zip(&cosines) {
+            let scattered_min = SCATTERED_COSINE_FACTOR * cosine_min;
+            matches.retain(|&(_, cosine)| shared == 0.0 && cosine > scattered_min);
+        }
+        let scattered = self.find_scattered_cosine();
         // A query that is only the shared part would reach the square root, but it has other parts too.
         let convert_to_bound = |cosine: f32| (cosine * cosine.sqrt()).sqrt();
-        (0..sizes.len()).map(|i| convert_to_bound(self.find_shared_cosine(&sizes, i))).collect()
+        cosines.into_iter().map(|cosine| convert_to_bound(cosine.max(scattered))).collect()
+    }
+
+    /// Returns the greatest cosine at which enough of the sample is scattered, or 0. Those rows are too few
+    /// for any window, and the sample does not show which clusters have none.
+    fn find_scattered_cosine(&self) -> f32 {
+        // The windows with a match, the end of the last one, and the greatest cosine.
+        let mut samples = vec![(0, 0, 0.0f32); self.sample_clusters.len()];
+        for (index, matches) in self.clusters.iter().enumerate() {
+            for &(sample, cosine) in matches {
+                let (window_count, end, cosine_max) = &mut samples[sample as usize];
+                let distance = index.abs_diff(self.sample_clusters[sample as usize]);
+                if index >= *end && distance > WINDOW_RADIUS {
+                    (*end, *cosine_max) = (index + WINDOW_RADIUS + 1, cosine_max.max(cosine));
+                    *window_count += 1;
+                }
+            }
+        }
+        let rank = CHANCE_MATCH_COUNT.max((SCATTERED_SHARE_MAX * samples.len() as f32) as usize);
+        samples.retain(|&(window_count, ..)| window_count >= SCATTERED_WINDOW_COUNT);
+        samples.sort_unstable_by(|a, b| b.2.total_cmp(&a.2));
+        samples.get(rank).map_or(0.0, |&(.., cosine)| cosine)
     }
 
     /// Returns the greatest cosine at which a window around a cluster has enough matches, or 0.
@@ -96,7 +133,7 @@ impl ResidualMatches {
         let measure_window = |radius: usize| {
             let window =
                 cluster_index.saturating_sub(radius)..sizes.len().min(cluster_index + radius + 1);
-            let sampled_share = self.sample_count as f32 / self.row_count as f32;
+            let sampled_share = self.sample_clusters.len() as f32 / self.row_count as f32;
             let size = sizes[window.clone()].iter().sum::<usize>() as f32;
             let rank = CHANCE_MATCH_COUNT.max((sampled_share * size) as usize);
             let (mut matches, mut samples) = (self.clusters[window].concat(), FxHashSet::default());
@@ -105,7 +142,7 @@ impl ResidualMatches {
             let mut distinct = matches.into_iter().filter(|&(sample, _)| samples.insert(sample));
             distinct.nth(rank).map_or(0.0, |(_, cosine)| cosine)
         };
-        WINDOW_RADII.into_iter().map(measure_window).fold(0.0, f32::max)
+        measure_window(0).max(measure_window(WINDOW_RADIUS))
     }
 }
 

@@ -74,6 +74,15 @@ fn recall_holds_for_a_rare_topic_with_an_unrelated_main_topic() {
 }
 
 #[test]
+fn recall_holds_if_only_a_few_rows_of_each_cluster_have_a_rare_topic() {
+    let generate =
+        |seed, count, weight| generate_sums(seed, count, &[(500, 1.0), (120, weight)], 0.4);
+    let others = generate_sums(3, 31_000, &[(500, 1.0)], 0.72);
+    let fixture = Fixture::build(CosineDistance, [others, generate(1, 1200, 0.6)].concat());
+    assert_unfiltered_recall("scattered", &fixture, &generate(2, QUERY_COUNT, 2.0), 10);
+}
+
+#[test]
 fn recall_holds_for_a_minority_without_its_dominant_factor() {
     let generate = |seed, count, weight| {
         generate_sums(seed, count, &[(40, weight), (25, 0.8), (25, 0.6)], 0.4)
