@@ -6,7 +6,7 @@ No rule that skips codes is right for every data set, so a namespace needs a way
 
 ## Design
 
-After a query that read no storage, a node may repeat its first `ANN` subquery twice: at the namespace's depth and as a full scan.
+After a query that read no storage, or [one of several namespaces or of a restore point](bugs/wrong-36-audit-skips-paths-and-clones-lose-depth.md), a node may repeat one of its `ANN` subqueries twice: at the namespace's depth and as a full scan.
 Both run at low priority and fail instead of reading storage. One audit runs at a time, and the next waits 250 ms or 100 times its duration.
 
 Two cumulative sums decide. The shortfall below 0.93 raises the depth by a factor of 4 when it reaches 2: after 7 audits at a recall of 0.6, or 67 at 0.9.

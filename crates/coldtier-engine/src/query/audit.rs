@@ -11,9 +11,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coldtier_index::format::FormatVersion;
-use coldtier_index::model::{Projection, Query, QueryRequest, Ranking, RowQuery, SearchDepth};
+use coldtier_index::model::{
+    Filter, Projection, Query, QueryRequest, Ranking, RowQuery, SearchDepth,
+};
 use coldtier_index::query::QueryResult;
 use coldtier_runtime::{Budget, Instant, catch_panic};
+use futures::FutureExt;
 
 use super::QueryService;
 use crate::commit::{CommitScope, Mutation};
@@ -42,6 +45,9 @@ const NAMESPACE_COUNT_MAX: usize = 4096;
 pub(super) struct AuditState {
     is_running: bool,
     next_start: Option<Instant>,
+    started_count: usize,
+    /// The held namespaces that have had their turn, and whether each was skipped since the latest turn.
+    turns: BTreeMap<NamespaceName, bool>,
     histogram: RecallHistogram,
     /// A namespace without evidence has no entry.
     evidence: BTreeMap<NamespaceName, Evidence>,
@@ -88,6 +94,18 @@ impl AuditState {
         None
     }
 
+    /// Reports whether it is the turn of namespace `name`. Those of one query arrive together and in the
+    /// same order, so the first would otherwise get every audit.
+    fn take_turn(&mut self, name: &NamespaceName) -> bool {
+        match self.turns.insert(name.clone(), true) {
+            Some(false) => return false,
+            None if self.turns.len() <= NAMESPACE_COUNT_MAX => {}
+            _ => self.turns.retain(|other, _| other == name),
+        }
+        self.turns.values_mut().for_each(|is_skipped| *is_skipped = false);
+        true
+    }
+
     fn remove_weakest_evidence(&mut self) {
         let get_strength = |evidence: &Evidence| evidence.shortfall + evidence.surplus;
         let weakest =
@@ -103,7 +121,7 @@ pub(super) fn apply_depth_level(
     request: &Arc<QueryRequest>,
     level: u8,
 ) -> Cow<'_, Arc<QueryRequest>> {
-    if level == 0 || find_approximate_query(request).is_none() {
+    if level == 0 || iterate_approximate_queries(request).next().is_none() {
         return Cow::Borrowed(request);
     }
     let mut request = QueryRequest::clone(request);
@@ -115,9 +133,9 @@ pub(super) fn apply_depth_level(
     Cow::Owned(Arc::new(request))
 }
 
-/// Returns the first subquery that may skip codes, and its number of dimensions.
-fn find_approximate_query(request: &QueryRequest) -> Option<(&RowQuery, usize)> {
-    request.queries.iter().find_map(|query| match query {
+/// Iterates over the subqueries that may skip codes, with their numbers of dimensions.
+fn iterate_approximate_queries(request: &QueryRequest) -> impl Iterator<Item = (&RowQuery, usize)> {
+    request.queries.iter().filter_map(|query| match query {
         Query::Rows(query @ RowQuery { ranking: Ranking::ApproximateNearest(target), .. })
             if target.depth != SearchDepth::WHOLE_SCAN =>
         {
@@ -128,29 +146,36 @@ fn find_approximate_query(request: &QueryRequest) -> Option<(&RowQuery, usize)> 
 }
 
 impl QueryService {
-    /// Audits `request`, which `stored` has answered from the cache, if it is time for an audit.
+    /// Audits a subquery of `request` on the `visible_rows` of `stored`, if it is time for an audit. With
+    /// `is_held`, the query also reads other namespaces.
     pub(super) fn start_audit(
         self: &Arc<Self>,
         name: &NamespaceName,
         stored: &Arc<StoredHead>,
-        request: &QueryRequest,
+        (request, visible_rows): (&QueryRequest, Option<&Filter>),
+        is_held: bool,
     ) {
-        let Some((query, dimension_count)) = find_approximate_query(request) else { return };
+        let query_count = iterate_approximate_queries(request).count();
         // The tail is too small for a search to skip rows.
-        if stored.head.get_segments().iter().all(|segment| segment.is_inline()) {
+        if query_count == 0 || stored.head.get_segments().iter().all(|segment| segment.is_inline())
+        {
             return;
         }
         let started_at = self.runtime.now();
-        {
+        let query_index = {
             let mut state = self.audit_state.lock();
             let interval = self.config.recall_audit_interval;
             if state.is_running
                 || started_at < *state.next_start.get_or_insert(started_at + interval)
+                || is_held && !state.take_turn(name)
             {
                 return;
             }
-            state.is_running = true;
-        }
+            (state.is_running, state.started_count) = (true, state.started_count + 1);
+            (state.started_count - 1) % query_count
+        };
+        let (query, dimension_count) = (iterate_approximate_queries(request).nth(query_index))
+            .expect("query_index is below query_count");
         let query = RowQuery {
             ranking: query.ranking.clone(),
             filter: query.filter.clone(),
@@ -161,7 +186,9 @@ impl QueryService {
             computed_attributes: Vec::new(),
         };
         let (service, name, stored) = (self.clone(), name.clone(), stored.clone());
+        let visible_rows = visible_rows.cloned();
         self.runtime.spawn(async move {
+            let query = (&query, visible_rows.as_ref());
             let comparison = service.compare_depths(&name, stored, query, dimension_count);
             let result = catch_panic(comparison).await;
             let (now, config) = (service.runtime.now(), &service.config);
@@ -189,7 +216,7 @@ impl QueryService {
         &self,
         name: &NamespaceName,
         stored: Arc<StoredHead>,
-        query: RowQuery,
+        query: (&RowQuery, Option<&Filter>),
         dimension_count: usize,
     ) -> Result<Option<Sample>> {
         let contents = stored.head.get_contents(name)?;
@@ -197,7 +224,7 @@ impl QueryService {
         let code_bytes = local_row_count * dimension_count.div_ceil(8) as u64;
         let _memory =
             self.memory[Budget::Queries].acquire_permit(&self.runtime, 0, code_bytes).await;
-        let search = async |depth| self.list_distances(name, &stored, query.clone(), depth).await;
+        let search = async |depth| self.list_distances(name, &stored, query, depth).await;
         let expected = search(SearchDepth::WHOLE_SCAN).await?;
         let Some(&distance_max) = expected.last() else { return Ok(None) };
         let measure_recall = async |depth| {
@@ -223,9 +250,10 @@ impl QueryService {
         &self,
         name: &NamespaceName,
         stored: &Arc<StoredHead>,
-        mut query: RowQuery,
+        (query, visible_rows): (&RowQuery, Option<&Filter>),
         depth: SearchDepth,
     ) -> Result<Vec<f64>> {
+        let mut query = query.clone();
         if let Ranking::ApproximateNearest(target) = &mut query.ranking {
             target.depth = depth;
         }
@@ -234,7 +262,8 @@ impl QueryService {
             (self.head_cache.create_query_context(name), ReadMode::CachedBackground);
         let statistics = &mut ReadStatistics::default();
         match self
-            .run_query(name, stored, &request, mode, &context, statistics)
+            .run_visible_query(name, stored, (&request, visible_rows), mode, &context, statistics)
+            .boxed()
             .await?
             .results
             .pop()

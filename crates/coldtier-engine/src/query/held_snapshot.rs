@@ -138,6 +138,7 @@ impl QueryService {
         let executor = self.segment_reader.create_head_executor(name, &stored, &context, None);
         let is_owner = self.ownership.get_confirmed_period(namespace.slot).is_some();
         self.segment_reader.record_segment_use(segments, &executor, is_owner && expects_reuse);
+        self.compactor.upgrade_after_request(&namespace, segments);
         let statistics = ReadStatistics::new(round_trip_count, &context.counters);
         let visibility_delay = visible_at.max(self.runtime.now()) - self.runtime.now();
         Ok((HeldSnapshot { name: name.clone(), stored, visibility_delay, validity }, statistics))
@@ -166,10 +167,11 @@ impl QueryService {
 
     /// Implements [`crate::Engine::bind_held_query`].
     pub(crate) async fn bind_held_query(
-        &self,
+        self: &Arc<Self>,
         held: &HeldSnapshot,
         request: QueryRequest,
     ) -> Result<(ScatteredHead, BoundRequest)> {
+        self.start_audit(&held.name, &held.stored, (&request, None), true);
         let request = Arc::new(request);
         let request = apply_depth_level(&request, held.get_contents().search_depth_level);
         self.prepare_units(&held.name, &held.stored, &request).await

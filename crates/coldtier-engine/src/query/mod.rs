@@ -145,7 +145,7 @@ impl QueryService {
                     self.compactor.upgrade_after_request(&namespace, &contents.segments);
                     statistics.add_statistics(ReadStatistics::new(0, &context.counters));
                     if statistics.storage_round_trips == 0 {
-                        self.start_audit(name, &stored, &request);
+                        self.start_audit(name, &stored, (&request, visible_rows), false);
                     }
                     return Ok(QueryOutcome {
                         response,

@@ -15,6 +15,7 @@ use coldtier_runtime::BlockingClass;
 use roaring::RoaringBitmap;
 
 use super::QueryService;
+use super::audit::apply_depth_level;
 use crate::head::StoredHead;
 use crate::snapshot::rows::{split_rows, visit_documents};
 use crate::{NamespaceName, ReadMode, ReadStatistics, RecallRequest, RecallSample, Result};
@@ -53,7 +54,7 @@ impl QueryService {
             Some(BlockingClass::Foreground),
         );
         let (snapshot, request) = (contents.create_snapshot(), request.clone());
-        let filter = request.filter.clone();
+        let (filter, depth_level) = (request.filter.clone(), contents.search_depth_level);
         let (top_k, has_workers) =
             (request.top_k, self.segment_reader.select_workers(&contents.segments).is_some());
         let seeds = Vec::from_iter((0..request.sample_count).map(|_| self.runtime.generate_u64()));
@@ -79,8 +80,11 @@ impl QueryService {
             // The samples of a batch share the rounds of one exhaustive read.
             for batch in queries.chunks(COMPARISON_BYTES_MAX.div_ceil(comparison_bytes)) {
                 let (snapshot, reader) = (&snapshot, &reader);
-                let search =
-                    |request| async move { query::execute_query(snapshot, reader, &request).await };
+                let search = |request| async move {
+                    let request = Arc::new(request);
+                    let request = apply_depth_level(&request, depth_level);
+                    query::execute_query(snapshot, reader, &request).await
+                };
                 let compare = |query| compare_searches(search, &request.filter, top_k, query);
                 samples.extend(
                     try_join_all(Vec::from_iter(batch.iter().cloned().map(compare))).await?,

@@ -12,7 +12,7 @@ use crate::{
 impl QueryService {
     /// Implements [`crate::Engine::query_restore_point`].
     pub(crate) async fn query_restore_point(
-        &self,
+        self: &Arc<Self>,
         name: &NamespaceName,
         request: QueryRequest,
         selector: SnapshotSelector,
@@ -30,6 +30,8 @@ impl QueryService {
                 Ok(response) => {
                     let contents = stored.head.get_contents(name)?;
                     statistics.add_statistics(ReadStatistics::new(0, &context.counters));
+                    // The snapshot's record may have taken a round although its segments are cached.
+                    self.start_audit(name, &stored, (&request, None), false);
                     return Ok(QueryOutcome {
                         response,
                         snapshot_version,

@@ -1,8 +1,8 @@
 //! The audit of live vector queries, and the search depth that it commits.
 
-use coldtier_engine::{Consistency, EngineConfig};
+use coldtier_engine::{Consistency, EngineConfig, SnapshotSelector};
 use coldtier_index::format::FormatVersion;
-use coldtier_index::model::{Ranking, VectorQuery};
+use coldtier_index::model::{Filter, Query, QueryRequest, Ranking, VectorQuery};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -63,4 +63,81 @@ async fn depth_is_not_committed_while_the_cluster_writes_version_3() {
     send_queries(&node, 10).await;
     assert_eq!(node.engine.get_metrics().audited_recalls.counts.iter().sum::<u64>(), 9);
     assert_eq!(node.get_metadata().await.head_sequence, sequence);
+}
+
+/// Returns a request with one vector subquery for each of `filters`.
+fn create_request(filters: &[Option<Filter>]) -> QueryRequest {
+    let target = VectorQuery::new("vector".into(), generate_vector(&mut StdRng::seed_from_u64(0)));
+    let create_subquery = |filter: &Option<Filter>| {
+        let mut query =
+            create_query(Ranking::ApproximateNearest(target.clone()), filter.clone(), &[]);
+        query.limit = 10;
+        Query::Rows(query)
+    };
+    QueryRequest { queries: filters.iter().map(create_subquery).collect(), fusion: None }
+}
+
+/// Returns the audits that `send_query` causes if it is called each second, ten times.
+async fn count_audits(node: &TestNode, send_query: impl AsyncFn()) -> u64 {
+    let get_count = || node.engine.get_metrics().audited_recalls.counts.iter().sum::<u64>();
+    let initial_count = get_count();
+    for _ in 0..10 {
+        send_query().await;
+        sleep_seconds(1).await;
+    }
+    get_count() - initial_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn audit_deepens_each_namespace_of_a_query_of_several() {
+    let first = start_settled_node(2.0).await;
+    let [second, third] = ["second", "third"].map(|name| first.select_namespace(name));
+    for node in [&second, &third] {
+        node.write_rows(create_upsert(0..2000)).await.unwrap();
+    }
+    sleep_seconds(200).await;
+    let (nodes, mut versions) = ([&first, &second, &third], Vec::new());
+    for node in nodes {
+        versions.push(node.get_metadata().await.snapshot_version);
+    }
+    let send_query = async || {
+        for TestNode { engine, name, .. } in nodes {
+            let held = engine.hold_snapshot(name, Consistency::default(), true).await.unwrap().0;
+            engine.bind_held_query(&held, create_request(&[None])).await.unwrap();
+        }
+    };
+    assert!(count_audits(&first, send_query).await >= 6);
+    for (node, version) in nodes.into_iter().zip(versions) {
+        assert!(node.get_metadata().await.snapshot_version > version, "{}", node.name);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn audit_samples_queries_of_a_restore_point() {
+    let node = start_settled_node(0.93).await;
+    let selector = SnapshotSelector::Version(node.get_metadata().await.snapshot_version);
+    let send_query = async || {
+        node.engine
+            .query_restore_point(&node.name, create_request(&[None]), selector)
+            .await
+            .unwrap();
+    };
+    assert_eq!(count_audits(&node, send_query).await, 9);
+}
+
+#[tokio::test(start_paused = true)]
+async fn audit_samples_each_subquery_on_the_visible_rows() {
+    let node = start_settled_node(0.93).await;
+    // A search without a match yields no sample.
+    let no_rows = Filter::Not(Box::new(create_all_rows_filter()));
+    let send_query = async |filters: &[Option<Filter>], visible_rows: Option<&Filter>| {
+        let (request, consistency) = (create_request(filters), Consistency::default());
+        node.engine
+            .query_visible_rows(&node.name, request, visible_rows, consistency)
+            .await
+            .unwrap();
+    };
+    let filters = [Some(no_rows.clone()), None];
+    assert_eq!(count_audits(&node, async || send_query(&filters, None).await).await, 4);
+    assert_eq!(count_audits(&node, async || send_query(&[None], Some(&no_rows)).await).await, 0);
 }

@@ -115,6 +115,14 @@ async fn query_write_or_clone_starts_the_upgrade_before_the_sweep() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn query_of_several_namespaces_starts_the_upgrade_before_the_sweep() {
+    let node = TestNode::start_on_earlier_store(2).await;
+    node.engine.hold_snapshot(&node.name, Consistency::default(), true).await.unwrap();
+    sleep_seconds(20).await;
+    assert_eq!(list_segment_versions(&node).await, [5]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn upgrades_keep_to_their_byte_rate_and_prefer_namespaces_in_use() {
     let queried = TestNode::start_on_earlier_store(2).await;
     let [first, second] = ["large-0", "large-1"].map(|name| queried.select_namespace(name));
