@@ -149,7 +149,13 @@ pub(super) fn replace_segments(source: &Contents, segments: Vec<HeadSegment>) ->
         .filter_map(|(old, new)| Some((new.id, *source.deletion_times_ms.get(&old.id)?)))
         .collect();
     let encryption = source.encryption.clone();
-    Contents { segments, deletion_times_ms, encryption, ..Contents::new(source.schema.clone(), 0) }
+    Contents {
+        segments,
+        deletion_times_ms,
+        encryption,
+        search_depth_level: source.search_depth_level,
+        ..Contents::new(source.schema.clone(), 0)
+    }
 }
 
 pub(super) struct PreparedClone {

@@ -1,6 +1,6 @@
 //! The audit of live vector queries, and the search depth that it commits.
 
-use coldtier_engine::{Consistency, EngineConfig, SnapshotSelector};
+use coldtier_engine::{CloneMode, Consistency, EngineConfig, SnapshotSelector};
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::{Filter, Query, QueryRequest, Ranking, VectorQuery};
 use rand::SeedableRng;
@@ -140,4 +140,18 @@ async fn audit_samples_each_subquery_on_the_visible_rows() {
     let filters = [Some(no_rows.clone()), None];
     assert_eq!(count_audits(&node, async || send_query(&filters, None).await).await, 4);
     assert_eq!(count_audits(&node, async || send_query(&[None], Some(&no_rows)).await).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn branch_and_copy_keep_the_depth() {
+    let source = start_settled_node(2.0).await;
+    send_queries(&source, 3).await;
+    let source = source.fail_over().await;
+    for (name, mode) in [("branch", CloneMode::Branch), ("copy", CloneMode::Copy)] {
+        let node = source.select_namespace(name);
+        let version = node.clone_namespace(&source, mode).await.unwrap().snapshot_version;
+        // Only a depth above the default can fall.
+        send_queries(&node, 1000).await;
+        assert_eq!(node.get_metadata().await.snapshot_version, version + 1, "{name}");
+    }
 }
