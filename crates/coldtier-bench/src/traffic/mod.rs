@@ -242,7 +242,7 @@ impl Traffic {
                     let Some(event) = traffic.sample_event() else { continue };
                     let is_write = event.is_write;
                     let request =
-                        Arc::clone(&traffic).execute_event(event, traffic.driver.get_time());
+                        Arc::clone(&traffic).execute_event(event, traffic.driver.get_time(), end);
                     if is_write { drop(write_tasks.spawn(request)) } else { request.await }
                 }
             });
@@ -298,7 +298,7 @@ impl Traffic {
             let Some(event) = self.sample_event() else { continue };
             gap_count = event.query_count;
             std::thread::sleep(scheduled.saturating_sub(self.driver.get_time()));
-            tasks.spawn_on(Arc::clone(&self).execute_event(event, scheduled), &runtime);
+            tasks.spawn_on(Arc::clone(&self).execute_event(event, scheduled, window.end), &runtime);
             progress.set_position((scheduled - window.start).as_secs());
         }
     }
@@ -319,7 +319,8 @@ impl Traffic {
         })
     }
 
-    async fn execute_event(self: Arc<Self>, event: Event, scheduled: Duration) {
+    /// No query is scheduled from `end` on.
+    async fn execute_event(self: Arc<Self>, event: Event, scheduled: Duration, end: Duration) {
         let Event { namespace_index, is_write, query_count, mut random } = event;
         if query_count > 1 {
             return self
@@ -332,7 +333,10 @@ impl Traffic {
         let burst_count = if random.sample_bool(BURST_PROBABILITY) { BURST_QUERY_COUNT } else { 0 };
         let burst_seed = random.sample_u64();
         self.driver.execute_edit(namespace_index, scheduled, &mut random).await;
-        self.execute_burst(namespace_index, burst_count, self.driver.get_time(), burst_seed).await;
+        let saved_at = self.driver.get_time();
+        if saved_at < end {
+            self.execute_burst(namespace_index, burst_count, saved_at, burst_seed).await;
+        }
     }
 
     async fn execute_burst(
