@@ -36,7 +36,8 @@ def require_success(response: tuple[int, Any]) -> Any:
 def run_command(cluster: Cluster, *arguments: str) -> None:
     environment = {"AWS_ENDPOINT_URL": cluster.store.url, "AWS_ALLOW_HTTP": "true", "AWS_REGION": "us-east-1"}
     environment |= {"AWS_ACCESS_KEY_ID": "operator", "AWS_SECRET_ACCESS_KEY": "unused"}
-    subprocess.run([cluster.binary, *arguments], env=environment, check=True, capture_output=True, timeout=90)
+    result = subprocess.run([cluster.binary, *arguments], env=environment, capture_output=True, text=True, timeout=90)
+    assert result.returncode == 0, result.stderr
 
 
 def purge_namespace(node: Server, name: str) -> None:
@@ -109,6 +110,8 @@ def check_branches(cluster: Cluster, is_control: bool) -> str | None:
     options = COLLECTION_OPTIONS + (["--max-format-version=4"] if "--hold-version" in sys.argv else [])
     if "--promote-first" not in sys.argv:
         (node,) = cluster.start_nodes(1, options + BACKUP_OPTIONS)
+        # The loaded fixture is a copy of the backup's store.
+        run_command(cluster, "backup", "--adopt", f"--url={node.url}")
         if violation := find_lost_rows(node, is_control):
             return f"after the upgrade, {violation}"
         run_command(cluster, "backup", f"--url={node.url}")

@@ -20,8 +20,10 @@ for patch in "${patches[@]}"; do
   git reset --quiet --hard FETCH_HEAD
   git apply "$patch"
   cargo build --quiet --package coldtier-simulation 2>build.log || { cat build.log; exit 1; }
+  options=()
+  [[ $(basename "$patch") != lifecycle-* ]] || options=(--lifecycle)
   # Seeds start in ascending order, so the lowest failed seed is the first one that fails.
-  target/debug/coldtier-simulation --count "${SEED_COUNT:-10000}" --threads "${THREAD_COUNT:-4}" \
+  target/debug/coldtier-simulation "${options[@]}" --count "${SEED_COUNT:-10000}" --threads "${THREAD_COUNT:-4}" \
     >run.log 2>&1 || true
   result=$(sed -nE 's/^seed ([0-9]+) failed at [^ ]+ ([A-Za-z]+):.*/\1 \2/p' run.log | sort -n | sed -n 1p)
   echo "$(basename "$patch" .patch): ${result:-not caught; $(tail -n 1 run.log)}"

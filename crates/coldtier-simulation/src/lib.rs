@@ -72,6 +72,10 @@
 //! the request, plus a tenth of its age for the clock rates. Before that, the abandoned request and
 //! a later one are concurrent writes.
 //!
+//! # The life cycle workload
+//!
+//! [`run_lifecycle_seed`] runs another workload, in which the store loses data. `lifecycle/mod.rs` describes it.
+//!
 //! # Limits
 //!
 //! - Sockets and the S3 client do not run. The multi-process tests cover them.
@@ -85,6 +89,7 @@ mod checker;
 mod clients;
 mod environment;
 mod faults;
+mod lifecycle;
 mod model;
 mod polling;
 mod promotion;
@@ -104,9 +109,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+pub use lifecycle::run_lifecycle_seed;
 pub use violation::{Violation, ViolationKind};
 
 use crate::environment::disk::DiskState;
+use crate::environment::executor::{Executor, Process};
 use crate::world::World;
 
 /// A run that needs more polls has a task that spins. The longest correct runs need a tenth.
@@ -127,30 +134,52 @@ pub struct Report {
     pub event_counts: BTreeMap<&'static str, u64>,
 }
 
+impl Report {
+    fn new(
+        seed: u64,
+        executor: &Executor,
+        violation: Option<Violation>,
+        mut event_counts: BTreeMap<&'static str, u64>,
+    ) -> Self {
+        let (poll_count, digest) = executor.get_progress();
+        event_counts.insert("task polls", poll_count);
+        Self { seed, violation, duration: executor.get_time(), digest, event_counts }
+    }
+}
+
 /// Runs the simulation of `seed` on the calling thread.
 pub fn run_seed(seed: u64) -> Report {
     let world = World::new(seed);
-    let executor = &world.executor;
-    let should_stop =
-        || world.violation.lock().is_some() || executor.get_progress().0 > POLL_COUNT_MAX;
-    let run =
-        || executor.run_to_completion(&world.environment, run_phases(world.clone()), should_stop);
-    world.enforce_check(match catch_unwind(AssertUnwindSafe(run)) {
+    let (executor, environment) = (&world.executor, &world.environment);
+    run_until_violation(executor, environment, &world.violation, run_phases(world.clone()));
+    world.shut_down();
+    let event_counts = std::mem::take(&mut *world.event_counts.lock());
+    Report::new(seed, executor, world.violation.lock().take(), event_counts)
+}
+
+/// Runs `phases` in `environment`, until they end or there is a `violation`.
+fn run_until_violation(
+    executor: &Executor,
+    environment: &Arc<Process>,
+    violation: &Mutex<Option<Violation>>,
+    phases: impl Future<Output = violation::Check> + Send + 'static,
+) {
+    let should_stop = || violation.lock().is_some() || executor.get_progress().0 > POLL_COUNT_MAX;
+    let run = || executor.run_to_completion(environment, phases, should_stop);
+    let check = match catch_unwind(AssertUnwindSafe(run)) {
         Ok(Some(check)) => check,
-        Ok(None) if world.violation.lock().is_some() => Ok(()),
+        Ok(None) if violation.lock().is_some() => Ok(()),
         Ok(None) => ViolationKind::NoRecovery.fail(format!("over {POLL_COUNT_MAX} polls")),
         Err(panic) => {
             let message = panic.downcast_ref::<String>().map(String::as_str);
             let message = message.or(panic.downcast_ref::<&str>().copied());
             ViolationKind::Panic.fail(message.unwrap_or_default().to_owned())
         }
-    });
-    world.shut_down();
-    let (poll_count, digest) = executor.get_progress();
-    let mut event_counts = std::mem::take(&mut *world.event_counts.lock());
-    event_counts.insert("task polls", poll_count);
-    let violation = world.violation.lock().take();
-    Report { seed, violation, duration: executor.get_time(), digest, event_counts }
+    };
+    if let Err(found) = check {
+        tracing::error!(violation = %found);
+        violation.lock().get_or_insert(found);
+    }
 }
 
 async fn run_phases(world: Arc<World>) -> violation::Check {
@@ -177,13 +206,23 @@ pub fn run_seeds(
     thread_count: usize,
     handle_report: impl FnMut(Report) -> bool + Send,
 ) {
+    run_workload(run_seed, seeds, thread_count, handle_report);
+}
+
+/// Like [`run_seeds`], with `workload` in the place of [`run_seed`].
+pub fn run_workload(
+    workload: fn(u64) -> Report,
+    seeds: Range<u64>,
+    thread_count: usize,
+    handle_report: impl FnMut(Report) -> bool + Send,
+) {
     let (seeds, handle_report) = (Mutex::new(seeds), Mutex::new(handle_report));
     let is_stopped = AtomicBool::new(false);
     let take_seed = || seeds.lock().next().filter(|_| !is_stopped.load(Ordering::Relaxed));
     std::thread::scope(|scope| {
         for _ in 0..thread_count {
             scope.spawn(|| {
-                while let Some(report) = take_seed().map(run_seed) {
+                while let Some(report) = take_seed().map(workload) {
                     is_stopped.fetch_or(!handle_report.lock()(report), Ordering::Relaxed);
                 }
             });

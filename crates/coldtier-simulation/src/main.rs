@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use coldtier_simulation::run_seeds;
+use coldtier_simulation::{run_lifecycle_seed, run_seed, run_workload};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -23,6 +23,9 @@ struct Args {
     /// The number of seeds that run at once.
     #[arg(long, default_value_t = 1)]
     threads: usize,
+    /// Runs the life cycle workload: branches, restores, rollbacks, repairs and promotions.
+    #[arg(long)]
+    lifecycle: bool,
     /// Runs the remaining seeds after a failure.
     #[arg(long)]
     keep_going: bool,
@@ -40,18 +43,24 @@ fn main() -> ExitCode {
     let started_at = Instant::now();
     let (mut seed_count, mut failure_count, mut virtual_time) = (0, 0, Duration::ZERO);
     let mut event_counts = BTreeMap::<_, u64>::new();
-    run_seeds(args.seed..args.seed.saturating_add(args.count), args.threads, |report| {
-        seed_count += 1;
-        virtual_time += report.duration;
-        for (name, count) in report.event_counts {
-            *event_counts.entry(name).or_default() += count;
-        }
-        if let Some(violation) = report.violation {
-            failure_count += 1;
-            println!("seed {} failed at {:.6?}: {violation}", report.seed, report.duration);
-        }
-        failure_count == 0 || args.keep_going
-    });
+    let workload = if args.lifecycle { run_lifecycle_seed } else { run_seed };
+    run_workload(
+        workload,
+        args.seed..args.seed.saturating_add(args.count),
+        args.threads,
+        |report| {
+            seed_count += 1;
+            virtual_time += report.duration;
+            for (name, count) in report.event_counts {
+                *event_counts.entry(name).or_default() += count;
+            }
+            if let Some(violation) = report.violation {
+                failure_count += 1;
+                println!("seed {} failed at {:.6?}: {violation}", report.seed, report.duration);
+            }
+            failure_count == 0 || args.keep_going
+        },
+    );
     event_counts.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
     println!(
         "{seed_count} seeds, {failure_count} failures, {virtual_time:.0?} of virtual time in {:.1?}",

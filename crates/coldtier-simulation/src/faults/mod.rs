@@ -6,6 +6,7 @@ pub(crate) mod incident;
 pub(crate) mod slowness;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_cluster::JOIN_EPOCH_COUNT;
@@ -13,6 +14,7 @@ use coldtier_storage::keys::{MAP_KEY, MARKER_SHARD_COUNT, get_marker_key, get_ma
 use futures::future::{FutureExt, join_all};
 
 use self::incident::Incident;
+use crate::environment::disk::DiskState;
 use crate::environment::executor::PauseScope;
 use crate::world::World;
 use crate::world::store::{FaultRule, RequestScope, StorageFault};
@@ -129,6 +131,11 @@ pub(crate) async fn inject_faults(world: &Arc<World>) {
     enabled.push(random.choose_item(&FAULTS));
 
     let mut repairs = Vec::new();
+    if scenario.starts_with_old_version && scenario.old_version_probability > 0.5 {
+        let (task, repair) = upgrade_nodes(world.clone()).remote_handle();
+        world.spawn_task(task);
+        repairs.push(repair);
+    }
     let end = executor.get_time() + scenario.fault_duration;
     while executor.get_time() < end {
         let interval = random.sample_duration(200.0..=scenario.fault_interval_ms_max);
@@ -140,6 +147,17 @@ pub(crate) async fn inject_faults(world: &Arc<World>) {
     }
     join_all(repairs).await;
     world.storage_rules.lock().clear();
+}
+
+/// Replaces the processes by new ones in turn, from halfway through the faults.
+async fn upgrade_nodes(world: Arc<World>) {
+    world.executor.sleep_for(world.scenario.fault_duration / 2).await;
+    world.is_upgrading.store(true, Ordering::Relaxed);
+    for host in &world.hosts {
+        let _guard = host.process_lock.lock().await;
+        host.drain_node(&world).await;
+        host.start_node(&world, DiskState::Intact);
+    }
 }
 
 async fn inject_fault(world: Arc<World>, fault: Fault) {

@@ -110,8 +110,9 @@ impl Host {
         config.cluster.profile = world.scenario.sample_profile(node_index, random);
         let probability = world.scenario.old_version_probability;
         let starts_with_old_version = world.scenario.starts_with_old_version && probability > 0.0;
-        if random.sample_bool(probability) || starts_with_old_version && world.read_map().is_none()
-        {
+        let is_old = random.sample_bool(probability)
+            || starts_with_old_version && world.read_map().is_none();
+        if is_old && !world.is_upgrading.load(Ordering::Relaxed) {
             config.cluster.format_version_max =
                 world.read_format_version().max(world.old_format_version);
         }

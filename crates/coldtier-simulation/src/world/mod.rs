@@ -56,6 +56,8 @@ pub(crate) struct World {
     pub(crate) is_fault_phase: AtomicBool,
     /// While it is true, only probes send writes.
     pub(crate) are_writers_paused: AtomicBool,
+    /// True once no new process imitates the earlier release.
+    pub(crate) is_upgrading: AtomicBool,
     pub(crate) violation: Mutex<Option<Violation>>,
     pub(crate) event_counts: Mutex<BTreeMap<&'static str, u64>>,
     store_reader: StoreReader,
@@ -84,6 +86,7 @@ impl World {
             )),
             is_fault_phase: AtomicBool::new(true),
             are_writers_paused: AtomicBool::new(false),
+            is_upgrading: AtomicBool::new(false),
             violation: Mutex::default(),
             event_counts: Mutex::default(),
             scenario,

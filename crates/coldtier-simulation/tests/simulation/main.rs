@@ -1,5 +1,7 @@
 //! The quick set of seeds, and the determinism of a run.
 
+mod lifecycle;
+
 use std::collections::BTreeMap;
 
 use coldtier_simulation::{run_seed, run_seeds};
