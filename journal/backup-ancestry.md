@@ -31,6 +31,8 @@ the backup is current, and else up to 1,024. Beyond that the backup says that co
 
 ## What happens to the copy
 
+Since format version 5, the copy [becomes a restore point](lost-commits.md). Release 0.4.0 decided otherwise:
+
 Moving the copy to another name would keep the new writes backed up. But purges, the erasure deadline and the checkpoints of its sources would each need to know
 that name. So the copy stays, the namespace is reported, and an operator decides. Until then its later writes have no backup, and the reported time of completeness stops before them.
 

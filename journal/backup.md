@@ -7,6 +7,8 @@ the same fault. An export of 40M namespaces takes 125 process-days.
 
 The options below were compared by their request counts and by the races that they permit. Only the chosen ones were built.
 
+Later entries replace the [choice of heads by their time and the links](backup-clock.md), and the [id of the primary store](backup-source.md).
+
 ## Who copies
 
 A separate process would have to list the store to find changes, and all bytes would pass through it. Owners know each change and have its head in memory.

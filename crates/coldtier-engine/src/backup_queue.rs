@@ -43,6 +43,8 @@ pub(crate) struct Task {
     pub(crate) head_bytes: u64,
     /// Whether the backup may have lost an object or the marker.
     pub(crate) needs_check: bool,
+    /// Whether a diverged copy must become a restore point now.
+    pub(crate) needs_import: bool,
     /// Listed records of branches from format version 3, or `Some` empty set if an index is listed.
     pub(crate) references: Option<BTreeSet<Checkpoint>>,
     /// Keys that only the backup has.
@@ -59,6 +61,7 @@ impl Task {
         self.sequence = self.sequence.max(other.sequence);
         self.needs_read |= other.needs_read;
         self.head_bytes = self.head_bytes.max(other.head_bytes);
+        self.needs_import |= other.needs_import;
         self.needs_check |= other.needs_check;
         self.references = other.references.or(self.references.take());
         if !other.extra_keys.is_empty() {
@@ -170,6 +173,8 @@ struct State {
     swaps: BTreeMap<u64, (u16, i64)>,
     slots: SlotStates,
     swept_slots: BTreeSet<u16>,
+    /// The descriptions of lost commits.
+    notices: BTreeMap<NamespaceName, String>,
     deferred: BTreeMap<u64, DeferredRelease>,
     /// The latest id of a swap or a release.
     last_id: u64,
@@ -552,6 +557,30 @@ impl BackupQueue {
         let failures = entries.iter().filter(|(_, entry)| entry.failure_count > 1);
         let failures = failures.filter_map(|(name, e)| Some((name.clone(), e.error.clone()?)));
         (entries.len(), failures.collect())
+    }
+
+    /// Sets or removes the description of the commits of namespace `name` that the store has lost.
+    pub(crate) fn set_notice(&self, name: &NamespaceName, notice: Option<String>) {
+        let notices = &mut self.state.lock().notices;
+        match notice {
+            Some(notice) if notices.len() < NAMESPACE_COUNT_MAX => {
+                notices.insert(name.clone(), notice)
+            }
+            _ => notices.remove(name),
+        };
+    }
+
+    /// Returns the notices of the namespaces that `is_owned` selects, and forgets the others.
+    pub(crate) fn list_notices(
+        &self,
+        is_owned: impl Fn(&NamespaceName) -> bool,
+    ) -> Vec<(NamespaceName, String)> {
+        let State { notices, slots, .. } = &mut *self.state.lock();
+        for (name, _) in notices.extract_if(.., |name, _| !is_owned(name)) {
+            // A lapsed lease may return in the same term.
+            slots.set_state(name.compute_slot(), None);
+        }
+        Vec::from_iter(notices.clone())
     }
 
     /// Returns the number of tasks and releases that have found no room.

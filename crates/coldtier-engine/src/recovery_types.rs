@@ -43,11 +43,13 @@ pub enum RestorePointReason {
     Restore,
     /// The replacement by a branch or a copy.
     Replacement,
+    /// The store has lost its commits, or may have, and the backup has kept it. Since format version 5.
+    LostCommits,
 }
 
 impl RestorePointReason {
     /// Every reason.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Periodic,
         Self::NamespaceDeletion,
         Self::ColumnDeletion,
@@ -55,6 +57,7 @@ impl RestorePointReason {
         Self::RowPatch,
         Self::Restore,
         Self::Replacement,
+        Self::LostCommits,
     ];
 
     /// Returns the name in responses and logs.
@@ -66,6 +69,7 @@ impl RestorePointReason {
             Self::RowDeletion => "row_deletion",
             Self::RowPatch => "row_patch",
             Self::Restore => "restore",
+            Self::LostCommits => "lost_commits",
             Self::Replacement => "replacement",
         }
     }
@@ -126,6 +130,11 @@ pub struct BackupStatus {
     pub node_copied_bytes: u64,
     /// Why this node does not copy now.
     pub error: Option<String>,
+}
+
+impl BackupStatus {
+    /// Ends each of the `failures` that does not delay `complete_until_ms`.
+    pub const CONTINUATION_SUFFIX: &str = "; its backup continues";
 }
 
 /// The result of the check of one namespace.

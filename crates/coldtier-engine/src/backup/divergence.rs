@@ -1,34 +1,70 @@
-//! Keeps a copy whose commits the primary store has lost, until an operator decides about it.
+//! Keeps a copy whose commits the primary store has lost. See `journal/lost-commits.md`.
 //!
-//! A head replaces its copy only if it descends from it. A restore from the backup, an explicit
-//! overwrite and the purge of a deleted namespace make it so, by [`Head::supersede_copy`].
+//! A head replaces its copy only if it descends from it. An import of the copy as a restore point, a
+//! restore from the backup, an explicit overwrite and the purge of a deleted namespace make it so, by
+//! [`Head::supersede_copy`].
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use coldtier_index::format::FormatVersion;
+use coldtier_storage::Storage;
 
 use super::Backup;
 use super::rounds::create_error;
 use super::store::{create_store_context, read_head};
+use crate::backup_queue::Task;
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
-use crate::context::create_sweep_context;
+use crate::context::{compute_remaining_time, create_sweep_context};
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Divergence, Head, Log, StoredHead};
-use crate::{EngineError, NamespaceName, Result, RowCounts, WriteOutcome};
+use crate::{BackupStatus, EngineError, NamespaceName, Result, RowCounts, WriteOutcome};
+
+/// Commits the snapshots of a diverged copy as restore points.
+#[async_trait]
+pub(crate) trait CopyImporter: Send + Sync {
+    /// Makes a successor of `head`, of the owned namespace `name`, supersede its `copy` in `backup`.
+    async fn import_copy(
+        &self,
+        backup: &Storage,
+        name: &NamespaceName,
+        copy: &Arc<StoredHead>,
+        head: &Head,
+    ) -> CommitResult<()>;
+}
+
+fn describe_loss(name: &NamespaceName, divergence: Divergence, version: Option<u64>) -> String {
+    let verb = if divergence == Divergence::Proven { "has lost" } else { "may have lost" };
+    let snapshot =
+        version.map_or("its deletion".into(), |version| format!("snapshot_version {version}"));
+    format!(
+        "the primary store {verb} commits of {name}, so the backup keeps {snapshot}; run `coldtier \
+         restore {name} --from-backup` to get it back, or `coldtier backup --overwrite {name}` to \
+         discard it"
+    )
+}
+
+impl Head {
+    /// Describes the commits of namespace `name` that this head lacks, and that its `copy` or one of
+    /// its restore points has.
+    pub(super) fn describe_lost_commits(
+        &self,
+        name: &NamespaceName,
+        copy: &Self,
+    ) -> Option<String> {
+        let loss = match self.log.find_divergence(&copy.log) {
+            Some(divergence) => describe_loss(name, divergence, Some(copy.log.snapshot_version)),
+            None => describe_loss(name, Divergence::Proven, self.get_lost_copy()?.snapshot_version),
+        };
+        Some(loss + BackupStatus::CONTINUATION_SUFFIX)
+    }
+}
 
 impl Log {
     /// Fails unless this log of namespace `name` may replace the `copy` in the backup.
     pub(super) fn check_descent(&self, name: &NamespaceName, copy: &Self) -> Result<()> {
-        let cause = match self.find_divergence(copy) {
-            None => return Ok(()),
-            Some(Divergence::Proven) => "the primary store has lost commits",
-            Some(Divergence::Possible) => "the primary store may have lost commits",
-        };
-        Err(create_error(format!(
-            "{cause} of {name}, so the backup keeps snapshot_version {}; run `coldtier restore {name} \
-             --from-backup` to get it back, or `coldtier backup --overwrite {name}` to discard it",
-            copy.snapshot_version
-        )))
+        let Some(divergence) = self.find_divergence(copy) else { return Ok(()) };
+        Err(create_error(describe_loss(name, divergence, Some(copy.snapshot_version))))
     }
 
     /// Reports whether this log, which descends from `copy`, has further swaps. One that has superseded
@@ -55,6 +91,7 @@ impl Mutation for CopyOverwrite {
         if self.requires_tombstone && head.contents.is_some() {
             head.log.check_descent(&scope.namespace.name, &self.copy.head.log)?;
         }
+        head.discard_lost_copy(scope.now_ms);
         head.supersede_copy(&self.copy.head.log, self.recovery_id);
         let upserted = head.contents.as_ref().map_or(0, Contents::count_rows);
         let row_counts = RowCounts { upserted, ..RowCounts::default() };
@@ -81,12 +118,62 @@ impl Backup {
         Ok([copy, self.catalog.read_uncached_head(name, &context).await?])
     }
 
-    /// Lets a purge reach a copy with lost commits if namespace `name` is deleted, and fails if it is
-    /// not. Returns whether there is such a copy.
-    pub(super) async fn supersede_deleted_copy(&self, name: &NamespaceName) -> Result<bool> {
+    /// Reports whether `head` must supersede its diverged `copy` now. Without a commit of its own, it
+    /// leaves the copy as it is, which a promotion then serves, until that has rows to erase.
+    pub(super) fn needs_import(&self, head: &Head, copy: &Head) -> bool {
+        let points = copy.log.get_restore_points().get_points().iter();
+        let point_times =
+            points.map(|point| point.first_deletion_ms.unwrap_or(point.replaced_at_ms));
+        let times = copy.contents.iter().flat_map(|contents| contents.deletion_times_ms.values());
+        let is_overdue = |time_ms| {
+            compute_remaining_time(&self.runtime, time_ms, self.config.get_rewrite_delay())
+                .is_zero()
+        };
+        head.log.has_commits_beyond(&copy.log) || point_times.chain(times.copied()).any(is_overdue)
+    }
+
+    /// Makes `head` of namespace `name` supersede its diverged `copy`, without the loss of a snapshot.
+    pub(super) async fn import_copy(
+        &self,
+        name: &NamespaceName,
+        copy: &Arc<StoredHead>,
+        head: &Head,
+    ) -> CommitResult<()> {
+        let Err(divergence) = head.log.check_descent(name, &copy.head.log) else { return Ok(()) };
+        if self.format.get_write_version() < FormatVersion::V5 {
+            return Err(divergence.into());
+        }
+        tracing::warn!(namespace = %name, %divergence, "the backup's copy becomes a restore point");
+        self.importer.import_copy(&self.storage, name, copy, head).await.map_err(
+            |error| match error {
+                CommitError::Failed(cause) => {
+                    create_error(format!("{divergence}; it cannot become a restore point: {cause}"))
+                        .into()
+                }
+                error => error,
+            },
+        )
+    }
+
+    /// Lets a purge reach a copy with lost commits. Unless namespace `name` was deleted since, they
+    /// become a restore point that the purge keeps. Returns whether there is such a copy.
+    pub(super) async fn supersede_purged_copy(&self, name: &NamespaceName) -> Result<bool> {
         let [copy, stored] = self.read_both_heads(name).await?;
-        if stored.head.log.find_divergence(&copy.head.log).is_none() {
+        let (head, copied_log) = (&stored.head, &copy.head.log);
+        if head.log.find_divergence(copied_log).is_none() {
             return Ok(false);
+        }
+        let is_deleted = match self.format.get_write_version() >= FormatVersion::V5 {
+            true => head.is_deleted_after(copied_log),
+            false => head.contents.is_none() && head.log.has_commits_beyond(copied_log),
+        };
+        if !is_deleted {
+            self.wait_for_task(
+                name,
+                Task { needs_read: true, needs_import: true, ..Task::default() },
+            )
+            .await;
+            return Ok(true);
         }
         self.retention.add_holders_of_copy(name, &self.storage, &copy.head.log).await?;
         let recovery_id = self.runtime.generate_u128();

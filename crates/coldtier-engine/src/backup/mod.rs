@@ -52,6 +52,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::activity::check_absent_backup;
 use self::copy_index::IndexUpdates;
+use self::divergence::CopyImporter;
 use self::records::BackupState;
 use self::source::{ForeignCause, Source};
 use crate::backup_queue::BackupQueue;
@@ -95,6 +96,7 @@ pub(crate) struct Backup {
     committer: Arc<Committer>,
     retention: Arc<Retention>,
     collector: Arc<Collector>,
+    importer: Arc<dyn CopyImporter>,
     buckets: Vec<Arc<dyn Backend>>,
     pub(crate) storage: Storage,
     /// The markers in the backup.
@@ -120,6 +122,7 @@ impl Backup {
         committer: &Arc<Committer>,
         retention: &Arc<Retention>,
         collector: &Arc<Collector>,
+        importer: Arc<dyn CopyImporter>,
     ) -> (Arc<Self>, Vec<RemoteHandle<()>>) {
         let runtime = &environment.runtime;
         let storage = store::open_storage(buckets.clone(), runtime);
@@ -135,6 +138,7 @@ impl Backup {
             committer: committer.clone(),
             retention: retention.clone(),
             collector: collector.clone(),
+            importer,
             buckets,
             backup_catalog: catalog.with_storage(storage.clone()),
             copier: ObjectCopier::new(storage.clone(), &environment.memory),

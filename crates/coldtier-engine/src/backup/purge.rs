@@ -15,7 +15,7 @@ use crate::backup_queue::Task;
 use crate::catalog::objects::parse_segment_names;
 use crate::context::create_sweep_context;
 use crate::error::{CommitError, is_damaged_head};
-use crate::head::{Head, ObjectName};
+use crate::head::{Head, ObjectName, SUPERSESSION_STEP};
 use crate::retention::shared_segments::{CollectionLimits, RetainedSegments};
 use crate::{EngineError, NamespaceName, PurgeOutcome, Result};
 
@@ -84,18 +84,29 @@ impl Backup {
         if has_copies() {
             self.record_origins(name, &origins).await?;
         }
-        let mut outcome = self.collector.purge_namespace(name).await?;
+        let mut outcome = self.collector.purge_namespace(name).await;
+        // The store may have lost all of a namespace.
+        let is_lost = matches!(outcome, Err(EngineError::NamespaceNotFound(_)))
+            && self.create_write_context().is_ok()
+            && self.read_copy(name).await?.etag.is_some();
+        if outcome.is_err() && !is_lost {
+            return outcome;
+        }
         self.check_other_backups().await?;
         if self.is_foreign() || !has_copies() {
-            return Ok(outcome);
+            return outcome;
         }
         let deadline = self.runtime.now() + PURGE_TIMEOUT + stored.head.compute_rewrite_timeout();
         let purge = async {
             self.create_write_context()?;
-            if self.supersede_deleted_copy(name).await? {
-                outcome = self.collector.purge_namespace(name).await?;
+            // A task may have imported the copy since the purge began.
+            let generation = stored.head.log.upload_generation + SUPERSESSION_STEP;
+            if self.supersede_purged_copy(name).await?
+                || self.read_generation(name).await? >= generation
+            {
+                outcome = self.collector.purge_namespace(name).await;
             }
-            self.purge_copy(name, &mut outcome).await
+            self.purge_copy(name, outcome.as_mut().map_err(|error| error.clone())?).await
         };
         let purge = self.runtime.run_until(deadline, Box::pin(purge)).await;
         let cause = match purge {
@@ -105,7 +116,7 @@ impl Backup {
                 for origin in purged_origins {
                     self.primary.delete_object(&format!("{prefix}{origin}"), &context).await?;
                 }
-                return Ok(outcome);
+                return outcome;
             }
             Ok(Err(error)) => error.to_string(),
             _ => self.queue.get_error(name).unwrap_or_else(|| "it is behind".into()),
@@ -113,6 +124,12 @@ impl Backup {
         Err(create_error(format!(
             "the purge has not reached the backup: {cause}; repeat the purge"
         )))
+    }
+
+    async fn read_generation(&self, name: &NamespaceName) -> Result<u64> {
+        let stored =
+            self.catalog.read_uncached_head(name, &create_sweep_context(&self.runtime)).await?;
+        Ok(stored.head.log.upload_generation)
     }
 
     /// Lets collection decide about the backup's objects of the owned namespace `name`.
@@ -156,7 +173,7 @@ impl Backup {
         outcome: &mut PurgeOutcome,
     ) -> Result<BTreeSet<NamespaceName>> {
         // A running task may still copy objects of an earlier head.
-        self.wait_for_task(name).await;
+        self.wait_for_task(name, Task::default()).await;
         let origins = self.read_origins(name).await?;
         for origin in origins.iter().filter(|&origin| origin != name) {
             self.release_shared_segments(origin).await?;
@@ -184,7 +201,7 @@ impl Backup {
         outcome.retained_object_count += retained_count;
         outcome.retaining_branches.extend(branches);
         for name in names.iter().filter(|name| self.queue.has_deletions(name)) {
-            self.wait_for_task(name).await;
+            self.wait_for_task(name, Task::default()).await;
         }
         // A node that has lost the namespace skips its tasks.
         let is_owner = self.ownership.get_activation_time(name.compute_slot()).is_some();
@@ -192,10 +209,10 @@ impl Backup {
         is_owner.then_some(origins).ok_or_else(|| create_error("the namespace has moved"))
     }
 
-    /// Runs a task of namespace `name` now, and waits for its success.
-    async fn wait_for_task(&self, name: &NamespaceName) {
+    /// Runs `task` of namespace `name` now, and waits for its success.
+    pub(super) async fn wait_for_task(&self, name: &NamespaceName, task: Task) {
         let token = Arc::new(());
-        self.queue.add_task(name, Task { tokens: vec![token.clone()], ..Task::default() });
+        self.queue.add_task(name, Task { tokens: vec![token.clone()], ..task });
         while Arc::strong_count(&token) > 1 {
             self.runtime.sleep(POLL_INTERVAL).await;
         }

@@ -25,7 +25,7 @@ use twox_hash::XxHash3_64;
 use super::source::ForeignCause;
 use crate::backup_queue::NO_WATERMARK_MS;
 use crate::catalog::head_store::is_stored_corrupt;
-use crate::{EngineError, NamespaceName, Result};
+use crate::{BackupStatus, EngineError, NamespaceName, Result};
 
 pub(super) const SOURCE_KEY: &str = "store/backup-source";
 pub(super) const CLOCK_KEY: &str = "store/backup-clock";
@@ -188,6 +188,7 @@ impl Progress {
             sum.copied_bytes += node.copied_bytes;
             sum.copied_head_count += node.copied_head_count;
         }
+        sum.failures.sort_by_key(|(_, error)| error.ends_with(BackupStatus::CONTINUATION_SUFFIX));
         sum.failures.truncate(Self::FAILURE_COUNT_MAX);
         Self { watermarks: Watermarks::new(&times_ms), ..sum }
     }

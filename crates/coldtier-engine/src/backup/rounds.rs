@@ -20,10 +20,11 @@ use super::records::{
     BackupState, CLOCK_KEY, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, Progress, Watermarks,
     encode_record, read_records, update_state,
 };
+use super::store::create_store_context;
 use super::{Backup, View};
 use crate::backup_queue::{CLOCK_MARGIN_MS, NO_WATERMARK_MS};
 use crate::context::create_sweep_context;
-use crate::{BackupStatus, EngineError, OwnershipError, Result};
+use crate::{BackupStatus, EngineError, NamespaceName, OwnershipError, Result};
 
 pub(super) const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(4);
 /// A node writes to the backup for this long after the start of a round that has found it active.
@@ -141,6 +142,10 @@ impl Backup {
 
     fn get_progress(&self, leased_slots: &[(u16, Instant)]) -> Progress {
         let (pending_count, mut failures) = self.queue.describe_tasks();
+        let is_owned = |name: &NamespaceName| {
+            self.ownership.get_activation_time(name.compute_slot()).is_some()
+        };
+        failures.extend(self.queue.list_notices(is_owned));
         let failure_count = failures.len() as u64;
         failures.truncate(Progress::FAILURE_COUNT_MAX);
         Progress {
@@ -198,7 +203,7 @@ impl Backup {
     }
 
     /// Returns the context of a write to the backup, which ends with this node's lease.
-    pub(super) fn create_write_context(&self) -> Result<RequestContext> {
+    pub(crate) fn create_write_context(&self) -> Result<RequestContext> {
         let view = self.view.lock();
         if self.runtime.now() >= view.lease_end {
             self.check_format()?;
@@ -273,6 +278,24 @@ impl Backup {
                 return state;
             }
         }
+    }
+
+    /// Implements [`crate::Engine::diagnose_backup`].
+    pub(crate) async fn diagnose_backup(&self) -> BackupStatus {
+        let mut status = self.get_status();
+        if status.error.is_none() && status.lag > LEASE_DURATION {
+            let context = &create_store_context(&self.runtime);
+            let nodes =
+                read_records::<(NodeProgress, usize)>(&self.storage, PROGRESS_PREFIX, context);
+            let get_count = |(_, node): (_, Option<(NodeProgress, usize)>)| Some(node?.1);
+            let slot_count: Option<usize> =
+                nodes.await.ok().and_then(|nodes| nodes.into_iter().map(get_count).sum());
+            status.error = slot_count.filter(|&count| count < keys::SLOT_COUNT).map(|count| {
+                let count = keys::SLOT_COUNT - count;
+                format!("{count} slots have no owner that writes this --backup-store")
+            });
+        }
+        status
     }
 
     /// Reports whether the latest round has found that the backup belongs to another primary store,

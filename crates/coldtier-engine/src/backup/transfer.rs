@@ -104,7 +104,9 @@ impl Backup {
             result = Box::pin(self.copy_namespace(name, task)) => result.map(Some),
         };
         let stored = match copy? {
-            Some(stored) => {
+            // The sweep finds the deletions again.
+            Some(None) => return Ok(()),
+            Some(Some(stored)) => {
                 self.release_extra_keys(name, &stored.head, &task.extra_keys).await?;
                 stored
             }
@@ -114,7 +116,9 @@ impl Backup {
                     return Ok(());
                 }
                 let [copy, stored] = self.read_both_heads(name).await?;
-                stored.head.log.check_descent(name, &copy.head.log)?;
+                if stored.head.log.find_divergence(&copy.head.log).is_some() {
+                    return Ok(());
+                }
                 copy
             }
         };
@@ -146,18 +150,13 @@ impl Backup {
         Ok(())
     }
 
-    /// Returns the head of namespace `name` that the backup has afterwards.
+    /// Returns the head of namespace `name` that the backup has afterwards, unless that has lost commits.
     async fn copy_namespace(
         &self,
         name: &NamespaceName,
         task: &Task,
-    ) -> CommitResult<Arc<StoredHead>> {
+    ) -> CommitResult<Option<Arc<StoredHead>>> {
         let backup_id = self.get_backup_id();
-        let record_copy = |stored: &StoredHead, copy_etag: Option<ETag>| {
-            if let Some((etag, copy_etag)) = stored.etag.as_ref().zip(copy_etag) {
-                self.record_copy(backup_id, name, etag, &copy_etag);
-            }
-        };
         let sequence =
             task.deletions.iter().map(|(head, _)| head.sequence).fold(task.sequence, u64::max);
         let mut cached = (self.registry.find_namespace(name))
@@ -189,7 +188,25 @@ impl Backup {
             if is_cached && log.find_divergence(copied_log).is_some() {
                 continue;
             }
-            log.check_descent(name, copied_log)?;
+            let notice = stored.head.describe_lost_commits(name, &copy.head);
+            let record_copy = |stored: &StoredHead, copy_etag: Option<ETag>| {
+                // The next owner must report lost commits too.
+                if let (Some(etag), Some(copy_etag), None) = (&stored.etag, copy_etag, &notice) {
+                    self.record_copy(backup_id, name, etag, &copy_etag);
+                }
+                self.queue.set_notice(name, notice.clone());
+            };
+            if log.find_divergence(copied_log).is_some() {
+                if !task.needs_import && !self.needs_import(&stored.head, &copy.head) {
+                    record_copy(&stored, None);
+                    return Ok(None);
+                }
+                match self.import_copy(name, &copy, &stored.head).await {
+                    Ok(()) => continue,
+                    Err(CommitError::Stale) => log.check_descent(name, copied_log)?,
+                    Err(error) => return Err(error),
+                }
+            }
             // The backup has no records of format version 3.
             if !log.extension.checkpoints.has_imported_references
                 && (task.references.is_some() || log.index_record != IndexRecord::default())
@@ -200,7 +217,7 @@ impl Backup {
             }
             if stored.etag.is_none() || !(log.is_newer_than(copied_log) || task.needs_check) {
                 record_copy(&stored, copy.etag.clone());
-                return Ok(stored);
+                return Ok(Some(stored));
             }
             let transfer = tokio::select! {
                 biased;
@@ -210,7 +227,7 @@ impl Backup {
             match transfer {
                 Ok(copy_etag) => {
                     record_copy(&stored, copy_etag);
-                    return Ok(stored);
+                    return Ok(Some(stored));
                 }
                 Err(CommitError::Stale) => {}
                 Err(CommitError::Failed(EngineError::Storage(StorageError::NotFound { key }))) => {

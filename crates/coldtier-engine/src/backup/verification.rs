@@ -343,7 +343,8 @@ impl Verifier {
             };
             let is_absent = stored.etag.is_none();
             let divergence = stored.head.log.find_divergence(&copy.head.log);
-            let is_outdated = divergence == Some(Divergence::Proven);
+            let is_outdated = divergence == Some(Divergence::Proven)
+                || (copy.etag.is_some() && stored.head.get_lost_copy().is_some());
             match is_absent {
                 true if has_marker || is_outdated => return Ok(Err(DamageKind::Missing)),
                 true if self.has_confirmed_marker(name, context).await? => has_marker = true,

@@ -121,7 +121,11 @@ impl Committer {
     /// deadline of its deleted rows. Rows that were overdue when it was created do not end it at once.
     pub(crate) fn get_restore_point_expiry(&self, point: &RestorePoint) -> i64 {
         let add_period = |ms: i64, period: Duration| ms.saturating_add(period.as_millis() as i64);
-        let expiry_ms = add_period(point.replaced_at_ms, self.config.restore_point_retention);
+        let retention = match point.reason {
+            RestorePointReason::LostCommits => self.config.get_pin_age_max(),
+            _ => self.config.restore_point_retention,
+        };
+        let expiry_ms = add_period(point.replaced_at_ms, retention);
         let erasure_ms =
             point.first_deletion_ms.map(|ms| add_period(ms, self.config.get_pin_age_max()));
         let earliest_ms = add_period(point.replaced_at_ms, self.config.erasure_deadline / 16);

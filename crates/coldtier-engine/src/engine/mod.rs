@@ -155,7 +155,15 @@ impl Engine {
         environment.maintenance.set_observer(Arc::downgrade(&scheduler));
         start_sweep(&collector);
         let start_backup = |store: BackupStore| {
-            Backup::start(&environment, store.0, &catalog, &committer, &retention, &collector)
+            Backup::start(
+                &environment,
+                store.0,
+                &catalog,
+                &committer,
+                &retention,
+                &collector,
+                lifecycle.clone(),
+            )
         };
         let (backup, backup_tasks) =
             environment.config.backup_store.clone().map(start_backup).unzip();

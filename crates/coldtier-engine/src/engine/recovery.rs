@@ -49,6 +49,11 @@ impl Engine {
         self.backup.as_ref().map(|backup| backup.get_status())
     }
 
+    /// Like [`Self::get_backup_status`]. If the backup lags, it also looks for owners that lack it.
+    pub async fn diagnose_backup(&self) -> Result<BackupStatus> {
+        Ok(self.get_backup()?.diagnose_backup().await)
+    }
+
     /// Makes all nodes copy their changes now. Returns the [`BackupStatus::complete_until_ms`] from
     /// which the backup has every write that was acknowledged before this call.
     pub async fn request_backup(&self) -> Result<i64> {

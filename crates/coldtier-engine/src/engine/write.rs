@@ -125,7 +125,12 @@ impl Engine {
         name: &NamespaceName,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
-        self.lifecycle.delete_namespace(name, options).await
+        match (self.lifecycle.delete_namespace(name, options.clone()).await, &self.backup) {
+            (Err(EngineError::NamespaceNotFound(_)), Some(backup)) => {
+                Box::pin(self.lifecycle.delete_lost_namespace(backup, name, options)).await
+            }
+            (result, _) => result,
+        }
     }
 
     /// Makes the namespace refuse or accept writes.

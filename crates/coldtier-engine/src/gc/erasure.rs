@@ -103,11 +103,16 @@ impl Collector {
         if !head.log.garbage.is_empty() {
             self.collect_garbage(namespace, &head, limits).await?;
         }
-        Ok(PurgeOutcome {
+        let mut outcome = PurgeOutcome {
             retained_object_count: retained.len(),
             retaining_branches: retained.into_values().flatten().collect(),
             snapshot_version: head.log.snapshot_version,
-        })
+        };
+        if head.get_unpurgeable_version().is_some() {
+            outcome.retained_object_count += head.log.get_restore_points().list_objects().count();
+            outcome.retaining_branches.insert(name.clone());
+        }
+        Ok(outcome)
     }
 
     async fn purge_orphans(&self, namespace: &Namespace) -> CommitResult<RetainedSegments> {
@@ -230,7 +235,10 @@ struct GarbageExpiry;
 #[async_trait]
 impl Mutation for GarbageExpiry {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        head.remove_restore_points(PURGED_TIME_MS, |_| true);
+        let kept_version = head.get_unpurgeable_version();
+        head.remove_restore_points(PURGED_TIME_MS, |point| {
+            Some(point.snapshot_version) != kept_version
+        });
         head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = PURGED_TIME_MS);
         Ok(WriteOutcome::default())
     }

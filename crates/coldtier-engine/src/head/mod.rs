@@ -9,6 +9,7 @@ pub(crate) mod delta;
 mod descriptor;
 mod encryption;
 mod index_record;
+mod lost_copy;
 mod objects;
 mod request_history;
 mod restore_points;
@@ -35,6 +36,7 @@ pub(crate) use deletions::{DeletionObject, LOST_DELETIONS_REASON};
 pub(crate) use descriptor::SegmentDescriptor;
 pub(crate) use encryption::Encryption;
 pub(crate) use index_record::IndexRecord;
+pub(crate) use lost_copy::LostCopy;
 pub use objects::SegmentObject;
 pub(crate) use objects::SegmentObjects;
 pub(crate) use request_history::{CallHistory, RequestHistory};
@@ -104,6 +106,7 @@ pub(crate) struct LogExtension {
 pub(crate) struct LogExtensionV5 {
     /// The last rotation of the key, or 0. It orders the keys of a head and its diverged copy.
     pub(crate) key_rotated_at_ms: i64,
+    pub(crate) lost_copy: Option<LostCopy>,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.

@@ -17,7 +17,7 @@ use crate::{EngineError, NamespaceName, RestorePointReason, Result, SnapshotSele
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RestorePointTable {
     /// The oldest first. Only the points from a diverged copy break the order of versions.
-    points: Vec<RestorePoint>,
+    pub(super) points: Vec<RestorePoint>,
     objects: Vec<RetainedObject>,
 }
 

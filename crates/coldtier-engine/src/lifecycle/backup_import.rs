@@ -42,9 +42,10 @@ pub(super) struct BackupImport<'a> {
     uploaded_keys: &'a Mutex<Vec<String>>,
 }
 
-/// Restore points whose objects and records are stored, and which no head has yet.
+/// Restore points whose objects and records are stored, and which no head has yet. The second
+/// field is the version of the new one with [`RestorePointReason::LostCommits`].
 #[derive(Default)]
-pub(super) struct ImportedPoints(Vec<(RestorePoint, Contents)>);
+pub(super) struct ImportedPoints(Vec<(RestorePoint, Contents)>, Option<u64>);
 
 impl<'a> BackupImport<'a> {
     pub(super) fn new(
@@ -99,22 +100,24 @@ impl<'a> BackupImport<'a> {
     }
 
     /// Copies the newest snapshot of the diverged `copy`, and its restore points that `head` lacks. A
-    /// snapshot keeps its version, unless `head` has given that to another one.
+    /// snapshot keeps its version, unless `head` has given that to another one. The newest gets `reason`.
     pub(super) async fn copy_restore_points(
         &self,
         copy: &Arc<StoredHead>,
         head: &Head,
+        reason: RestorePointReason,
     ) -> Result<ImportedPoints> {
         let Lifecycle { committer, runtime, .. } = self.lifecycle;
         let mut imported = ImportedPoints::default();
-        if !committer.creates_restore_points(&head.log) {
+        let is_required = reason == RestorePointReason::LostCommits;
+        if !is_required && !committer.creates_restore_points(&head.log) {
             return Ok(imported);
         }
         let (log, now_ms) = (&copy.head.log, runtime.get_unix_time_ms());
         let newest = copy.head.contents.as_ref().map(|contents| RestorePoint {
             snapshot_version: log.snapshot_version,
             record: self.create_name(),
-            reason: RestorePointReason::Restore,
+            reason,
             row_count: contents.count_rows(),
             written_at_ms: contents.updated_at_ms,
             replaced_at_ms: now_ms,
@@ -137,20 +140,27 @@ impl<'a> BackupImport<'a> {
                 let stored = stored.unseal(&self.lifecycle.key_ring).await?;
                 self.copy_contents(stored.head.get_contents(self.source)?).await
             };
-            let contents = match contents.await {
-                Err(error) if is_unreadable(&error) => {
+            let mut contents = match contents.await {
+                Err(error) if is_unreadable(&error) && !(is_required && Some(point) == newest) => {
                     let (namespace, version) = (self.source, point.snapshot_version);
                     tracing::warn!(%namespace, version, %error, "the backup cannot give a snapshot");
                     continue;
                 }
                 result => result?,
             };
+            let is_lost = is_required && Some(point) == newest;
+            // A repair restores the namespace's settings too.
+            if let Some(source) = copy.head.contents.as_ref().filter(|_| is_lost) {
+                (contents.read_only, contents.extension) =
+                    (source.read_only, source.extension.clone());
+            }
             if used_versions.contains(&point.snapshot_version) {
                 free_version += 1;
                 point.snapshot_version = free_version;
             }
             point.record = self.create_name();
             self.store_record(&point, &contents).await?;
+            imported.1 = is_lost.then_some(point.snapshot_version);
             imported.0.push((point, contents));
         }
         Ok(imported)
@@ -192,6 +202,10 @@ impl ImportedPoints {
                 || versions.contains(&point.snapshot_version)
         });
         if is_stale { Err(CommitError::Stale) } else { Ok(()) }
+    }
+
+    pub(super) fn get_lost_version(&self) -> Option<u64> {
+        self.1
     }
 
     pub(super) fn add_to_head(&self, head: &mut Head) {

@@ -29,8 +29,8 @@ use crate::ordering::WriteSet;
 use crate::retention::restore_points::{SnapshotSelection, select_snapshot};
 use crate::snapshot::swap::SwapResult;
 use crate::{
-    BackupRestoreRequest, EngineError, NamespaceName, RestoreCondition, Result, WriteOptions,
-    WriteOutcome,
+    BackupRestoreRequest, EngineError, NamespaceName, RestoreCondition, RestorePointReason, Result,
+    SnapshotSelector, WriteOptions, WriteOutcome,
 };
 
 /// One attempt to restore a snapshot of the backup.
@@ -84,7 +84,10 @@ impl Lifecycle {
             // After a rotation, the current key also governs the earlier snapshots.
             let copy = copy.unseal(&self.key_ring).await?;
             let mut selection = SnapshotSelection::default();
-            if let Some(selector) = *selector {
+            let lost = copy.head.get_lost_copy().filter(|_| selector.is_none());
+            let lost_selector =
+                lost.and_then(|lost| lost.snapshot_version).map(SnapshotSelector::Version);
+            if let Some(selector) = selector.or(lost_selector) {
                 match select_snapshot(
                     storage,
                     &self.key_ring,
@@ -105,13 +108,15 @@ impl Lifecycle {
             }
             let stored = selection.record.map_or_else(|| copy.clone(), |(_, record)| record);
             let key = copy.head.get_key().or(selection.last_key);
-            let contents = stored.head.contents.as_ref();
+            let is_lost_deletion = lost.is_some() && lost_selector.is_none();
+            let contents = stored.head.contents.as_ref().filter(|_| !is_lost_deletion);
             if source == name {
                 self.retention.add_holders_of_copy(name, storage, &copy.head.log).await?;
             }
             let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
             if own_copy.is_none() || copy.etag.is_none() {
                 stored.head.get_contents(source)?;
+                contents.ok_or_else(|| EngineError::NamespaceNotFound(source.clone()))?;
             }
             let uploaded_keys = Mutex::default();
             let attempt =
@@ -250,18 +255,20 @@ impl Lifecycle {
         let RestoreAttempt { storage, request, own_copy, uploaded_keys, .. } = attempt;
         let lost_copy =
             own_copy.clone().filter(|c| head.log.find_divergence(&c.head.log).is_some());
+        let has_lost_commits =
+            lost_copy.is_some() || (own_copy.is_some() && head.get_lost_copy().is_some());
         let precondition = match &request.condition {
             RestoreCondition::Damaged(keys) if is_stored || lost_copy.is_some() => {
                 Precondition::Damage(self.find_damaged_objects(name, head, keys, context).await?)
             }
-            RestoreCondition::Always if lost_copy.is_some() && request.selector.is_none() => {
+            RestoreCondition::Always if has_lost_commits && request.selector.is_none() => {
                 Precondition::Damage(Vec::new())
             }
             RestoreCondition::Empty => Precondition::Rule(DestinationRule::RequireEmpty),
             _ => Precondition::Rule(DestinationRule::Replace),
         };
         precondition.check_head(name, head, lost_copy.as_deref())?;
-        if attempt.contents.is_none() && lost_copy.is_none() {
+        if attempt.contents.is_none() && !has_lost_commits {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
 
@@ -281,20 +288,29 @@ impl Lifecycle {
             }
             // A repair leaves the namespace's settings as they were.
             if matches!(precondition, Precondition::Damage(_)) {
-                let current = head.contents.as_ref().filter(|_| lost_copy.is_none());
+                let current = head.contents.as_ref().filter(|_| !has_lost_commits);
                 copy.read_only = current.unwrap_or(source).read_only;
                 copy.extension = source.extension.clone();
             }
         }
         if let Some(copy) = &lost_copy {
-            points = import.copy_restore_points(copy, head).await?;
+            points = import.copy_restore_points(copy, head, RestorePointReason::Restore).await?;
         }
         if contents.is_some() {
             self.catalog.store_marker(name, head, context).await?;
         }
         scopeguard::ScopeGuard::into_inner(guard);
         let (incarnation, recovery_id) = (head.log.incarnation, self.runtime.generate_u128());
-        Ok(BackupRestore { contents, incarnation, precondition, lost_copy, points, recovery_id })
+        let is_in_place = own_copy.is_some();
+        Ok(BackupRestore {
+            contents,
+            incarnation,
+            precondition,
+            is_in_place,
+            lost_copy,
+            points,
+            recovery_id,
+        })
     }
 
     fn discard_uploads(&self, name: &NamespaceName, attempt: &RestoreAttempt<'_>) {
@@ -346,6 +362,7 @@ impl Precondition {
             Self::Damage(objects) => objects,
         };
         if copy.is_some_and(|copy| head.log.find_divergence(&copy.head.log).is_some())
+            || head.get_lost_copy().is_some()
             || head.list_live_objects().any(|object| objects.contains(&object))
         {
             return Ok(());
@@ -360,6 +377,8 @@ struct BackupRestore {
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
     precondition: Precondition,
+    /// Whether the snapshot is from the namespace's own copy.
+    is_in_place: bool,
     /// The namespace's copy, if the head lacks commits of it, and its snapshots.
     lost_copy: Option<Arc<StoredHead>>,
     points: ImportedPoints,
@@ -401,6 +420,9 @@ impl Mutation for BackupRestore {
         self.points.check_head(head)?;
         if head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
+        }
+        if self.is_in_place {
+            head.release_lost_copy(scope.now_ms);
         }
         let Some(mut contents) = self.contents.clone() else {
             self.supersede_copy(scope.committer, scope.namespace, head);

@@ -9,6 +9,7 @@ mod copy;
 mod copy_queue;
 mod damaged_head;
 mod deletion;
+mod lost_copy;
 mod restore;
 
 use std::sync::Arc;

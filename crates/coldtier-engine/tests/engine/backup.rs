@@ -1,6 +1,7 @@
 //! The backup: its copies, collection and purges, restores from it, its promotion and verification.
 
 mod clock;
+mod lost_commits;
 mod promotion;
 mod purges;
 mod restores;
@@ -493,8 +494,8 @@ async fn no_write_deletion_sweep_or_purge_drops_the_commits_that_a_rollback_has_
         }
         sweep_and_collect(&[&fixture.node]).await;
         assert!(fixture.get_status().failures[0].1.contains("lost commits of repository"));
-        let error = fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap_err();
-        assert!(error.to_string().contains("--overwrite"), "{error}");
+        let outcome = fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap();
+        assert_eq!(outcome.retaining_branches, [fixture.node.name.clone()].into());
         fixture.node.delete_namespace().await.unwrap();
         // The former owner still has the deletions of the sweep.
         let _former_owner = fixture.node.select_namespace("repository");
@@ -689,19 +690,27 @@ async fn copy_of_a_rolled_back_branch_keeps_the_objects_of_its_source() {
 
 #[tokio::test(start_paused = true)]
 async fn copy_of_a_branch_outlasts_the_recovery_of_its_rolled_back_source() {
-    for recovery in ["restore", "overwrite", "purge"] {
+    let versions = [FormatVersion::V4, FormatVersion::V5];
+    let recoveries = ["restore", "overwrite", "purge"].map(|name| versions.map(|v| (name, v)));
+    for (recovery, version) in recoveries.into_iter().flatten() {
         let mut fixture = Fixture::start().await;
+        fixture.node.set_write_version(version);
         let [source, branch] = ["source", "repository"].map(|n| fixture.node.select_namespace(n));
         source.write_rows(create_upsert(0..3000)).await.unwrap();
         let lost_writes =
             async { branch.clone_namespace(&source, CloneMode::Branch).await.unwrap() };
         fixture.roll_back_head(&source, lost_writes).await;
         replace_object(&source.store, &keys::get_holder_list_key("source"), None);
-        // The source has lost both records of the branch, so the primary store deletes the shared segment.
+        fixture.node.set_write_version(version);
+        // The source has lost both records of the branch, so the primary store deletes the shared segment,
+        // unless the import of its copy has restored one.
         let source = fixture.node.select_namespace("source");
         source.delete_namespace().await.unwrap();
         sleep_seconds(160).await;
-        assert_eq!(list_objects(&source.store), Vec::<String>::new());
+        match version {
+            FormatVersion::V4 => assert_eq!(list_objects(&source.store), Vec::<String>::new()),
+            _ => fixture.node.assert_ids(0..3000).await,
+        }
         let (engine, options) = (&source.engine, source.create_options());
         match recovery {
             "restore" => drop(fixture.restore_from_backup(&source, &source).await.unwrap()),

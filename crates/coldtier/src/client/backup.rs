@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
+use coldtier_engine::BackupStatus;
 use serde_json::{Value, json};
 
 use super::api::{ApiClient, ConnectionArgs};
@@ -84,6 +85,9 @@ async fn wait_for_backup(client: &ApiClient, mut request: Value) -> Result<Value
         }
         // Both times have one format, in UTC.
         if get_text(&status["complete_until"]) >= get_text(&request["requested_until"]) {
+            for failure in status["failures"].as_array().into_iter().flatten() {
+                print_notice(format_args!("Warning: {}", get_text(&failure["error"])));
+            }
             return Ok(status);
         }
         let message = format!(
@@ -94,6 +98,8 @@ async fn wait_for_backup(client: &ApiClient, mut request: Value) -> Result<Value
             ByteSize(status["copied_bytes"].as_u64().unwrap_or(0))
         );
         let failure = &status["failures"][0];
+        let is_notice = get_text(&failure["error"]).ends_with(BackupStatus::CONTINUATION_SUFFIX);
+        let failure = if is_notice { &Value::Null } else { failure };
         let error = match failure["error"].as_str() {
             Some(error) => Some(format!("namespace {}: {error}", failure["namespace"])),
             None => status["error"].as_str().map(str::to_owned),

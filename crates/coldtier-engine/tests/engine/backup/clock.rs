@@ -67,3 +67,12 @@ async fn unreachable_backup_reports_no_time_from_before_the_clock_was_set_back()
     sleep_seconds(700).await;
     assert!(fixture.get_status().complete_until_ms < Some(failed_at_ms));
 }
+
+#[tokio::test(start_paused = true)]
+async fn diagnosis_names_the_slots_whose_owner_lacks_the_backup() {
+    let fixture = Fixture::start().await;
+    let _owner = fixture.node.fail_over().await;
+    sleep_seconds(30).await;
+    let error = fixture.node.engine.diagnose_backup().await.unwrap().error.unwrap();
+    assert!(error.starts_with("16384 slots have no owner"), "{error}");
+}

@@ -109,7 +109,7 @@ async fn execute_request(
         Route::GetOpenApi => encode_json(&super::build_openapi_document()),
         Route::GetStatus => node::get_status(api),
         Route::DropCaches => node::drop_caches(api).boxed().await,
-        Route::GetBackup => recovery::get_backup(&scope),
+        Route::GetBackup => recovery::get_backup(&scope).boxed().await,
         Route::RequestBackup => recovery::request_backup(&scope).boxed().await,
         Route::ListStoredNamespaces => recovery::list_stored_namespaces(&scope).boxed().await,
         Route::CreateToken => tenant::create_token(&scope).boxed().await,

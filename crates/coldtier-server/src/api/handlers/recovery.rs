@@ -108,9 +108,8 @@ async fn run_restore(
     }))
 }
 
-pub(super) fn get_backup(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
-    let status = scope.api.engine.get_backup_status();
-    let status = status.ok_or_else(|| ApiError::reject_value("the node has no --backup-store"))?;
+pub(super) async fn get_backup(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
+    let status = scope.api.engine.diagnose_backup().await?;
     let grant = scope.get_grant()?;
     let failures = (status.failures.iter())
         .filter(|(name, _)| grant.check_permission(Permission::Admin, Some(name)).is_ok())

@@ -1,0 +1,71 @@
+//! The snapshot that the store has lost and its backup has kept. See `journal/lost-commits.md`.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Head, Log};
+use crate::RestorePointReason;
+
+/// Records that the head has superseded a copy with lost commits, about which no operator has decided.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LostCopy {
+    /// The restore point with the copy's snapshot; `None` if the copy was a tombstone.
+    pub(crate) snapshot_version: Option<u64>,
+    /// A tombstone with a higher version stems from a deletion after the loss.
+    pub(crate) deletion_version_min: u64,
+}
+
+impl Log {
+    /// Reports whether this log has a swap that `copy` lacks.
+    pub(crate) fn has_commits_beyond(&self, copy: &Self) -> bool {
+        copy.find_divergence(self).is_some()
+    }
+}
+
+impl Head {
+    /// Returns the lost copy, unless its restore point has expired or its deletion was repeated.
+    pub(crate) fn get_lost_copy(&self) -> Option<LostCopy> {
+        let points = self.log.get_restore_points().get_points();
+        self.log.extension_v5.lost_copy.filter(|lost| match lost.snapshot_version {
+            Some(version) => points.iter().any(|point| point.snapshot_version == version),
+            None => self.contents.is_some(),
+        })
+    }
+
+    /// Returns the restore point that a purge keeps. It has rows that nobody has deleted.
+    pub(crate) fn get_unpurgeable_version(&self) -> Option<u64> {
+        let lost = self.get_lost_copy()?;
+        let is_deleted =
+            self.contents.is_none() && self.log.snapshot_version > lost.deletion_version_min;
+        lost.snapshot_version.filter(|_| !is_deleted)
+    }
+
+    /// Reports whether a client has certainly deleted the namespace after it diverged from `copy`. A
+    /// commit after a rollback to an older deletion leaves its receipt only if `copy` has that too.
+    pub(crate) fn is_deleted_after(&self, copy: &Log) -> bool {
+        let mut receipts = self.log.list_receipts();
+        self.contents.is_none()
+            && self.log.has_commits_beyond(copy)
+            && receipts.any(|receipt| {
+                receipt.snapshot_version == self.log.snapshot_version
+                    && copy.list_receipts().all(|other| other.key != receipt.key)
+            })
+    }
+
+    /// Removes the restore point of the lost copy.
+    pub(crate) fn discard_lost_copy(&mut self, now_ms: i64) {
+        if let Some(lost) = self.log.extension_v5.lost_copy.take() {
+            self.remove_restore_points(now_ms, |point| {
+                Some(point.snapshot_version) == lost.snapshot_version
+            });
+        }
+    }
+
+    /// Makes the restore point of the lost copy an ordinary one.
+    pub(crate) fn release_lost_copy(&mut self, now_ms: i64) {
+        let version = self.log.extension_v5.lost_copy.take().and_then(|lost| lost.snapshot_version);
+        let points = &mut self.log.extension.checkpoints.restore_points.points;
+        for point in points.iter_mut().filter(|point| Some(point.snapshot_version) == version) {
+            (point.reason, point.replaced_at_ms) = (RestorePointReason::Restore, now_ms);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Keeps a diverged copy as a restore point, so that the backup of its namespace can continue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use coldtier_index::format::FormatVersion;
+use coldtier_storage::{RequestClass, Storage};
+use futures::future::ready;
+use parking_lot::Mutex;
+
+use super::Lifecycle;
+use super::backup_import::{BackupImport, ImportedPoints};
+use crate::backup::Backup;
+use crate::backup::divergence::CopyImporter;
+use crate::commit::{CommitScope, Mutation, PreparedMutation};
+use crate::context::{MAINTENANCE_TIMEOUT, create_context};
+use crate::error::{CommitError, CommitResult};
+use crate::head::{Divergence, Head, LostCopy, StoredHead};
+use crate::{EngineError, NamespaceName, RestorePointReason, Result, WriteOptions, WriteOutcome};
+
+/// A deletion of an absent namespace waits this long for the backup.
+const COPY_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[async_trait]
+impl CopyImporter for Lifecycle {
+    async fn import_copy(
+        &self,
+        backup: &Storage,
+        name: &NamespaceName,
+        copy: &Arc<StoredHead>,
+        head: &Head,
+    ) -> CommitResult<()> {
+        self.retention.add_holders_of_copy(name, backup, &copy.head.log).await?;
+        // A head with a revoked key takes no writes, and its copy may have a valid one.
+        head.check_key()?;
+        let copy = copy.clone().unseal(&self.key_ring).await.map_err(EngineError::from)?;
+        let points = copy.head.log.get_restore_points().list_data_objects();
+        // That is 1 s for each MB.
+        let timeout = Duration::from_micros(points.map(|(_, length)| length).sum())
+            + copy.head.compute_rewrite_timeout()
+            + MAINTENANCE_TIMEOUT;
+        let context = &create_context(name, RequestClass::Bulk, self.runtime.now() + timeout);
+        let uploaded_keys = &Mutex::default();
+        let guard = scopeguard::guard((), |()| {
+            let keys = std::mem::take(&mut *uploaded_keys.lock());
+            self.segment_writer.cleaner.start_cleanup(name, keys, Duration::ZERO, Arc::new(()));
+        });
+        let import = BackupImport::new(self, (backup, name), (name, head), context, uploaded_keys);
+        let points =
+            import.copy_restore_points(&copy, head, RestorePointReason::LostCommits).await?;
+        let is_deleted = head.is_deleted_after(&copy.head.log);
+        let recovery_id = self.runtime.generate_u128();
+        let mutation = Arc::new(CopyImport { copy, points, is_deleted, recovery_id });
+        // From here on, a swap may apply.
+        let keys = std::mem::take(&mut *uploaded_keys.lock());
+        let result = self
+            .committer
+            .commit_mutation(&self.registry.open_namespace(name), mutation, None)
+            .await;
+        if result.as_ref().is_err_and(CommitError::is_definite) {
+            *uploaded_keys.lock() = keys;
+        }
+        drop(guard);
+        result.map(drop)
+    }
+}
+
+struct CopyImport {
+    copy: Arc<StoredHead>,
+    points: ImportedPoints,
+    /// The receipt that shows it may have expired during the import.
+    is_deleted: bool,
+    recovery_id: u128,
+}
+
+#[async_trait]
+impl Mutation for CopyImport {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        let copy = &self.copy.head;
+        let divergence = head.log.find_divergence(&copy.log).ok_or(CommitError::Stale)?;
+        scope.committer.require_version(FormatVersion::V5, "a restore point of lost commits")?;
+        head.check_key()?;
+        self.points.check_head(head)?;
+        let is_deleted =
+            head.contents.is_none() && (self.is_deleted || head.is_deleted_after(&copy.log));
+        // A lost rotation still governs the key.
+        let rotated_at_ms = copy.log.extension_v5.key_rotated_at_ms;
+        if rotated_at_ms > head.log.extension_v5.key_rotated_at_ms
+            && head.get_key().is_some()
+            && let Some((contents, key)) = head.contents.as_mut().zip(copy.get_key())
+        {
+            contents.set_key(key);
+            head.log.extension_v5.key_rotated_at_ms = rotated_at_ms;
+        }
+        head.supersede_copy(&copy.log, self.recovery_id);
+        self.points.add_to_head(head);
+        let snapshot_version = self.points.get_lost_version();
+        if divergence == Divergence::Proven && snapshot_version.is_some() == copy.contents.is_some()
+        {
+            let deletion_version_min = if is_deleted { 0 } else { head.log.snapshot_version };
+            head.log.extension_v5.lost_copy =
+                Some(LostCopy { snapshot_version, deletion_version_min });
+        }
+        Ok(WriteOutcome::default())
+    }
+}
+
+impl Lifecycle {
+    /// Continues the deletion of the absent namespace `name`. If lost commits have its rows, it records
+    /// the deletion, so that a purge erases them.
+    pub(crate) async fn delete_lost_namespace(
+        &self,
+        backup: &Backup,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        let namespace = self.registry.open_namespace(name);
+        let stored = namespace.get_cached_head().stored;
+        let is_lost = |copy: Arc<StoredHead>| {
+            copy.head.contents.is_some()
+                && stored.head.log.find_divergence(&copy.head.log).is_some()
+        };
+        let read_copy =
+            self.runtime.run_until(self.runtime.now() + COPY_READ_TIMEOUT, backup.read_copy(name));
+        if stored.head.get_unpurgeable_version().is_none()
+            && (backup.create_write_context().is_err()
+                || !read_copy.await.is_ok_and(|copy| copy.is_ok_and(is_lost)))
+        {
+            return Err(EngineError::NamespaceNotFound(name.clone()));
+        }
+        let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        let prepare = |_| ready(Ok(RepeatedDeletion));
+        let outcome = self.committer.commit_write(&namespace, &options, context, prepare).await?;
+        let sequence = namespace.get_cached_head().stored.head.log.sequence;
+        let result = self.catalog.store_head_record(name, sequence, context).await;
+        result.map(|()| outcome).map_err(|error| EngineError::UnknownOutcome(error.to_string()))
+    }
+}
+
+/// Gives a tombstone a new version and a receipt.
+struct RepeatedDeletion;
+
+impl PreparedMutation for RepeatedDeletion {}
+
+#[async_trait]
+impl Mutation for RepeatedDeletion {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        // The deletion precedes the write that has created the namespace since.
+        if head.contents.is_some() {
+            return Err(EngineError::NamespaceNotFound(scope.namespace.name.clone()).into());
+        }
+        scope.check_change()?;
+        Ok(WriteOutcome::default())
+    }
+}
