@@ -31,6 +31,7 @@ Membership messages of 12 nodes in 10 s of virtual time, which are normally 1,92
 | All links take 300 ms | 5,760 | At most 2,016 |
 
 With one binary and `short_pause_of_many_nodes_blocks_writes_indefinitely.py`, none of the writes succeeded from 30 s after the pause if the delay was forced to zero. With the delay, all did from 7 s after it.
+The final code held in one run each with 48 and 54 nodes. In the first, the pause demoted two nodes for about 20 s.
 
 ## Next steps
 
