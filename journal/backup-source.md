@@ -28,13 +28,14 @@ The backup records its source in `store/backup-location`. The store must have th
 
 A backup of 0.4.0 has no such record. The first upgraded node writes it if its `store/backup-source` is older than the backup, or if the backup's latest round
 lies between that object and the clock object, as in a store that was moved. So a new copy that tries out the upgrade does not take the backup.
+The independent test of the fixes passed that test with a copy whose own backup had renewed the clock, so a store with the activity object of another backup is refused too.
 
 A store that has moved takes over its backup with `coldtier backup --adopt`. The former cluster loses it in its next round.
 
 ## Limits
 
 A copy of a server's disks has the same names and times. If its cluster starts before the original has run another round, or reaches it under the same
-endpoint, such as `localhost`, nothing tells it from the original. A copy that has already written to the backup under 0.4.0 counts as a moved store.
+endpoint, such as `localhost`, nothing tells it from the original. A copy that has run with any backup under 0.4.0 counts as a moved store.
 
 ## Purges
 

@@ -31,7 +31,7 @@ pub use context::{Activity, RequestClass, RequestContext, RequestCounters};
 pub use error::StorageError;
 pub use kms::KmsClient;
 pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
-pub use object::{ObjectCopier, PipeReader, PipeWriter, create_upload_pipe};
+pub use object::{ObjectCopier, PipeReader, PipeWriter, confirm_corruption, create_upload_pipe};
 pub use scheduler::StorageConfig;
 pub use setup::{
     SetupError, StoreArgs, StoreLocation, check_existing_store, read_store_id, verify_store,

@@ -58,7 +58,7 @@ async fn check_abandonment(
 impl Backup {
     /// Returns the key of the empty object that each round of this backup writes. Nodes may reach one
     /// backup through different endpoints.
-    fn get_activity_key(&self) -> String {
+    pub(super) fn get_activity_key(&self) -> String {
         let buckets = self.config.backup_location.buckets.join(",");
         format!("{CLOCK_KEY}-{:016x}", XxHash3_64::oneshot(buckets.as_bytes()))
     }

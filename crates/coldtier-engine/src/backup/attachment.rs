@@ -46,10 +46,12 @@ impl Backup {
                 read_intact_record::<Source>(&self.storage, LOCATION_KEY, context),
             )
             .await?;
+            let activity_key = self.get_activity_key();
             let cause = source.find_foreign_cause(
                 &self.primary,
                 state.as_ref(),
                 recorded.as_ref(),
+                Some(&activity_key),
                 context,
             );
             if let Some(cause) = cause.await? {
@@ -100,8 +102,14 @@ impl Backup {
             read_intact_record::<Source>(&self.storage, LOCATION_KEY, context),
         )
         .await?;
-        let cause =
-            source.find_foreign_cause(&self.primary, state.as_ref(), recorded.as_ref(), context);
+        let activity_key = self.get_activity_key();
+        let cause = source.find_foreign_cause(
+            &self.primary,
+            state.as_ref(),
+            recorded.as_ref(),
+            Some(&activity_key),
+            context,
+        );
         let is_moved = match cause.await? {
             Some(ForeignCause::OtherLocation(_)) => true,
             Some(cause) => return Err(cause.into()),

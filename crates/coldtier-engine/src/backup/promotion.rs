@@ -14,6 +14,7 @@ use coldtier_runtime::Runtime;
 use coldtier_storage::{Backend, Storage, keys};
 use futures::future::try_join;
 
+use super::links::convert_links;
 use super::records::{
     BackupState, LOCATION_KEY, NodeProgress, PROGRESS_PREFIX, PROMOTION_KEY, Phase, STATE_KEY,
     create_record, encode_record, read_intact_record, read_records, update_state,
@@ -92,6 +93,10 @@ pub async fn promote_backup(
         return Ok(state.describe_state());
     }
     runtime.sleep(LEASE_DURATION + LEASE_MARGIN).await;
+    // A failing namespace keeps old links, and the latest ones are those of most branches in need.
+    let latest_ms = state.progress.watermarks.get_latest_time();
+    convert_links(storage, None, runtime).await?;
+    convert_links(storage, latest_ms, runtime).await?;
 
     let context = &create_store_context(runtime);
     let nodes = read_records::<NodeProgress>(storage, PROGRESS_PREFIX, context).await?;

@@ -8,6 +8,7 @@
 //! | primary | `backup-clock-<hash>`, `backup-probe` | Empty; see [`super::activity`] |
 //! | primary | `backup-origins/<hash>/o-<origin>` | Empty; a former origin of a branch, for its purge |
 //! | backup | `backup-index/<slot>` | The backup's id and a [`super::copy_index::CopyIndex`] |
+//! | backup | `backup-links/<time>-<random>` | Until format version 4; see [`super::links`] |
 //! | backup | `backup-location` | [`super::source::Source`] |
 //! | backup | `backup-promotion` | The [`Phase`] of a promotion, which outlasts damage to the state |
 //! | backup | `backup-state` | [`BackupState`] |
@@ -35,7 +36,6 @@ pub(super) const PROMOTION_KEY: &str = "store/backup-promotion";
 pub(super) const INDEX_PREFIX: &str = "store/backup-index/";
 pub(super) const ORIGINS_PREFIX: &str = "store/backup-origins/";
 pub(super) const PROGRESS_PREFIX: &str = "store/backup-progress/";
-/// The records of new branches, by which release 0.4.0 promoted a backup.
 pub(super) const LINK_PREFIX: &str = "store/backup-links/";
 
 const HEADER: &[u8] = b"CTBK\x04\0\0\0";

@@ -17,8 +17,8 @@ use futures::future::{try_join, try_join_all};
 use super::attachment::Attachment;
 use super::copy_index::IndexUpdates;
 use super::records::{
-    BackupState, CLOCK_KEY, LINK_PREFIX, NodeProgress, PROGRESS_PREFIX, Progress, Watermarks,
-    encode_record, read_records, update_state,
+    BackupState, CLOCK_KEY, NodeProgress, PROGRESS_PREFIX, Progress, Watermarks, encode_record,
+    read_records, update_state,
 };
 use super::store::create_store_context;
 use super::{Backup, View};
@@ -31,8 +31,6 @@ pub(super) const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(4);
 pub(super) const LEASE_DURATION: Duration = Duration::from_secs(15);
 /// The progress of a node that has stored none for this long is deleted.
 const PROGRESS_AGE_MAX_MS: i64 = 30_000;
-/// The most links that one round deletes.
-const LINK_COUNT_MAX: usize = 1000;
 
 pub(super) fn create_error(message: impl Into<String>) -> EngineError {
     OwnershipError::Unavailable(message.into()).into()
@@ -186,14 +184,7 @@ impl Backup {
             Ok(())
         };
         let state = update_state(&self.storage, context, merge).await?;
-        if self.format.get_write_version() >= FormatVersion::V5
-            && !self.view.lock().are_links_deleted
-        {
-            let links =
-                self.storage.list_objects(LINK_PREFIX, None, LINK_COUNT_MAX, context).await?;
-            self.view.lock().are_links_deleted = links.is_empty();
-            expired_keys.extend(links.into_iter().map(|entry| entry.key));
-        }
+        expired_keys.extend(self.list_expired_links(&state, context).await?);
         if state.id == known.id {
             self.view.lock().state = Some(Arc::new(state));
         }

@@ -92,12 +92,13 @@ impl Source {
     }
 
     /// Returns `None` if the backup with `state` and the `recorded` source belongs to this store, which
-    /// is `primary`. Both were read before this call.
+    /// is `primary`. Both were read before this call. The backup's rounds write `activity_key`.
     pub(super) async fn find_foreign_cause(
         &self,
         primary: &Storage,
         state: Option<&BackupState>,
         recorded: Option<&Self>,
+        activity_key: Option<&str>,
         context: &RequestContext,
     ) -> Result<Option<ForeignCause>> {
         let source_id = state.map(|state| state.source_id).or(recorded.map(|source| source.id));
@@ -115,6 +116,10 @@ impl Source {
             let clock_ms = read_modification_time(primary, CLOCK_KEY, context).await?;
             Ok(clock_ms.is_none_or(|clock_ms| latest_ms <= Some(clock_ms)))
         };
+        let has_other_backup = async || -> Result<bool> {
+            let entries = primary.list_objects(CLOCK_KEY, None, usize::MAX, context).await?;
+            Ok(entries.iter().any(|e| e.key != CLOCK_KEY && Some(e.key.as_str()) != activity_key))
+        };
         let is_source = match (recorded, state.zip(self.created_at_ms)) {
             (Some(recorded), _) if recorded.has_same_location(self) => true,
             // Another endpoint may lead to the same buckets, or to others with their names.
@@ -124,10 +129,13 @@ impl Source {
                     && has_latest_round().await?
             }
             // Release 0.4.0 recorded no location. Its source is older than the backup, unless the
-            // store has moved since, and its cluster has then continued the backup.
+            // store has moved since, and its cluster has then continued the backup. The rounds of
+            // another backup renew the clock too.
             (None, Some((state, created_at_ms))) => {
                 created_at_ms <= state.created_at_ms + TIMESTAMP_RESOLUTION_MS
-                    || (Some(created_at_ms) < latest_ms && has_latest_round().await?)
+                    || (Some(created_at_ms) < latest_ms
+                        && has_latest_round().await?
+                        && !has_other_backup().await?)
             }
             (None, None) => true,
         };

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
-use coldtier_storage::{ETag, GetOutcome, RequestClass, StorageError, SwapOutcome, keys};
+use coldtier_storage::{
+    ETag, GetOutcome, RequestClass, StorageError, SwapOutcome, confirm_corruption, keys,
+};
 use futures::future::{try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
@@ -19,7 +21,9 @@ use crate::backup_queue::Task;
 use crate::catalog::markers::CONFIRMED_BODY;
 use crate::context::{MAINTENANCE_TIMEOUT, create_context, create_sweep_context};
 use crate::error::{CommitError, CommitResult};
-use crate::head::{CheckpointPage, Head, IndexRecord, MisplacedHead, ObjectName, StoredHead};
+use crate::head::{
+    CheckpointPage, Head, IndexRecord, MisplacedHead, ObjectName, StoredHead, has_valid_checksum,
+};
 use crate::{EngineError, NamespaceName, Result};
 
 /// The sum of the heads of the running tasks. Each task holds about three times its head.
@@ -30,6 +34,11 @@ const OBJECT_CONCURRENCY: usize = 4;
 /// Exceeds any copy. Each of its requests fails by itself if it makes no progress.
 const COPY_TIMEOUT: Duration = Duration::from_hours(24);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Unlike a corrupt object of a restore point, this is no reason to copy a head without the object.
+fn create_transit_error(key: &str) -> EngineError {
+    create_error(format!("a response for {key} was damaged in transit"))
+}
 
 impl Head {
     /// Reports whether `bytes` are `object` of this head: a restore point's record or a page of
@@ -311,6 +320,7 @@ impl Backup {
                 .await?;
         let mut copy_etag = copy.etag.clone();
         if head.log.is_newer_than(&copy.head.log) {
+            self.store_link(name, head, &copy.head).await?;
             self.record_dropped_origins(name, head, &copy.head).await?;
             copy_etag = Some(self.swap_copy(name, head, copy.etag.as_ref()).await?);
         }
@@ -409,16 +419,31 @@ impl Backup {
         }
         let context = &create_context(name, RequestClass::Bulk, self.runtime.now() + COPY_TIMEOUT);
         if let Some(length) = length {
-            self.copier.transfer_object(&self.primary, &key, &key, length, context).await?;
+            match self.copier.transfer_object(&self.primary, &key, &key, length, context).await {
+                Err(StorageError::Corrupt { offset, .. })
+                    if !confirm_corruption(&self.primary, &key, length, offset, context)
+                        .await? =>
+                {
+                    return Err(create_transit_error(&key));
+                }
+                result => result?,
+            }
             self.copied_bytes.fetch_add(length, Ordering::Relaxed);
             return Ok(());
         }
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         self.collector.wait_for_uploads(name, deadline).await?;
-        match self.primary.get_object(&key, None, &create_sweep_context(&self.runtime)).await? {
+        let context = &create_sweep_context(&self.runtime);
+        match self.primary.get_object(&key, None, context).await? {
             GetOutcome::Found { bytes, .. } if head.is_intact_object(name, &object, &bytes) => {
                 self.copied_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
                 Ok(self.storage.put_object(&key, bytes, &self.create_write_context()?).await?)
+            }
+            GetOutcome::Found { bytes, etag }
+                if !has_valid_checksum(&bytes)
+                    && !self.catalog.is_stored_corrupt(&key, &bytes, &etag, context).await? =>
+            {
+                Err(create_transit_error(&key))
             }
             GetOutcome::Found { .. } => Err(StorageError::Corrupt { key, offset: 0 }.into()),
             _ if head.log.get_restore_points().may_lack_record(&object) => Ok(()),

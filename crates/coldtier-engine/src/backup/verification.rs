@@ -110,7 +110,8 @@ impl Verifier {
         let Some(source) = source.filter(|_| state.is_some() || recorded.is_some()) else {
             return Ok(Err(ForeignCause::OtherStore));
         };
-        let cause = source.find_foreign_cause(primary, state.as_ref(), recorded.as_ref(), context);
+        let cause =
+            source.find_foreign_cause(primary, state.as_ref(), recorded.as_ref(), None, context);
         Ok(match cause.await? {
             Some(cause) => Err(cause),
             None => Ok(OwnBackup {

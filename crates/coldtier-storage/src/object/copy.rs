@@ -14,7 +14,7 @@ use futures::future::{join_all, try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
-use super::pages::{PageCodec, compute_encoded_length};
+use super::pages::{PageCodec, align_range, compute_encoded_length};
 use super::ranges::{get_length, split_at_multiples};
 use super::read::read_extents;
 use super::stripes::{Extent, list_object_ranges, locate_range};
@@ -24,7 +24,7 @@ use super::upload::{
 use super::verified_sources::{Proof, SourceRecord, VerifiedSources};
 use crate::backend::{Operation, Response};
 use crate::keys::{list_stored_keys, parse_stripe_length};
-use crate::{BackendError, ETag, RequestContext, Storage, StorageError};
+use crate::{BackendError, ETag, GetOutcome, RequestContext, Storage, StorageError};
 
 /// The length of each GET that reads a copy back. It fits the smallest bulk window.
 const VERIFICATION_READ_LENGTH: u64 = 4 << 20;
@@ -159,6 +159,41 @@ impl ObjectCopier {
         self.storage.select_bucket(source_key) != bucket_index
             || !stored_keys.iter().all(|key| sources.has_proof(key, now))
     }
+}
+
+/// Reports whether `storage` has the wrong length for the object `key`, or an invalid page at the
+/// `offset` of a [`StorageError::Corrupt`]. Other ranges must agree, since a faulty link may damage
+/// equal responses equally.
+pub async fn confirm_corruption(
+    storage: &Storage,
+    key: &str,
+    logical_length: u64,
+    offset: u64,
+    context: &RequestContext,
+) -> Result<bool, StorageError> {
+    for member in Member::list_members(key, logical_length) {
+        match member.read_etag(storage, context).await {
+            Err(StorageError::Corrupt { .. }) => return Ok(true),
+            result => result?,
+        };
+    }
+    if offset >= logical_length {
+        return Ok(false);
+    }
+    let page = align_range(&(offset..offset + 1), logical_length);
+    let extent = &locate_range(key, logical_length, page.clone())[0];
+    let [start, end] =
+        [0, get_length(&page)].map(|length| compute_encoded_length(extent.stored_offset + length));
+    let middle = start + (end - start) / 3;
+    let mut parts = Vec::new();
+    for range in [start..end, start..middle, middle..end] {
+        match storage.get_object_part(&extent.stored_key, Some(range), None, context).await? {
+            GetOutcome::Found { bytes, .. } => parts.push(bytes),
+            _ => return Ok(false),
+        }
+    }
+    Ok(parts[0] == parts[1..].concat()
+        && PageCodec::for_store(key).decode(page, &parts[0]).is_err())
 }
 
 impl<'a> Member<'a> {

@@ -9,5 +9,5 @@ pub(crate) mod stripes;
 pub(crate) mod upload;
 mod verified_sources;
 
-pub use self::copy::ObjectCopier;
+pub use self::copy::{ObjectCopier, confirm_corruption};
 pub use self::pipe::{PipeReader, PipeWriter, create_upload_pipe};

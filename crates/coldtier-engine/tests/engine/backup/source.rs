@@ -155,3 +155,22 @@ async fn store_that_has_lost_the_bucket_with_its_source_id_keeps_its_backup() {
     fixture.wait_for_backup().await;
     fixture.assert_copy_ids(0..20).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_with_its_own_backup_does_not_take_one_without_a_recorded_location() {
+    let original = start_with_rows().await;
+    let mut copy = original.start_on_copy(create_location("staging/", ""), false).await;
+    *original.node.store.is_unreachable.lock() = true;
+    sleep_seconds(20).await;
+    replace_object(&original.backup, "store/backup-location", None);
+    let config = EngineConfig {
+        backup_store: Some(BackupStore(vec![Arc::<TestStore>::default()])),
+        backup_location: create_location("staging-backup/", ""),
+        ..copy.config.clone()
+    };
+    copy.node = copy.node.start_peer(config).activate().await;
+    sleep_seconds(20).await;
+    copy.fail_over().await;
+    sleep_seconds(20).await;
+    assert!(copy.get_status().error.unwrap().contains("--adopt"));
+}

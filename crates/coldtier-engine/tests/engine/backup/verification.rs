@@ -91,3 +91,27 @@ async fn sweep_replaces_a_corrupt_or_misplaced_head_of_the_backup() {
         fixture.assert_copy_ids(0..1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn backup_omits_no_object_of_a_restore_point_whose_responses_are_damaged() {
+    let fixture = Fixture::start_with_restore_points().await;
+    let node = &fixture.node;
+    fixture.wait_for_backup().await;
+    node.write_rows(create_upsert(0..3000)).await.unwrap();
+    node.delete_namespace().await.unwrap();
+    let (runtime, ends_at) = (node.runtime.clone(), node.runtime.now() + Duration::from_secs(30));
+    node.store.set_handler(move |objects, request| {
+        let is_damaged = runtime.now() < ends_at
+            && request.key.contains("/repository/")
+            && !request.key.ends_with("/head");
+        let mut response = objects.apply_request(request)?;
+        if let Response::Object { bytes, .. } = &mut response
+            && is_damaged
+        {
+            *bytes = [&[!bytes[0]], &bytes[1..]].concat().into();
+        }
+        Ok(response)
+    });
+    sleep_seconds(100).await;
+    assert_eq!(list_objects(&fixture.backup), list_objects(&node.store));
+}
