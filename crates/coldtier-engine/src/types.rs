@@ -86,6 +86,8 @@ pub struct RequestAttempt {
     pub(crate) body_size: usize,
     /// `None` unless the attempt applies only after its client has confirmed it.
     pub(crate) operation_started_at: Option<Instant>,
+    /// The time for which a poll may repeat the attempt under its commit id.
+    pub(crate) poll_window: Duration,
 }
 
 impl RequestAttempt {
@@ -97,12 +99,18 @@ impl RequestAttempt {
             retry_count,
             body_size: request_body.len(),
             operation_started_at: None,
+            poll_window: Duration::ZERO,
         }
     }
 
     /// With a time, states that the client confirms the attempt, and confirmed none before then.
     pub fn with_confirmation(self, operation_started_at: Option<Instant>) -> Self {
         Self { operation_started_at, ..self }
+    }
+
+    /// Asks that the receipt of a confirmed attempt lasts for `poll_window`.
+    pub fn with_poll_window(self, poll_window: Duration) -> Self {
+        Self { poll_window, ..self }
     }
 }
 
@@ -137,7 +145,7 @@ pub struct WriteOutcome {
     pub snapshot_version: u64,
     /// The changed rows.
     pub row_counts: RowCounts,
-    /// The changed ids; empty when an `Idempotency-Key` is repeated.
+    /// The changed ids; empty for a repeat.
     pub affected_ids: AffectedIds,
     /// What the write has destroyed, if that calls for a restore point; `None` for a repeat.
     pub destruction: Option<RestorePointReason>,

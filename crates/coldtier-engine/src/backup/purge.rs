@@ -17,7 +17,7 @@ use crate::context::create_sweep_context;
 use crate::error::{CommitError, is_damaged_head};
 use crate::head::{Head, ObjectName, SUPERSESSION_STEP};
 use crate::retention::shared_segments::{CollectionLimits, RetainedSegments};
-use crate::{EngineError, NamespaceName, PurgeOutcome, Result};
+use crate::{EngineError, NamespaceName, PurgeOutcome, Result, WritePosition};
 
 /// Covers the rounds that a shared object waits for, and is below the SDKs' timeout.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(45);
@@ -73,7 +73,11 @@ impl Backup {
     }
 
     /// Purges namespace `name` in the primary store, and then in the backup.
-    pub(crate) async fn purge_namespace(&self, name: &NamespaceName) -> Result<PurgeOutcome> {
+    pub(crate) async fn purge_namespace(
+        &self,
+        name: &NamespaceName,
+        position: Option<&WritePosition>,
+    ) -> Result<PurgeOutcome> {
         let overflow_count = self.queue.count_overflows();
         // A cluster that writes version 3 has copied nothing.
         let has_copies = || self.format.get_write_version() >= FormatVersion::V4;
@@ -84,7 +88,7 @@ impl Backup {
         if has_copies() {
             self.record_origins(name, &origins).await?;
         }
-        let mut outcome = self.collector.purge_namespace(name).await;
+        let mut outcome = self.collector.purge_namespace(name, position).await;
         // The store may have lost all of a namespace.
         let is_lost = matches!(outcome, Err(EngineError::NamespaceNotFound(_)))
             && self.create_write_context().is_ok()
@@ -104,7 +108,7 @@ impl Backup {
             if self.supersede_purged_copy(name).await?
                 || self.read_generation(name).await? >= generation
             {
-                outcome = self.collector.purge_namespace(name).await;
+                outcome = self.collector.purge_namespace(name, position).await;
             }
             self.purge_copy(name, outcome.as_mut().map_err(|error| error.clone())?).await
         };

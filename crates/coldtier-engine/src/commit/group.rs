@@ -186,7 +186,7 @@ impl Committer {
             }
             pending.record_result(&outcome);
             outcomes.push(outcome);
-            if self.runtime.now() >= apply_deadline {
+            if self.runtime.now() >= apply_deadline || pending.mutation.ends_group() {
                 break;
             }
             if self.runtime.now() >= yield_at {

@@ -30,6 +30,11 @@ pub(crate) trait Mutation: Send + Sync + 'static {
         true
     }
 
+    /// Reports whether every later write must get a higher version than this mutation.
+    fn ends_group(&self) -> bool {
+        false
+    }
+
     /// Reports whether `refusal` is the documented response to a repeat of the applied mutation.
     fn is_repeat_refusal(&self, _refusal: &EngineError) -> bool {
         false

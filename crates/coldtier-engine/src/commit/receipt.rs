@@ -18,6 +18,10 @@ use crate::{EngineError, Idempotency, RequestAttempt, Result, WriteOptions, Writ
 /// A commit id recurs within its write's deadline. A later attempt has only its fingerprint.
 const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
 
+/// That of an operation also recurs while a node holds its body. Its receipt lasts that long in a
+/// head with fewer than this many receipts, which bounds the cost at 10 KB.
+const OPERATION_RECEIPT_COUNT_MAX: usize = 256;
+
 /// Stands in for a write that already has a receipt, and so needs no preparation.
 pub(super) struct Repeat;
 
@@ -127,7 +131,7 @@ pub(super) fn is_ambiguous_attempt(log: &Log, options: &WriteOptions, time: Rece
 impl Committer {
     pub(crate) fn read_receipt_time(&self, slot: u16) -> ReceiptTime {
         let period = self.ownership.get_confirmed_period(slot);
-        self.receipt_clock.read_time(period.map(|period| period.start))
+        self.receipt_clock.read_time(&self.storage, period.map(|period| period.start))
     }
 
     /// Reports whether a commit to `head` would find the write ambiguous.
@@ -175,11 +179,24 @@ impl Committer {
             }
         }
         let Idempotency { key_hash, request_hash } = identify_write(options);
-        let window_ms = if request_hash == 0 { COMMIT_ID_WINDOW_MS } else { IDEMPOTENCY_WINDOW_MS };
+        let operation = options.attempt.filter(|attempt| attempt.operation_started_at.is_some());
+        let window_ms = match (request_hash, operation) {
+            (0, Some(attempt)) if log.count_receipts() < OPERATION_RECEIPT_COUNT_MAX => {
+                COMMIT_ID_WINDOW_MS.max(attempt.poll_window.as_millis() as i64)
+            }
+            (0, _) => COMMIT_ID_WINDOW_MS,
+            _ => IDEMPOTENCY_WINDOW_MS,
+        };
+        // The unkeyed receipts of one commit stay in the order of their writes.
+        let predecessors = log.list_receipts().filter(|other| {
+            (other.request_hash | request_hash) == 0
+                && other.snapshot_version == outcome.snapshot_version
+        });
+        let expiry_times_ms = predecessors.map(|other| other.expires_at_ms);
         let receipt = Receipt {
             key: key_hash,
             request_hash,
-            expires_at_ms: time.wall_ms + window_ms,
+            expires_at_ms: expiry_times_ms.fold(time.wall_ms + window_ms, i64::max),
             snapshot_version: outcome.snapshot_version,
             row_counts: outcome.row_counts,
         };

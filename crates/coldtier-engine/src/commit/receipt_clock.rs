@@ -6,11 +6,13 @@
 //! older than it is, whatever the wall clocks. Time between two owners' writes can count as zero,
 //! which only keeps a fingerprint longer.
 //!
-//! An `Idempotency-Key` must also expire while no node runs, so its receipt uses the wall clock.
+//! An `Idempotency-Key` must also expire while no node runs, so its receipt uses the wall clock,
+//! which every node corrects by that of the store.
 
 use std::collections::VecDeque;
 
 use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::Storage;
 use parking_lot::Mutex;
 
 /// Covers the SDKs' seven attempts of 60 s each, and their backoff.
@@ -46,8 +48,13 @@ impl ReceiptClock {
     }
 
     /// `activated_at` is `None` if this node has no ownership term.
-    pub(super) fn read_time(&self, activated_at: Option<Instant>) -> ReceiptTime {
-        let (instant, wall_ms) = (self.runtime.now(), self.runtime.get_unix_time_ms());
+    pub(super) fn read_time(
+        &self,
+        storage: &Storage,
+        activated_at: Option<Instant>,
+    ) -> ReceiptTime {
+        let instant = self.runtime.now();
+        let wall_ms = storage.correct_time(self.runtime.get_unix_time_ms());
         let logical_ms = self.origin.1 + (instant - self.origin.0).as_millis() as i64;
         let lead_ms = wall_ms - logical_ms;
         let mut leads_ms = self.leads_ms.lock();

@@ -30,6 +30,9 @@ const DESTRUCTIVE_ROW_COUNT_MAX: u64 = 100_000;
 /// So is a write that changes half of the rows, unless it deletes none and is as small as a save.
 const HALF_ROW_COUNT_MIN: u64 = 20;
 
+/// The date of a restore point follows the store's clock only if the wall clock lags it by more.
+const CLOCK_LAG_MAX_MS: i64 = 15 * 60 * 1000;
+
 /// What a write may destroy.
 pub(super) struct PriorState {
     schema: std::sync::Arc<Schema>,
@@ -82,7 +85,7 @@ fn select_excess_point(points: &[RestorePoint], interval_ms: i64) -> Option<Rest
     let get_interval = |point: &RestorePoint| point.replaced_at_ms.div_euclid(interval_ms.max(1));
     let pairs = points.get(OLDEST_POINT_COUNT - 1..)?.windows(2);
     let is_removable = |pair: &&[RestorePoint]| {
-        pair[1].reason != RestorePointReason::Periodic
+        !matches!(pair[1].reason, RestorePointReason::Periodic | RestorePointReason::LostCommits)
             && get_interval(&pair[0]) == get_interval(&pair[1])
     };
     let removable = Vec::from_iter(pairs.filter(is_removable).map(|pair| pair[1]));
@@ -141,6 +144,7 @@ impl Committer {
         let points = log.get_restore_points().get_points().iter();
         let expiry_ms = points.map(|point| self.get_restore_point_expiry(point)).min()?;
         let now_ms = self.read_receipt_time(name.compute_slot()).expiry_ms;
+        let now_ms = now_ms.min(self.runtime.get_unix_time_ms());
         Some(Duration::from_millis(expiry_ms.saturating_sub(now_ms).max(0) as u64))
     }
 
@@ -156,6 +160,9 @@ impl Committer {
         upload: Option<RecordUpload>,
         expiry_ms: i64,
     ) -> Result<Option<RecordGuard>> {
+        // Neither a wrong wall clock nor a wrong clock of the store may end a restore point early.
+        let now_ms = scope.now_ms.max(self.storage.correct_time(scope.now_ms) - CLOCK_LAG_MAX_MS);
+        let expiry_ms = expiry_ms.min(self.runtime.get_unix_time_ms());
         let mut guard = None;
         if let Some(contents) = &base.contents
             && head.log.snapshot_version > base.log.snapshot_version
@@ -165,7 +172,7 @@ impl Committer {
             let latest_ms = points.last().map_or(contents.created_at_ms, |p| p.replaced_at_ms);
             let interval_ms = self.config.get_restore_point_interval().as_millis() as u64;
             // A clock that is behind must not postpone restore points.
-            let is_due = scope.now_ms.abs_diff(latest_ms) >= interval_ms;
+            let is_due = now_ms.abs_diff(latest_ms) >= interval_ms;
             // In its first interval, a namespace gets one before the first change of an existing row.
             let has_own_point = latest_ms > contents.created_at_ms;
             let reason = match cause {
@@ -189,7 +196,7 @@ impl Committer {
                     reason,
                     row_count: contents.count_rows(),
                     written_at_ms: contents.updated_at_ms,
-                    replaced_at_ms: scope.now_ms,
+                    replaced_at_ms: now_ms,
                     first_deletion_ms: contents.deletion_times_ms.values().min().copied(),
                 };
                 if !is_periodic {

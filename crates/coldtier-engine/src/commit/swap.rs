@@ -31,7 +31,8 @@ impl Committer {
         let confirmation =
             OptionFuture::from((is_creation && base.etag.is_some()).then(store_marker));
         // The pages of a vector query fit together only on one index.
-        if head.has_new_vector_index(&base.head) {
+        let has_rows = || head.contents.as_ref().is_some_and(|contents| contents.count_rows() > 0);
+        if head.has_new_vector_index(&base.head) && has_rows() {
             let version = base.head.log.get_next_version(self.config.version_floor);
             head.log.snapshot_version = version.max(head.log.snapshot_version);
         }

@@ -101,13 +101,16 @@ impl Engine {
         self.lifecycle.clone_namespace(source, destination, operation, options, None).await
     }
 
-    /// Starts a copy of `source` into the empty `destination`, which this node owns.
+    /// Starts a copy of `source` into the empty `destination`, which this node owns. A `refusal` is
+    /// treated as by [`Self::refuse_write`].
     pub async fn start_copy(
         &self,
         source: NamespaceName,
         destination: &NamespaceName,
+        refusal: Option<EngineError>,
+        options: WriteOptions,
     ) -> Result<CopyOperation> {
-        self.lifecycle.start_copy(source, destination).await
+        self.lifecycle.start_copy(source, destination, refusal, options).await
     }
 
     /// Returns the state of `operation`. It resumes a copy that an earlier owner did not finish.

@@ -17,12 +17,15 @@ use crate::context::{
     MAINTENANCE_TIMEOUT, compute_remaining_time, create_context, create_sweep_context,
 };
 use crate::error::{CommitError, CommitResult};
-use crate::head::{Garbage, Head, HeadSegment, ObjectName};
+use crate::head::{Garbage, Head, HeadSegment, ObjectName, RestorePoint};
 use crate::namespace::Namespace;
 use crate::retention::shared_segments::{CollectionLimits, PURGED_TIME_MS, RetainedSegments};
-use crate::{EngineError, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome};
+use crate::{
+    EngineError, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome, WritePosition,
+};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The sweep waits for one namespace's rewrite for its interval divided by this.
 const SWEEP_WAIT_DIVISOR: u32 = 256;
@@ -32,7 +35,11 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
 
 impl Collector {
     /// Implements [`crate::Engine::purge_namespace`].
-    pub(crate) async fn purge_namespace(&self, name: &NamespaceName) -> Result<PurgeOutcome> {
+    pub(crate) async fn purge_namespace(
+        &self,
+        name: &NamespaceName,
+        position: Option<&WritePosition>,
+    ) -> Result<PurgeOutcome> {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         let namespace = self.registry.open_namespace(name);
         self.ownership.acquire_commit_permit(namespace.slot, deadline).await?;
@@ -46,17 +53,41 @@ impl Collector {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
         let deadline = deadline + MAINTENANCE_TIMEOUT + stored.head.compute_rewrite_timeout();
-        self.run_purge(&namespace, deadline).await.map_err(|error| match error {
+        self.run_purge(&namespace, position, deadline).await.map_err(|error| match error {
             CommitError::Failed(error) => error,
             _ => EngineError::CompactionBehind(name.clone()),
         })
     }
 
+    /// Waits for a proof that the client of the purge at `position` still waits for it.
+    async fn confirm_purge(
+        &self,
+        namespace: &Namespace,
+        position: Option<&WritePosition>,
+    ) -> Result<()> {
+        let Some(origin) = position.and_then(WritePosition::get_origin) else { return Ok(()) };
+        let deadline = self.runtime.now() + CONFIRMATION_TIMEOUT;
+        let answer = tokio::select! {
+            biased;
+            answer = self.runtime.run_until(deadline, origin.confirm_client()) => answer,
+            () = self.committer.wait_until_moved(namespace) => Ok(Err(OwnershipError::NotOwner)),
+        };
+        let message = "the purge was refused: its client has not confirmed that it still waits";
+        answer.unwrap_or(Ok(None))?.ok_or_else(|| OwnershipError::Unavailable(message.into()))?;
+        Ok(())
+    }
+
     async fn run_purge(
         &self,
         namespace: &Arc<Namespace>,
+        position: Option<&WritePosition>,
         deadline: Instant,
     ) -> CommitResult<PurgeOutcome> {
+        let list_points = || {
+            namespace.get_cached_head().stored.head.log.get_restore_points().get_points().to_vec()
+        };
+        let confirmed_points = list_points();
+        self.confirm_purge(namespace, position).await?;
         self.segment_writer.wait_for_prebuilds(&namespace.name, deadline).await?;
         // A merge that began before the deletion passes the row to its output, hence a second pass.
         for _ in 0..2 {
@@ -64,9 +95,13 @@ impl Collector {
             self.rewrite_segments(namespace, &ids, deadline).await?;
         }
         // A restore point from after this has no row that was deleted before the purge.
-        if !namespace.get_cached_head().stored.head.log.get_restore_points().get_points().is_empty()
-        {
-            self.committer.commit_mutation(namespace, Arc::new(GarbageExpiry), None).await?;
+        let expiry = Arc::new(GarbageExpiry(list_points()));
+        // A purge whose client has given up must not remove the restore point of a newer write.
+        if expiry.0.iter().any(|point| !confirmed_points.contains(point)) {
+            self.confirm_purge(namespace, position).await?;
+        }
+        if !expiry.0.is_empty() {
+            self.committer.commit_mutation(namespace, expiry.clone(), None).await?;
         }
         self.segment_writer.wait_for_cleanups(namespace, deadline).await?;
         let name = &namespace.name;
@@ -76,7 +111,7 @@ impl Collector {
                 && garbage.replaced_at_ms != PURGED_TIME_MS
         };
         if namespace.get_cached_head().stored.head.log.garbage.iter().any(is_shared) {
-            self.committer.commit_mutation(namespace, Arc::new(GarbageExpiry), None).await?;
+            self.committer.commit_mutation(namespace, expiry, None).await?;
         }
         let limits = CollectionLimits::create_unbounded(Duration::ZERO);
         let stored = namespace.get_cached_head().stored;
@@ -228,16 +263,16 @@ impl Collector {
     }
 }
 
-/// Removes the restore points, and ends the grace period of the garbage. Until then, collection counts
+/// Removes these restore points, and ends the grace period of the garbage. Until then, collection counts
 /// a branch's garbage as used.
-struct GarbageExpiry;
+struct GarbageExpiry(Vec<RestorePoint>);
 
 #[async_trait]
 impl Mutation for GarbageExpiry {
     async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         let kept_version = head.get_unpurgeable_version();
         head.remove_restore_points(PURGED_TIME_MS, |point| {
-            Some(point.snapshot_version) != kept_version
+            self.0.contains(point) && Some(point.snapshot_version) != kept_version
         });
         head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = PURGED_TIME_MS);
         Ok(WriteOutcome::default())

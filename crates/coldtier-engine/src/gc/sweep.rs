@@ -134,7 +134,9 @@ impl Collector {
         self.compactor.upgrade_after_sweep(name, &stored);
         self.maintenance.sizes.record_head(name, &stored.head);
         let head = &stored.head;
-        if head.get_segments().is_empty() && self.copy_destinations.lock().contains(name) {
+        // The fence of an orphan would restart a running copy, whose objects look like orphans.
+        let is_copying = self.copy_destinations.lock().contains(name);
+        if is_copying && head.get_segments().is_empty() {
             return Ok(());
         }
         if policy::needs_idle_compaction(head, &self.config)
@@ -168,8 +170,10 @@ impl Collector {
         let reconcile = (has_holder_list || head.log.may_have_branches())
             .then(|| self.retention.reconcile_holders(name, &head.log));
         let holder_result = OptionFuture::from(reconcile).await.unwrap_or(Ok(()));
-        let segment_result =
-            self.delete_orphaned_segments(name, head, listed_keys, has_index, grace_period).await;
+        let delete_segments = (!is_copying).then(|| {
+            self.delete_orphaned_segments(name, head, listed_keys, has_index, grace_period)
+        });
+        let segment_result = OptionFuture::from(delete_segments).await.transpose();
         let erasure_result = self.erase_overdue_rows(name, head).await;
         marker_result.and(holder_result).and(segment_result).and(erasure_result)
     }

@@ -1,25 +1,32 @@
 //! Copies that outlive their request. See `journal/current-sdk.md`.
 //!
-//! A [`CopyOperation`] is all that any owner needs to run the copy, and the client holds it. The copy
-//! commits only on the destination's version at its start, and records its id in the head. So it applies
-//! at most once and undoes no later write, however many owners attempt it.
+//! The start of a copy is a write that changes only the destination's version, so it is ordered,
+//! confirmed and deduplicated like any other. A [`CopyOperation`] is all that any owner needs to run
+//! the copy, and the client holds it. The copy commits only on the version of its start, and records
+//! its id in the head. So it applies at most once and undoes no later write, however many owners
+//! attempt it. A failure is reported only once the version is higher, which makes it final.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
+use coldtier_storage::RequestClass;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Lifecycle;
 use super::clone::DestinationRule;
+use crate::commit::{CommitScope, Mutation, PreparedMutation};
+use crate::context::create_context;
+use crate::error::{CommitError, CommitResult};
 use crate::head::{CopyRecord, Head};
 use crate::{
-    CloneMode, EngineError, NamespaceName, OwnershipError, Result, RowCounts, WriteOptions,
-    WriteOutcome,
+    CloneMode, EngineError, Idempotency, NamespaceName, OwnershipError, Result, RowCounts,
+    WriteOptions, WriteOutcome,
 };
 
 /// A copy is resumed or retried for this long after its start, and a failure is kept this long.
@@ -40,8 +47,11 @@ pub struct CopyOperation {
     pub source: NamespaceName,
     /// The start, in milliseconds since the Unix epoch.
     pub started_at_ms: i64,
-    /// The destination's `snapshot_version` at the start.
+    /// The `snapshot_version` that the start has given the destination.
     base_version: u64,
+    /// The call has an `Idempotency-Key`, so a receipt keeps its result through a deletion.
+    #[serde(skip)]
+    pub is_keyed: bool,
 }
 
 /// The state of a [`CopyOperation`].
@@ -52,7 +62,7 @@ pub enum CopyState {
     Running { copied_bytes: u64, total_bytes: u64 },
     /// The result, and its time in milliseconds since the Unix epoch.
     Finished(Result<WriteOutcome>, i64),
-    /// The copy was not applied, and is too old to be resumed.
+    /// The destination lacks the copy, whose result is too old to be known.
     Expired,
 }
 
@@ -66,7 +76,18 @@ pub(crate) struct CopyTask {
 }
 
 /// The tasks by destination and id.
-pub(super) type CopyTable = Mutex<BTreeMap<(NamespaceName, u128), Arc<CopyTask>>>;
+type CopyTasks = BTreeMap<(NamespaceName, u128), Arc<CopyTask>>;
+pub(super) type CopyTable = Mutex<CopyTasks>;
+
+/// Drops the oldest failure from a full table.
+fn free_table_entry(tasks: &mut CopyTasks) -> Result<()> {
+    if tasks.len() == ENTRY_COUNT_MAX {
+        let failures = tasks.iter().filter_map(|(key, task)| Some((task.get_failure_time()?, key)));
+        let oldest = failures.min().map(|(_, key)| key.clone());
+        tasks.remove(&oldest.ok_or(EngineError::TooManyCopies(ENTRY_COUNT_MAX))?);
+    }
+    Ok(())
+}
 
 impl CopyTask {
     pub(super) fn start_attempt(&self, total_bytes: u64) {
@@ -89,13 +110,10 @@ impl CopyTask {
         self.failure.lock().as_ref().map(|&(_, time_ms)| time_ms)
     }
 
-    fn get_state(&self) -> CopyState {
-        match self.failure.lock().clone() {
-            Some((error, time_ms)) => CopyState::Finished(Err(error), time_ms),
-            None => CopyState::Running {
-                copied_bytes: self.copied_bytes.load(Ordering::Relaxed),
-                total_bytes: self.total_bytes.load(Ordering::Relaxed),
-            },
+    fn get_progress(&self) -> CopyState {
+        CopyState::Running {
+            copied_bytes: self.copied_bytes.load(Ordering::Relaxed),
+            total_bytes: self.total_bytes.load(Ordering::Relaxed),
         }
     }
 }
@@ -106,23 +124,61 @@ impl CopyOperation {
             return Ok(());
         }
         let message = "the destination does not have the copy: another request has written, \
-            replaced or deleted it since the copy started";
+            replaced or deleted it since the copy started, or the copy has failed on an earlier owner";
         Err(EngineError::InvalidRequest(message.into()))
     }
 
-    /// Returns the final state, if the destination's `head` decides it.
-    fn find_result(&self, head: &Head, now_ms: i64) -> Option<CopyState> {
-        if let Some(contents) = &head.contents
-            && let Some(record) = contents.extension.copy.filter(|r| r.operation_id == self.id)
-        {
-            let outcome = WriteOutcome {
-                snapshot_version: record.snapshot_version,
-                row_counts: RowCounts { upserted: record.row_count, ..RowCounts::default() },
-                ..WriteOutcome::default()
-            };
-            return Some(CopyState::Finished(Ok(outcome), contents.created_at_ms));
-        }
-        self.check_base(head).err().map(|error| CopyState::Finished(Err(error), now_ms))
+    fn is_expired(&self, now_ms: i64) -> bool {
+        now_ms - self.started_at_ms >= LIFETIME_MS
+    }
+
+    /// Returns the final state, if the destination's `head` shows that the copy has applied.
+    fn find_success(&self, head: &Head, now_ms: i64) -> Option<CopyState> {
+        let find_record = || {
+            let contents = head.contents.as_ref()?;
+            let record = contents.extension.copy.filter(|r| r.operation_id == self.id)?;
+            Some((record.snapshot_version, record.row_count, contents.created_at_ms))
+        };
+        let find_receipt = || {
+            let receipt = head.log.list_receipts().find(|r| self.is_keyed && r.key == self.id)?;
+            Some((receipt.snapshot_version, receipt.row_counts.upserted, now_ms))
+        };
+        let (snapshot_version, upserted, finished_at_ms) = find_record().or_else(find_receipt)?;
+        let row_counts = RowCounts { upserted, ..RowCounts::default() };
+        let outcome = WriteOutcome { snapshot_version, row_counts, ..WriteOutcome::default() };
+        Some(CopyState::Finished(Ok(outcome), finished_at_ms))
+    }
+}
+
+/// The write that starts a copy. The commit returns its refusal, unless it finds a receipt.
+struct CopyStart(Option<EngineError>);
+
+impl PreparedMutation for CopyStart {}
+
+#[async_trait]
+impl Mutation for CopyStart {
+    fn ends_group(&self) -> bool {
+        true
+    }
+
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        self.0.clone().map_or(Ok(()), Err)?;
+        DestinationRule::RequireEmpty.check_head(&scope.namespace.name, head)?;
+        scope.check_change()?;
+        Ok(WriteOutcome::default())
+    }
+}
+
+/// Raises the version, unless something else has, so that a copy can no longer commit.
+struct CopyFence {
+    base_version: u64,
+}
+
+#[async_trait]
+impl Mutation for CopyFence {
+    async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        head.log.snapshot_version = head.log.snapshot_version.max(self.base_version + 1);
+        Ok(WriteOutcome::default())
     }
 }
 
@@ -132,21 +188,39 @@ impl Lifecycle {
         self: &Arc<Self>,
         source: NamespaceName,
         destination: &NamespaceName,
+        refusal: Option<EngineError>,
+        mut options: WriteOptions,
     ) -> Result<CopyOperation> {
         self.committer.require_version(FormatVersion::V4, "an asynchronous copy")?;
-        let (source_head, stored) = futures::try_join!(
-            self.head_cache.get_current_head(&source),
-            self.head_cache.get_current_head(destination)
-        )?;
-        source_head.head.get_contents(&source)?;
-        DestinationRule::RequireEmpty.check_head(destination, &stored.head)?;
+        // A synchronous copy with the same body is another request.
+        options.idempotency.iter_mut().for_each(|key| key.request_hash = !key.request_hash);
+        let namespace = self.registry.open_namespace(destination);
+        let context = create_context(destination, RequestClass::Foreground, options.deadline);
+        let check_start = async || {
+            refusal.clone().map_or(Ok(()), Err)?;
+            self.head_cache.get_current_head(&source).await?.head.get_contents(&source)?;
+            free_table_entry(&mut self.copy_tasks.lock())
+        };
+        let prepare = |_| async {
+            match check_start().await {
+                Err(error) if !error.is_refusal() => Err(error),
+                result => Ok(CopyStart(result.err())),
+            }
+        };
+        let started = self.committer.commit_write(&namespace, &options, &context, prepare).await?;
+        // Each repeat of the call gets the same operation.
+        let call_id = options.idempotency.map_or(options.commit_id, |key| key.key_hash);
         let operation = CopyOperation {
-            id: self.runtime.generate_u128(),
+            id: call_id ^ u128::from(started.snapshot_version),
             source,
             started_at_ms: self.runtime.get_unix_time_ms(),
-            base_version: stored.head.log.snapshot_version,
+            base_version: started.snapshot_version,
+            is_keyed: options.idempotency.is_some(),
         };
-        self.find_or_start_task(destination, &operation)?;
+        if operation.check_base(&namespace.get_cached_head().stored.head).is_ok() {
+            // If other copies have filled the table meanwhile, a poll starts this one.
+            self.find_or_start_task(destination, &operation).ok();
+        }
         Ok(operation)
     }
 
@@ -156,10 +230,42 @@ impl Lifecycle {
         destination: &NamespaceName,
         operation: &CopyOperation,
     ) -> Result<CopyState> {
-        let stored = self.head_cache.get_current_head(destination).await?;
-        match operation.find_result(&stored.head, self.runtime.get_unix_time_ms()) {
-            Some(state) => Ok(state),
-            None => self.find_or_start_task(destination, operation),
+        loop {
+            let head = &self.head_cache.get_current_head(destination).await?.head;
+            let now_ms = self.runtime.get_unix_time_ms();
+            if let Some(state) = operation.find_success(head, now_ms) {
+                return Ok(state);
+            }
+            let task = self.copy_tasks.lock().get(&(destination.clone(), operation.id)).cloned();
+            let is_expired = task.is_none() && operation.is_expired(now_ms);
+            match operation.check_base(head) {
+                Ok(()) if is_expired => self.fence_copy(destination, operation).await?,
+                Ok(()) => return self.find_or_start_task(destination, operation),
+                Err(_) if is_expired => return Ok(CopyState::Expired),
+                Err(error) => {
+                    let failure = task.and_then(|task| task.failure.lock().clone());
+                    let (error, failed_at_ms) = failure.unwrap_or((error, now_ms));
+                    return Ok(CopyState::Finished(Err(error), failed_at_ms));
+                }
+            }
+        }
+    }
+
+    async fn fence_copy(
+        &self,
+        destination: &NamespaceName,
+        operation: &CopyOperation,
+    ) -> Result<()> {
+        let namespace = self.registry.open_namespace(destination);
+        let base_version = operation.base_version;
+        if namespace.get_cached_head().stored.head.log.snapshot_version > base_version {
+            return Ok(());
+        }
+        let fence = Arc::new(CopyFence { base_version });
+        match self.committer.commit_mutation(&namespace, fence, None).await {
+            Ok(_) => Ok(()),
+            Err(CommitError::Failed(error)) => Err(error),
+            Err(_) => Err(EngineError::DeadlineExceeded),
         }
     }
 
@@ -172,18 +278,10 @@ impl Lifecycle {
         let oldest_time_ms = self.runtime.get_unix_time_ms() - LIFETIME_MS;
         tasks.retain(|_, task| task.get_failure_time().is_none_or(|time| time > oldest_time_ms));
         if let Some(task) = tasks.get(&key) {
-            return Ok(task.get_state());
-        }
-        if operation.started_at_ms <= oldest_time_ms {
-            return Ok(CopyState::Expired);
+            return Ok(task.get_progress());
         }
         self.committer.require_version(FormatVersion::V4, "an asynchronous copy")?;
-        if tasks.len() == ENTRY_COUNT_MAX {
-            let failures =
-                tasks.iter().filter_map(|(key, task)| Some((task.get_failure_time()?, key)));
-            let oldest = failures.min().map(|(_, key)| key.clone());
-            tasks.remove(&oldest.ok_or(EngineError::TooManyCopies(ENTRY_COUNT_MAX))?);
-        }
+        free_table_entry(&mut tasks)?;
         let (copied_bytes, total_bytes, failure) = Default::default();
         let task = Arc::new(CopyTask {
             operation: operation.clone(),
@@ -193,15 +291,17 @@ impl Lifecycle {
             failure,
         });
         tasks.insert(key.clone(), task.clone());
-        let (lifecycle, state) = (self.clone(), task.get_state());
+        let (lifecycle, state) = (self.clone(), task.get_progress());
         self.runtime.spawn(async move {
             let result = catch_panic(lifecycle.run_copy_task(&key.0, &task)).await;
-            match result.map_err(EngineError::from).flatten() {
-                Ok(()) => drop(lifecycle.copy_tasks.lock().remove(&key)),
-                Err(error) => {
-                    *task.failure.lock() = Some((error, lifecycle.runtime.get_unix_time_ms()));
+            if let Err(error) = result.map_err(EngineError::from).flatten() {
+                *task.failure.lock() = Some((error, lifecycle.runtime.get_unix_time_ms()));
+                // Without the fence, no poll reports the failure, and the next one resumes the copy.
+                if lifecycle.fence_copy(&key.0, &task.operation).await.is_ok() {
+                    return;
                 }
             }
+            lifecycle.copy_tasks.lock().remove(&key);
         });
         Ok(state)
     }
@@ -212,7 +312,8 @@ impl Lifecycle {
         destination: &NamespaceName,
         task: &Arc<CopyTask>,
     ) -> Result<()> {
-        let CopyOperation { id, source, started_at_ms, .. } = &task.operation;
+        let CopyOperation { id, source, is_keyed, .. } = &task.operation;
+        let idempotency = is_keyed.then_some(Idempotency { key_hash: *id, request_hash: 1 });
         loop {
             // The condition on the version replaces the checks against a replay.
             let options = WriteOptions::without_client(*id, self.runtime.now() + ATTEMPT_TIMEOUT);
@@ -220,14 +321,14 @@ impl Lifecycle {
                 source,
                 destination,
                 (CloneMode::Copy, DestinationRule::RequireEmpty),
-                options,
+                WriteOptions { idempotency, ..options },
                 Some(task.clone()),
             );
             match copy.await {
                 Ok(_) | Err(EngineError::Ownership(OwnershipError::NotOwner)) => return Ok(()),
                 Err(error)
                     if (error.is_transient() || matches!(error, EngineError::Overloaded(_)))
-                        && self.runtime.get_unix_time_ms() - started_at_ms < LIFETIME_MS => {}
+                        && !task.operation.is_expired(self.runtime.get_unix_time_ms()) => {}
                 Err(error) => return Err(error),
             }
             self.runtime.sleep(RETRY_INTERVAL).await;

@@ -115,7 +115,8 @@ pub(super) fn replace_contents(
 ) -> WriteOutcome {
     let current = head.contents.as_ref().map(|c| c.extension.clone()).unwrap_or_default();
     contents.extension.pinned_replica_count = current.pinned_replica_count;
-    contents.extension.copy = contents.extension.copy.or(current.copy);
+    let copies = contents.extension.copy.into_iter().chain(current.copy);
+    contents.extension.copy = copies.max_by_key(|copy| copy.snapshot_version);
     if let Some(current) = &head.contents {
         let next_id = &mut Arc::make_mut(&mut contents.schema).next_attribute_id;
         *next_id = current.schema.next_attribute_id.max(*next_id);

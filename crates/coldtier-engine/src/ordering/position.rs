@@ -185,6 +185,12 @@ impl WritePosition {
         self.access_context(|context| context.origin.clone())?
     }
 
+    /// Lets later writes pass a request that changes no row, and that no group applies.
+    pub(crate) fn mark_unordered(&self) {
+        self.set_write_set(WriteSet::default());
+        self.set_stage(WriteStage::Resolved);
+    }
+
     /// Reports whether an earlier write to the namespace is unresolved.
     pub(crate) fn has_earlier_write(&self) -> bool {
         self.order.locked.lock().state.has_earlier_write(self.key)

@@ -35,8 +35,8 @@ const FAILURE_PAUSE: Duration = Duration::from_secs(5);
 
 /// The result of [`crate::Engine::attempt_delegated_write`].
 pub enum DelegatedWrite {
-    /// The outcome, and [`UpsertOutput::logical_bytes`].
-    Committed(WriteOutcome, u64),
+    /// The outcome, [`UpsertOutput::logical_bytes`], and whether the request asks for its ids.
+    Committed(WriteOutcome, u64, bool),
     /// The write was not applied, and must be attempted with this preparation.
     NotApplied(Preparation),
 }
@@ -85,7 +85,7 @@ impl Writer {
             options,
             context,
         );
-        let (write, logical_bytes) = match self
+        let (write, logical_bytes, returns_ids) = match self
             .committer
             .run_until_moved(name, options, job)
             .await?
@@ -104,7 +104,7 @@ impl Writer {
             std::future::ready(Ok(write))
         };
         match self.committer.attempt_mutation(namespace, options, context, prepare).await {
-            Ok(Some(outcome)) => Ok(DelegatedWrite::Committed(outcome, logical_bytes)),
+            Ok(Some(outcome)) => Ok(DelegatedWrite::Committed(outcome, logical_bytes, returns_ids)),
             Err(error) if !error.is_refusal() => Err(error),
             _ => {
                 self.wait_for_serial_attempt(name, options.clone()).await?;
@@ -119,7 +119,7 @@ impl Writer {
             && self.runtime.now() >= activity.delegation_paused_until
     }
 
-    /// Returns the write and the logical size of its upserts, or the cause of the job's failure.
+    /// Returns the write and the last fields of [`DelegatedWrite::Committed`], or the cause of the job's failure.
     async fn prepare_delegated_write(
         self: &Arc<Self>,
         namespace: &Namespace,
@@ -128,7 +128,7 @@ impl Writer {
         (schema, incarnation): (Arc<Schema>, u64),
         WriteOptions { position, .. }: &WriteOptions,
         context: &RequestContext,
-    ) -> Result<(PreparedWrite, u64), String> {
+    ) -> Result<(PreparedWrite, u64, bool), String> {
         position.iter().for_each(|position| position.set_delegated(true));
         scopeguard::defer!(position.iter().for_each(|position| position.set_delegated(false)));
         let now = self.runtime.now();
@@ -171,7 +171,7 @@ impl Writer {
             prebuild: Mutex::default(),
             lookups: OnceLock::new(),
         };
-        Ok((write, logical_bytes))
+        Ok((write, logical_bytes, return_affected_ids))
     }
 
     /// Builds `request` for the owner of `target`. Fails unless it has only unconditional upserts, and

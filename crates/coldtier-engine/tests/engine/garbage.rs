@@ -264,3 +264,24 @@ async fn copy_that_outlasts_several_sweeps_commits() {
     join(copy.clone_namespace(&source, CloneMode::Copy), run_sweeps).await.0.unwrap();
     copy.assert_ids(0..300).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replacement_that_outlasts_several_sweeps_commits() {
+    let source = TestNode::start_owner().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    let copy = source.select_namespace("copy");
+    copy.write_rows(create_upsert(0..1)).await.unwrap();
+    *copy.store.copy_duration.lock() = Duration::from_secs(6);
+    let run_sweeps = async {
+        for index in 0..5 {
+            sleep_seconds(1).await;
+            let key = keys::get_object_key("copy", &format!("0-{index:032x}"));
+            copy.store.objects.put_object(&key, Default::default());
+            sweep_namespace(&copy).await;
+        }
+    };
+    let (engine, options) = (&copy.engine, copy.create_options());
+    let replacement = engine.replace_namespace(&source.name, &copy.name, CloneMode::Copy, options);
+    join(replacement, run_sweeps).await.0.unwrap();
+    copy.assert_ids(0..300).await;
+}

@@ -45,7 +45,7 @@ pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
 pub(crate) use request_layer::{BodyBudget, Forwarded, process_request};
-pub(crate) use retry::{WriteAttempt, estimate_operation_start};
+pub(crate) use retry::{WriteAttempt, estimate_operation_start, parse_retry_count};
 pub(crate) use route::{NamespaceOperation, Route, SESSION_PATH_SEGMENT};
 pub(crate) use union::{
     NAMESPACE_FIELD, Overlay, UnionOutcome, UnionQuery, UnionService, UnionTarget,

@@ -57,7 +57,7 @@ fn describe_unknown_outcome(cause: &ApiError) -> ApiError {
 
 /// Returns the number of earlier attempts, if the client states it. A malformed header stands for
 /// any number.
-pub(super) fn parse_retry_count(headers: &HeaderMap) -> Option<u32> {
+pub(crate) fn parse_retry_count(headers: &HeaderMap) -> Option<u32> {
     let parse_count = |count: &HeaderValue| count.to_str().ok()?.parse().ok();
     headers.get(RETRY_COUNT_HEADER).map(|count| parse_count(count).unwrap_or(u32::MAX))
 }

@@ -164,8 +164,7 @@ impl Route {
 
     /// Reports whether the request commits only after its client has confirmed that it still waits.
     pub(crate) fn is_confirmed_write(&self) -> bool {
-        use NamespaceOperation::{PollCopy, Purge, StartCopy};
-        self.is_write() && !matches!(self, Self::Namespace(_, Purge | StartCopy | PollCopy))
+        self.is_write() && !matches!(self, Self::Namespace(_, NamespaceOperation::PollCopy))
     }
 
     /// Returns the size of the largest body, before and after decompression.

@@ -59,6 +59,8 @@ pub(super) enum ResponseFormat {
     Envelope,
     /// As a synchronous write does.
     Plain,
+    /// In one envelope, for the SDKs that follow only one 202. Each further challenge is a redirect.
+    SingleEnvelope,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

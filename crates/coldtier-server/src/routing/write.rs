@@ -69,16 +69,6 @@ impl Routing {
         let probe = request.parts.extensions.get::<ClientProbe>().filter(|_| has_probe);
         let write =
             &Arc::new(RoutedWrite::new(commit_id, probe, self.runtime.now(), options.deadline));
-        // A purge has no position, so its owner issues no challenge.
-        if let Some(probe) = probe.filter(|_| request.is_operation(NamespaceOperation::Purge))
-            && !matches!(
-                self.runtime.run_until(options.deadline, probe.send_probe()).await,
-                Ok(Ok(()))
-            )
-        {
-            let message = "the purge was refused: the client's connection is closed or cut";
-            return Err(ApiError::new(ErrorKind::Unavailable, message));
-        }
         tokio::select! {
             biased;
             never = self.serve_owner_requests(&request, write) => match never {},

@@ -35,6 +35,11 @@ pub trait Backend: Send + Sync + 'static {
     fn select_bucket(&self, _key: &str) -> usize {
         0
     }
+
+    /// Returns a lower and an upper bound of the store's Unix time in milliseconds, if it has told it.
+    fn get_time_bounds(&self) -> Option<(i64, i64)> {
+        None
+    }
 }
 
 /// The store's opaque version of an object. Equal contents may have equal tags.

@@ -53,6 +53,10 @@ impl Backend for BucketRouter {
         self.buckets.len()
     }
 
+    fn get_time_bounds(&self) -> Option<(i64, i64)> {
+        self.buckets[0].get_time_bounds()
+    }
+
     fn select_bucket(&self, key: &str) -> usize {
         if let Some(bucket_index) = parse_marker_bucket(key) {
             return bucket_index % self.buckets.len();

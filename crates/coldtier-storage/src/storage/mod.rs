@@ -263,6 +263,13 @@ impl Storage {
         self.scheduler.backend.select_bucket(key)
     }
 
+    /// Returns the Unix time nearest to `wall_ms` that the store's clock may have, or `wall_ms` if the
+    /// store has told no time.
+    pub fn correct_time(&self, wall_ms: i64) -> i64 {
+        let bounds = self.scheduler.backend.get_time_bounds();
+        bounds.map_or(wall_ms, |(lower_ms, upper_ms)| wall_ms.max(lower_ms).min(upper_ms))
+    }
+
     /// Completes when the bucket at `bucket_index` has answered no request of this node for about a
     /// second. While the bucket is idle, all callers together probe it twice a second.
     pub async fn wait_for_bucket_outage(&self, bucket_index: usize) {

@@ -87,6 +87,25 @@ fn check_unique_ids(write: &BoundWrite) -> Result<()> {
     }
 }
 
+impl WriteRequest {
+    /// Returns the upserted, patched and deleted ids of the applied request, if they follow from their
+    /// `counts`: of each kind, no operation or every one by id has applied.
+    pub fn infer_affected_ids(&self, counts: [u64; 3], schema: &Schema) -> Option<[Vec<Id>; 3]> {
+        let infer = |ids: Vec<&Value>, count, has_filter: bool| match count {
+            0 => Some(Vec::new()),
+            _ if has_filter || count != ids.len() as u64 => None,
+            _ => ids.into_iter().map(|id| coerce_id(id, schema.id_type?).ok()).collect(),
+        };
+        let [upserts, patches] =
+            [&self.upserts, &self.patches].map(|rows| rows.iter().map(|row| &row.id).collect());
+        Some([
+            infer(upserts, counts[0], false)?,
+            infer(patches, counts[1], self.patch_by_filter.is_some())?,
+            infer(self.deletes.iter().collect(), counts[2], self.delete_by_filter.is_some())?,
+        ])
+    }
+}
+
 struct WriteBinder<'a> {
     schema: &'a Schema,
     id_type: ScalarType,

@@ -8,6 +8,7 @@ use serde_json::json;
 use subtle::ConstantTimeEq;
 
 use super::tenant::find_quota_error;
+use super::write::build_write_options;
 use super::{RequestScope, encode_json, report_internal_error};
 use crate::api::auth::Permission;
 use crate::api::error::{ApiError, ErrorKind, Result};
@@ -24,15 +25,14 @@ pub(super) async fn start_copy(scope: &RequestScope<'_>, name: &NamespaceName) -
         ));
     };
     scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
-    if let Some(error) = find_quota_error(scope, 0, Some(&source)).await? {
-        return Err(error.into());
-    }
-    let operation = scope.api.engine.start_copy(source, name).await?;
+    let options = build_write_options(scope).await?;
+    let refusal = find_quota_error(scope, 0, Some(&source)).await?;
+    let operation = scope.api.engine.start_copy(source, name, refusal, options).await?;
     let written_bytes = scope.api.engine.get_cached_live_bytes(&operation.source);
     let usage = Usage { write_count: 1.0, written_bytes: written_bytes as f64, ..Usage::default() };
     scope.api.metering.record_request(name, usage);
-    let mut bytes =
-        postcard::to_stdvec(&(operation, written_bytes)).map_err(report_internal_error)?;
+    let claims = (&operation, written_bytes, operation.is_keyed);
+    let mut bytes = postcard::to_stdvec(&claims).map_err(report_internal_error)?;
     bytes.extend(compute_tag(scope, name, &bytes)?);
     let token = format!("{COPY_TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes));
     scope.operation_location.get_or_init(|| format!("./operations/{token}"));
@@ -89,5 +89,10 @@ fn decode_token(
     let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let Some((claims, tag)) = bytes.split_last_chunk::<32>() else { return Ok(None) };
     let is_valid = bool::from(compute_tag(scope, name, claims)?.ct_eq(tag));
-    Ok(postcard::from_bytes(claims).ok().filter(|_| is_valid))
+    let decoded = postcard::take_from_bytes::<(CopyOperation, u64)>(claims).ok();
+    Ok(decoded.filter(|_| is_valid).map(|((mut operation, written_bytes), remainder)| {
+        // A token of release 0.4.0 ends before this field.
+        operation.is_keyed = postcard::from_bytes(remainder).unwrap_or(false);
+        (operation, written_bytes)
+    }))
 }

@@ -1,9 +1,11 @@
 //! The routes that commit.
 
 use coldtier_crypto::TenantKey;
+use std::time::Duration;
+
 use coldtier_engine::{
-    CloneMode, DelegatedWrite, EngineError, Idempotency, MetadataChange, NamespaceMetadata,
-    NamespaceName, Preparation, RequestAttempt, WriteOptions, WriteOutcome,
+    AffectedIds, CloneMode, DelegatedWrite, EngineError, Idempotency, MetadataChange,
+    NamespaceMetadata, NamespaceName, Preparation, RequestAttempt, WriteOptions, WriteOutcome,
 };
 use coldtier_index::model::{Schema, WriteRequest};
 use coldtier_runtime::BodyStage;
@@ -13,16 +15,19 @@ use super::tenant::find_quota_error;
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
 use crate::api::body::{SMALL_BODY_BYTES, run_body_work};
-use crate::api::error::{ApiError, Result};
+use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::{estimate_operation_start, parse_retry_count};
 use crate::api::wire::{
     ParsedWrite, WriteSummary, encode_write_response, parse_metadata_update, parse_schema_update,
     parse_write,
 };
-use crate::api::{AuditEntry, BodyReservation, IDEMPOTENCY_KEY_HEADER};
+use crate::api::{AuditEntry, BodyReservation, IDEMPOTENCY_KEY_HEADER, replace_lone_surrogates};
 use crate::rpc::Usage;
 
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 255;
+
+/// Exceeds the time for which a node holds the body of a confirmed write.
+const POLL_WINDOW: Duration = Duration::from_secs(120);
 
 /// A number of one digit and its comma have 8 logical bytes.
 const LOGICAL_BYTES_PER_BODY_BYTE_MAX: u64 = 4;
@@ -32,14 +37,27 @@ pub(super) async fn write_namespace(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let options = identify_write(scope, name).await?;
-    let (outcome, summary) = match Box::pin(delegate_write(scope, name, &options)).await? {
-        DelegatedWrite::Committed(outcome, logical_bytes) => {
-            (outcome, WriteSummary::from_upserts(logical_bytes))
+    let (mut outcome, summary) = match Box::pin(delegate_write(scope, name, &options)).await? {
+        DelegatedWrite::Committed(outcome, logical_bytes, returns_ids) => {
+            (outcome, WriteSummary::from_upserts(logical_bytes, returns_ids))
         }
         DelegatedWrite::NotApplied(preparation) => {
             commit_body(scope, name, options, preparation, parse_write).await?
         }
     };
+    if summary.omits_ids(&outcome) {
+        outcome.affected_ids =
+            Box::pin(infer_affected_ids(scope, &outcome)).await.unwrap_or_default();
+    }
+    // The SDKs would take a missing list for an empty one. Only a client with a key expects that.
+    if summary.omits_ids(&outcome) && !scope.parts.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
+        let message = format!(
+            "the write is committed at snapshot_version {}, but its affected ids were lost with \
+             its first response; read the rows",
+            outcome.snapshot_version
+        );
+        return Err(ApiError::new(ErrorKind::AmbiguousRetry, message));
+    }
     let written_bytes = summary.compute_written_bytes(outcome.row_counts) as f64;
     scope
         .api
@@ -47,6 +65,28 @@ pub(super) async fn write_namespace(
         .record_request(name, Usage { write_count: 1.0, written_bytes, ..Usage::default() });
     let total_time = scope.api.runtime.now() - scope.started_at;
     encode_write_response(&outcome, summary, total_time).map_err(report_internal_error)
+}
+
+/// Returns the ids of the `outcome` of a repeat, if they follow from its counts and the body.
+async fn infer_affected_ids(
+    scope: &RequestScope<'_>,
+    outcome: &WriteOutcome,
+) -> Option<AffectedIds> {
+    let RequestScope { api, body, route, ticket, .. } = scope;
+    let (body, body_size) = (body.clone(), body.len());
+    let reserve = api.bodies.budgets.reserve_bytes(BodyStage::Parsed, body_size, route, ticket);
+    let _reservation = reserve.await.ok()?;
+    let (counts, schema) = (outcome.row_counts, outcome.schema.clone());
+    let infer = move || {
+        let ParsedWrite::Rows(request, _) = parse_write(&replace_lone_surrogates(&body)).ok()?
+        else {
+            return None;
+        };
+        let counts = [counts.upserted, counts.patched, counts.deleted];
+        let [upserted, patched, deleted] = request.infer_affected_ids(counts, &schema)?;
+        Some(AffectedIds { upserted, patched, deleted })
+    };
+    run_body_work(&api.runtime, route, body_size, infer).await
 }
 
 async fn identify_write(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<WriteOptions> {
@@ -194,7 +234,8 @@ pub(super) async fn purge_namespace(
         let check = grant.check_permission(Permission::Purge, Some(name));
         check.map_err(|error| error.add_context(field))?;
     }
-    let mut outcome = scope.api.engine.purge_namespace(name).await?;
+    let position = get_extension::<WriteOptions>(scope.parts)?.position.as_ref();
+    let mut outcome = scope.api.engine.purge_for_client(name, position).await?;
     (outcome.retaining_branches)
         .retain(|branch| grant.check_permission(Permission::Write, Some(branch)).is_ok());
     encode_json(&outcome)
@@ -274,7 +315,11 @@ pub(super) async fn build_write_options(scope: &RequestScope<'_>) -> Result<Writ
     let started_at = estimate_operation_start(&scope.parts.headers, scope.started_at);
     let identify = move || WriteOptions {
         idempotency: key.map(|key| Idempotency::new(key.as_bytes(), &body)),
-        attempt: Some(RequestAttempt::new(&body, retry_count).with_confirmation(started_at)),
+        attempt: Some(
+            RequestAttempt::new(&body, retry_count)
+                .with_confirmation(started_at)
+                .with_poll_window(POLL_WINDOW),
+        ),
         ..options
     };
     Ok(run_body_work(&scope.api.runtime, scope.route, scope.body.len(), identify).await)

@@ -69,7 +69,7 @@ fn describe_route(route: &Route) -> Value {
         let [success, failure] = ["200", "default"].map(|key| operation["responses"][key].take());
         operation["responses"] = json!({"202": success, "default": failure});
     }
-    if route.is_confirmed_write() {
+    if route.is_confirmed_write() && operation["responses"].get("202").is_none() {
         operation["responses"]["202"] = json!({
             "description": "After `Prefer: respond-async`: the write applies only if `Location` is fetched",
             "headers": {"Location": {"schema": describe_type("string")}},

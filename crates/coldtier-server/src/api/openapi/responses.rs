@@ -121,6 +121,7 @@ fn describe_write() -> Value {
         "upserted_ids": ids,
         "patched_ids": ids,
         "deleted_ids": ids,
+        "affected_ids_omitted": describe_type("boolean"),
     });
     describe_object(required, optional)
 }

@@ -353,6 +353,8 @@ struct WriteBody<'a> {
     patched_ids: Vec<WireId<'a>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     deleted_ids: Vec<WireId<'a>>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    affected_ids_omitted: bool,
     billing: serde_json::Value,
     performance: serde_json::Value,
 }
@@ -375,6 +377,7 @@ pub(in crate::api) fn encode_write_response(
         upserted_ids: ids.upserted.iter().map(WireId).collect(),
         patched_ids: ids.patched.iter().map(WireId).collect(),
         deleted_ids: ids.deleted.iter().map(WireId).collect(),
+        affected_ids_omitted: summary.omits_ids(outcome),
         billing: serde_json::json!({"billable_logical_bytes_written": summary.compute_written_bytes(counts)}),
         performance: serde_json::json!({"server_total_ms": total_time.as_millis() as u64}),
     })

@@ -1,6 +1,8 @@
 //! The bodies of the routes that write rows, the schema or the metadata.
 
-use coldtier_engine::{CloneMode, MetadataChange, NamespaceName, RowCounts};
+use coldtier_engine::{
+    AffectedIds, CloneMode, MetadataChange, NamespaceName, RowCounts, WriteOutcome,
+};
 use coldtier_index::model::{
     DistanceMetric, Filter, NamedValues, UntypedRow, WriteConditions, WriteRequest,
 };
@@ -28,6 +30,7 @@ pub(in crate::api) struct WriteSummary {
     pub(super) has_patches: bool,
     pub(super) has_deletes: bool,
     pub(super) allows_partial: bool,
+    pub(in crate::api) returns_ids: bool,
     /// The upserted and patched rows as sent, or the source of a copy.
     pub(in crate::api) logical_bytes: u64,
     patched_id_count: u64,
@@ -47,12 +50,20 @@ impl WriteSummary {
         self.logical_bytes + filtered_count * (self.patch_bytes + 8) + counts.deleted * 8
     }
 
-    pub(in crate::api) fn from_upserts(logical_bytes: u64) -> Self {
-        Self { has_upserts: true, logical_bytes, ..Self::default() }
+    /// Reports whether the request asks for ids that `outcome` lacks, as that of a repeat does.
+    pub(in crate::api) fn omits_ids(&self, outcome: &WriteOutcome) -> bool {
+        let RowCounts { upserted, patched, deleted, .. } = outcome.row_counts;
+        self.returns_ids
+            && upserted + patched + deleted > 0
+            && outcome.affected_ids == AffectedIds::default()
+    }
+
+    pub(in crate::api) fn from_upserts(logical_bytes: u64, returns_ids: bool) -> Self {
+        Self { has_upserts: true, logical_bytes, returns_ids, ..Self::default() }
     }
 
     pub(in crate::api) fn has_only_upserts(&self) -> bool {
-        *self == Self::from_upserts(self.logical_bytes)
+        *self == Self::from_upserts(self.logical_bytes, self.returns_ids)
     }
 }
 
@@ -227,6 +238,7 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         has_deletes,
         allows_partial: request.delete_by_filter_allow_partial
             || request.patch_by_filter_allow_partial,
+        returns_ids: request.return_affected_ids,
         logical_bytes: request
             .upserts
             .iter()

@@ -34,7 +34,7 @@ pub(super) struct Challenge {
     pub(super) remote_owner: Option<Incarnation>,
     /// Another node that holds the body.
     pub(super) backup_node: Option<Incarnation>,
-    pub(super) answered: oneshot::Sender<()>,
+    pub(super) answered: oneshot::Sender<ReportedProof>,
 }
 
 /// The request extension of an operation's attempt.
@@ -105,7 +105,7 @@ impl Routing {
             };
             let (answered, receiver) = oneshot::channel();
             challenges.send(Challenge { remote_owner, backup_node, answered }).ok()?;
-            return receiver.await.ok().map(|()| ReportedProof::Nonce);
+            return receiver.await.ok();
         }
         if let Some(probe) = request.parts.extensions.get::<ClientProbe>() {
             probe.send_probe().await.ok()?;

@@ -19,6 +19,10 @@ struct RunningCopy {
 impl RunningCopy {
     async fn start() -> Self {
         let cluster = TestCluster::start_configured(3, |config| config.engine.tail_bytes = 1).await;
+        Self::start_in_cluster(cluster).await
+    }
+
+    async fn start_in_cluster(cluster: TestCluster) -> Self {
         let (source, destination) = (cluster.find_namespace(2), cluster.find_namespace(0));
         cluster.create_client(1, &source).write_value(7).await.unwrap();
         cluster.set_storage_fault(0..3, Some(StorageFault::DelayCopy(Duration::from_secs(5))));
@@ -99,4 +103,61 @@ async fn copy_does_not_undo_a_later_write_and_deletion() {
     copy.cluster.run_for(Duration::from_secs(20)).await;
     assert_eq!(copy.wait_for_result().await["error"]["status_code"], 400);
     assert_eq!(copy.client.read_value().await.unwrap_err(), "not_found");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reported_failure_outlasts_a_restart() {
+    let mut copy = RunningCopy::start().await;
+    let source = copy.cluster.create_client(1, &copy.cluster.find_namespace(2));
+    copy.cluster.kill_node(0);
+    copy.cluster.wait_until_converged().await;
+    source.delete_namespace().await.unwrap();
+    assert_eq!(copy.wait_for_result().await["error"]["status_code"], 404);
+    source.write_value(8).await.unwrap();
+    copy.cluster.restart_all_nodes().await;
+    assert!(copy.wait_for_result().await["error"].is_object());
+    assert_eq!(copy.client.read_value().await.unwrap_err(), "not_found");
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_of_the_empty_destination_does_not_fail_the_copy() {
+    let cluster = TestCluster::start_configured(3, |config| config.engine.tail_bytes = 1).await;
+    let client = cluster.create_client(1, &cluster.find_namespace(0));
+    for id in 0..3 {
+        let rows = json!([{"id": id, "vector": [1, 2]}]);
+        let write = json!({"upsert_rows": rows, "distance_metric": "cosine_distance"});
+        client.send_write(write).await.unwrap();
+    }
+    // Delays the upload of the idle merge until the copy runs.
+    cluster.take_requested_keys();
+    let segment_prefix = format!("/{}/0-", cluster.find_namespace(0));
+    let started_at = tokio::time::Instant::now();
+    while !cluster.take_requested_keys().iter().any(|key| key.contains(&segment_prefix)) {
+        assert!(started_at.elapsed() < Duration::from_secs(200), "no merge has started");
+        let uploaded_at = tokio::time::Instant::now() + Duration::from_secs(3);
+        cluster.set_storage_fault(0..1, Some(StorageFault::DelayUploadsUntil(uploaded_at)));
+        cluster.run_for(Duration::from_secs(1)).await;
+    }
+    cluster.set_storage_fault(0..1, None);
+    client.send_write(json!({"deletes": [0, 1, 2]})).await.unwrap();
+    let copy = RunningCopy::start_in_cluster(cluster).await;
+    assert_eq!(copy.wait_for_result().await["success"]["rows_affected"], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_of_an_earlier_copy_keeps_the_result_of_a_later_one() {
+    let first = RunningCopy::start().await;
+    let version = first.wait_for_result().await["success"]["snapshot_version"].take();
+    first.client.delete_namespace().await.unwrap();
+    let second = RunningCopy::start_in_cluster(first.cluster).await;
+    let result = second.wait_for_result().await;
+    let request =
+        Request::post(format!("/v2/namespaces/{}/restore", second.cluster.find_namespace(0)));
+    let request = request.body(json!({"as_of": version}).to_string().into()).unwrap();
+    assert_eq!(second.client.send_request(request).await.0, StatusCode::OK);
+    second.cluster.run_for(Duration::from_secs(20)).await;
+    assert_eq!(
+        second.wait_for_result().await["success"]["snapshot_version"],
+        result["success"]["snapshot_version"]
+    );
 }

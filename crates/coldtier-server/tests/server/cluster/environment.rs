@@ -68,6 +68,8 @@ pub(crate) enum StorageFault {
     HangUploadParts,
     /// No upload of a segment completes before this time.
     DelayUploadsUntil(tokio::time::Instant),
+    /// A request for a head applies at once, and its response takes this long.
+    DelayHeadResponse(Duration),
     /// Every response takes this much longer.
     Delay(Duration),
     /// Responses other than those for the routing map take this much longer.
@@ -171,6 +173,8 @@ pub(crate) struct Environment {
     pub(crate) store: MemoryBackend,
     /// Whether nodes that start see two buckets, both of which `store` holds.
     pub(crate) has_other_bucket: Mutex<bool>,
+    /// The instant at which the store's clock was 0, if it tells its time.
+    pub(crate) store_clock_origin: std::sync::OnceLock<tokio::time::Instant>,
     /// The age that listings report for every object, if any.
     pub(crate) listed_object_age: Mutex<Option<Duration>>,
     /// The keys of the storage requests other than those for the routing map.
@@ -296,6 +300,11 @@ impl PeerTransport for Endpoint {
 
 #[async_trait]
 impl Backend for Endpoint {
+    fn get_time_bounds(&self) -> Option<(i64, i64)> {
+        let time_ms = self.environment.store_clock_origin.get()?.elapsed().as_millis() as i64;
+        Some((time_ms - 500, time_ms + 1500))
+    }
+
     fn count_buckets(&self) -> usize {
         1 + usize::from(*self.environment.has_other_bucket.lock())
     }
@@ -396,7 +405,11 @@ impl Backend for Endpoint {
             _ => {}
         }
         let is_map = request.key == MAP_KEY;
+        let is_head = request.key.ends_with("/head");
         let mut response = self.environment.store.apply_request(request);
+        if let Some(StorageFault::DelayHeadResponse(delay)) = fault.filter(|_| is_head) {
+            sleep(delay).await;
+        }
         if let Some(age) = *self.environment.listed_object_age.lock()
             && let Ok(backend::Response::Listing { entries, .. }) = &mut response
         {

@@ -1,5 +1,9 @@
 //! Writes that their clients confirm by a poll.
 
+mod lifecycle;
+mod redirects;
+mod results;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -305,8 +309,11 @@ async fn sdk_that_cannot_follow_every_challenge_gets_a_synchronous_answer() {
         ("ruby", "3.0.0-alpha.1", StatusCode::ACCEPTED),
         ("python", "2.2.0", StatusCode::OK),
         ("js", "unknown", StatusCode::OK),
-        ("go", "2.13.0", StatusCode::OK),
-        ("java", "2.13.0", StatusCode::OK),
+        ("go", "2.13.0", StatusCode::ACCEPTED),
+        ("java", "2.13.0", StatusCode::ACCEPTED),
+        ("go", "2.2.0", StatusCode::OK),
+        ("java", "2.1.0", StatusCode::OK),
+        ("csharp", "2.13.0", StatusCode::OK),
     ] {
         let request = Request::post(format!("/v2/namespaces/{}", fixture.namespace))
             .header("prefer", "respond-async")

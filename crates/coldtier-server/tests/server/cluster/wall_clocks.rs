@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use http::Request;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::harness::{Client, TestCluster};
 
@@ -228,7 +229,12 @@ async fn wrong_clock_of_one_of_two_nodes_does_not_change_the_window_of_a_retry()
 
 /// Returns whether a repeat with a key, but without a retry count, applied after a join.
 async fn is_uncounted_repeat_applied(offsets: [Duration; 2]) -> bool {
+    let started_at = Instant::now();
     let (mut cluster, clients) = start_only_node(offsets[0]).await;
+    // Only the store's clock can tell that a new owner's clock leads.
+    if offsets[1] > offsets[0] {
+        cluster.environment.store_clock_origin.get_or_init(|| started_at);
+    }
     add_node(&mut cluster, 1, offsets[1]).await;
     let repeat_write = async |client: &Client| {
         let body = json!({"upsert_rows": [{"id": 1, "value": 1}]});
@@ -243,11 +249,34 @@ async fn key_outlasts_a_move_to_a_node_whose_clock_trails() {
     assert!(!is_uncounted_repeat_applied([STEP, Duration::ZERO]).await);
 }
 
-/// Outside the assumptions: the new owner's wall clock expires the receipt.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a call applied twice")]
 async fn key_outlasts_a_move_to_a_node_whose_clock_leads() {
     assert!(!is_uncounted_repeat_applied([Duration::ZERO, STEP]).await, "a call applied twice");
+}
+
+#[tokio::test(start_paused = true)]
+async fn wrong_clock_does_not_remove_a_new_restore_point() {
+    const ERROR: Duration = Duration::from_hours(25);
+    // The second node leads the store, or the first one lags it.
+    for store_offset in [Duration::ZERO, ERROR] {
+        let mut cluster = TestCluster::new(0);
+        tokio::time::advance(store_offset).await;
+        cluster.environment.store_clock_origin.get_or_init(|| Instant::now() - store_offset);
+        add_node(&mut cluster, 0, Duration::ZERO).await;
+        let client = cluster.create_client(0, "a");
+        client.write_value(1).await.unwrap();
+        client.delete_namespace().await.unwrap();
+        cluster.get_node(0).drain().await;
+        cluster.kill_node(0);
+        add_node(&mut cluster, 1, ERROR).await;
+        let client = cluster.create_client(1, "a");
+        client.write_value(2).await.unwrap();
+        let body = json!({"as_of": 1}).to_string();
+        client
+            .send_request(Request::post("/v2/namespaces/a/restore").body(body.into()).unwrap())
+            .await;
+        assert_eq!(client.read_value().await, Ok(1), "{store_offset:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

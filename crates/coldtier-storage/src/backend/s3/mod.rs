@@ -1,5 +1,6 @@
 //! One bucket of an S3-compatible store.
 
+mod clock;
 mod connector;
 mod credentials;
 mod get;
@@ -105,7 +106,7 @@ impl S3Backend {
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
         let create_client = |(connector, spares)| {
             let pool = ConnectionPool::start(connector, spares, config.max_idle_connections);
-            let transport = Transport(pool);
+            let transport = Transport(pool, Default::default());
             let store = builder.clone().with_http_connector(transport.clone()).build();
             store.map(|store| Client { transport, store })
         };
@@ -168,6 +169,10 @@ impl S3Backend {
 impl Backend for S3Backend {
     async fn execute(&self, request: Request) -> Result<Response, BackendError> {
         REQUEST_SINK.scope(request.sink.clone(), self.send_request(request)).await
+    }
+
+    fn get_time_bounds(&self) -> Option<(i64, i64)> {
+        self.lease_client.transport.1.get_bounds()
     }
 }
 

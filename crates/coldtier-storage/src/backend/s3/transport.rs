@@ -15,7 +15,9 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
     HttpResponseBody, HttpService,
 };
+use tokio::time::Instant;
 
+use super::clock::StoreClock;
 use super::pool::{ConnectionPool, SendError};
 use super::response::{ExpectedBody, classify_status};
 use crate::{BackendError, RequestClass};
@@ -24,7 +26,7 @@ use crate::{BackendError, RequestClass};
 const PRIORITY_HEADER: &str = "x-coldtier-priority";
 
 #[derive(Clone, Debug)]
-pub(super) struct Transport(pub(super) Arc<ConnectionPool>);
+pub(super) struct Transport(pub(super) Arc<ConnectionPool>, pub(super) Arc<StoreClock>);
 
 impl HttpConnector for Transport {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
@@ -44,12 +46,15 @@ impl HttpService for Transport {
             request.headers_mut().insert(PRIORITY_HEADER, HeaderValue::from_static(priority));
         }
         let expected_body = ExpectedBody::from_request(&request);
+        let is_lease = request.extensions().get() == Some(&RequestClass::Lease);
+        let sent_at = is_lease.then(Instant::now);
         let response = self.0.send_request(request).await.map_err(|error| match error {
             SendError::Connect(error) => {
                 wrap_error(BackendError::NotSent(describe_root_cause(&*error)))
             }
             SendError::Http(error) => wrap_error(error),
         })?;
+        sent_at.inspect(|&sent_at| self.1.record_response(sent_at, response.headers()));
         let status = response.status();
         let response = response.map(|body| HttpResponseBody::new(body.map_err(wrap_error)));
         if expected_body == ExpectedBody::Object

@@ -6,7 +6,7 @@
 //! The SDKs repeat a failed poll, but not the write. So before a 202, two nodes hold the body: the
 //! entry node, and the owner or else its successor. Any node relays a poll to the first of them that
 //! answers. A poll that finds no attempt running starts one under the same commit id, whose receipt
-//! prevents a second application. Each further challenge is another 202.
+//! prevents a second application. Each further challenge is another 202, or a redirect.
 
 mod table;
 mod task;
@@ -25,11 +25,14 @@ use http::StatusCode;
 use tokio::sync::oneshot;
 
 pub(crate) use self::table::OperationTable;
-use self::table::{OperationEvent, OperationKey, Waiter, create_result};
-use self::task::{OperationHistory, OperationTask, buffer_response, is_final};
-use self::token::{OperationToken, encode_result, format_location_prefix, parse_preferences};
+use self::table::{OperationEvent, OperationKey, Waiter, create_result, is_final};
+use self::task::{OperationHistory, OperationTask, buffer_response};
+use self::token::{
+    OperationToken, encode_result, format_location_prefix, needs_error_envelope, parse_preferences,
+    wrap_last_error,
+};
 use super::compute_staging_time;
-use crate::api::{ApiError, ErrorKind, NamespaceOperation, WriteAttempt};
+use crate::api::{ApiError, ErrorKind, NamespaceOperation, WriteAttempt, parse_retry_count};
 use crate::routing::forward::{
     ForwardHeader, ForwardOutcome, OperationRole, ResponseFormat, create_refusal,
 };
@@ -49,7 +52,13 @@ impl Routing {
         header: Option<ForwardHeader>,
     ) -> Response {
         if request.is_operation(NamespaceOperation::PollWrite) {
-            return self.route_poll(&request, header.is_some()).boxed().await.into_response();
+            let response =
+                self.route_poll(&request, header.is_some()).boxed().await.into_response();
+            let headers = &request.parts.headers;
+            return match needs_error_envelope(headers) {
+                true => wrap_last_error(buffer_response(response).await, headers),
+                false => response,
+            };
         }
         let Some(header) = header else {
             let attempt = WriteAttempt::from_headers(&request.parts.headers);
@@ -66,15 +75,18 @@ impl Routing {
     }
 
     async fn serve_client_write(self: &Arc<Self>, request: NamespaceRequest) -> Response {
-        let mut format =
-            parse_preferences(&request.parts.headers).filter(|_| request.is_confirmed_write());
+        let mut format = parse_preferences(&request).filter(|_| request.is_confirmed_write());
         if format.is_some() {
             if !self.cluster.refresh_map(1, self.runtime.now() + FIRST_MAP_TIMEOUT).boxed().await {
                 return create_refusal_error("this node has not read the routing map yet");
             }
-            // A member that reads only version 3 lacks the route of the polls.
+            // A member that reads only earlier versions lacks the route of the polls, or that format.
+            let required_version = match format {
+                Some(ResponseFormat::SingleEnvelope) => FormatVersion::V5,
+                _ => FormatVersion::V4,
+            };
             let version = self.cluster.get_map().get_format_version();
-            format = format.filter(|_| version >= FormatVersion::V4.get_number());
+            format = format.filter(|_| version >= required_version.get_number());
         }
         match format {
             None => self
@@ -162,6 +174,12 @@ impl Routing {
         let key = &(token.id, request.name.clone());
         let poll_locally = async || {
             let OperationToken { format, nonce, depth, .. } = token;
+            // A redirected client repeats its first poll, and so hides the tokens of other nodes.
+            let may_hide_token = format == ResponseFormat::SingleEnvelope
+                && parse_retry_count(&request.parts.headers) > Some(0);
+            if token.entry_node != self.cluster.get_incarnation() || may_hide_token {
+                self.operations.send_event(key, OperationEvent::ForeignAttempt);
+            }
             let response = self.wait_for_operation(key, request, format, nonce, depth).await;
             let message = "another poll of this write has replaced this one";
             let is_replaced = response.is_none() && self.operations.has_task(key);

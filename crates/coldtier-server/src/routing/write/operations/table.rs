@@ -6,9 +6,11 @@ use std::sync::atomic::AtomicBool;
 use axum::response::Response;
 use bytes::Bytes;
 use coldtier_engine::NamespaceName;
+use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::api::is_retry_forbidden;
 use crate::routing::forward::ResponseFormat;
 
 /// The oldest results are dropped above this size. A poll for one of them has an unknown outcome.
@@ -36,6 +38,8 @@ pub(super) enum OperationEvent {
     Poll(Waiter),
     /// An attempt from another node has ended the operation.
     Finish(OperationResult),
+    /// Another node has challenged the client, so its attempt may apply.
+    ForeignAttempt,
     /// The entry node no longer needs this node's copy of the body.
     Release,
 }
@@ -56,6 +60,15 @@ struct TableState {
     /// The keys of `results`, oldest first.
     result_keys: VecDeque<OperationKey>,
     result_bytes: usize,
+}
+
+/// Reports whether a client would not repeat the request that gets `result`.
+pub(super) fn is_final(result: &OperationResult) -> bool {
+    let status = result.status();
+    let is_transient = status.is_server_error()
+        || [StatusCode::REQUEST_TIMEOUT, StatusCode::CONFLICT, StatusCode::TOO_MANY_REQUESTS]
+            .contains(&status);
+    !is_transient || is_retry_forbidden(result.headers())
 }
 
 fn count_result_bytes(result: &OperationResult) -> usize {
@@ -109,7 +122,7 @@ impl OperationTable {
 }
 
 /// Returns the result with a JSON `body`. A repeated poll would get the same.
-pub(super) fn create_result(status: http::StatusCode, body: Bytes) -> OperationResult {
+pub(super) fn create_result(status: StatusCode, body: Bytes) -> OperationResult {
     let mut result = http::Response::new(body);
     *result.status_mut() = status;
     let content_type = http::HeaderValue::from_static("application/json");

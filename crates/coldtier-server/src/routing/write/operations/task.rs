@@ -10,25 +10,25 @@ use std::time::Duration;
 use axum::body::to_bytes;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::Incarnation;
-use coldtier_engine::EngineError;
+use coldtier_engine::{EngineError, REORDERING_TOLERANCE};
 use coldtier_runtime::{Instant, catch_panic};
 use futures::FutureExt;
 use http::{StatusCode, header};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::table::{OperationEvent, OperationKey, OperationResult, Waiter};
+use super::table::{OperationEvent, OperationKey, OperationResult, Waiter, is_final};
 use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
 use crate::api::{
     ApiError, BodyBudget, BodyReservation, ErrorKind, FORWARDED_REQUEST_HEADERS,
     OPERATION_AGE_HEADER, RETRY_COUNT_HEADER, Route, WriteAttempt, estimate_operation_start,
-    forbid_retry, is_retry_forbidden,
+    forbid_retry,
 };
 use crate::routing::forward::ResponseFormat;
 use crate::routing::write::owner_requests::{Challenge, ChallengeSender};
 use crate::routing::{NamespaceRequest, Routing};
-use crate::rpc::PeerMessage;
+use crate::rpc::{PeerMessage, ReportedProof};
 
 /// The time for which a node holds a body whose poll it has not seen. A paused node can delay the
 /// retry of that poll by the SDKs' timeout of 60 s.
@@ -44,6 +44,9 @@ const CONTENTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Each 202 renews an SDK's retries, so an error after this many is final. They make five attempts.
 const RETRIED_DEPTH_MAX: u8 = 5;
+
+/// A client that repeats its poll after this many further 202s follows only the first one.
+const IGNORED_CHALLENGE_COUNT_MAX: u8 = 2;
 
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -102,24 +105,17 @@ pub(super) struct OperationTask {
     started_at: Instant,
     /// The other nodes that hold the body.
     backup_nodes: BTreeSet<Incarnation>,
+    /// The nonce of the latest poll that got a challenge, and the challenges that it has got.
+    outdated_poll: (u64, u8),
 }
 
 /// The clients of a running attempt. At least one of the options is set.
 struct AttemptClients {
     waiter: Option<Waiter>,
     /// The challenge that waits for a poll with the nonce of this token.
-    challenge: Option<(OperationToken, oneshot::Sender<()>)>,
+    challenge: Option<(OperationToken, oneshot::Sender<ReportedProof>)>,
     /// That of `waiter`, which the commit checks.
     connection: Arc<Mutex<Option<ClientConnection>>>,
-}
-
-/// Reports whether a client would not repeat the request that gets `result`.
-pub(super) fn is_final(result: &OperationResult) -> bool {
-    let status = result.status();
-    let is_transient = status.is_server_error()
-        || [StatusCode::REQUEST_TIMEOUT, StatusCode::CONFLICT, StatusCode::TOO_MANY_REQUESTS]
-            .contains(&status);
-    !is_transient || is_retry_forbidden(result.headers())
 }
 
 pub(super) async fn buffer_response(response: Response) -> OperationResult {
@@ -132,23 +128,6 @@ impl AttemptClients {
     fn replace_waiter(&mut self, waiter: Option<Waiter>) -> Option<Waiter> {
         *self.connection.lock() = waiter.as_ref().and_then(|w| w.extensions.get().cloned());
         std::mem::replace(&mut self.waiter, waiter)
-    }
-
-    /// Sends the pending challenge to the waiter, unless that answers it.
-    fn relay_challenge(&mut self) {
-        let Some(((token, _), waiter)) = self.challenge.as_ref().zip(self.waiter.as_ref()) else {
-            return;
-        };
-        let token = OperationToken {
-            format: waiter.format,
-            depth: waiter.depth.saturating_add(1),
-            ..*token
-        };
-        if waiter.depth > 0 && waiter.nonce == token.nonce {
-            let _ = self.challenge.take().map(|(_, answered)| answered.send(()));
-        } else if let Some(waiter) = self.replace_waiter(None) {
-            drop(waiter.reply.send(token.create_challenge(&waiter.location_prefix)));
-        }
     }
 
     async fn wait_for_close(&mut self) {
@@ -179,8 +158,18 @@ impl OperationTask {
         let (runtime, backup_nodes) = (routing.runtime.clone(), BTreeSet::new());
         let now = runtime.now();
         let started_at = estimate_operation_start(&request.parts.headers, now).unwrap_or(now);
-        runtime
-            .spawn(Self { routing, key, request, events, history, started_at, backup_nodes }.run());
+        let outdated_poll = (0, 0);
+        let task = Self {
+            routing,
+            key,
+            request,
+            events,
+            history,
+            started_at,
+            backup_nodes,
+            outdated_poll,
+        };
+        runtime.spawn(task.run());
     }
 
     async fn run(mut self) {
@@ -218,6 +207,8 @@ impl OperationTask {
                 OperationEvent::Finish(result) => return Some(result),
                 OperationEvent::Release if self.history == OperationHistory::Backup => return None,
                 OperationEvent::Release => {}
+                OperationEvent::ForeignAttempt if self.history == OperationHistory::Backup => {}
+                OperationEvent::ForeignAttempt => self.history = OperationHistory::MayHaveApplied,
             }
         }
     }
@@ -246,7 +237,7 @@ impl OperationTask {
                 biased;
                 result = &mut attempt => {
                     let result = result.unwrap_or_else(|panic| Err(EngineError::from(panic).into()));
-                    break self.qualify_refusal(result.into_response());
+                    break self.qualify_refusal(buffer_response(result.into_response()).await);
                 }
                 Some(event) = self.events.recv() => match event {
                     OperationEvent::Poll(waiter) => drop(clients.replace_waiter(Some(waiter))),
@@ -256,6 +247,7 @@ impl OperationTask {
                     }
                     // The refusal of another node's attempt does not show that this one cannot apply.
                     OperationEvent::Finish(_) | OperationEvent::Release => {}
+                    OperationEvent::ForeignAttempt => self.history = OperationHistory::MayHaveApplied,
                 },
                 Some(challenge) = challenges.recv() => {
                     remote_owner = challenge.remote_owner;
@@ -276,24 +268,65 @@ impl OperationTask {
             if clients.waiter.is_some() {
                 deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
             }
-            clients.relay_challenge();
+            self.relay_challenge(&mut clients);
         };
         self.end_attempt(buffer_response(response).await, clients, remote_owner, deadlines)
     }
 
+    /// Sends the pending challenge to the waiter, unless that answers it.
+    fn relay_challenge(&mut self, clients: &mut AttemptClients) {
+        let Some((&(token, _), waiter)) = clients.challenge.as_ref().zip(clients.waiter.as_ref())
+        else {
+            return;
+        };
+        let (nonce, challenge_count) = self.outdated_poll;
+        let ignored_count = if nonce == waiter.nonce { challenge_count } else { 0 };
+        let proof = if waiter.depth > 0 && waiter.nonce == token.nonce {
+            ReportedProof::Nonce
+        } else if waiter.format == ResponseFormat::Envelope
+            && ignored_count >= IGNORED_CHALLENGE_COUNT_MAX
+        {
+            // The poll proves only that the client waited at the start. With this age, the owner refuses
+            // the write after any overlapping one that has arrived since, even if its clock is fast.
+            let age =
+                (self.routing.runtime.now() - self.started_at + REORDERING_TOLERANCE).mul_f64(1.25);
+            ReportedProof::Acknowledgement { age, checked_version: 0 }
+        } else {
+            self.outdated_poll = (waiter.nonce, ignored_count.saturating_add(1));
+            let challenge = token.create_challenge(waiter);
+            drop(clients.replace_waiter(None).map(|waiter| waiter.reply.send(challenge)));
+            return;
+        };
+        // After a refusal, a client that has only lost those responses gets a challenge again.
+        self.outdated_poll = (0, 0);
+        let _ = clients.challenge.take().map(|(_, answered)| answered.send(proof));
+    }
+
     /// The client may not know of an earlier attempt, so no error may claim that none has applied.
-    fn qualify_refusal(&self, response: Response) -> Response {
-        let status = response.status();
-        let is_refusal = status == StatusCode::TOO_MANY_REQUESTS
-            || response.extensions().get().map(ApiError::get_kind) == Some(ErrorKind::Unavailable);
-        if self.history == OperationHistory::MayHaveApplied && is_refusal {
+    fn qualify_refusal(&self, result: OperationResult) -> Response {
+        let status = result.status();
+        // The response of another node has no `ApiError`.
+        let body = if status.is_success() { &[][..] } else { result.body() };
+        let body: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+        let may_have_applied = self.history == OperationHistory::MayHaveApplied;
+        let is_ambiguous = match status {
+            StatusCode::TOO_MANY_REQUESTS => may_have_applied,
+            // A backup node takes over unnoticed. The client repeats its poll after either code.
+            StatusCode::SERVICE_UNAVAILABLE if body["code"] == "unavailable" => {
+                may_have_applied || !self.backup_nodes.is_empty()
+            }
+            _ => false,
+        };
+        if is_ambiguous {
             let message = format!(
                 "the outcome of the write is unknown, since an earlier attempt may have applied; \
-                 this attempt got status {status}"
+                 this attempt got status {status}: {}",
+                body["error"].as_str().unwrap_or_default()
             );
             return ApiError::new(ErrorKind::UnknownOutcome, message).into_response();
         }
-        WriteAttempt::from_headers(&self.request.parts.headers).qualify_refusal(response)
+        WriteAttempt::from_headers(&self.request.parts.headers)
+            .qualify_refusal(result.map(Into::into))
     }
 
     fn create_attempt_request(
@@ -320,7 +353,10 @@ impl OperationTask {
         request
     }
 
-    fn create_token(&mut self, challenge: Challenge) -> (OperationToken, oneshot::Sender<()>) {
+    fn create_token(
+        &mut self,
+        challenge: Challenge,
+    ) -> (OperationToken, oneshot::Sender<ReportedProof>) {
         let Routing { runtime, cluster, .. } = &*self.routing;
         self.backup_nodes.extend(challenge.backup_node);
         if self.history == OperationHistory::New {

@@ -8,16 +8,23 @@ use coldtier_cluster::{Incarnation, encode_message};
 use http::{HeaderMap, StatusCode, Uri, header};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{ApiError, ErrorKind, NamespaceOperation};
+use super::table::{OperationResult, Waiter, is_final};
+use crate::api::{ApiError, ErrorKind, NamespaceOperation, parse_retry_count};
 use crate::routing::NamespaceRequest;
 use crate::routing::forward::ResponseFormat;
 
 const ASYNC_PREFERENCE: &str = "respond-async";
+const SDK_LANGUAGE_HEADER: &str = "x-stainless-lang";
 const PLAIN_PREFERENCE: &str = "return=representation";
 
-/// The SDKs that follow each 202 and retry a failed poll. Those for Go and Java poll only the first
-/// `Location`, so they would never answer a second challenge.
-const CONFIRMING_SDK_LANGUAGES: [&str; 3] = ["python", "js", "ruby"];
+/// The SDKs that follow each 202.
+const RECURSIVE_SDK_LANGUAGES: [&str; 3] = ["python", "js", "ruby"];
+
+/// These poll only the first `Location`, with an HTTP client that follows redirects.
+const REDIRECTED_SDK_LANGUAGES: [&str; 2] = ["go", "java"];
+
+/// The SDKs' default number of retries.
+const RETRY_COUNT_MAX: u32 = 4;
 
 /// The first major and minor version that resolves a `Location` against the URL of its request.
 const CONFIRMING_SDK_VERSION_MIN: (u32, u32) = (2, 3);
@@ -40,7 +47,8 @@ pub(super) struct OperationToken {
 }
 
 /// Returns `None` unless the client will poll after a 202.
-pub(super) fn parse_preferences(headers: &HeaderMap) -> Option<ResponseFormat> {
+pub(super) fn parse_preferences(request: &NamespaceRequest) -> Option<ResponseFormat> {
+    let headers = &request.parts.headers;
     let has_preference = |expected: &str| {
         let values = headers.get_all("prefer").into_iter().filter_map(|value| value.to_str().ok());
         values.flat_map(|value| value.split(',')).any(|p| p.trim().eq_ignore_ascii_case(expected))
@@ -49,18 +57,28 @@ pub(super) fn parse_preferences(headers: &HeaderMap) -> Option<ResponseFormat> {
         true => ResponseFormat::Plain,
         false => ResponseFormat::Envelope,
     };
-    (has_preference(ASYNC_PREFERENCE) && can_follow_challenges(headers)).then_some(format)
+    if !has_preference(ASYNC_PREFERENCE) {
+        None
+    } else if let Some(language) = headers.get(SDK_LANGUAGE_HEADER) {
+        // Every SDK sends the preference by itself, so it proves nothing about one.
+        let language = language.to_str().ok().filter(|_| can_resolve_location(headers))?;
+        (RECURSIVE_SDK_LANGUAGES.contains(&language).then_some(format)).or(REDIRECTED_SDK_LANGUAGES
+            .contains(&language)
+            .then_some(ResponseFormat::SingleEnvelope))
+    } else {
+        // Such a client takes the first 202 of that route for the start of its copy.
+        let expects_token = format == ResponseFormat::Envelope
+            && request.is_operation(NamespaceOperation::StartCopy);
+        (!expects_token).then_some(format)
+    }
 }
 
-/// Every SDK sends the preference by itself, so it proves nothing about one.
-fn can_follow_challenges(headers: &HeaderMap) -> bool {
-    let get_header = |name| headers.get(name)?.to_str().ok();
-    let Some(language) = get_header("x-stainless-lang") else { return true };
-    let version = get_header("x-stainless-package-version").and_then(|version| {
-        let mut numbers = version.split('.').map(|number| number.parse().ok());
+fn can_resolve_location(headers: &HeaderMap) -> bool {
+    let version = headers.get("x-stainless-package-version").and_then(|version| {
+        let mut numbers = version.to_str().ok()?.split('.').map(|number| number.parse().ok());
         numbers.next()?.zip(numbers.next()?)
     });
-    CONFIRMING_SDK_LANGUAGES.contains(&language) && version >= Some(CONFIRMING_SDK_VERSION_MIN)
+    version >= Some(CONFIRMING_SDK_VERSION_MIN)
 }
 
 /// Returns the URL of the operations, relative to that of `request`. A proxy may have removed a
@@ -89,13 +107,44 @@ impl OperationToken {
         })
     }
 
-    pub(super) fn create_challenge(self, location_prefix: &str) -> Response {
-        let location =
-            format!("{location_prefix}{}", URL_SAFE_NO_PAD.encode(encode_message(&self)));
+    /// Returns the challenge for `waiter`, whose next request must have this token.
+    pub(super) fn create_challenge(self, waiter: &Waiter) -> Response {
+        let Waiter { format, depth, ref location_prefix, .. } = *waiter;
+        let is_redirect = format == ResponseFormat::SingleEnvelope && depth > 0;
+        let token = Self { format, depth: depth.saturating_add((!is_redirect).into()), ..self };
+        let token = URL_SAFE_NO_PAD.encode(encode_message(&token));
+        let location = format!("{location_prefix}{token}");
+        if is_redirect {
+            // With the body `running`, a client that follows no redirect would poll forever.
+            let message = "the write applies only if this redirect is followed";
+            let error = ApiError::new(ErrorKind::UnknownOutcome, message);
+            let (_, body) = error.into_response().into_parts();
+            let headers = [("location", &*location), ("cache-control", "no-store")];
+            return (StatusCode::TEMPORARY_REDIRECT, headers, body).into_response();
+        }
         let headers = [("preference-applied", ASYNC_PREFERENCE), ("location", &location)];
-        let body = axum::Json(serde_json::json!({"status": "running"}));
+        let body = axum::Json(serde_json::json!({"status": "running", "token": token}));
         (StatusCode::ACCEPTED, headers, body).into_response()
     }
+}
+
+/// Reports whether the poll with `headers` is from the Java SDK, which reads an error only from an
+/// envelope.
+pub(super) fn needs_error_envelope(headers: &HeaderMap) -> bool {
+    headers.get(SDK_LANGUAGE_HEADER).is_some_and(|language| language == "java")
+}
+
+/// Wraps `result` if it is an error after which the poll with `headers` would not be repeated.
+pub(super) fn wrap_last_error(result: OperationResult, headers: &HeaderMap) -> Response {
+    let status = result.status();
+    let is_last = is_final(&result) || parse_retry_count(headers) >= Some(RETRY_COUNT_MAX);
+    if status.as_u16() < 400 || !is_last {
+        return result.map(Into::into);
+    }
+    let detail = serde_json::from_slice::<serde_json::Value>(result.body()).unwrap_or_default();
+    let error = serde_json::json!({"status_code": status.as_u16(), "detail": detail});
+    let body = serde_json::json!({"status": "finished", "result": {"error": error}});
+    ([(header::CACHE_CONTROL, "no-store")], axum::Json(body)).into_response()
 }
 
 /// Returns `result` to a client that has followed `depth` 202 responses. The SDKs follow them
@@ -107,7 +156,12 @@ pub(super) fn encode_result(
     depth: u8,
 ) -> Response {
     let (mut parts, mut body) = result.clone().into_parts();
-    if parts.status.is_success() && format == ResponseFormat::Envelope {
+    // A 202 to a poll is a challenge, so the token of a started copy comes with a 200.
+    if parts.status == StatusCode::ACCEPTED && depth > 0 {
+        parts.status = StatusCode::OK;
+        parts.headers.remove(header::LOCATION);
+    }
+    if parts.status.is_success() && format != ResponseFormat::Plain {
         let prefix = br#"{"status":"finished","result":{"success":"#.repeat(depth.into());
         body = [&prefix[..], &body, &b"}}".repeat(depth.into())].concat().into();
         parts.headers.remove(header::CONTENT_LENGTH);
