@@ -119,7 +119,12 @@ impl Backup {
     async fn compare_swept_slots(&self) {
         loop {
             let state = self.wait_for_state().await;
-            let Some(failing) = &self.list_failing_namespaces(&state) else { continue };
+            let (failing, progress) = (self.list_failing_namespaces(&state), &state.progress);
+            // With more failures than the state names, the comparison deletes nothing.
+            if failing.is_none() && progress.failure_count <= progress.failures.len() as u64 {
+                continue;
+            }
+            let failing = failing.as_ref();
             let compare_slot = |slot| async move {
                 if let Err(error) = self.compare_slot(slot, failing).await {
                     tracing::warn!(slot, %error, "cannot compare the slot with the backup");
@@ -142,7 +147,11 @@ impl Backup {
         times_ms.all(|(slot, ms)| ms >= attached_at_ms || slots.contains(&slot)).then_some(names)
     }
 
-    async fn compare_slot(&self, slot: u16, failing: &BTreeSet<NamespaceName>) -> Result<()> {
+    async fn compare_slot(
+        &self,
+        slot: u16,
+        failing: Option<&BTreeSet<NamespaceName>>,
+    ) -> Result<()> {
         let [mut lister, mut copy_lister] = [&self.primary, &self.storage].map(SlotLister::new);
         let copies =
             copy_lister.list_whole_slot(slot, || create_store_context(&self.runtime)).await?;
@@ -162,8 +171,8 @@ impl Backup {
                 continue;
             }
             let mut extra_keys = copy.keys.clone();
-            extra_keys.retain(|key| !listed.keys.contains(key));
-            for other in failing.iter().filter(|&other| other != name) {
+            extra_keys.retain(|key| failing.is_some() && !listed.keys.contains(key));
+            for other in failing.into_iter().flatten().filter(|&other| other != name) {
                 if !extra_keys.is_empty() {
                     let objects = self.read_copy(other).await?.head.list_required_objects();
                     let keys = Vec::from_iter(objects.into_keys().map(|o| o.get_key(other)));

@@ -90,3 +90,64 @@ async fn purge_of_lost_commits_succeeds_only_after_the_search_for_their_branches
     }
     assert_eq!(list_objects(&fixture.backup), Vec::<String>::new());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge has left a shared segment")]
+async fn purge_erases_the_segment_of_a_branch_that_lived_within_one_outage_of_the_backup() {
+    let mut fixture = Fixture::start().await;
+    let source = fixture.node.select_namespace("source");
+    source.write_rows(create_upsert(0..3000)).await.unwrap();
+    fixture.wait_for_backup().await;
+    fixture.refuse_head(&fixture.node);
+    fixture.node.clone_namespace(&source, CloneMode::Branch).await.unwrap();
+    source.delete_namespace().await.unwrap();
+    source.engine.purge_namespace(&source.name).await.unwrap();
+    drop(source);
+    *fixture.backup.is_unreachable.lock() = true;
+    fixture.node.delete_namespace().await.unwrap();
+    sleep_seconds(400).await;
+    fixture.fail_over().await;
+    fixture.backup.set_handler(|objects, request| objects.apply_request(request));
+    *fixture.backup.is_unreachable.lock() = false;
+    fixture.wait_for_backup().await;
+    fixture.node.engine.purge_namespace(&fixture.node.name).await.unwrap();
+    assert!(list_objects(&fixture.backup).is_empty(), "the purge has left a shared segment");
+}
+
+/// Returns a fixture that has restarted while more namespaces fail than the state names.
+async fn start_with_many_failures() -> Fixture {
+    let mut fixture = Fixture::start().await;
+    fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+    fixture.wait_for_backup().await;
+    fixture.backup.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if request.key.contains("/failing-") => {
+            Err(BackendError::Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    for index in 0..20 {
+        let failing = fixture.node.select_namespace(&format!("failing-{index}"));
+        failing.write_rows(create_upsert(0..1)).await.unwrap();
+    }
+    sleep_seconds(30).await;
+    fixture.fail_over().await;
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_repairs_the_backup_while_many_namespaces_fail() {
+    let fixture = start_with_many_failures().await;
+    replace_object(&fixture.backup, &list_objects(&fixture.backup)[0], None);
+    sweep_and_collect(&[&fixture.node]).await;
+    fixture.assert_copy_ids(0..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sweep has left an orphan")]
+async fn sweep_erases_an_orphan_of_the_backup_while_many_namespaces_fail() {
+    let fixture = start_with_many_failures().await;
+    let key = keys::get_object_key("repository", &format!("0-{:032x}", 1));
+    replace_object(&fixture.backup, &key, Some("orphan".into()));
+    sweep_and_collect(&[&fixture.node]).await;
+    assert!(fixture.backup.objects.get_object(&key).is_none(), "the sweep has left an orphan");
+}
