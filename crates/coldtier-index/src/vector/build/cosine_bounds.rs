@@ -28,9 +28,9 @@ const CHANCE_MATCH_COUNT: usize = 7;
 const PREDICTED_COSINE_FACTOR: f32 = 1.2;
 const CHANCE_COSINE_FACTOR: f32 = 7.5;
 
-/// Isotropic residuals have no tail to which the model is fitted, so it predicts only this multiple of their
-/// median magnitude. The multiple grows with the anisotropy.
-const ISOTROPIC_COSINE_FACTOR: f32 = 8.5;
+/// Isotropic residuals have no tail to which the model is fitted, so it predicts only this many standard
+/// deviations. That grows with the cube of a window's anisotropy, which is about 1.5 for embeddings.
+const ISOTROPIC_DEVIATION_COUNT: f32 = 5.7;
 
 /// A greater cosine is unpredicted in any column, since a wide model may only fit the other rows.
 const PREDICTED_COSINE_MAX: f32 = 0.65;
@@ -41,11 +41,11 @@ const SCATTERED_WINDOW_COUNT: usize = 3;
 const SCATTERED_COSINE_FACTOR: f32 = 1.25;
 const SCATTERED_SHARE_MAX: f32 = 0.005;
 
-/// The median magnitude of a standard normal variable.
-const NORMAL_MEDIAN: f32 = 0.6745;
+/// The mean magnitude of a standard normal variable.
+const NORMAL_MAGNITUDE: f32 = 0.798;
 
-/// The median is that of this many pairs for each sampled residual.
-const PAIRS_PER_SAMPLE: usize = 8;
+/// Each sampled residual is compared with this many others, to measure the usual cosines.
+const PAIRS_PER_SAMPLE: usize = 48;
 
 /// How well the residuals of a column match those of other clusters.
 pub(super) struct ResidualMatches {
@@ -55,8 +55,8 @@ pub(super) struct ResidualMatches {
     /// The cluster of each sampled residual.
     sample_clusters: Vec<usize>,
     dimension_count: u32,
-    /// The median magnitude of the cosine of two residuals.
-    median_cosine: f32,
+    /// For each sampled residual, the magnitudes of its cosines with others.
+    usual_cosines: Vec<[f32; PAIRS_PER_SAMPLE]>,
 }
 
 impl ResidualMatches {
@@ -80,31 +80,46 @@ impl ResidualMatches {
         let sample_clusters = (ranges.into_iter().enumerate())
             .flat_map(|(index, range)| range.map(move |_| index))
             .collect();
-        let median_cosine = find_median_cosine(&sample);
-        Ok(Self { clusters, row_count, sample_clusters, dimension_count, median_cosine })
+        let usual_cosines = list_usual_cosines(&sample);
+        Ok(Self { clusters, row_count, sample_clusters, dimension_count, usual_cosines })
     }
 
     /// Returns the bound of each cluster, which is 0 where a model with `temperature` suffices.
     pub(super) fn compute_bounds(mut self, temperature: f32) -> Vec<f32> {
         let rarity = compute_logarithm(self.row_count as f32 / CALIBRATED_NEIGHBOR_COUNT as f32);
-        let anisotropy = self.median_cosine * (self.dimension_count as f32).sqrt() / NORMAL_MEDIAN;
-        let cosine_min = (PREDICTED_COSINE_FACTOR * temperature * rarity)
-            .max(CHANCE_COSINE_FACTOR * self.median_cosine)
-            .min(ISOTROPIC_COSINE_FACTOR * anisotropy.max(1.0) * self.median_cosine)
+        let mut usual = self.usual_cosines.concat();
+        let median_index = usual.len() / 2;
+        let median_cosine = *usual.select_nth_unstable_by(median_index, f32::total_cmp).1;
+        let column_limit = (PREDICTED_COSINE_FACTOR * temperature * rarity)
+            .max(CHANCE_COSINE_FACTOR * median_cosine)
             .min(PREDICTED_COSINE_MAX);
         let sizes = Vec::from_iter(self.clusters.iter().map(Vec::len));
-        for matches in &mut self.clusters {
-            matches.retain(|&(_, cosine)| cosine > cosine_min);
+        let limits = (0..sizes.len()).map(|i| self.compute_isotropic_limit(i).min(column_limit));
+        let limits = Vec::from_iter(limits);
+        for (matches, &limit) in self.clusters.iter_mut().zip(&limits) {
+            matches.retain(|&(_, cosine)| cosine > limit);
         }
         let cosines = Vec::from_iter((0..sizes.len()).map(|i| self.find_shared_cosine(&sizes, i)));
-        for (matches, &shared) in self.clusters.iter_mut().zip(&cosines) {
-            let scattered_min = SCATTERED_COSINE_FACTOR * cosine_min;
-            matches.retain(|&(_, cosine)| shared == 0.0 && cosine > scattered_min);
+        for ((matches, &shared), limit) in self.clusters.iter_mut().zip(&cosines).zip(limits) {
+            matches
+                .retain(|&(_, cosine)| shared == 0.0 && cosine > SCATTERED_COSINE_FACTOR * limit);
         }
         let scattered = self.find_scattered_cosine();
         // A query that is only the shared part would reach the square root, but it has other parts too.
         let convert_to_bound = |cosine: f32| (cosine * cosine.sqrt()).sqrt();
         cosines.into_iter().map(|cosine| convert_to_bound(cosine.max(scattered))).collect()
+    }
+
+    /// Returns the greatest cosine that the anisotropy of the window around a cluster explains.
+    fn compute_isotropic_limit(&self, cluster_index: usize) -> f32 {
+        let start = self.sample_clusters.partition_point(|&i| i + WINDOW_RADIUS < cluster_index);
+        let end = self.sample_clusters.partition_point(|&i| i <= cluster_index + WINDOW_RADIUS);
+        // Equal vectors have no residual.
+        let cosines = self.usual_cosines[start..end].iter().flatten().filter(|&&x| x > 0.0);
+        let mean = cosines.clone().sum::<f32>() / cosines.count().max(1) as f32;
+        let deviation = (self.dimension_count as f32).sqrt().recip();
+        let anisotropy = (mean / (NORMAL_MAGNITUDE * deviation)).max(1.0);
+        ISOTROPIC_DEVIATION_COUNT * deviation * anisotropy * anisotropy * anisotropy
     }
 
     /// Returns the greatest cosine at which enough of the sample is scattered, or 0. Those rows are too few
@@ -179,13 +194,13 @@ fn normalize_point(point: Point<'_>) -> Point<'_> {
     Point { step: (square.max(1) as f32).sqrt().recip(), squared_norm: 1.0, ..point }
 }
 
-fn find_median_cosine(sample: &Points) -> f32 {
+fn list_usual_cosines(sample: &Points) -> Vec<[f32; PAIRS_PER_SAMPLE]> {
     let (simd, points) = (Simd::detect(), Vec::from_iter(sample.iterate_points()));
-    let mut cosines = Vec::new();
-    for offset in (1..=PAIRS_PER_SAMPLE).map(|i| i * points.len() / (2 * PAIRS_PER_SAMPLE + 1)) {
-        let others = points.iter().cycle().skip(offset);
-        cosines.extend(points.iter().zip(others).map(|(a, &b)| a.compute_product(b, simd).abs()));
-    }
-    let median_index = cosines.len() / 2;
-    *cosines.select_nth_unstable_by(median_index, f32::total_cmp).1
+    let compare_point = |(index, point): (usize, &Point<'_>)| {
+        std::array::from_fn(|pair| {
+            let offset = 1 + (pair + 1) * points.len() / (PAIRS_PER_SAMPLE + 2);
+            point.compute_product(points[(index + offset) % points.len()], simd).abs()
+        })
+    };
+    points.iter().enumerate().map(compare_point).collect()
 }

@@ -92,6 +92,14 @@ fn recall_holds_for_a_minority_without_its_dominant_factor() {
 }
 
 #[test]
+fn recall_holds_for_a_noisy_minority_without_its_dominant_factor() {
+    let rows = generate_sums(1, 20_000, &[(40, 1.0), (25, 0.8), (25, 0.6)], 1.15);
+    let fixture = Fixture::build(CosineDistance, [generate_majority(50_000), rows].concat());
+    let queries = generate_sums(2, QUERY_COUNT, &[(40, 0.0), (25, 0.8), (25, 0.6)], 0.0);
+    assert_unfiltered_recall("noisy", &fixture, &queries, 10);
+}
+
+#[test]
 fn minority_of_few_dimensions_is_found_without_reading_the_majority() {
     let axes = generate_directions(100, 10);
     let generate = |seed, count| {
