@@ -63,7 +63,17 @@ The first three were computed in NumPy from the product's clusters and first pro
 | Its square root, which a query of only the shared feature reaches | The same recall as the power of 3/4, and up to eleven times the bytes for queries like the rows |
 | A threshold from the temperature alone | 0.64 for rare topics with a shared cosine of 0.36 in 768 isotropic dimensions, whose temperature is only the least candidate |
 | Only the windows | 0.66 to 0.83 if 2% to 10% of the rows have a rare topic, and the others a direction of their own |
+| One anisotropy for the whole column, instead of each window's | 0.88 for a noisy minority of factors, against 0.975 |
 | A sketch of 16 regions' covariance, and two further classes of samples | Only modeled, by the independent test: 0.899 for rare topics, up to 37 KB of root, and nothing for existing segments |
 
 **Wrong guess:** that a rule on the query alone could protect the segments of 0.4.0 cheaply. The error factor of the codes varies by 13% between equal queries. The gap between the predicted and the found distance,
 0.3 to 0.4 for the minorities, reaches 0.33 for 5% of the standard code queries, and is absent for rare topics. The scores of the residual lists show only one of the four classes.
+
+## Isotropic queries
+
+The independent test of queries found rare topics that no bound reveals: their shared cosine of 0.28 is below what the rows' anisotropic noise reaches by chance. Recall@10 was 0.84, and 0.75 in 768 dimensions.
+Such a query is unlike the rows, which the codes' error factor shows. Its expected misses already had a margin of 4 behind a mask. That is now up to 16 for every query, and the recall 0.95 to 0.97.
+
+- A step at an error factor of 0.95 gave only 0.89 to 0.94, so the margin rises from 0.75 on.
+- The first version of the bounds had lowered near copies behind a filter from 0.94 to 0.906. **Wrong guess:** that they had moved to an ordered copy, whose errors they share. A rule for that changed nothing. The margin restored them.
+- Matching whitened residuals should reveal these topics at build time too. It was not tried.

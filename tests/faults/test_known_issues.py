@@ -98,6 +98,8 @@ FIXED_SCRIPTS = [
     "recall_is_low_for_near_copies_under_correlated_filter.py",
     "recall_is_low_for_differences_of_similar_rows.py",
     "recall_is_low_for_query_without_dominant_factor.py",
+    "recall_is_low_for_near_copies_under_narrow_filter.py",
+    "recall_is_low_for_rare_topic_among_anisotropic_noise.py",
     "recall_is_low_for_minority_without_dominant_factor.py",
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",

@@ -42,10 +42,11 @@ const OPPOSITION_MAX: f32 = 3.0;
 /// rise with the cube of the temperature's ratio to this.
 const EMBEDDING_TEMPERATURE_MAX: f32 = 0.07;
 
-/// From this error factor, a query is isotropic, and only its bound on the misses sets its depth. A mask that
-/// keeps whole groups of near copies has doubled them, so behind any mask they get this margin.
-const ISOTROPIC_ERROR_FACTOR_MIN: f32 = 0.95;
-const MASKED_ISOTROPIC_MARGIN: f32 = 4.0;
+/// Only its bound on the misses sets the depth of an isotropic query. The samples of that class are random,
+/// and miss far less than one for a rare topic or among near copies. So the expected misses rise by up to a
+/// margin between these error factors, which are known within 13%.
+const ISOTROPIC_ERROR_FACTORS: [f32; 2] = [0.75, 0.95];
+const ISOTROPIC_MARGIN: f32 = 16.0;
 
 /// The nearest rows are removed if the counts of their clusters predict this many times the matches that
 /// they have, plus a number that allows for chance.
@@ -236,9 +237,11 @@ impl ColumnMasses {
         if self.match_share < 1.0 {
             let ratio = (calibration.temperature / EMBEDDING_TEMPERATURE_MAX).max(1.0);
             factors.miss_ratio *= ratio * ratio * ratio;
-            if modeled.query.error_factor > Some(ISOTROPIC_ERROR_FACTOR_MIN) {
-                factors.miss_ratio *= MASKED_ISOTROPIC_MARGIN;
-            }
+        }
+        if let Some(error_factor) = modeled.query.error_factor {
+            let [low, high] = ISOTROPIC_ERROR_FACTORS;
+            let isotropy = ((error_factor - low) / (high - low)).clamp(0.0, 1.0);
+            factors.miss_ratio *= 1.0 + (ISOTROPIC_MARGIN - 1.0) * isotropy * isotropy;
         }
         let opposition = self.match_share * self.all_rows / self.matches.max(f32::MIN_POSITIVE);
         factors.miss_ratio *= opposition.clamp(1.0, OPPOSITION_MAX);
