@@ -32,6 +32,7 @@ Zero bits mean a bound of 1. A segment of 0.4.0 thus has the recall at once, fro
 ## Results
 
 In process, one build each, 200 to 500 queries of a class. Cells are recall@10, MB and GETs without the head. The real embeddings are short chunks with quantized MiniLM.
+The table lacks the margin for [isotropic queries](#isotropic-queries).
 
 | Column | Queries | 0.4.0 | With bounds |
 |---|---|---|---|
@@ -50,6 +51,12 @@ In process, one build each, 200 to 500 queries of a class. Cells are recall@10, 
 | | rows | 0.991, 0.06, 2.3 | 0.991, 0.10, 3.4 |
 | Rare topics in 2% of the rows | rare and main topic | **0.622**, 0.71, 6.5 | 0.973, **4.41**, 12.5 |
 | Minority of 10 dimensions | its rows | **0.831**, 0.27, 6.0 | 0.996, 1.02, 9.4 |
+
+The root and the number of rounds are the same, but for a further round in up to 4.5% of the queries beside logs, instead of 2%. A process that builds 50,000 standard vectors and runs 1,000 queries
+took 6.9 to 7.4 s of CPU instead of 6.1 to 6.4, in three alternating runs on a busy machine.
+
+Until its rewrite, a standard segment of 0.4.0 is read whole: 6.5 MB instead of 0.8 to 1.7 at 50,000 rows, and 25 MB instead of 3 to 5 at 200,000, with the same rounds and about the same GETs.
+The reader of 0.4.0 selects the same clusters and lists in a Python segment with and without bounds.
 
 ## Options
 
@@ -74,6 +81,7 @@ The first three were computed in NumPy from the product's clusters and first pro
 The independent test of queries found rare topics that no bound reveals: their shared cosine of 0.28 is below what the rows' anisotropic noise reaches by chance. Recall@10 was 0.84, and 0.75 in 768 dimensions.
 Such a query is unlike the rows, which the codes' error factor shows. Its expected misses already had a margin of 4 behind a mask. That is now up to 16 for every query, and the recall 0.95 to 0.97.
 
+- Standard prose now reads 1.68 MB instead of 1.65 at 50,000 rows, and 5.19 instead of 5.12 at 200,000. Prose on the real embeddings reads 2.37 (Python), 4.92 (Rust) and 8.13 MB (beside logs).
 - A step at an error factor of 0.95 gave only 0.89 to 0.94, so the margin rises from 0.75 on.
 - The first version of the bounds had lowered near copies behind a filter from 0.94 to 0.906. **Wrong guess:** that they had moved to an ordered copy, whose errors they share. A rule for that changed nothing. The margin restored them.
 - Matching whitened residuals should reveal these topics at build time too. It was not tried.
