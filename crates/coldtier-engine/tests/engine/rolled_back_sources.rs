@@ -104,3 +104,17 @@ async fn sweep_restores_either_record_of_a_branch_from_the_other() {
         assert_branch_outlasts_sources(&[&source], "fork").await;
     }
 }
+
+/// Outside the assumptions: the source's whole bucket is rolled back, and the branch's is not.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the shared segment is deleted")]
+async fn branch_keeps_its_segment_after_the_loss_of_both_its_records() {
+    let source = start_with_source().await;
+    let head = read_head(&source);
+    create_branch(&source, "fork").await;
+    lose_objects(&source, is_holder_list);
+    let source = roll_back_head(&source, head).await;
+    source.delete_namespace().await.unwrap();
+    sleep_seconds(200).await;
+    assert!(count_segments(&source) > 0, "the shared segment is deleted");
+}
