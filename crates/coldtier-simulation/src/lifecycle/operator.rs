@@ -24,6 +24,9 @@ const BACKUP_TIMEOUT: Duration = Duration::from_secs(120);
 /// Covers the requests that a node has in flight.
 const SETTLING_DELAY: Duration = Duration::from_secs(4);
 
+/// Outlasts the scan for lost checkpoints, as the default does in a small store.
+const LONG_GRACE_PERIOD: Duration = Duration::from_secs(45);
+
 /// Runs one random incident.
 pub(super) async fn run_incident(cluster: &Arc<Cluster>) -> Check {
     let (index, node_index) =
@@ -123,7 +126,10 @@ async fn corrupt_head(cluster: &Arc<Cluster>, index: usize) -> Check {
     tracing::info!(%name, "corrupting the head");
     cluster.count_event("corrupt heads");
     cluster.get_primary().objects.put_object(&get_head_key(name.as_str()), "corrupt".into());
+    let grace_period =
+        std::mem::replace(&mut cluster.engine.lock().garbage_grace_period, LONG_GRACE_PERIOD);
     cluster.restart_nodes(0..cluster.node_count).await?;
+    cluster.engine.lock().garbage_grace_period = grace_period;
     if cluster.get_backup().is_some() {
         let request = ("POST", format_path(cluster, index, "/restore_from_backup"), json!({}));
         return apply_write(cluster, index, request, (&[contents], &[]), "restored heads").await;
@@ -133,6 +139,7 @@ async fn corrupt_head(cluster: &Arc<Cluster>, index: usize) -> Check {
     if cluster.random.sample_bool(0.5) {
         delete_namespace(cluster, other).await?;
         purge_namespace(cluster, other).await?;
+        cluster.executor.sleep_for(LONG_GRACE_PERIOD.mul_f64(1.5)).await;
     }
     Ok(())
 }
