@@ -19,6 +19,7 @@ With uniformly random operations, the restore bug first showed at seed 600, and 
 So some operations now continue with a sweep and the release of the source's segments. That moved them to seeds 14 and 155.
 
 The first mutation for the recovery of a head disabled the [holder list](holder-list.md) too, and a rollback caught that instead. It now removes only the list of the damaged head.
+No seed caught that in five minutes, because the grace period ended during the scan for lost checkpoints. With a longer one after a corrupt head, seed 41 does.
 
 Before the fix of loss-35, 10 of the first 60 seeds showed it. The workload found no new bug in 1,000 seeds.
 
