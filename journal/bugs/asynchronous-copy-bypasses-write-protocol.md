@@ -21,4 +21,5 @@ From a lead of the same test: a restore kept the copy record of its restore poin
 
 **Tests.** `cluster/operations/lifecycle.rs`, and `merge_of_the_empty_destination_does_not_fail_the_copy` and `restore_of_an_earlier_copy_keeps_the_result_of_a_later_one`.
 
-**Remains.** Without a key, the poll of a successful copy is a 400 once its destination is deleted. Its message says so.
+**Remains.** Without a key, the poll of a successful copy is a 400 once its destination is deleted. Its message says so, and an earlier test requires that answer.
+`result_of_a_copy_outlasts_the_deletion_of_its_destination` is the expected failure.

@@ -12,5 +12,6 @@
 
 **Test.** `late_repeat_of_a_poll_gets_the_first_result`.
 
-**Remains.** Above about two writes a second to one namespace, some receipts still last 10 s. The retry of a whole request without a key cannot be matched with a receipt at all,
+**Remains.** Above about two writes a second to one namespace, some receipts still last 10 s, which an expected failure beside that test shows.
+The retry of a whole request without a key cannot be matched with a receipt at all,
 since two calls may have one body. No confirming SDK repeats an applied request.

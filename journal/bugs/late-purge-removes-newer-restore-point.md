@@ -12,4 +12,4 @@
 
 **Test.** `abandoned_purge_keeps_the_restore_point_of_a_newer_deletion`.
 
-**Remains.** A purge ignores `Idempotency-Key`. Its repeat runs again, which its 503 asks for.
+**Remains.** A purge ignores `Idempotency-Key`. Its repeat runs again, which its 503 asks for. `keyed_purge_applies_once` is the expected failure.

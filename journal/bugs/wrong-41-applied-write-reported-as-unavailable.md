@@ -12,4 +12,6 @@ A 429 is qualified likewise when the poll has another node's token.
 **Wrong guess.** That token seemed to suffice for both. But a client may start over with its first `Location`, and then nothing tells the entry node. The test does that.
 A 429 stays definite for such a client, unless it is an SDK: qualifying all of them would hide every overload behind a 503.
 
+The first version of the test paused the entry node, and passed without the fix: the abandoned poll reached that node later. It now cuts the links.
+
 **Test.** `write_that_its_backup_node_has_applied_is_not_reported_as_unavailable`.

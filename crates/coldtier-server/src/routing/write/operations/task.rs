@@ -22,8 +22,8 @@ use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
 use crate::api::{
     ApiError, BodyBudget, BodyReservation, ErrorKind, FORWARDED_REQUEST_HEADERS,
-    OPERATION_AGE_HEADER, RETRY_COUNT_HEADER, Route, WriteAttempt, estimate_operation_start,
-    forbid_retry,
+    NamespaceOperation, OPERATION_AGE_HEADER, RETRY_COUNT_HEADER, Route, WriteAttempt,
+    estimate_operation_start, forbid_retry,
 };
 use crate::routing::forward::ResponseFormat;
 use crate::routing::write::owner_requests::{Challenge, ChallengeSender};
@@ -281,11 +281,14 @@ impl OperationTask {
         };
         let (nonce, challenge_count) = self.outdated_poll;
         let ignored_count = if nonce == waiter.nonce { challenge_count } else { 0 };
+        // Only the commit of a write checks the age of a proof. An SDK, which counts its retries,
+        // follows every challenge, so its outdated polls are late deliveries.
+        let may_ignore_challenges = waiter.format == ResponseFormat::Envelope
+            && self.request.is_operation(NamespaceOperation::Write)
+            && !self.request.parts.headers.contains_key(RETRY_COUNT_HEADER);
         let proof = if waiter.depth > 0 && waiter.nonce == token.nonce {
             ReportedProof::Nonce
-        } else if waiter.format == ResponseFormat::Envelope
-            && ignored_count >= IGNORED_CHALLENGE_COUNT_MAX
-        {
+        } else if may_ignore_challenges && ignored_count >= IGNORED_CHALLENGE_COUNT_MAX {
             // The poll proves only that the client waited at the start. With this age, the owner refuses
             // the write after any overlapping one that has arrived since, even if its clock is fast.
             let age =

@@ -138,3 +138,68 @@ async fn abandoned_purge_keeps_the_restore_point_of_a_newer_deletion() {
         assert_eq!(count_restore_points().await, 0);
     }
 }
+
+impl Fixture {
+    /// Deletes the namespace, runs `send_purge`, and asserts that the deletion can be undone.
+    async fn assert_deletion_outlasts_purge(&self, send_purge: impl Future) {
+        self.create_client(2).delete_namespace().await.unwrap();
+        send_purge.await;
+        let path = format!("/v2/namespaces/{}/restore_points", self.namespace);
+        let body = parse_body(&self.send_poll(2, &path).await.unwrap());
+        assert!(body["restore_points"][0].is_object(), "the restore point is lost: {body}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_repeats_of_a_poll_do_not_confirm_a_purge() {
+    let fixture = Fixture::start().await;
+    let path = fixture.start_operation(1, "POST", "/v2/namespaces/{}/purge", json!({})).await;
+    let send_polls = async {
+        for _ in 0..5 {
+            fixture.send_poll(2, &path).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    fixture.assert_deletion_outlasts_purge(send_polls).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_repeats_of_a_poll_do_not_confirm_the_write_of_an_sdk() {
+    let fixture = Fixture::start().await;
+    sleep(Duration::from_secs(30)).await;
+    let path = format!("/v2/namespaces/{}", fixture.namespace);
+    let request = Request::post(&path).header("x-stainless-retry-count", 0);
+    let request = SDK_HEADERS.iter().fold(request, |request, &(k, v)| request.header(k, v));
+    let request = request.body(build_upsert(1).to_string().into()).unwrap();
+    let path = resolve_location(&path, &fixture.send_request(1, request).await.unwrap());
+    sleep(Duration::from_secs(15)).await;
+    for _ in 0..5 {
+        assert_eq!(fixture.send_poll(2, &path).await.unwrap().status(), StatusCode::ACCEPTED);
+    }
+}
+
+/// Known issue: a purge has no receipt.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restore point is lost")]
+async fn keyed_purge_applies_once() {
+    let fixture = Fixture::start().await;
+    let send_purge = async || {
+        let request = Request::post(format!("/v2/namespaces/{}/purge", fixture.namespace));
+        let request = request.header("idempotency-key", "1").body(Bytes::new()).unwrap();
+        assert_eq!(fixture.send_request(1, request).await.unwrap().status(), StatusCode::OK);
+    };
+    send_purge().await;
+    fixture.assert_deletion_outlasts_purge(send_purge()).await;
+}
+
+/// Known issue: without a key, only the destination's contents record the copy.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the success has become an error")]
+async fn result_of_a_copy_outlasts_the_deletion_of_its_destination() {
+    let fixture = Fixture::start_with_source().await;
+    let started = parse_body(&fixture.send_copy(1, &[]).await);
+    assert!(fixture.wait_for_copy(&started).await["success"].is_object());
+    fixture.create_client(2).delete_namespace().await.unwrap();
+    let result = fixture.wait_for_copy(&started).await;
+    assert!(result["success"].is_object(), "the success has become an error: {result}");
+}

@@ -65,15 +65,15 @@ async fn keyed_repeat_states_that_it_omits_affected_ids() {
 #[tokio::test(start_paused = true)]
 async fn write_that_its_backup_node_has_applied_is_not_reported_as_unavailable() {
     let fixture = Fixture::start().await;
-    let pause_owner = async || {
-        fixture.cluster.set_state(0, ProcessState::Paused);
+    let isolate_owner = async || {
+        fixture.cluster.break_links(1..3, 0..1);
         sleep(Duration::from_millis(700)).await;
-        fixture.cluster.set_state(0, ProcessState::Running);
+        fixture.cluster.repair_links();
     };
     let path = fixture.start_write(0, build_increment()).await;
     let fault = StorageFault::DelayHeadResponse(Duration::from_secs(12));
     fixture.cluster.set_storage_fault(0..1, Some(fault));
-    let ((), response) = tokio::join!(pause_owner(), fixture.send_poll(1, &path));
+    let ((), response) = tokio::join!(isolate_owner(), fixture.send_poll(1, &path));
     let second_path = resolve_location(&path, &response.unwrap());
     // The client loses the response of the backup node, and starts over with its first `Location`.
     timeout(Duration::from_secs(3), fixture.send_poll(1, &second_path)).await.unwrap_err();
@@ -121,4 +121,21 @@ async fn client_that_polls_only_its_first_location_gets_a_result() {
         assert_eq!(statuses, [202, 202, status]);
         assert_eq!(fixture.create_client(2).read_value().await, Ok(value));
     }
+}
+
+/// Known issue: in a head with 256 receipts, a new one lasts only 10 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the result is that of a second attempt")]
+async fn late_repeat_of_a_poll_to_a_busy_namespace_gets_the_first_result() {
+    let mut fixture = Fixture::start().await;
+    let (client, deletion) = (fixture.create_client(0), json!({"deletes": [1]}));
+    for index in 0..256 {
+        client.send_keyed_write(&index.to_string(), build_upsert(0)).await.unwrap();
+    }
+    let path = fixture.start_write(0, deletion).await;
+    fixture.lose_poll_response(0, &path).await;
+    fixture.cluster.kill_node(0);
+    sleep(Duration::from_secs(45)).await;
+    let result = fixture.poll_result(2, &path).await.unwrap();
+    assert_eq!(result["rows_deleted"], 1, "the result is that of a second attempt");
 }
