@@ -108,6 +108,7 @@ impl ApiKeys {
         let KeySource::File(keys) = &self.0 else { return Ok(()) };
         let is_shared = || {
             grant.namespace_prefixes == [""]
+                || grant.is_below_key_name(name)
                 || !keys.read().iter().any(|key| key.owns_encryption_key(name))
         };
         if grant.owns_encryption_key(name) || grant.encryption_keys.is_none() && is_shared() {
@@ -217,6 +218,14 @@ impl Grant {
         prefixes.any(|prefix| {
             name.starts_with(prefix) || name == prefix.trim_end_matches(['-', '_', '.'])
         })
+    }
+
+    /// Reports whether a prefix extends the key `name`, as `acme-web-` does `file:acme`.
+    fn is_below_key_name(&self, name: &str) -> bool {
+        let Some(name) = name.strip_prefix("file:") else { return false };
+        let mut suffixes =
+            self.namespace_prefixes.iter().filter_map(|prefix| prefix.strip_prefix(name));
+        suffixes.any(|suffix| suffix.starts_with(['-', '_', '.']))
     }
 
     /// The result does not depend on whether `namespace` exists.

@@ -17,7 +17,7 @@ pub(crate) use message::{
 pub(crate) use metering::{MeteringMessage, Usage, UsageBatch, UsageChange};
 pub(crate) use sessions::{
     OpenedSession, SessionFailure, SessionMessage, SessionReply, SessionRequest, SessionTasks,
-    SnapshotAges, add_invisible_rows,
+    ShadowValueReply, SnapshotAges, add_invisible_rows,
 };
 pub(crate) use units::{
     ObjectDemand, ObjectReport, ObjectRequest, QueryHeader, TaskFailure, TaskLimits, TaskMessage,

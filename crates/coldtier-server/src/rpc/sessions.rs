@@ -90,6 +90,8 @@ pub(crate) enum SessionMessage {
     RunTasks(Vec<SessionTasks>),
     /// The reply is `()`.
     Close(Vec<u128>),
+    /// The reply is a [`ShadowValueReply`]. Since format version 5.
+    ReadShadowValues { id: u128, attribute: String },
 }
 
 /// The tasks of one phase in one session.
@@ -101,6 +103,8 @@ pub(crate) struct SessionTasks {
     /// The encoded outputs for which the coordinator has memory.
     pub(crate) output_bytes_max: u64,
 }
+
+pub(crate) type ShadowValueReply = Result<(Arc<[Value]>, ReadStatistics), SessionFailure>;
 
 pub(crate) type SessionReply = Result<(Vec<TaskOutput>, ReadStatistics), SessionFailure>;
 

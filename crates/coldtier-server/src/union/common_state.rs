@@ -3,17 +3,20 @@
 //! A snapshot is current from its installation to its confirmation, which each server reports as ages.
 //! If the two periods are not known to overlap, the namespace whose period ends first is opened again.
 //! That either extends the period, or gives a later snapshot. A query that meets no recent write sends
-//! no further message.
+//! no further message. Only the final snapshot of the overlay has its values read, since a slow reply
+//! makes its ages imprecise.
 
 use std::time::Duration;
 
 use coldtier_engine::ReadStatistics;
+use coldtier_index::format::FormatVersion;
+use futures::FutureExt;
 use futures::future::try_join;
 
 use super::coordinator::Attempt;
 use super::dispatch::{Failure, Participant};
 use crate::api::{ApiError, ErrorKind};
-use crate::rpc::SessionRequest;
+use crate::rpc::{PeerMessage, SessionMessage, SessionRequest};
 
 /// A round fails only if both namespaces commit within about a round trip between their servers.
 const ROUND_COUNT_MAX: usize = 32;
@@ -29,15 +32,25 @@ impl Attempt<'_> {
         let mut statistics = ReadStatistics::default();
         // The caller still uses these sessions.
         let first_ids = [base.session.id, overlay.session.id];
+        let mut overlay_request = overlay_request.clone();
+        let version = self.coordinator.sessions.peers.cluster.get_map().get_format_version();
+        let deferred_attribute =
+            overlay_request.shadow_attribute.take_if(|_| version >= FormatVersion::V5.get_number());
         for _ in 0..ROUND_COUNT_MAX {
             let is_base_earlier = base.confirmed_at < overlay.installed_at;
             let is_overlay_earlier = overlay.confirmed_at < base.installed_at;
             if !is_base_earlier && !is_overlay_earlier {
+                if let Some(attribute) =
+                    deferred_attribute.filter(|_| overlay.session.id != first_ids[1])
+                {
+                    statistics
+                        .add_statistics(self.add_shadow_values(&mut overlay, attribute).await?);
+                }
                 return Ok((statistics, [base, overlay]));
             }
             let (mut round_statistics, overlay_statistics) = try_join(
                 self.refresh_if(is_base_earlier, (&mut base, first_ids[0]), self.request),
-                self.refresh_if(is_overlay_earlier, (&mut overlay, first_ids[1]), overlay_request),
+                self.refresh_if(is_overlay_earlier, (&mut overlay, first_ids[1]), &overlay_request),
             )
             .await?;
             round_statistics.add_concurrent_statistics(overlay_statistics);
@@ -49,6 +62,27 @@ impl Attempt<'_> {
             base.name, overlay.name
         );
         Err(ApiError::new(ErrorKind::Unavailable, message).into())
+    }
+
+    /// Completes an `overlay` whose session was opened without its shadow `attribute`.
+    async fn add_shadow_values(
+        &self,
+        overlay: &mut Participant,
+        attribute: String,
+    ) -> Result<ReadStatistics, Failure> {
+        let (sessions, server, id) =
+            (self.coordinator.sessions, &overlay.session.server, overlay.session.id);
+        let result = if server.incarnation == sessions.peers.cluster.get_incarnation() {
+            sessions.read_shadow_values(id, &attribute).boxed().await
+        } else {
+            let message = PeerMessage::Session(SessionMessage::ReadShadowValues { id, attribute });
+            let deadline = self.coordinator.query.ticket.get_deadline();
+            let reply = Box::pin(sessions.peers.send_message(server, &message, deadline)).await;
+            reply.ok_or_else(|| overlay.describe_missing_reply())?
+        };
+        let (values, statistics) = result.map_err(|failure| overlay.describe_failure(failure))?;
+        (overlay.session.shadow_values, overlay.is_overlay) = (values, true);
+        Ok(statistics)
     }
 
     /// Confirms the snapshot of `participant` as of this call, or replaces it. The session that is

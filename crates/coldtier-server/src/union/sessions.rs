@@ -6,18 +6,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_cluster::{LEASE_DURATION, encode_message};
 use coldtier_engine::{
-    Consistency, Engine, EngineError, HeldSnapshot, NamespaceName, Result, WorkerRole,
+    Consistency, Engine, EngineError, HeldSnapshot, NamespaceName, ReadStatistics, Result,
+    WorkerRole,
 };
 use coldtier_index::model::{Filter, QueryRequest};
 use coldtier_runtime::{
     Admission, ExpiringMap, FairQueue, Holder, Instant, Permit, RequestKind, Ticket, catch_panic,
 };
+use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::api::ApiError;
 use crate::rpc::{
     OpenedSession, PeerClient, SessionFailure, SessionMessage, SessionReply, SessionRequest,
-    SessionTasks, SnapshotAges, add_invisible_rows,
+    SessionTasks, ShadowValueReply, SnapshotAges, add_invisible_rows,
 };
 use crate::scatter::{Scatter, UnitGroup, decode_session_request, measure_output};
 
@@ -155,6 +157,29 @@ impl Sessions {
             }
             SessionMessage::RunTasks(tasks) => encode_message(&self.run_tasks(tasks).await),
             SessionMessage::Close(ids) => encode_message(&self.close_sessions(&ids)),
+            SessionMessage::ReadShadowValues { id, attribute } => {
+                encode_message(&Box::pin(self.read_shadow_values(id, &attribute)).await)
+            }
+        }
+    }
+
+    /// Implements [`SessionMessage::ReadShadowValues`].
+    pub(super) async fn read_shadow_values(&self, id: u128, attribute: &str) -> ShadowValueReply {
+        let Session { snapshot, visible_rows, holder, deadline, .. } = &*self.find_session(id)?;
+        let (ticket, mut statistics) =
+            (self.issue_ticket(*holder, *deadline), ReadStatistics::default());
+        let read = self.engine.read_shadow_values(
+            snapshot,
+            attribute,
+            visible_rows.as_ref(),
+            &mut statistics,
+        );
+        match ticket.run_delegated_work(read.boxed()).await {
+            Ok(values) => Ok((values, statistics)),
+            Err(error) => match Box::pin(self.engine.recover_held_query(snapshot, &error)).await? {
+                true => Err(SessionFailure::Lost),
+                false => Err(error.into()),
+            },
         }
     }
 

@@ -82,11 +82,12 @@ fn fold_predicate(predicate: &Predicate, budget: &PatternBudget<'_>) -> Result<O
         }
         Predicate::Glob { pattern, case_insensitive } => {
             let syntax = budget.parse_glob(pattern, *case_insensitive)?;
-            match syntax.properties().maximum_len() {
-                // Braces around no alternatives stand for an empty list.
-                Some(0) if !pattern.is_empty() => Some(false),
-                _ => budget.matches_every_line(&syntax).then_some(true),
-            }
+            // Braces around no alternatives stand for an empty list, unless they are escaped or in a class.
+            let mut braces = pattern.match_indices("{}");
+            let has_empty_list = braces
+                .any(|(index, _)| !pattern[..index].ends_with(['\\', '[', '!', '^']))
+                || syntax.properties().maximum_len() == Some(0) && !pattern.is_empty();
+            budget.matches_every_line(&syntax).then_some(true).or(has_empty_list.then_some(false))
         }
         Predicate::Fuzzy(query) => query.distance.is_none().then_some(false),
         // Binding refuses an operand without tokens in any position.

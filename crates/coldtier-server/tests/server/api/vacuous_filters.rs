@@ -45,6 +45,8 @@ async fn filter_that_accepts_every_value_is_refused() {
         ["path", "Glob", format!("{{{},}}**", join_directories(","))],
         ["path", "IGlob", "{é,}*"],
         ["path", "NotGlob", "{}"],
+        ["path", "NotGlob", "{}/**"],
+        ["path", "NotGlob", "**/*.{}"],
         ["path", "Regex", r"(?s)^.*\z"],
         ["path", "Regex", "^(?:).*?$"],
         ["path", "Regex", "^(a/|)(.*)$"],

@@ -63,6 +63,7 @@ impl Fixture {
             ("root", "", json!(["read", "write"]), Value::Null),
             ("acme", "acme-", json!(["read", "write"]), Value::Null),
             ("acme-writer", "acme-", json!(["write"]), Value::Null),
+            ("indexer", "acme-web-", json!(["write"]), Value::Null),
             ("other", "other-", json!(["write"]), Value::Null),
             ("listed", "listed-", json!(["write"]), json!([format!("{ARN_PREFIX}listed*")])),
         ];
@@ -145,6 +146,8 @@ async fn tenant_cannot_name_the_encryption_key_of_another() {
         ("acme", "acme", "file:otherwise", 200),
         ("acme", "acme", &listed_arn, 403),
         ("acme", "acme", &shared_arn, 200),
+        ("indexer", "acme-web", "file:acme", 200),
+        ("indexer", "acme-web", "file:other", 403),
         ("listed", "listed", &listed_arn, 200),
         ("listed", "listed", &shared_arn, 403),
         ("root", "acme", "file:other", 200),
