@@ -8,7 +8,7 @@
 | A deletion beside upserts | The rule compared the number of rows afterwards | It counts the rows that were deleted, overwritten or patched |
 | An upsert over most rows | Upserts did not count | Half of the rows, and at least 20, count. A smaller minimum would give each save of a tiny namespace two round trips |
 | The first hour | The first periodic point came after an hour | It comes before the first change of an existing row, so a load costs none |
-| A deletion after 128 points | None was added | The oldest 128, the hourly ones and the newest 128 are kept. Overwrites are dropped first |
+| A deletion after 128 points | None was added | The oldest 128, the hourly ones and the newest 128 are kept. Overwrites have [their own bound](overwrites-displace-restore-points.md) |
 
 **Cost.** One PUT for the first edit of a new namespace or branch, and the objects that its point retains. So a purge of the source names such a branch for a day.
 

@@ -45,11 +45,13 @@ pub enum RestorePointReason {
     Replacement,
     /// The store has lost its commits, or may have, and the backup has kept it. Since format version 5.
     LostCommits,
+    /// An upsert over half of the rows. Since format version 5.
+    RowOverwrite,
 }
 
 impl RestorePointReason {
     /// Every reason.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Periodic,
         Self::NamespaceDeletion,
         Self::ColumnDeletion,
@@ -58,6 +60,7 @@ impl RestorePointReason {
         Self::Restore,
         Self::Replacement,
         Self::LostCommits,
+        Self::RowOverwrite,
     ];
 
     /// Returns the name in responses and logs.
@@ -68,6 +71,7 @@ impl RestorePointReason {
             Self::ColumnDeletion => "column_deletion",
             Self::RowDeletion => "row_deletion",
             Self::RowPatch => "row_patch",
+            Self::RowOverwrite => "row_overwrite",
             Self::Restore => "restore",
             Self::LostCommits => "lost_commits",
             Self::Replacement => "replacement",

@@ -152,13 +152,24 @@ impl Committer {
         let mut head = base.head.clone();
         let receipt_time = self.read_receipt_time(namespace.slot);
         receipt::remove_expired_writes(&mut head, receipt_time);
-        let mut outcomes = Vec::with_capacity(group.len());
+        let mut outcomes = Vec::<CommitResult<WriteOutcome>>::with_capacity(group.len());
         let mut earliest_deadline = None::<Instant>;
         for pending in group.iter_mut() {
             // A restore point has the group's base, so no client's write may precede a destructive one.
             let follows_write = head.log.snapshot_version > base.head.log.snapshot_version
                 && self.creates_restore_points(&base.head.log);
-            if follows_write && pending.is_destructive {
+            // A burst of equal changes of rows shares a group and its restore point, or it would commit
+            // only six times a second.
+            let needs_own_group = |reason: RestorePointReason| {
+                use RestorePointReason::{RowDeletion, RowOverwrite, RowPatch};
+                let is_burst = matches!(reason, RowDeletion | RowPatch | RowOverwrite)
+                    && outcomes
+                        .iter()
+                        .flatten()
+                        .any(|outcome: &WriteOutcome| outcome.destruction == Some(reason));
+                follows_write && !is_burst
+            };
+            if pending.destruction.is_some_and(needs_own_group) {
                 break;
             }
             let deadline = pending.deadline;
@@ -171,9 +182,9 @@ impl Committer {
                 earliest_deadline,
             );
             let Some(outcome) = apply.await else { break };
-            if follows_write && outcome.as_ref().is_ok_and(|outcome| outcome.destruction.is_some())
-            {
-                pending.is_destructive = true;
+            let destruction = outcome.as_ref().ok().and_then(|outcome| outcome.destruction);
+            if destruction.is_some_and(needs_own_group) {
+                pending.destruction = destruction;
                 return Ok(None);
             }
             if outcome.is_ok() {
@@ -235,7 +246,7 @@ impl Committer {
             let context = create_context(&namespace.name, RequestClass::Foreground, deadline);
             // The record that a deferred destructive write needs is stored during the swap.
             let next = group.get_mut(outcomes.len()).filter(|next| {
-                next.is_destructive
+                next.destruction.is_some()
                     && head.contents.is_some()
                     && head.log.snapshot_version > base.head.log.snapshot_version
             });

@@ -165,7 +165,7 @@ impl Committer {
             queued_at,
             deadline,
             is_postponed: false,
-            is_destructive: false,
+            destruction: None,
             record_upload: None,
             ticket,
             claim: claim.clone(),

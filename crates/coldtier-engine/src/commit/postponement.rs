@@ -38,7 +38,7 @@ impl Committer {
             queued_at,
             deadline: queued_at + MAINTENANCE_TIMEOUT,
             is_postponed: true,
-            is_destructive: false,
+            destruction: None,
             record_upload: None,
             ticket: None,
             claim: Arc::new(OnceLock::new()),

@@ -51,8 +51,8 @@ pub(crate) struct PendingCommit {
     pub(super) deadline: Instant,
     /// Whether it starts no swap, and waits to share that of another mutation.
     pub(super) is_postponed: bool,
-    /// Whether an earlier application of it has needed a restore point.
-    pub(super) is_destructive: bool,
+    /// Why an earlier application of it has needed a group of its own.
+    pub(super) destruction: Option<crate::RestorePointReason>,
     pub(super) record_upload: Option<super::restore_points::RecordUpload>,
     /// The request that is charged for the application.
     pub(super) ticket: Option<Arc<Ticket>>,

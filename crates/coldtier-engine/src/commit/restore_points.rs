@@ -17,10 +17,10 @@ use crate::context::{MAINTENANCE_TIMEOUT, create_context};
 use crate::head::{Contents, Head, Log, ObjectName, RestorePoint};
 use crate::{EngineError, NamespaceName, RestorePointReason, Result, RowCounts};
 
-/// These bound the head. No write removes one of the oldest restore points or an hourly one. Of the
-/// others, the newest are kept, so that the latest writes can always be undone.
-const OLDEST_POINT_COUNT: usize = 128;
-const NEWEST_POINT_COUNT: usize = 128;
+/// These bound the head. No write removes an hourly restore point, or one of this many oldest and
+/// newest ones. Overwrites are frequent in ordinary use, so they are counted apart from the others.
+const KEPT_POINT_COUNT: usize = 128;
+const KEPT_OVERWRITE_COUNT: usize = 16;
 
 /// A write is destructive if it deletes or patches this share of the rows, and at least the minimum.
 const DESTRUCTIVE_PERCENT: u64 = 10;
@@ -74,24 +74,31 @@ impl PriorState {
         if row_counts.deleted >= large_count || has_changed_half && row_counts.deleted > 0 {
             return Some(RestorePointReason::RowDeletion);
         }
-        (row_counts.deleted + row_counts.patched >= large_count
-            || has_changed_half && changed_count >= HALF_ROW_COUNT_MIN)
-            .then_some(RestorePointReason::RowPatch)
+        let is_large = has_changed_half && changed_count >= HALF_ROW_COUNT_MIN;
+        if row_counts.deleted + row_counts.patched >= large_count
+            || is_large && row_counts.upserted == 0
+        {
+            return Some(RestorePointReason::RowPatch);
+        }
+        is_large.then_some(RestorePointReason::RowOverwrite)
     }
 }
 
 /// Returns the restore point that exceeds the bound. The first one of each interval is hourly.
 fn select_excess_point(points: &[RestorePoint], interval_ms: i64) -> Option<RestorePoint> {
     let get_interval = |point: &RestorePoint| point.replaced_at_ms.div_euclid(interval_ms.max(1));
-    let pairs = points.get(OLDEST_POINT_COUNT - 1..)?.windows(2);
-    let is_removable = |pair: &&[RestorePoint]| {
-        !matches!(pair[1].reason, RestorePointReason::Periodic | RestorePointReason::LostCommits)
-            && get_interval(&pair[0]) == get_interval(&pair[1])
+    let select_excess = |is_overwrite: bool, kept_count: usize| {
+        let pairs = points.windows(2).filter(|pair| {
+            let (reason, is_hourly) =
+                (pair[1].reason, get_interval(&pair[0]) != get_interval(&pair[1]));
+            !is_hourly
+                && !matches!(reason, RestorePointReason::Periodic | RestorePointReason::LostCommits)
+                && (reason == RestorePointReason::RowOverwrite) == is_overwrite
+        });
+        let removable = Vec::from_iter(pairs.map(|pair| pair[1]));
+        (removable.len() > 2 * kept_count).then(|| removable[kept_count])
     };
-    let removable = Vec::from_iter(pairs.filter(is_removable).map(|pair| pair[1]));
-    // Frequent overwrites do not displace a deletion.
-    let (_, older) = removable.split_last().filter(|_| removable.len() > NEWEST_POINT_COUNT)?;
-    older.iter().min_by_key(|point| point.reason != RestorePointReason::RowPatch).copied()
+    select_excess(true, KEPT_OVERWRITE_COUNT).or_else(|| select_excess(false, KEPT_POINT_COUNT))
 }
 
 /// The running upload of a restore point's record.
@@ -175,12 +182,19 @@ impl Committer {
             let is_due = now_ms.abs_diff(latest_ms) >= interval_ms;
             // In its first interval, a namespace gets one before the first change of an existing row.
             let has_own_point = latest_ms > contents.created_at_ms;
+            let version = self.format.get_write_version().max(base.log.format_version);
+            let cause = match cause {
+                Some(RestorePointReason::RowOverwrite) if version < FormatVersion::V5 => {
+                    Some(RestorePointReason::Periodic)
+                }
+                cause => cause,
+            };
             let reason = match cause {
                 Some(RestorePointReason::Periodic) | None if is_due => {
                     Some(RestorePointReason::Periodic)
                 }
                 Some(RestorePointReason::Periodic)
-                    if has_own_point || points.len() >= OLDEST_POINT_COUNT =>
+                    if has_own_point || points.len() >= KEPT_POINT_COUNT =>
                 {
                     None
                 }
@@ -203,7 +217,6 @@ impl Committer {
                     upload.result.await.map_err(|_| EngineError::DeadlineExceeded)??;
                 }
                 guard = Some(upload.guard);
-                let version = self.format.get_write_version().max(base.log.format_version);
                 head.log.extension.checkpoints.restore_points.add_point(point, contents, version);
                 self.restore_point_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             }

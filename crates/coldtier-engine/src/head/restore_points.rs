@@ -197,9 +197,16 @@ impl Head {
         if points.is_empty() {
             self.get_contents(name)?;
         }
+        // After a rollback, the deletion may have another point than the snapshot that it has ended.
         let is_deleted = |point: &RestorePoint| {
-            point.reason == RestorePointReason::NamespaceDeletion
-                && matches!(selector, SnapshotSelector::Time(time_ms) if point.replaced_at_ms < time_ms)
+            let SnapshotSelector::Time(time_ms) = selector else { return false };
+            let mut deletions =
+                points.iter().filter(|p| p.reason == RestorePointReason::NamespaceDeletion);
+            deletions.any(|deletion| {
+                let is_later = deletion.written_at_ms >= point.written_at_ms
+                    && deletion.replaced_at_ms > point.written_at_ms;
+                (is_later || deletion == point) && deletion.replaced_at_ms < time_ms
+            })
         };
         let point = (points.iter().copied())
             .rfind(|p| is_match(p.snapshot_version, p.written_at_ms) && !unstored.contains(p));

@@ -140,7 +140,10 @@ impl<'a> BackupImport<'a> {
                 let stored = stored.unseal(&self.lifecycle.key_ring).await?;
                 self.copy_contents(stored.head.get_contents(self.source)?).await
             };
+            // A tenant gives up the snapshots of a key that it has replaced, but not those of its last one.
+            let has_last_key = point.reason == RestorePointReason::NamespaceDeletion;
             let mut contents = match contents.await {
+                Err(error @ EngineError::Key(_)) if has_last_key => return Err(error),
                 Err(error) if is_unreadable(&error) && !(is_required && Some(point) == newest) => {
                     let (namespace, version) = (self.source, point.snapshot_version);
                     tracing::warn!(%namespace, version, %error, "the backup cannot give a snapshot");

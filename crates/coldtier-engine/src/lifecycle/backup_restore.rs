@@ -43,6 +43,8 @@ struct RestoreAttempt<'a> {
     key: Option<NamespaceKey>,
     /// The backup's head of the destination, if that is the source. The restore supersedes it.
     own_copy: Option<Arc<StoredHead>>,
+    /// The head that this node had cached, if the store has lost commits of it.
+    lost_head: Option<Arc<StoredHead>>,
     uploaded_keys: Mutex<Vec<String>>,
 }
 
@@ -78,6 +80,7 @@ impl Lifecycle {
         options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
         let (BackupRestoreRequest { source, selector, condition }, deadline) =
             (request, options.deadline);
+        let mut lost_head = None;
         loop {
             let context = create_store_context(&self.runtime);
             let copy = read_head(storage, source, &[], &context).await?;
@@ -118,9 +121,26 @@ impl Lifecycle {
                 stored.head.get_contents(source)?;
                 contents.ok_or_else(|| EngineError::NamespaceNotFound(source.clone()))?;
             }
-            let uploaded_keys = Mutex::default();
-            let attempt =
-                &RestoreAttempt { storage, request, contents, key, own_copy, uploaded_keys };
+            let context = create_context(name, RequestClass::Foreground, options.deadline);
+            let mut read = self.head_cache.read_head(namespace, &context).await;
+            // An intact head that is older than the cached one may have writes that no other has.
+            if own_copy.is_some() && matches!(read, Err(EngineError::CorruptHead { .. })) {
+                let cached = namespace.get_cached_head().stored;
+                match self.head_cache.reload_head(namespace, &context).await {
+                    Err(error) if is_damaged_head(&error) => {}
+                    result => (read, lost_head) = (result, Some(cached)),
+                }
+            }
+            let (uploaded_keys, lost_head) = (Mutex::default(), lost_head.clone());
+            let attempt = &RestoreAttempt {
+                storage,
+                request,
+                contents,
+                key,
+                own_copy,
+                lost_head,
+                uploaded_keys,
+            };
             // The restore points of an own copy may be copied too, at the same 1 s for each MB.
             let copies = attempt.own_copy.iter().map(|copy| &copy.head);
             let objects = copies.flat_map(|head| head.log.get_restore_points().list_data_objects());
@@ -131,7 +151,7 @@ impl Lifecycle {
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
 
             let options = &options;
-            let result = match self.head_cache.read_head(namespace, context).await {
+            let result = match read {
                 Ok(_) => {
                     let prepare = |current: Arc<StoredHead>| async move {
                         let restore =
@@ -231,6 +251,8 @@ impl Lifecycle {
         let restore = self.committer.run_until_moved(name, options, restore).await??;
         restore.supersede_copy(&self.committer, namespace, &mut head);
         head.contents = restore.contents;
+        let now_ms = self.runtime.get_unix_time_ms();
+        head.contents.iter_mut().for_each(|contents| contents.record_update(now_ms, true));
         if self.replace_damaged_head(namespace, &damaged, Some(head), options, context).await?
             != SwapResult::Committed
         {
@@ -308,6 +330,7 @@ impl Lifecycle {
             precondition,
             is_in_place,
             lost_copy,
+            lost_head: attempt.lost_head.clone(),
             points,
             recovery_id,
         })
@@ -382,6 +405,7 @@ struct BackupRestore {
     /// The namespace's copy, if the head lacks commits of it, and its snapshots.
     lost_copy: Option<Arc<StoredHead>>,
     points: ImportedPoints,
+    lost_head: Option<Arc<StoredHead>>,
     recovery_id: u128,
 }
 
@@ -394,6 +418,9 @@ impl BackupRestore {
             *rotated_at_ms = copy.head.log.extension_v5.key_rotated_at_ms.max(*rotated_at_ms);
             self.points.add_to_head(head);
         }
+        self.lost_head
+            .iter()
+            .for_each(|lost| head.supersede_copy(&lost.head.log, self.recovery_id));
     }
 }
 

@@ -180,3 +180,49 @@ async fn overwrite_accepts_a_rollback_that_the_owner_has_noticed() {
     fixture.wait_for_backup().await;
     fixture.assert_copy_ids(0..1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn restore_on_a_node_with_the_lost_head_keeps_the_later_writes() {
+    let fixture = Fixture::start_with_restore_points().await;
+    let (node, key) = (&fixture.node, keys::get_head_key("repository"));
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    let earlier_head = node.store.objects.get_object(&key);
+    for id in 1..10 {
+        node.write_rows(create_upsert(id..id + 1)).await.unwrap();
+    }
+    fixture.wait_for_backup().await;
+    replace_object(&node.store, &key, earlier_head);
+    node.fail_over().await.write_rows(create_upsert(100..101)).await.unwrap();
+    let node = node.clone().activate().await;
+    restore_namespace(&node, None, RestoreCondition::Always).await.unwrap();
+    node.assert_ids(0..10).await;
+    assert!(read_restore_points(&node).await.values().any(|ids| ids == &[0, 100]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_selects_its_snapshot_after_a_restore_over_a_corrupt_head() {
+    let mut fixture = Fixture::start_with_restore_points().await;
+    let version = write_version(&fixture.node, create_upsert(0..200)).await;
+    fixture.node.write_rows(create_delete(0..150)).await.unwrap();
+    let time = SnapshotSelector::Time(fixture.node.runtime.get_unix_time_ms());
+    fixture.wait_for_backup().await;
+    flip_bit(&fixture.node.store, &keys::get_head_key("repository"));
+    fixture.fail_over().await;
+    let (node, selector) = (&fixture.node, Some(SnapshotSelector::Version(version)));
+    restore_namespace(node, selector, RestoreCondition::Always).await.unwrap();
+    node.engine.restore_namespace(&node.name, time, node.create_options()).await.unwrap();
+    node.assert_ids(150..200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_after_a_repaired_deletion_selects_no_snapshot() {
+    let mut fixture = Fixture::start_with_restore_points().await;
+    let node = fixture.node.clone();
+    node.write_rows(create_upsert(0..200)).await.unwrap();
+    fixture.roll_back_head(&node, node.delete_namespace()).await;
+    let time = SnapshotSelector::Time(node.runtime.get_unix_time_ms() - 1);
+    let node = &fixture.node;
+    repair_namespace(node, &[]).await.unwrap();
+    let result = node.engine.restore_namespace(&node.name, time, node.create_options()).await;
+    assert!(matches!(result, Err(EngineError::NoRestorePoint(_))), "{result:?}");
+}

@@ -80,7 +80,7 @@ async fn latest_deletion_is_undone_after_any_number_of_others() {
         node.write_rows(create_upsert(id..id + 1)).await.unwrap();
         node.delete_namespace().await.unwrap();
     }
-    assert_eq!(node.list_points().await.len(), 256);
+    assert_eq!(node.list_points().await.len(), 257);
     assert_last_write_is_undone(&node, 299..300).await;
     node.restore_version(version).await.unwrap();
     node.assert_ids(0..3010).await;
@@ -172,4 +172,36 @@ async fn time_passes_over_a_periodic_point_without_its_record_and_reports_any_ot
     }
     let error = node.restore_version(version).await.unwrap_err();
     assert!(error.to_string().contains("/checkpoints-"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overwrites_do_not_displace_the_restore_point_of_a_patch() {
+    let node = start_node(create_retaining_config()).await;
+    node.write_rows(create_upsert(0..40)).await.unwrap();
+    let mut version = 0;
+    for index in 0..300 {
+        if index == 150 {
+            let patches = (0..40).map(|id| create_row(id, "text", Value::String("patched".into())));
+            let request = WriteRequest { patches: patches.collect(), ..Default::default() };
+            version = node.write_rows(request).await.unwrap().snapshot_version - 1;
+        }
+        node.write_rows(create_upsert(0..20)).await.unwrap();
+    }
+    assert_eq!(node.list_points().await.len(), 34);
+    node.restore_version(version).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_overwrites_shares_its_swaps() {
+    let node = &start_node(create_retaining_config()).await;
+    node.write_rows(create_upsert(0..40)).await.unwrap();
+    let send_write = async |index: u64| {
+        sleep(Duration::from_millis(25 * index)).await;
+        node.write_rows(create_upsert(index % 2 * 20..index % 2 * 20 + 20))
+            .await
+            .unwrap()
+            .snapshot_version
+    };
+    let versions = futures::future::join_all((0..100).map(send_write)).await;
+    assert!(versions[99] - versions[0] < 50, "{versions:?}");
 }

@@ -110,3 +110,22 @@ async fn replacement_adds_no_encryption() {
         assert!(response["error"].as_str().unwrap().contains("without encryption"), "{response}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn repair_of_a_deletion_needs_its_last_key() {
+    let (mut fixture, _) = start_after_rotation().await;
+    let deletion = fixture.client.delete_namespace().await.unwrap();
+    fixture.wait_for_backup().await;
+    fixture.set_key_fault("b", Some(KeyFault::Revoked));
+    fixture.cluster.environment.store.put_object(&get_head_key(&fixture.name), "damaged".into());
+    fixture.cluster.restart_all_nodes().await;
+    sleep(Duration::from_secs(20)).await;
+    let send_repair = || fixture.send_request(Method::POST, BACKUP_RESTORE_PATH, json!({}));
+    assert_eq!(send_repair().await.0, StatusCode::FORBIDDEN);
+    fixture.set_key_fault("b", None);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(send_repair().await.0, StatusCode::OK);
+    let as_of = json!({"as_of": deletion["snapshot_version"].as_u64().unwrap() - 1});
+    assert_eq!(fixture.send_request(Method::POST, RESTORE_PATH, as_of).await.0, StatusCode::OK);
+    assert_eq!(send_count_query(&fixture.client).await, Ok(102.into()));
+}
