@@ -33,6 +33,9 @@ use crate::{
     SnapshotSelector, WriteOptions, WriteOutcome,
 };
 
+/// The time for one restore point without its bytes, in two attempts.
+const POINT_IMPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// One attempt to restore a snapshot of the backup.
 struct RestoreAttempt<'a> {
     storage: &'a Storage,
@@ -147,6 +150,12 @@ impl Lifecycle {
             let timeout =
                 stored.head.compute_rewrite_timeout().max(copy.head.compute_rewrite_timeout())
                     + Duration::from_micros(objects.map(|(_, length)| length).sum());
+            // Each point also takes a few round trips.
+            let point_count = attempt
+                .own_copy
+                .as_ref()
+                .map_or(0, |copy| copy.head.log.get_restore_points().get_points().len());
+            let timeout = timeout + POINT_IMPORT_TIMEOUT * point_count as u32;
             options.deadline = options.deadline.max(deadline + timeout);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
 
@@ -249,6 +258,12 @@ impl Lifecycle {
             self.catalog.create_replacement_head(name, damaged.known_sequence, context).await?;
         let restore = self.prepare_restore(attempt, name, &head, false, context);
         let restore = self.committer.run_until_moved(name, options, restore).await??;
+        // Meanwhile this node may have copied its cached head, which has later writes.
+        if let Some(copy) = &attempt.own_copy
+            && read_head(attempt.storage, name, &[], context).await?.etag != copy.etag
+        {
+            return Ok(None);
+        }
         restore.supersede_copy(&self.committer, namespace, &mut head);
         head.contents = restore.contents;
         let now_ms = self.runtime.get_unix_time_ms();

@@ -226,3 +226,19 @@ async fn time_after_a_repaired_deletion_selects_no_snapshot() {
     let result = node.engine.restore_namespace(&node.name, time, node.create_options()).await;
     assert!(matches!(result, Err(EngineError::NoRestorePoint(_))), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn repair_has_the_write_that_the_owner_copies_meanwhile() {
+    let fixture = Fixture::start_with_restore_points().await;
+    let node = &fixture.node;
+    // The import of their restore points outlasts the backup's interval.
+    for _ in 0..60 {
+        node.write_rows(create_upsert(0..2)).await.unwrap();
+        node.write_rows(create_delete(1..2)).await.unwrap();
+    }
+    fixture.wait_for_backup().await;
+    node.write_rows(create_upsert(1..3)).await.unwrap();
+    flip_bit(&node.store, &keys::get_head_key("repository"));
+    repair_namespace(node, &[]).await.unwrap();
+    node.assert_ids(0..3).await;
+}
