@@ -74,10 +74,11 @@ def read_namespace_objects(cluster: Cluster) -> dict[str, bytes]:
     return {key: cluster.store.send_request("GET", f"/bucket/{key}")[1] for key in keys if not re.match("map/|write-test", key)}
 
 
-def test_rolling_upgrade_and_rollback_fail_no_request() -> None:
-    previous = os.environ["COLDTIER_VERSION_4_BINARY"]
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_rolling_upgrade_and_rollback_fail_no_request(format_version: int) -> None:
+    previous = os.environ[f"COLDTIER_VERSION_{format_version}_BINARY"]
     options = [f"--ports={FIRST_PORT}-{LAST_PORT}", "--workers=4", "--hot-readers=1", "--step-seconds=1.5"]
-    stages = [previous, f"{BINARY}:4", previous, BINARY]
+    stages = [previous, f"{BINARY}:{format_version}", previous, BINARY]
     subprocess.run([sys.executable, DIRECTORY / "rolling_upgrade.py", *options, *stages], check=True)
 
 

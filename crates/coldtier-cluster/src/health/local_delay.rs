@@ -46,7 +46,11 @@ impl LocalDelay {
 
     pub(super) fn record_tick(&mut self, now: Instant) {
         self.tick_delays.0.push_back((now, self.compute_overdue_time(now)));
-        self.tick_delay = self.tick_delays.update_maximum(now).unwrap_or_default();
+        self.tick_delays.update_maximum(now);
+        // One late tick is a pause that has ended. A lack of CPU time delays several.
+        let mut delays = Vec::from_iter(self.tick_delays.0.iter().map(|&(_, delay)| delay));
+        delays.sort();
+        self.tick_delay = delays.iter().rev().nth(1).copied().unwrap_or_default();
         self.ticked_at = Some(now);
         let mut round_trips = Vec::new();
         self.round_trips.retain(|_, samples| {
@@ -76,4 +80,22 @@ impl LocalDelay {
 
 fn limit_delay(delay: Duration) -> Duration {
     if delay < LOCAL_DELAY_MIN { Duration::ZERO } else { delay.min(LOCAL_DELAY_MAX) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_pause_extends_no_later_timeout_and_repeated_delays_do() {
+        let (mut delay, mut now) = (LocalDelay::default(), Instant::default());
+        let pause = Duration::from_millis(800);
+        delay.record_tick(now);
+        for expected in [Duration::ZERO, pause] {
+            now += HEARTBEAT_INTERVAL + pause;
+            assert_eq!(delay.get_delay(now), pause);
+            delay.record_tick(now);
+            assert_eq!(delay.get_delay(now), expected);
+        }
+    }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use coldtier_crypto::KeyError;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{RequestClass, RequestContext, Storage, StorageError};
+use coldtier_storage::{RequestClass, RequestContext, Storage, StorageError, confirm_corruption};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
@@ -23,7 +23,7 @@ use crate::head::{
     Contents, Head, HeadSegment, ObjectName, RestorePoint, SUPERSESSION_STEP, StoredHead,
 };
 use crate::retention::restore_points::read_record;
-use crate::{EngineError, NamespaceName, RestorePointReason, Result};
+use crate::{EngineError, NamespaceName, OwnershipError, RestorePointReason, Result};
 
 const OBJECT_CONCURRENCY: usize = 4;
 
@@ -93,7 +93,17 @@ impl<'a> BackupImport<'a> {
             let (from_key, to_key) = (from.get_key(self.source), to.get_key(self.destination));
             let (copier, length) = (&self.lifecycle.copier, segment.live.segment.get_data_length());
             self.uploaded_keys.lock().push(to_key.clone());
-            copier.transfer_object(self.backup, &from_key, &to_key, length, &self.context).await?;
+            let (backup, context) = (self.backup, &self.context);
+            match copier.transfer_object(backup, &from_key, &to_key, length, context).await {
+                // A snapshot counts as unreadable only if the backup has the damage.
+                Err(StorageError::Corrupt { offset, .. })
+                    if !confirm_corruption(backup, &from_key, length, offset, context).await? =>
+                {
+                    let message = format!("a response for {from_key} was damaged in transit");
+                    return Err(OwnershipError::Unavailable(message).into());
+                }
+                result => result?,
+            }
             self.names.lock().insert(from, name);
         }
         Ok(copy)

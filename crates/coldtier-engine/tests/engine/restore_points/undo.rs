@@ -82,6 +82,8 @@ async fn latest_deletion_is_undone_after_any_number_of_others() {
     }
     assert_eq!(node.list_points().await.len(), 257);
     assert_last_write_is_undone(&node, 299..300).await;
+    let head_bytes = node.get_metadata().await.head_bytes;
+    assert!(head_bytes < 48 << 10, "{head_bytes}");
     node.restore_version(version).await.unwrap();
     node.assert_ids(0..3010).await;
 }

@@ -11,6 +11,9 @@ use super::vector_detection::{LONG_DIMENSION_COUNT_MIN, has_vector_name};
 /// Bounds the recursion. The name of a deeper field would exceed the limit of a node.
 pub(super) const OBJECT_DEPTH_MAX: usize = 128;
 
+/// A sparse map can have the few keys from `"0"` on by chance.
+const NAMED_ELEMENT_COUNT_MIN: usize = 16;
+
 /// Returns the value of the object `json` in column `name`, or `None` if its fields are columns.
 pub(super) fn convert_object(
     name: &str,
@@ -21,7 +24,8 @@ pub(super) fn convert_object(
     if declared_type != Some("string")
         && let Some(elements) = read_typed_array(json)
         && (declared_type.is_some()
-            || has_vector_name(name)
+            || name == "vector"
+            || has_vector_name(name) && elements.len() >= NAMED_ELEMENT_COUNT_MIN
             || options.vector_columns.iter().any(|vector_name| vector_name == name)
             || elements.len() >= LONG_DIMENSION_COUNT_MIN && json.contains('.'))
     {

@@ -199,7 +199,9 @@ impl Scan<'_> {
             column.kinds.check_values(column_name, stable_type, number_form, row_noun)?;
             // An array type would prevent the detection of vectors in a later file.
             let has_only_empty_lists = !column.kinds.has_typed_value() && !has_vector_name(name);
-            let file_type = self.get_list_type(name).filter(|_| has_only_empty_lists);
+            let file_type = self
+                .get_list_type(name)
+                .filter(|type_name| has_only_empty_lists && *type_name != "[]float");
             if let (None, Some(type_name)) =
                 (declared_type, column.kinds.infer_required_type().or(file_type))
             {
