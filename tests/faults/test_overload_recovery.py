@@ -24,7 +24,9 @@ CORE_COUNTS = {
     "short_pause_saturates_shared_core_indefinitely.py": 2,
     "short_pause_of_many_nodes_blocks_writes_indefinitely.py": 2,
     "cache_loss_on_slow_links_fails_most_queries.py": 6,
+    "cold_node_with_slow_link_is_not_demoted.py": 4,
 }
+KNOWN_ISSUE_SCRIPTS = ["cold_node_with_slow_link_is_not_demoted.py"]
 
 Result = subprocess.CompletedProcess[str]
 
@@ -68,6 +70,8 @@ def test_overload_ends_with_its_cause(results: dict[str, Future[Result]], script
         pytest.xfail(f"no verdict: it needs root, network namespaces and {CORE_COUNTS[script]} idle cores")
     result = results[script].result()
     assert not re.search(r"^[1-9]\d* wrong answers", result.stdout, re.MULTILINE), result.stdout
+    if script in KNOWN_ISSUE_SCRIPTS and result.returncode == 1:
+        pytest.xfail(result.stdout[-300:])
     if result.returncode > 1 or result.returncode == 1 and BINARY.parent.name == "debug":
         pytest.xfail(f"no verdict, exit status {result.returncode}: {(result.stdout + result.stderr)[-300:]}")
     assert result.returncode == 0, result.stdout + result.stderr

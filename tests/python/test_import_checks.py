@@ -137,3 +137,18 @@ def test_only_an_inferred_integer_type_widens(importer: Importer) -> None:
     ]:
         actual = importer.import_column([{name: 2}, {name: 2.5}], name, *options)
         assert actual == ("float", [2, 2.5, 1])
+
+
+def test_sparse_map_with_a_first_index_is_no_vector(importer: Importer) -> None:
+    rows: Rows = [{"topic_vector": weights} for weights in ({"3": 0.25}, {"0": 0.5})]
+    assert importer.import_column(rows, "topic_vector.0") == ("float", [None, 0.5])
+
+
+def test_shard_of_empty_float_lists_does_not_hide_later_vectors(importer: Importer) -> None:
+    for value in ([], [0.5] * 64):
+        table = pyarrow.table(
+            {"features": pyarrow.array([value], pyarrow.list_(pyarrow.float32()))}
+        )
+        exit_status, messages = importer.run_import(table)
+        assert exit_status == 0, messages
+    assert importer.namespace.schema()["features"].type == "[64]f32"

@@ -92,7 +92,7 @@ mod tests {
         let pause = Duration::from_millis(800);
         delay.record_tick(now);
         for expected in [Duration::ZERO, pause] {
-            now += HEARTBEAT_INTERVAL + pause;
+            now = now + HEARTBEAT_INTERVAL + pause;
             assert_eq!(delay.get_delay(now), pause);
             delay.record_tick(now);
             assert_eq!(delay.get_delay(now), expected);

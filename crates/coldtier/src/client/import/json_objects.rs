@@ -12,7 +12,7 @@ use super::vector_detection::{LONG_DIMENSION_COUNT_MIN, has_vector_name};
 pub(super) const OBJECT_DEPTH_MAX: usize = 128;
 
 /// A sparse map can have the few keys from `"0"` on by chance.
-const NAMED_ELEMENT_COUNT_MIN: usize = 16;
+const NAMED_ELEMENT_COUNT_MIN: usize = 3;
 
 /// Returns the value of the object `json` in column `name`, or `None` if its fields are columns.
 pub(super) fn convert_object(
