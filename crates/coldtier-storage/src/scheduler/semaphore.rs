@@ -16,6 +16,9 @@ struct State {
     queue: FairQueue<Waiter>,
     /// Whether the last permit may exceed the limit, so that a heavy one need not wait for all others.
     may_overcommit: bool,
+    /// The permits of earlier generations are exempt from the limit.
+    generation: u64,
+    exempt_weight: u64,
 }
 
 /// The limit of a semaphore and the total weight of its permits.
@@ -35,6 +38,7 @@ pub(crate) struct Permit {
     semaphore: FairSemaphore,
     weight: u64,
     queue_key: Option<QueueKey>,
+    generation: u64,
 }
 
 impl Usage {
@@ -47,7 +51,9 @@ impl Usage {
 impl FairSemaphore {
     pub(super) fn new(limit: u64) -> Self {
         let usage = Usage { limit, used: 0 };
-        Self(Arc::new(State { usage, queue: FairQueue::new(), may_overcommit: false }.into()))
+        let queue = FairQueue::new();
+        let state = State { usage, queue, may_overcommit: false, generation: 0, exempt_weight: 0 };
+        Self(Arc::new(state.into()))
     }
 
     /// Creates a semaphore that grants any weight while it is below `limit`.
@@ -62,7 +68,12 @@ impl FairSemaphore {
         let mut state = self.0.lock();
         (state.queue.len() == 0 && state.can_grant(weight)).then(|| {
             state.usage.used += weight;
-            Permit { semaphore: self.clone(), weight, queue_key: None }
+            Permit {
+                semaphore: self.clone(),
+                weight,
+                queue_key: None,
+                generation: state.generation,
+            }
         })
     }
 
@@ -75,7 +86,7 @@ impl FairSemaphore {
             let (mut state, waiter) = (self.0.lock(), Waiter { weight, grant });
             let queue_key = Some(state.queue.push(caller, waiter));
             state.dispatch_waiters();
-            Permit { semaphore: self.clone(), weight, queue_key }
+            Permit { semaphore: self.clone(), weight, queue_key, generation: state.generation }
         };
         granted.await.expect("only a grant or the drop of `permit` removes the waiter");
         permit
@@ -85,6 +96,18 @@ impl FairSemaphore {
         let mut state = self.0.lock();
         state.usage.limit = compute_limit(state.usage);
         state.dispatch_waiters();
+    }
+
+    /// Exempts the existing permits from the limit. Requires that none of them is queued.
+    pub(super) fn exempt_permits(&self) {
+        let mut state = self.0.lock();
+        debug_assert_eq!(state.queue.len(), 0);
+        state.generation += 1;
+        state.exempt_weight += std::mem::take(&mut state.usage.used);
+    }
+
+    pub(super) fn get_exempt_weight(&self) -> u64 {
+        self.0.lock().exempt_weight
     }
 
     pub(super) fn get_usage(&self) -> Usage {
@@ -130,7 +153,9 @@ impl Drop for Permit {
         let mut state = self.semaphore.0.lock();
         let was_granted =
             self.queue_key.and_then(|queue_key| state.queue.remove(queue_key)).is_none();
-        if was_granted {
+        if self.generation < state.generation {
+            state.exempt_weight -= self.weight;
+        } else if was_granted {
             state.usage.used -= self.weight;
         }
         state.dispatch_waiters();

@@ -179,6 +179,28 @@ async fn congested_or_hanging_bucket_delays_no_read_of_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn scan_that_precedes_the_limit_blocks_no_read_of_another_tenant() {
+    let fixture = Fixture::new(8 * MIB).await;
+    fixture.store.limit_bandwidth(15);
+    let read_ranges = async |tenant: u64, count: usize, length: u64| {
+        let context = fixture.client.create_context(RequestClass::Foreground);
+        let (context, start) = (RequestContext { tenant, ..context }, Instant::now());
+        let storage = &fixture.client.storage;
+        let reads =
+            (0..count).map(|_| storage.get_object_part(KEY, Some(0..length), None, &context));
+        assert!(join_all(reads).await.iter().all(Result::is_ok));
+        start.elapsed()
+    };
+    let read_later = async {
+        sleep(Duration::from_millis(1500)).await;
+        read_ranges(2, 1, 50_000).await
+    };
+    let (scan_duration, duration) = tokio::join!(read_ranges(1, 20, 4 * MIB), read_later);
+    assert!(scan_duration > Duration::from_secs(5), "the scan took {scan_duration:?}");
+    assert!(duration < Duration::from_millis(500), "the read took {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn loads_end_although_the_objects_exceed_the_memory() {
     let fixture = Fixture::new(24 * MIB).await;
     let cache = fixture.client.create_cache(128 * MIB, None);
