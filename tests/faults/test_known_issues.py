@@ -21,6 +21,9 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
+    "held_replica_misses_writes_after_rollback.py",
+    "write_key_reads_rows_through_filter.py",
+    "overlay_query_fails_while_both_are_written.py --profile=s3",
     "id_lookups_exceed_memory_bound.py",
     "scattered_distinct_exceeds_memory_bound.py",
     "query_of_several_namespaces_exceeds_memory_bound.py",
@@ -44,8 +47,6 @@ TIMED_SCRIPTS = [
     "sdk_write_with_per_call_key_is_refused.py",
     "restore_exceeds_storage_quota.py",
     "sdk_operations_route_is_missing.py",
-    "async_copy_polled_as_vendor_documents_never_finishes.py",
-    "sweep_restarts_copy_with_replace.py",
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
     "copy_on_slow_link_fails_queries.py",
@@ -68,6 +69,8 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "sweep_restarts_copy_with_replace.py",
+    "async_copy_polled_as_vendor_documents_never_finishes.py",
     "former_owner_expires_pin.py",
     "abandoned_writes_under_random_faults.py",
     "sdk_call_loses_its_response.py",

@@ -25,8 +25,9 @@ CORE_COUNTS = {
     "short_pause_of_many_nodes_blocks_writes_indefinitely.py": 2,
     "cache_loss_on_slow_links_fails_most_queries.py": 6,
     "cold_node_with_slow_link_is_not_demoted.py": 4,
+    "slow_connections_shrink_window_on_idle_link.py": 2,
 }
-KNOWN_ISSUE_SCRIPTS = ["cold_node_with_slow_link_is_not_demoted.py"]
+KNOWN_ISSUE_SCRIPTS = ["cold_node_with_slow_link_is_not_demoted.py", "slow_connections_shrink_window_on_idle_link.py"]
 
 Result = subprocess.CompletedProcess[str]
 

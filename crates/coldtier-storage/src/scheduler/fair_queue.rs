@@ -15,7 +15,7 @@ pub(super) const TENANT_INTERVAL: Duration = Duration::from_millis(10);
 /// Determines the position of an item.
 #[derive(Clone, Copy)]
 pub(super) struct Caller {
-    tenant: u64,
+    pub(super) tenant: u64,
     started_at: Instant,
 }
 

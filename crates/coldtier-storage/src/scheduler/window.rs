@@ -150,7 +150,7 @@ impl Window {
         now: Instant,
     ) -> Permit {
         let weight = byte_count.max(WEIGHT_MIN);
-        if let Some(permit) = self.reads.try_acquire(weight) {
+        if let Some(permit) = self.reads.try_acquire_exemptible(weight, caller.tenant) {
             return permit;
         }
         let _waiting = {
@@ -193,15 +193,14 @@ impl Window {
         }
         let target = LIMIT_MIN.max((peak_rate * sample.target_seconds) as u64);
         if state.limit.is_none() && state.slow_interval_count >= ONSET_COUNT {
-            // The reads in flight may be many times the limit, and must not block the other callers.
-            self.reads.exempt_permits();
+            // A scan may already hold many times the limit, and must not block the other tenants.
+            self.reads.exempt_tenants(2 * target);
         }
         let [foreground_bytes, bulk_bytes] =
             [&self.reads, &self.bulk_reads].map(|semaphore| semaphore.get_usage().used);
         // The reads from before a decrease can be so slow that an interval shows few of them.
         let is_sample_valid = |limit: u64| {
-            foreground_bytes + bulk_bytes + self.reads.get_exempt_weight() <= 2 * limit
-                || sample.byte_count >= limit as f64 / 4.0
+            foreground_bytes + bulk_bytes <= 2 * limit || sample.byte_count >= limit as f64 / 4.0
         };
         state.limit = match state.limit {
             _ if now - state.needed_at >= LIMIT_DURATION => None,
