@@ -8,6 +8,8 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [One admission point](admission.md)
 - [NEON kernels](arm.md)
 - [When a head may replace its copy in the backup](backup-ancestry.md)
+- [A backup without a trusted clock](backup-clock.md)
+- [Which store a backup belongs to](backup-source.md)
 - [Backup, promotion and verification](backup.md)
 - [The baseline](baseline.md)
 - [Bounded segments](bounded-segments.md)
@@ -20,6 +22,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Surviving a cache loss](cache-loss.md)
 - [The block cache](cache.md)
 - [Cheap saves](cheap-saves.md)
+- [The audit of checkpoints](checkpoint-audit.md)
 - [Checkpoints](checkpoints.md)
 - [Components and health states of the cluster crate](cluster-components.md)
 - [Fewer bytes in a cold vector query](cluster-refinement.md)
@@ -29,8 +32,10 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The CPU time of a cache loss](cold-read-cpu.md)
 - [The heaviest cold queries, and large namespaces](cold-tail.md)
 - [The commit log is one swapped object](commit-log.md)
+- [Confirmation of every route and SDK](confirmation-of-every-route.md)
 - [Congestion control](congestion-control.md)
 - [Verifying copies without reading each one back](copy-verification.md)
+- [Cosine bounds](cosine-bounds.md)
 - [Aggregates, asynchronous copies and pinning](current-sdk.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
 - [Refusing before the HTTP library](early-refusals.md)
@@ -56,6 +61,8 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Progress and refusals of the group commit](group-commit.md)
 - [Guarding the main job's cost in CI](guard-of-the-main-job.md)
 - [Handover: a deploy without cold queries](handover.md)
+- [Hiding a token's rows](hidden-rows.md)
+- [The holder list](holder-list.md)
 - [How `import` chooses types](import-types.md)
 - [Types that the first write cannot determine](inferred-types.md)
 - [Ingest with the routed vector index](ingest-with-routing.md)
@@ -64,17 +71,24 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Pruning keyword queries in large namespaces](keyword-pruning.md)
 - [Keyword search](keyword-search.md)
 - [Leases: strong reads without a storage request](lease.md)
+- [The life cycle workload of the simulation](lifecycle-simulation.md)
 - [Sending reads at the rate of the link](link-pacing.md)
+- [One window for a congested link](link-window.md)
 - [Placement by load](load-balancing.md)
 - [Load shedding](load-shedding.md)
+- [A node judges its peers by its own delay](local-delay.md)
 - [Recognizing a retry without wall clocks](logical-time-of-retries.md)
+- [The backup continues after the store has lost commits](lost-commits.md)
 - [Membership and placement](membership.md)
 - [One tree of memory budgets](memory-budgets.md)
 - [Bounding a node's memory](memory.md)
 - [Rows without a vector, and namespaces without a segment](missing-vectors-and-segments.md)
 - [The slowest operators](operators.md)
+- [A common state of a base and its overlay](overlay-snapshots.md)
 - [Overlays](overlays.md)
+- [`import` assembles Parquet rows itself](parquet-record-assembly.md)
 - [Past figures](past-figures.md)
+- [Who may parse a pattern](pattern-permit.md)
 - [Regular expressions, globs and substrings](pattern-search.md)
 - [Channels between peers](peer-channels.md)
 - [Cold queries beside LanceDB and Infino](peers.md)
@@ -97,6 +111,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Throttling: stripes in one bucket, a remembered limit and a price by bandwidth](request-limit.md)
 - [The cost of a request outside its plan](request-overhead.md)
 - [Restore points](restore-points.md)
+- [When a checkpoint goes](retention-rule.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
 - [Review of the tests that format version 4 changed](review-of-tests-for-format-version-4.md)
 - [One query on many nodes](scatter.md)

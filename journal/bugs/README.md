@@ -8,12 +8,16 @@ Each entry has a bug's trigger, cause and fix.
 - [An absent name depended on listings](absent-name-needs-listing.md)
 - [The retry of an applied write got a refusal](applied-retry-gets-refusal.md)
 - [A link that was slow in one direction reordered writes](asymmetric-link-reorders-writes.md)
+- [The asynchronous copy was neither ordered, confirmed nor deduplicated](asynchronous-copy-bypasses-write-protocol.md)
 - [A backlog of deletions and branches ended in 503s](backlog-of-branches-reaches-deadline.md)
 - [A backlog of deletions and recreations ended in 503s instead of 429s](backlog-of-recreations-reaches-deadline.md)
 - [A query got a 429 after the throttling had ended](backlog-outlasts-throttling.md)
 - [A backlog refuses some overlapping writes](backlog-refuses-overlapping-writes.md)
 - [A write waited for compaction on its former owner](backpressure-on-former-owner.md)
+- [The backup kept a corrupt head of an idle namespace](backup-keeps-corrupt-head.md)
 - [After a backward clock step, a deploy refused disjoint writes](backward-clock-step-fails-writes-in-deploy.md)
+- [The benchmark sent queries after its window](benchmark-queries-after-its-window.md)
+- [In format version 3, a branch with `as_of` was a retryable 503](branch-as-of-in-format-version-3.md)
 - [Two damaged responses counted as a corrupt branch index](branch-index-damaged-in-transit.md)
 - [The scan after a lost index took 240 ms for each branch](branch-scan-follows-references-serially.md)
 - [A branch shows a write before its source does](branch-shows-write-before-its-source.md)
@@ -34,6 +38,13 @@ Each entry has a bug's trigger, cause and fix.
 - [`code-search sync` crashed if its cache was deleted or damaged](code-search-cache-failure.md)
 - [`code-search` uploaded ignored files from a hook of a linked worktree](code-search-hook-in-linked-worktree.md)
 - [`code-search sync` failed in a git hook of a checkout with a submodule](code-search-submodule-in-git-hook.md)
+- [A cold node with a slow link is demoted late](cold-node-with-slow-link-is-not-demoted.md)
+- [Cold scans block the reads of other tenants](cold-scans-block-other-tenants.md)
+- [A slowdown of the store for 5 s filled a node's link indefinitely](collapse-1-slowdown-fills-link-indefinitely.md)
+- [A cache loss on slow links failed most queries for minutes](collapse-2-cache-loss-on-slow-links.md)
+- [A node with less CPU time than its capacity refused nothing](collapse-3-starved-node-refuses-nothing.md)
+- [Failure detection kept a shared core saturated](collapse-4-failure-detection-saturates-core.md)
+- [Without a disk cache, loads never ended](collapse-5-loads-never-end-in-memory.md)
 - [Collection resumed after a lost branch index without a proof](collection-resumes-without-proof.md)
 - [Column names exceeded the memory bound](column-names-exceed-memory-bound.md)
 - [A large complete patch never committed](complete-patch-never-commits.md)
@@ -70,6 +81,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A member's departure expired the receipts of a node with a wrong clock](departure-expires-receipts.md)
 - [A deploy failed a slow commit](deploy-during-slow-commit.md)
 - [A deploy gave waiting writes 429s](deploy-refuses-waiting-writes.md)
+- [Concurrent overwrites lost their group commit](destructive-writes-lose-group-commit.md)
 - [The glob `**/` was mistranslated beside a brace](directory-wildcard-beside-braces.md)
 - [A bulk write was refused for newer writes to other rows](disjoint-bulk-write-is-overtaken.md)
 - [A distant client was always overtaken](distant-client-is-always-overtaken.md)
@@ -79,12 +91,14 @@ Each entry has a bug's trigger, cause and fix.
 - [A filter on a code index of 0.2.0 missed an identifier in another case](earlier-code-index-missed-another-case.md)
 - [Indexes of an earlier revision missed a prefix and a symbol](earlier-indexes-missed-prefixes-and-symbols.md)
 - [Two filters verify many rows of an index of 0.2.0](earlier-indexes-verify-many-rows.md)
+- [A pause that had ended delayed a later failover](earlier-pause-delays-failover.md)
 - [An evicted node of an earlier release lists only some namespaces (open)](earlier-release-lists-some-namespaces.md)
 - [An eventual query pinned a purged snapshot again](eventual-query-pins-purged-snapshot.md)
 - [On a slow store, an evicted node did not replace stopped members](evicted-node-leaves-slow-cluster-empty.md)
 - [Large writes and many connections exceed the memory bound](exceptions-to-the-memory-bound.md)
 - [An evicted 0.2.0 node stayed ready for reads](excluded-node-stays-ready.md)
 - [A killed export blocked all later ones to a read-only file](export-blocked-by-read-only-partial-file.md)
+- [`export` kept its small pages after a few large rows](export-keeps-small-pages.md)
 - [An export with the `code` tokenizer could not be restored below format version 3](export-refused-before-format-3.md)
 - [An export to an unreadable directory failed](export-to-unreadable-directory.md)
 - [An export widened the permissions of a backup](export-widens-permissions.md)
@@ -115,6 +129,9 @@ Each entry has a bug's trigger, cause and fix.
 - [Queued and forwarded writes outlived their deadline](hang-15-write-deadline.md)
 - [The simulated store refused writes after a full disk](hang-16-simulated-store-full-disk.md)
 - [A partial patch never committed](hang-2-partial-patch.md)
+- [A client that polled only its first `Location` never got a result](hang-20-first-location-never-finishes.md)
+- [The sweep restarted a copy with `replace`](hang-21-sweep-restarts-replacement.md)
+- [One failing namespace blocked the purges of other tenants](hang-22-failing-namespace-blocks-purges.md)
 - [Dead pooled connections failed requests for minutes](hang-3-dead-pooled-connections.md)
 - [Uploads timed out despite their progress](hang-4-slow-upload.md)
 - [Other namespaces' merges held all permits](hang-5-merges-hold-all-permits.md)
@@ -130,6 +147,13 @@ Each entry has a bug's trigger, cause and fix.
 - [Token filters with many identifiers exhausted the memory of several nodes](identifier-filters-exhaust-memory.md)
 - [The prefix `fileNa` missed `filename`](identifier-prefix-required-its-parts.md)
 - [`import` failed on a Parquet field that it was told to skip](import-converts-skipped-field.md)
+- [An encrypted namespace's export was imported unencrypted, without a notice](import-drops-encryption.md)
+- [A Parquet column of only `[]` was imported as missing values](import-drops-typed-empty-lists.md)
+- [The first pass of `import` missed invalid rows](import-first-pass-misses-rows.md)
+- [`import` flattened an object that was a vector or a declared attribute](import-flattens-declared-object.md)
+- [`--skip-column` was ignored inside a list of objects or a map](import-ignores-skipped-field.md)
+- [`import` took a sparse map for a vector, and fixed the type of empty lists too early](import-misjudges-sparse-maps-and-empty-lists.md)
+- [`import` refused two-level Parquet lists](import-misreads-two-level-list.md)
 - [`import` refused, dropped or converted `[]` among scalars](import-of-empty-list-among-scalars.md)
 - [An import of an invalid long row erased the stored row](import-of-invalid-long-row-erases-stored-row.md)
 - [`import` refused a changed type or metric of a Parquet export](import-refuses-changed-type.md)
@@ -137,6 +161,8 @@ Each entry has a bug's trigger, cause and fix.
 - [`import` refused `[null]` among lists of objects](import-refuses-list-of-nulls.md)
 - [`import` refused an export with many sparse attributes](import-refuses-sparse-attributes.md)
 - [`import` rounded an integer in a Parquet decimal with a scale](import-rounds-integral-decimal.md)
+- [`import` rounded a JSON decimal with excess digits](import-rounds-json-decimal.md)
+- [`import` stored unannotated Parquet text as base64, even if it was declared `string`](import-stores-text-as-base64.md)
 - [A source's head grew without bound, and each sweep rewrote it](index-record-grows-with-each-sweep.md)
 - [An interrupted import leaves a part of a row that exceeds one write](interrupted-import-leaves-partial-row.md)
 - [An expired certificate replaced a valid one](invalid-certificate-replaces-valid-one.md)
@@ -146,6 +172,15 @@ Each entry has a bug's trigger, cause and fix.
 - [Many joins throttled the routing map](joins-throttle-the-map.md)
 - [A revocation in a key file with a byte-order mark had no effect](key-file-byte-order-mark.md)
 - [Keyword queries that return fewer rows than in 0.2.0](keyword-rows-that-only-0.2.0-returned.md)
+- [The writes of the Go and Java SDKs were not confirmed](known-1-2-go-and-java-writes-were-unconfirmed.md)
+- [A late repeat of a poll reported a second attempt](known-18-late-poll-reports-second-attempt.md)
+- [A wrong wall clock expired a key, or a new restore point](known-3-wrong-clock-expires-keys-and-restore-points.md)
+- [What a reader or a writer of the bucket, and a token, can still do](known-42-43-46-limits-of-isolation.md)
+- [`read_only` committed but returned a 503 while the key was revoked](known-44-revocation.md)
+- [A tenant could name any encryption key](known-45-tenant-names-any-encryption-key.md)
+- [A write condition's automaton was built again for each row](known-47-condition-pattern-for-each-row.md)
+- [known-5, known-6: one lost or rolled-back record destroyed a branch](known-5-6-single-record-of-a-branch.md)
+- [A namespace's backup stopped until an operator acted](known-7-backup-stops-after-lost-commits.md)
 - [Large requests failed indefinitely if every link lost large packets](large-packets-lost-on-every-link.md)
 - [Large patch loses extended deadline](large-patch-loses-extended-deadline.md)
 - [A large patch got a 429 after it had read or built rows](large-patch-refused-after-its-start.md)
@@ -154,6 +189,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The cold-query test counted a late hedge as a round trip](late-hedge-in-cold-query-test.md)
 - [A late acknowledgement let an abandoned write overwrite a newer one](late-probe-acknowledgement.md)
 - [A late proof replaced the incarnation that a member signs with](late-proof-replaces-signing-incarnation.md)
+- [An abandoned purge removed the restore point of a newer deletion](late-purge-removes-newer-restore-point.md)
 - [A source's head recorded its branch index seconds after the acknowledgement](late-record-of-branch-index.md)
 - [An owner vouched for a write before it had fenced its predecessor](late-swap-hidden-by-second-owner.md)
 - [A cache loss on a throttling store exceeds 600 ms](latency-1-cache-loss-on-throttled-store.md)
@@ -185,14 +221,34 @@ Each entry has a bug's trigger, cause and fix.
 - [A wrong scratch read became durable](loss-20-unverified-scratch-read.md)
 - [A bit that flipped between two nodes became durable](loss-21-bit-flip-between-nodes.md)
 - [A missing head looked like a new namespace](loss-22-missing-head.md)
+- [loss-23: the undo of a branch's reset lost its segments](loss-23-restored-branch.md)
+- [loss-24: a promoted backup lost the segments of a branch that had been reset](loss-24-promoted-branch.md)
+- [loss-25: a namespace that was recovered from its branch lost its segments](loss-25-recovered-from-branch.md)
+- [A deploy or a branch after a rollback stored a wrong head (loss-26)](loss-26-head-delta-after-rollback.md)
+- [A cluster on a copy of the bucket overwrote the original's backup](loss-27-copy-of-a-store-writes-its-backup.md)
+- [A repair reverted intact namespaces to another cluster's backup](loss-28-repair-from-a-foreign-backup.md)
+- [`verify --repair` restored a namespace that was intact by then (loss-29)](loss-29-repair-acts-on-old-verdict.md)
 - [loss-3: operands of the wrong shape were reinterpreted](loss-3-operand-shape.md)
+- [A restore from the backup destroyed the only copy of other snapshots (loss-30)](loss-30-restore-discards-only-copy.md)
+- [The backup omitted a write after an error of the store's clock](loss-31-backup-trusts-store-clock.md)
+- [A promotion failed for good after many branches](loss-32-promotion-times-out.md)
+- [A repair stopped a namespace's backup for a day](loss-33-corrupt-restore-point-stops-backup.md)
+- [Seventeen loads without the option stopped a namespace's backup](loss-34-backup-stops-after-17-loads.md)
+- [The undo of a deletion lacked the writes of its group commit (loss-35)](loss-35-restore-point-lacks-group.md)
+- [Wrong writes that had no restore point (loss-36, known-9)](loss-36-write-without-restore-point.md)
+- [`restore --from-backup --into` replaced an unrelated namespace (loss-37)](loss-37-backup-restore-replaces-other-namespace.md)
+- [A glob from an empty list deleted every row](loss-38-glob-of-empty-list.md)
+- [`import` truncated timestamps, merged their rows, and reported all of them](loss-39-import-truncates-timestamps.md)
 - [loss-4: the glob `**/` matched every string](loss-4-directory-wildcard.md)
+- [An imported DATE missed `Eq`, and `delete_by_filter` deleted a day too many](loss-40-imported-date.md)
 - [loss-5: a tokenizer change reset declared options](loss-5-tokenizer-change.md)
 - [loss-6: a condition beside a filter operation was ignored](loss-6-ignored-condition.md)
 - [An SDK's retry applied twice](loss-7-retry-applies-twice.md)
 - [An abandoned write overwrote a newer one](loss-8-abandoned-write.md)
 - [Pipelined bytes hid a client's close](loss-9-pipelined-close.md)
+- [The restore of a source destroyed the backup of its lost branch](loss-copy-of-a-lost-branch.md)
 - [An incomplete listing hid a branch](loss-incomplete-listing.md)
+- [A segment that `verify --repair` had put back was collected again](loss-repaired-segment-of-a-lost-source.md)
 - [Collection deleted a branch's segments after the store lost its reference](lost-branch-reference.md)
 - [A lost forwarded body blocked writes for a minute](lost-forwarded-body-blocks-writes.md)
 - [After the loss of an index root, the sweep restored no branch reference](lost-index-root-stops-reference-repair.md)
@@ -211,6 +267,8 @@ Each entry has a bug's trigger, cause and fix.
 - [A merge of long filterable values held all of them in memory](merge-of-long-values.md)
 - [On MinIO, a node that pauses within a PUT blocks its key](minio-paused-upload.md)
 - [The head of another namespace was valid](misplaced-head.md)
+- [After the upgrade, a key with a narrower prefix could not name its tenant's encryption key](narrower-prefix-cannot-name-encryption-key.md)
+- [A negated glob from an empty list deleted every row](negated-glob-of-empty-list.md)
 - [`NotEq` counted as two operators](negated-operator-count.md)
 - [A new node misjudged the time of a commit from before its start](new-node-misjudges-earlier-commit.md)
 - [New pins kept the objects of deleted rows](new-pins-keep-erased-rows.md)
@@ -223,7 +281,9 @@ Each entry has a bug's trigger, cause and fix.
 - [An attribute named `Attribute` or `Highlight` could not be ordered by](operator-named-attribute.md)
 - [A query that is nearly orthogonal to all rows reads most of them](orthogonal-query-reads-most-rows.md)
 - [A long outage ended the pin of a branch](outage-ends-pin-of-branch.md)
+- [Overlay queries failed while both namespaces were written](overlay-query-fails-while-both-are-written.md)
 - [A filter refused a long identifier with short parts](overlong-identifier-refused.md)
+- [Ordinary upserts removed the restore point of a wrong patch](overwrites-displace-restore-points.md)
 - [One bit in a Parquet export hid its checksum and its schema](parquet-footer-hides-checksum.md)
 - [Partial faults blocked writes while 0.2.0 members remained](partial-faults-during-an-upgrade.md)
 - [Partial patch repeats never end](partial-patch-repeats-never-end.md)
@@ -247,7 +307,10 @@ Each entry has a bug's trigger, cause and fix.
 - [A purge succeeded while an old cache file held the rows](promise-2-purge-misses-cache-file.md)
 - [With `--validate-reads`, eventual queries failed early in an outage](promise-20-validated-reads-in-an-outage.md)
 - [A small write waited behind bulk writes](promise-21-small-write-behind-bulk.md)
+- [A restore from the backup ignored `--max-format-version` (promise-27)](promise-27-backup-restore-above-format-version.md)
 - [A branch's head kept a row that its source had purged](promise-3-deleted-row-in-branch-head.md)
+- [`replace` from an encrypted source added encryption, and could not be undone (promise-33)](promise-33-replacement-adds-encryption.md)
+- [`import` refused a Parquet file with an empty page](promise-34-empty-parquet-page.md)
 - [A cancelled write left its multipart upload](promise-4-cancelled-upload.md)
 - [Restarts, a pin, or writes under version 1 extended the erasure deadline](promise-5-extended-erasure-deadline.md)
 - [`import` refused exports of small rows or long lines](promise-6-import-refuses-own-export.md)
@@ -275,6 +338,11 @@ Each entry has a bug's trigger, cause and fix.
 - [Refused branch operations made each purge of their source fail](refused-branches-block-purge.md)
 - [A merge leaked its output every 2 s while the store refused swaps](refused-merge-leaks-its-output.md)
 - [The release archive had the binary of an earlier commit](release-archive-has-stale-binary.md)
+- [A backed-up deletion could not be repaired](repair-cannot-restore-deletion.md)
+- [A repair cleared `read_only`, or was refused because of it](repair-clears-read-only.md)
+- [A repair under a disabled key dropped the restore point of a deletion](repair-drops-deletion-point-of-revoked-key.md)
+- [A repair omitted a write that the owner copied meanwhile](repair-races-with-copy-of-cached-head.md)
+- [A repair reverted a backed-up key rotation](repair-reverts-key-rotation.md)
 - [One regular expression exhausted the memory of several nodes](repeated-alternatives-exhaust-memory.md)
 - [The keyed repeat of a metadata update returned a later state](repeated-metadata-update.md)
 - [A restore from the backup was refused, and then applied](repeated-restore-is-refused-while-it-commits.md)
@@ -282,6 +350,8 @@ Each entry has a bug's trigger, cause and fix.
 - [A repeated swap got `unavailable` and applied](repeated-swap-reported-as-unavailable.md)
 - [A node deleted the segment of an applied swap whose head it could not read](repeated-swap-with-unreadable-head.md)
 - [A growing response buffer exceeded the memory bound](response-buffer-growth.md)
+- [A restore on a node with the lost head dropped the writes after a rollback](restore-on-former-owner-drops-later-writes.md)
+- [A restore point kept a deleted row past the erasure deadline](restore-point-outlasts-erasure-deadline.md)
 - [Restored namespace retains itself](restored-namespace-retains-itself.md)
 - [The reservation of results made cold queries queue on an idle node](result-reservation-delays-cold-queries.md)
 - [Results of up to 1,000 rows exceeded the memory bound](results-of-few-large-rows.md)
@@ -297,16 +367,25 @@ Each entry has a bug's trigger, cause and fix.
 - [Reproduction scripts that still fail](scripts-that-still-fail.md)
 - [Some SDKs could not complete a confirmed write](sdk-cannot-follow-challenge.md)
 - [A client without a key got a healthy node evicted](security-1-keyless-control-requests.md)
+- [A deletion let a restore bypass a revoked key, and revert a rotation (security-10)](security-10-restore-bypasses-revoked-key.md)
+- [A purge succeeded, and its rows stayed in the backup](security-11-purge-misses-backup.md)
+- [`code-search sync --base` uploaded an ignored file](security-12-code-search-uploads-ignored-file.md)
+- [Two checkouts with one path shared an overlay](security-13-code-search-shared-overlay.md)
+- [`--instance-credentials` signed with `AWS_ACCESS_KEY_ID`](security-14-instance-credentials.md)
 - [Partial requests without a key held every connection](security-2-keyless-partial-requests.md)
 - [After a refused internal request, its connection answered 404](security-3-refused-internal-request.md)
 - [One key's stalled bodies refused or delayed all other keys](security-4-stalled-bodies.md)
 - [A peer stayed trusted after its authority was removed](security-5-resumed-tls-session.md)
 - [The store's error bodies reached tenants](security-6-store-error-body.md)
 - [`code-search` uploaded files from outside the checkout](security-7-code-search-sync.md)
+- [A token's holder read hidden rows](security-8-token-reads-hidden-rows.md)
+- [A token's pattern stopped a node for all tenants](security-9-token-pattern-blocks-node.md)
+- [A key with only `write` read the metadata](security-write-key-reads-metadata.md)
 - [A token sequence matched across an overlong token](sequence-across-overlong-token.md)
 - [Another node's refusal answered an attempt that had applied](shared-refusal-answers-applied-attempt.md)
 - [A chain of short-lived branches restored no lost reference](short-lived-branches-after-lost-index.md)
 - [A slow condition on few rows refused all writes](slow-condition-on-few-rows.md)
+- [Slow connections shrink the window on an idle link](slow-connections-shrink-window.md)
 - [Slow downloads blocked other namespaces' queries](slow-downloads-block-queries.md)
 - [An idle bucket that answered in 1.2 s counted as an outage](slow-idle-bucket-counts-as-outage.md)
 - [A node with a store latency of 1.8 s joined and was evicted in a cycle](slow-node-rejoins-in-a-cycle.md)
@@ -331,6 +410,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Light throttling refused first writes](throttled-writes-test-depends-on-seed.md)
 - [Throttling restarted the scan after a lost index](throttling-restarts-branch-scan.md)
 - [A store's throttling with status 400 was not retried](throttling-with-status-400.md)
+- [A time selected the wrong snapshot after a repair](time-selection-after-repair.md)
 - [Capitals changed which words a Turkish index of 0.2.0 dropped](turkish-capitals-changed-dropped-words.md)
 - [A Turkish index of 0.2.0 missed `İti`](turkish-stem-of-one-letter.md)
 - [A Turkish stop word in an identifier in capitals misses rows](turkish-stop-word-in-identifier-misses-rows.md)
@@ -375,7 +455,26 @@ Each entry has a bug's trigger, cause and fix.
 - [A fragment boundary inside a token hid its highlight](wrong-28-highlight-of-split-token.md)
 - [wrong-29: a float sum was null after an intermediate overflow](wrong-29-float-sum-overflow.md)
 - [Recall was low through an ordered copy](wrong-3-ordered-copy.md)
+- [A replica answered from a head that the store had lost (wrong-30)](wrong-30-replica-confirms-lost-head.md)
+- [An overlay query returned the text from before an edit](wrong-31-overlay-shows-text-before-edit.md)
+- [Recall was as low as 0.39 for a minority without its dominant factor](wrong-32-recall-of-minority-without-dominant-factor.md)
+- [Recall was 0.56 for a topic that cuts across many main topics](wrong-33-recall-of-second-topic.md)
+- [Recall was 0.72 for a rare topic with an unrelated main topic](wrong-34-recall-of-rare-topic.md)
+- [Recall was 0.79 for a minority with few effective dimensions](wrong-35-recall-of-minority-of-few-dimensions.md)
+- [The recall audit skipped some queries, and clones lost its depth](wrong-36-audit-skips-paths-and-clones-lose-depth.md)
+- [A restore to a time recreated namespaces that were deleted before it (wrong-37)](wrong-37-time-after-deletion.md)
+- [A restore point without its record hid the earlier ones (wrong-38)](wrong-38-restore-point-without-record.md)
+- [Routes ignored `?as_of=`, and `as_of` ignored `min_snapshot_version` (wrong-39)](wrong-39-ignored-parameters.md)
 - [Recall was low among near duplicates](wrong-4-near-duplicates.md)
+- [A confirmed write succeeded without its affected ids](wrong-40-success-without-affected-ids.md)
+- [An applied write ended with `unavailable`](wrong-41-applied-write-reported-as-unavailable.md)
+- [An asynchronous copy that was reported as failed applied later](wrong-42-failed-copy-applies-later.md)
+- [Verification passed a backup that lacked a namespace](wrong-43-verify-passes-incomplete-backup.md)
+- [Matching lines differed from `grep -n`](wrong-44-lines-differ-from-grep.md)
+- [A token's pattern added or replaced highlighted lines](wrong-45-token-pattern-in-highlights.md)
+- [The 0.99 quantile of 20 and 900 was 20](wrong-46-percentile-rank.md)
+- [`import` encoded a nested Parquet map twice](wrong-47-nested-parquet-map.md)
+- [Usage froze after a restore into a new cluster (wrong-48)](wrong-48-usage-freezes.md)
 - [Recall was low in dense groups](wrong-5-dense-groups.md)
 - [`ANN` returned short pages](wrong-6-short-vector-pages.md)
 - [`ANN` pages of one version repeated rows across a merge](wrong-7-pages-across-a-merge.md)
