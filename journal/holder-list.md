@@ -29,4 +29,7 @@ A branch adds at most one GET and one PUT. A collection of segments adds one GET
 
 ## What remains
 
+A lossless store can get a surplus recovered checkpoint, which stays while its branch uses a shared segment: 6 of 2,000 seeds of the simulation ended with one.
+The likely cause is a sweep that imports an entry whose checkpoint was just spilled or removed. It retains no unused segment, and costs a read of that branch in each collection.
+
 A rollback of one whole bucket of several takes both records, while a branch in another bucket survives. `verify --repair` must then run before the source replaces the segment, or have a backup of it.

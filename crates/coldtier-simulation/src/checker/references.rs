@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use coldtier_engine::{CheckpointSummary, NamespaceName};
-use coldtier_storage::keys::parse_object_key;
+use coldtier_storage::keys::{get_holder_list_key, parse_object_key};
 
 use super::Checker;
 
@@ -59,7 +59,17 @@ impl Checker {
                 let page = get_object(key).and_then(|bytes| CheckpointSummary::decode_page(&bytes));
                 page.expect("the pages of a head are stored intact")
             });
-            records.extend(paged.chain(head.inline_checkpoints.clone()).map(|checkpoint| {
+            let checkpoints = Vec::from_iter(paged.chain(head.inline_checkpoints.clone()));
+            // Each listed holder has a checkpoint. The sweep recovers one for an outdated entry too.
+            let list = get_object(&get_holder_list_key(name.as_str()));
+            let mut listed =
+                list.and_then(|b| CheckpointSummary::decode_page(&b)).unwrap_or_default();
+            for checkpoint in &checkpoints {
+                let index = listed.iter().position(|entry| entry.branch == checkpoint.branch);
+                index.map(|index| listed.swap_remove(index));
+            }
+            keys.extend(listed.iter().map(|entry| format!("listed {entry:?} of {name}")));
+            records.extend(checkpoints.into_iter().map(|checkpoint| {
                 BranchRecord {
                     label: format!("{checkpoint:?} of {name}"),
                     source_index,
