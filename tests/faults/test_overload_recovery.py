@@ -26,8 +26,13 @@ CORE_COUNTS = {
     "cache_loss_on_slow_links_fails_most_queries.py": 6,
     "cold_node_with_slow_link_is_not_demoted.py": 4,
     "slow_connections_shrink_window_on_idle_link.py": 2,
+    "cold_scans_block_reads_of_other_tenants.py": 2,
 }
-KNOWN_ISSUE_SCRIPTS = ["cold_node_with_slow_link_is_not_demoted.py", "slow_connections_shrink_window_on_idle_link.py"]
+KNOWN_ISSUE_SCRIPTS = [
+    "cold_node_with_slow_link_is_not_demoted.py",
+    "slow_connections_shrink_window_on_idle_link.py",
+    "cold_scans_block_reads_of_other_tenants.py",
+]
 
 Result = subprocess.CompletedProcess[str]
 

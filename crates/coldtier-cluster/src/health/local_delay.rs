@@ -45,12 +45,14 @@ impl LocalDelay {
     }
 
     pub(super) fn record_tick(&mut self, now: Instant) {
-        self.tick_delays.0.push_back((now, self.compute_overdue_time(now)));
+        let latest_delay = self.compute_overdue_time(now);
+        self.tick_delays.0.push_back((now, latest_delay));
         self.tick_delays.update_maximum(now);
-        // One late tick is a pause that has ended. A lack of CPU time delays several.
+        // One late tick before a punctual one was a pause. A lack of CPU time delays several.
         let mut delays = Vec::from_iter(self.tick_delays.0.iter().map(|&(_, delay)| delay));
         delays.sort();
-        self.tick_delay = delays.iter().rev().nth(1).copied().unwrap_or_default();
+        self.tick_delay =
+            delays.iter().rev().nth(1).map_or(latest_delay, |&delay| delay.max(latest_delay));
         self.ticked_at = Some(now);
         let mut round_trips = Vec::new();
         self.round_trips.retain(|_, samples| {
@@ -91,11 +93,13 @@ mod tests {
         let (mut delay, mut now) = (LocalDelay::default(), Instant::default());
         let pause = Duration::from_millis(800);
         delay.record_tick(now);
-        for expected in [Duration::ZERO, pause] {
-            now = now + HEARTBEAT_INTERVAL + pause;
-            assert_eq!(delay.get_delay(now), pause);
+        let (zero, stall) = (Duration::ZERO, 3 * pause);
+        for (lateness, expected) in
+            [(pause, pause), (zero, zero), (pause, pause), (zero, pause), (stall, stall)]
+        {
+            now = now + HEARTBEAT_INTERVAL + lateness;
             delay.record_tick(now);
-            assert_eq!(delay.get_delay(now), expected);
+            assert_eq!(delay.get_delay(now), limit_delay(expected));
         }
     }
 }
