@@ -8,7 +8,8 @@
 
 **Fix.** The receipt of a confirmed write lasts 120 s, in a head with fewer than 256 receipts.
 
-**Cost.** At most 10 KB in the head of a namespace with frequent confirmed writes.
+**Cost.** At most 10 KB in the head of a namespace with frequent confirmed writes. A trim waits for these receipts, which only a grace period below the default notices.
+So `stored_bytes_after_churn_are_close_to_the_live_bytes` waits up to 120 s longer. Its bound is unchanged.
 
 **Test.** `late_repeat_of_a_poll_gets_the_first_result`.
 

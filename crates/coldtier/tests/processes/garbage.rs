@@ -1,6 +1,7 @@
 //! The stored bytes after churn and garbage collection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_bench::corpus::{DirectorySource, Source, SyntheticSource};
 use coldtier_bench::{Disk, LocalCluster};
@@ -10,10 +11,12 @@ use futures::future::join_all;
 use crate::namespace::Namespace;
 use crate::support::{
     create_client, create_config, create_http_client, list_namespace_objects, reserve_core,
-    wait_until,
+    wait_until, wait_until_delayed,
 };
 
 const STORED_RATIO_MAX: f64 = 1.15;
+/// A trim waits until the receipts of confirmed writes have expired.
+const RECEIPT_LIFETIME: Duration = Duration::from_secs(120);
 
 /// Returns the stored bytes of `namespace`, divided by those of its live vectors and text.
 async fn compute_stored_ratio(cluster: &LocalCluster, namespace: &Namespace) -> f64 {
@@ -28,7 +31,7 @@ async fn wait_until_collected(cluster: &LocalCluster, namespace: &Namespace) {
     namespace.wait_until_settled().await;
     let url = format!("{}/admin/namespaces/{}/inspect", cluster.get_node_urls()[0], namespace.name);
     let http = create_http_client();
-    wait_until("the head has no garbage", async || {
+    wait_until_delayed("the head has no garbage", RECEIPT_LIFETIME, async || {
         let response = http.get(&url).send().await.unwrap();
         let head: serde_json::Value = response.json().await.unwrap();
         head["garbage_count"] == 0 && head["trimmable_bytes"] == 0

@@ -40,8 +40,17 @@ pub(crate) fn create_http_client() -> reqwest::Client {
     reqwest::Client::builder().no_proxy().timeout(WAIT_TIMEOUT).build().unwrap()
 }
 
-pub(crate) async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
+pub(crate) async fn wait_until(description: &str, condition: impl AsyncFnMut() -> bool) {
+    wait_until_delayed(description, Duration::ZERO, condition).await;
+}
+
+/// Like [`wait_until`], for a `condition` that a timer of the product postpones by up to `delay`.
+pub(crate) async fn wait_until_delayed(
+    description: &str,
+    delay: Duration,
+    mut condition: impl AsyncFnMut() -> bool,
+) {
+    let deadline = Instant::now() + delay + WAIT_TIMEOUT;
     while !condition().await {
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         tokio::time::sleep(Duration::from_millis(20)).await;
