@@ -398,6 +398,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A write with sparse attributes exhausted the memory](sparse-attributes.md)
 - [Copies behind deletions bypassed their queue](stale-copies-bypass-their-queue.md)
 - [Large stale writes deadlocked on the memory of parsed bodies](stale-writes-deadlock-on-parsed-bodies.md)
+- [A starting node failed polls](starting-node-fails-polls.md)
 - [`configuracion` misses `configuración` (specified)](stemming-before-folding.md)
 - [An identifier of stop words scanned all text](stop-word-identifier-scans-all-text.md)
 - [A striped copy failed while a larger one ran](striped-copy-waits-until-its-deadline.md)

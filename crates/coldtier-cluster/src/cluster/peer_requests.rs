@@ -25,6 +25,11 @@ impl Cluster {
         (map.epoch > 0).then(|| crate::peer::compute_token_tag(map.secret, claims))
     }
 
+    /// Waits until a starting node can send requests to its peers.
+    pub async fn wait_for_proof(&self) {
+        self.components.proofs.wait_for_proof().await;
+    }
+
     /// Sends `request` at most once, and returns the response of the incarnation of `member`.
     pub async fn send_request(
         &self,

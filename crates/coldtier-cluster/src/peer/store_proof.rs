@@ -58,6 +58,11 @@ impl StoreProofs {
             && *self.client.proven_incarnation.read() != Some(state.identity.incarnation)
     }
 
+    /// Waits until this process can sign requests: it has been a member, or has stored a proof.
+    pub(crate) async fn wait_for_proof(&self) {
+        self.view.wait_until(|_, _| self.client.proven_incarnation.read().is_some()).await;
+    }
+
     /// Returns whether `sender`, which has seen `map_epoch`, appears in this node's store.
     pub(crate) async fn verify_store_access(
         self: &Arc<Self>,

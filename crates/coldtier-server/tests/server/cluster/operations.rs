@@ -279,6 +279,16 @@ async fn starting_node_reads_the_format_version_before_it_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn starting_node_relays_a_poll() {
+    let mut fixture = Fixture::start().await;
+    let path = fixture.start_write(1, build_upsert(1)).await;
+    fixture.cluster.set_storage_fault(3..4, Some(StorageFault::Delay(Duration::from_millis(300))));
+    fixture.cluster.start_nodes(3..4);
+    assert_eq!(fixture.send_poll(3, &path).await.unwrap().status(), StatusCode::OK);
+    assert_eq!(fixture.create_client(2).read_value().await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn unpolled_body_yields_its_memory_only_to_waiting_writes() {
     // Each body takes the budget of its namespace on the entry node, and all of it on the other one.
     let build_write = |id| json!({"deletes": [id]}).to_string() + &" ".repeat(100 << 20);

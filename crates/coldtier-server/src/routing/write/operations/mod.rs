@@ -187,6 +187,8 @@ impl Routing {
                 .then(|| ApiError::new(ErrorKind::UnknownOutcome, message).into_response()))
         };
         if !is_relayed {
+            let deadline = self.runtime.now() + FIRST_MAP_TIMEOUT;
+            let _ = self.runtime.run_until(deadline, self.cluster.wait_for_proof().boxed()).await;
             self.cluster
                 .refresh_map(token.map_epoch, self.runtime.now() + MAP_REFRESH_TIMEOUT)
                 .await;
