@@ -267,6 +267,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A merge of long filterable values held all of them in memory](merge-of-long-values.md)
 - [On MinIO, a node that pauses within a PUT blocks its key](minio-paused-upload.md)
 - [The head of another namespace was valid](misplaced-head.md)
+- [Mixed overload exceeds the memory bound again](mixed-overload-exceeds-memory-bound-again.md)
 - [After the upgrade, a key with a narrower prefix could not name its tenant's encryption key](narrower-prefix-cannot-name-encryption-key.md)
 - [A negated glob from an empty list deleted every row](negated-glob-of-empty-list.md)
 - [`NotEq` counted as two operators](negated-operator-count.md)

@@ -27,6 +27,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
+    "mixed_overload_exceeds_memory_bound.py",
     "held_replica_misses_writes_after_rollback.py",
     "overlay_query_fails_while_both_are_written.py --profile=s3",
     "id_lookups_exceed_memory_bound.py",
@@ -112,7 +113,6 @@ FIXED_SCRIPTS = [
     "recall_is_low_for_mixtures_of_few_features.py --noise --delete-neighbors",
     "backlog_of_recreations_reaches_deadline.py",
     "waiting_uploads_exceed_memory_bound.py",
-    "mixed_overload_exceeds_memory_bound.py",
     "concurrent_results_exceed_memory_bound.py --forwarded",
     "concurrent_results_exceed_memory_bound.py --uneven",
     "concurrent_results_exceed_memory_bound.py --groups",
