@@ -28,6 +28,15 @@ METRICS = {
     "storage_retries_total": "retry_count",
     'storage_requests_total{operation="get"}': "get_count",
     "disk_cache_bytes": "disk_cache_bytes",
+    'storage_throttles_total{operation="get"}': "throttle_count",
+    "storage_overloads_total": "overload_count",
+    "storage_queued_requests": "queued_request_count",
+    "read_fallbacks_total": "fallback_count",
+    "replica_reads_total": "replica_read_count",
+    "process_resident_bytes": "resident_bytes",
+    "members": "member_count",
+    "slow_members": "slow_member_count",
+    "owned_slots": "slot_count",
 }
 
 
