@@ -55,6 +55,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [The fleet on real machines, step by step](fleet-machines.md)
 - [Full scale with the new read path and format](full-scale-version-2.md)
 - [Full scale with format version 4](full-scale-version-4.md)
+- [Full scale with format version 5](full-scale-version-5.md)
 - [What broke at full scale](full-scale.md)
 - [Stored bytes after churn](garbage-collection.md)
 - [Matching lines and Fuzzy](grep-lines-and-fuzzy.md)
