@@ -4,6 +4,7 @@
 //! in production ([`SystemPlatform`]) and in a deterministic simulation (any other [`Platform`]).
 
 mod admission;
+mod attempt_budget;
 mod build_gate;
 mod connect;
 mod connection_budget;
@@ -23,6 +24,7 @@ mod virtual_time;
 pub use admission::{
     Admission, ClientRead, LoadConfig, Overloaded, RequestKind, Ticket, UnitPhase,
 };
+pub use attempt_budget::AttemptBudget;
 pub use connect::hedge_connect;
 pub use connection_budget::{ConnectionBudget, ConnectionPermit, get_descriptor_limit};
 pub use expiring_map::ExpiringMap;

@@ -1,6 +1,7 @@
 //! The handle through which node code uses its [`Platform`].
 
 use std::any::Any;
+use std::ops::Deref;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,9 +12,14 @@ use futures::future::{BoxFuture, FutureExt, RemoteHandle, TryFutureExt};
 use pin_project_lite::pin_project;
 use tokio::sync::oneshot;
 
+use crate::attempt_budget::AttemptBudget;
 use crate::instant::Instant;
 use crate::panics::{Panicked, catch_panic};
 use crate::platform::{BlockingClass, Platform, TaskClass};
+
+/// The node's speculative attempts: a burst of this many, and then a tenth of its successes.
+const BURST_ATTEMPT_COUNT: f64 = 256.0;
+const ATTEMPTS_PER_SUCCESS: f64 = 0.1;
 
 pub(crate) type BoxedOutput = Box<dyn Any + Send>;
 pub(crate) type BoxedFunction = Box<dyn FnOnce() -> BoxedOutput + Send>;
@@ -68,12 +74,31 @@ impl<F: Future> Future for RunUntil<'_, F> {
 
 /// A shared handle to a [`Platform`].
 #[derive(Clone)]
-pub struct Runtime(pub(crate) Arc<dyn Platform>);
+pub struct Runtime(pub(crate) Arc<SharedState<dyn Platform>>);
+
+pub(crate) struct SharedState<P: ?Sized> {
+    attempt_budget: AttemptBudget,
+    platform: P,
+}
+
+impl Deref for SharedState<dyn Platform> {
+    type Target = dyn Platform;
+
+    fn deref(&self) -> &dyn Platform {
+        &self.platform
+    }
+}
 
 impl Runtime {
     /// Wraps `platform`.
     pub fn new(platform: impl Platform) -> Self {
-        Self(Arc::new(platform))
+        let attempt_budget = AttemptBudget::new(BURST_ATTEMPT_COUNT, ATTEMPTS_PER_SUCCESS);
+        Self(Arc::new(SharedState { attempt_budget, platform }))
+    }
+
+    /// Returns the node's budget for repeated connects, fallbacks and checks of peers and buckets.
+    pub fn get_attempt_budget(&self) -> &AttemptBudget {
+        &self.0.attempt_budget
     }
 
     /// Reads a monotonic clock that counts suspension.

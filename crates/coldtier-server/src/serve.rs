@@ -199,8 +199,11 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     let limits =
         ConnectionLimits::new(get_descriptor_limit(), memory_limits.get_reservable_bytes());
     // Until here, connections are refused, which tells peers at once that the node is down.
-    let transport =
-        Arc::new(HttpTransport::new(tls.as_ref().map(|tls| &tls.client), limits.outbound_count));
+    let transport = Arc::new(HttpTransport::new(
+        &runtime,
+        tls.as_ref().map(|tls| &tls.client),
+        limits.outbound_count,
+    ));
     let node = Node::start(config, runtime.clone(), backend, transport);
     let engine = Arc::downgrade(node.get_engine());
     start_governor(engine, args.memory_cache_size.as_u64(), purge_freed_memory)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
+use coldtier_storage::keys::SLOT_COUNT;
 
 use super::Cluster;
 use super::components::Components;
@@ -48,6 +49,17 @@ impl Cluster {
         let term = state.get_term(key_slot);
         let is_leased = state.leases.is_leased(term, self.components.runtime.now());
         state.leases.get_activation(term).filter(|_| is_leased)
+    }
+
+    /// Returns the key slots that have a [`Self::get_activation_time`], in ascending order.
+    pub fn list_leased_slots(&self) -> Vec<u16> {
+        let state = self.components.view.read_state();
+        let indexes = state.leases.list_leased_slots(self.components.runtime.now());
+        let key_slots =
+            indexes.flat_map(|index| (index..SLOT_COUNT).step_by(state.map.slots.len()));
+        let mut key_slots = Vec::from_iter(key_slots.map(|slot| slot as u16));
+        key_slots.sort_unstable();
+        key_slots
     }
 
     /// Like [`Self::get_activation_time`], but returns when the previous owner stopped accepting

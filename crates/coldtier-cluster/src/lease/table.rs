@@ -210,6 +210,12 @@ impl LeaseTable {
             && state.activates_at <= now
     }
 
+    /// Returns the slot indexes of the leased terms, in ascending order.
+    pub(crate) fn list_leased_slots(&self, now: Instant) -> impl Iterator<Item = usize> {
+        let terms = self.current.keys().filter(move |&&term| self.is_leased(term, now));
+        terms.map(|term| term.slot_index)
+    }
+
     /// If `term` is leased, blocks its release until [`Self::return_permit`] and returns true.
     pub(crate) fn acquire_permit(&mut self, term: OwnershipTerm, now: Instant) -> bool {
         let is_leased = self.is_leased(term, now);

@@ -48,6 +48,7 @@ impl MapSync {
             let sent_at = self.runtime.now();
             let (result, now) = (self.try_read_map(false).await, self.runtime.now());
             if result.is_ok() {
+                self.runtime.get_attempt_budget().record_success();
                 let seconds = (now - sent_at).as_secs_f32();
                 self.view.write_state().delays.add_sample(SlowResource::StoreLink, seconds, now);
             }

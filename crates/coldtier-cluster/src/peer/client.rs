@@ -84,6 +84,7 @@ impl SigningClient {
                 "the response from {address} is damaged, or not from a node of this cluster"
             )));
         }
+        self.runtime.get_attempt_budget().record_success();
         for hop_by_hop_header in [header::CONNECTION, header::TRANSFER_ENCODING, SIGNATURE_HEADER] {
             response.headers_mut().remove(hop_by_hop_header);
         }

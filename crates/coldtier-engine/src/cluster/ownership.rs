@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use coldtier_runtime::Instant;
+use coldtier_storage::keys::SLOT_COUNT;
 
 use crate::{OwnershipError, Result};
 
@@ -12,6 +13,11 @@ use crate::{OwnershipError, Result};
 pub trait Ownership: Send + Sync {
     /// Returns when the ownership term of `slot` was activated, if it is active and leased at this instant.
     fn get_activation_time(&self, slot: u16) -> Option<Instant>;
+
+    /// Returns the slots that have a [`Self::get_activation_time`], in ascending order.
+    fn list_leased_slots(&self) -> Vec<u16> {
+        (0..SLOT_COUNT as u16).filter(|&slot| self.get_activation_time(slot).is_some()).collect()
+    }
 
     /// Like [`Self::get_activation_time`], but returns a time by which every write that an earlier
     /// ownership term has committed had arrived.

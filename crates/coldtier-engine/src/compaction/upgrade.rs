@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
-use coldtier_storage::keys;
 
 use super::Compactor;
 use crate::NamespaceName;
@@ -134,9 +133,7 @@ impl Compactor {
     }
 
     pub(crate) fn get_upgrade_progress(&self) -> UpgradeProgress {
-        let is_owned = |slot| self.ownership.get_activation_time(slot).is_some();
-        let owned_slots =
-            Vec::from_iter((0..keys::SLOT_COUNT as u16).filter(|&slot| is_owned(slot)));
+        let owned_slots = self.ownership.list_leased_slots();
         let backlog = self.upgrade_backlog.lock();
         let is_unchecked = |slot: &&u16| backlog.checked_slots.get(slot) != Some(&true);
         let upgrades = (backlog.upgrades.iter())

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use coldtier_runtime::hedge_connect;
+use coldtier_runtime::{Runtime, hedge_connect};
 use http::Uri;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
@@ -44,7 +44,7 @@ pub(super) fn is_connection_lost(stream: &Weak<Mutex<TcpStream>>) -> bool {
 /// A connection that closes normally keeps its local port for 60 s. From 14,000 such ports to one
 /// peer on, each `connect` call searches for milliseconds. So the pool keeps every connection until
 /// its idle timeout, and a close is a reset. See `journal/load-shedding.md`.
-pub(super) fn create_connector(counter: Arc<ConnectionCounter>) -> Connector {
+pub(super) fn create_connector(runtime: Runtime, counter: Arc<ConnectionCounter>) -> Connector {
     let mut connector = HttpConnector::new();
     connector.enforce_http(false);
     connector.set_nodelay(true);
@@ -55,8 +55,9 @@ pub(super) fn create_connector(counter: Arc<ConnectionCounter>) -> Connector {
     #[cfg(target_os = "linux")]
     connector.set_tcp_user_timeout(Some(KEEPALIVE_INTERVAL * (KEEPALIVE_PROBE_COUNT + 1)));
     let connector = service_fn(move |uri: Uri| {
-        let connector = connector.clone();
-        hedge_connect(move || connector.clone().oneshot(uri.clone()))
+        let (connector, runtime) = (connector.clone(), runtime.clone());
+        let connect = move || connector.clone().oneshot(uri.clone());
+        async move { hedge_connect(runtime.get_attempt_budget(), connect).await }
     });
     Connector::new(connector.map_err(BoxError::from).map_response(
         move |stream: TokioIo<TcpStream>| {

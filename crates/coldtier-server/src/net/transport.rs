@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coldtier_cluster::{CONTROL_PATH, ControlToken, PeerTransport, TransportError};
-use coldtier_runtime::{ConnectionBudget, RequestKind};
+use coldtier_runtime::{ConnectionBudget, RequestKind, Runtime};
 use http::uri::{PathAndQuery, Scheme};
 use http::{HeaderValue, Request, Response, Uri, header};
 use http_body_util::BodyExt;
@@ -53,7 +53,12 @@ pub(crate) struct HttpTransport {
 
 impl HttpTransport {
     /// Sends plain HTTP if `tls` is `None`. Half of `connection_count` may be idle.
-    pub(crate) fn new(tls: Option<&ClientConfig>, connection_count: usize) -> Self {
+    pub(crate) fn new(
+        runtime: &Runtime,
+        tls: Option<&ClientConfig>,
+        connection_count: usize,
+    ) -> Self {
+        let create_connector = |counter| create_connector(runtime.clone(), counter);
         let forwarding_tls =
             tls.cloned().unwrap_or_else(|| create_client_config(RootCertStore::empty()));
         let counter = Arc::<ConnectionCounter>::default();
@@ -186,6 +191,7 @@ fn describe_error(mut error: &dyn Error) -> String {
 
 #[cfg(test)]
 mod tests {
+    use coldtier_runtime::VirtualPlatform;
     use std::convert::Infallible;
     use std::sync::atomic::{AtomicBool, Ordering};
     use std::time::Duration;
@@ -218,7 +224,8 @@ mod tests {
                 tokio::spawn(http1::Builder::new().serve_connection(stream, service.clone()));
             }
         });
-        let transport = HttpTransport::new(None, 8 * REQUEST_COUNT);
+        let transport =
+            HttpTransport::new(&Runtime::new(VirtualPlatform::new(0)), None, 8 * REQUEST_COUNT);
         let requests = (0..REQUEST_COUNT).map(|_| transport.send(&address, Request::default()));
         try_join_all(requests).await.unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -229,7 +236,7 @@ mod tests {
     async fn abandoned_membership_message_keeps_its_connection() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let transport = HttpTransport::new(None, 8);
+        let transport = HttpTransport::new(&Runtime::new(VirtualPlatform::new(0)), None, 8);
         let request = Request::post(CONTROL_PATH).body(Bytes::new()).unwrap();
         let receive_request = async {
             let mut stream = listener.accept().await.unwrap().0;
@@ -265,7 +272,7 @@ mod tests {
                 tokio::spawn(http1::Builder::new().serve_connection(stream, service));
             }
         });
-        let transport = HttpTransport::new(None, 8);
+        let transport = HttpTransport::new(&Runtime::new(VirtualPlatform::new(0)), None, 8);
         let send_request = async |path, timeout| {
             let request = Request::post(path).body(Bytes::new()).unwrap();
             matches!(

@@ -69,6 +69,10 @@ impl Ownership for ClusterOwnership {
         self.cluster.get_activation_time(slot)
     }
 
+    fn list_leased_slots(&self) -> Vec<u16> {
+        self.cluster.list_leased_slots()
+    }
+
     fn get_succession_time(&self, slot: u16) -> Option<Instant> {
         self.cluster.get_succession_time(slot)
     }

@@ -44,7 +44,7 @@ async fn run_with_tls_node(
     let args = ApiKeyArgs { api_keys_file: Some(key_file.path().into()) };
     let mut config = NodeConfig::new(&address.to_string());
     config.api_keys = args.load_keys(address.ip(), &runtime).unwrap();
-    let transport = Arc::new(HttpTransport::new(None, CONNECTION_LIMIT));
+    let transport = Arc::new(HttpTransport::new(&runtime, None, CONNECTION_LIMIT));
     let node = Node::start(config, runtime.clone(), Arc::new(MemoryBackend::default()), transport);
     let (router, control_router) =
         (node.get_router(), build_control_router(node.get_cluster().clone()));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{Request as ServerRequest, State};
 use coldtier_cluster::SIGNATURE_HEADER;
-use coldtier_runtime::{Runtime, SystemPlatform};
+use coldtier_runtime::{Runtime, SystemPlatform, VirtualPlatform};
 use futures::future::try_join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -61,7 +61,11 @@ fn start_peers(tls: Option<&TlsConfig>) -> (Sender, Listener<Router>) {
     let router = Router::new().fallback(handle_request).with_state(events.clone());
     let server_tls = tls.map(|tls| tls.server.clone());
     let listener = Listener::start(socket, &runtime, router, Router::new(), server_tls, 4096);
-    let transport = HttpTransport::new(tls.map(|tls| &tls.client), 4096);
+    let transport = HttpTransport::new(
+        &Runtime::new(VirtualPlatform::new(0)),
+        tls.map(|tls| &tls.client),
+        4096,
+    );
     (Sender { transport, address, events }, listener)
 }
 
@@ -223,8 +227,11 @@ async fn peer_without_channels_is_asked_for_one_only_once() {
     let router = (Router::new().route("/internal/channel", axum::routing::get(count_upgrade)))
         .fallback(async || "answered");
     tokio::spawn(axum::serve(listener, router).into_future());
-    let sender =
-        Sender { transport: HttpTransport::new(None, 64), address, events: Arc::default() };
+    let sender = Sender {
+        transport: HttpTransport::new(&Runtime::new(VirtualPlatform::new(0)), None, 64),
+        address,
+        events: Arc::default(),
+    };
     for _ in 0..100 {
         assert_eq!(sender.send_request("/internal/echo", "").await.unwrap().body(), "answered");
     }

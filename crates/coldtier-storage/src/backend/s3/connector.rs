@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coldtier_runtime::hedge_connect;
+use coldtier_runtime::{AttemptBudget, hedge_connect};
 use futures::FutureExt;
 use http::Uri;
 use http::uri::Scheme;
@@ -82,15 +82,17 @@ pub(super) fn create_connector(
 fn add_hedging<C: Send + 'static>(connector: Connector<C>) -> Connector<C> {
     let permits = Arc::new(Semaphore::new(PENDING_CONNECT_COUNT_MAX));
     let is_congested = Arc::new(AtomicBool::new(false));
+    let budget = Arc::new(AttemptBudget::new(64.0, 0.5));
     Connector::new(service_fn(move |uri: Uri| {
         let (connector, permits, is_congested) =
             (connector.clone(), permits.clone(), is_congested.clone());
+        let budget = budget.clone();
         let connect = move || connector.clone().oneshot(uri.clone()).boxed();
         async move {
             let (_permit, started_at) = (permits.acquire().await, Instant::now());
             let attempts = match is_congested.load(Ordering::Relaxed) {
                 true => connect(),
-                false => hedge_connect(connect).boxed(),
+                false => hedge_connect(&budget, connect).boxed(),
             };
             let result = timeout(CONNECT_TIMEOUT, attempts).await;
             is_congested.store(started_at.elapsed() > CONGESTED_DURATION, Ordering::Relaxed);
