@@ -84,8 +84,10 @@ pub struct RequestCounters {
     activity_nanos: [AtomicU64; Activity::Compute as usize + 1],
     is_exempt: AtomicBool,
     is_admitted: AtomicBool,
-    /// Whether the windows have admitted the caller, from its first read on.
-    pub(crate) has_passed_windows: OnceLock<bool>,
+    /// The bytes of the reads that have come to the windows.
+    pub(crate) requested_bytes: AtomicU64,
+    /// Whether each lane of the windows has admitted the caller, from its first read there on.
+    pub(crate) has_passed_windows: [OnceLock<bool>; 4],
     /// Whether the windows admit the caller behind a longer queue than others.
     pub(crate) is_preferred: AtomicBool,
     pub(crate) first_request_at: OnceLock<Instant>,

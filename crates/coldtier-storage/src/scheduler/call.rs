@@ -12,7 +12,7 @@ use super::congestion::INTERVAL;
 use super::fair_queue::Caller;
 use super::limiter::{Permits, RequestLimiter};
 use super::transfer::{Progress, Transfer, wait_for_expiry};
-use super::window::Window;
+use super::window::{Lane, Window};
 use super::{BucketClient, Outcome, PACING_DURATION, Permit, Scheduler, policy};
 use crate::backend::{BodySink, Operation, Request};
 use crate::{BackendError, RequestClass, RequestContext};
@@ -92,8 +92,20 @@ impl<'a> Call<'a> {
                     .record_foreground_read(tenant, self.created_at);
                 let byte_count = policy::estimate_bytes(&self.operation);
                 let _pending_bytes = self.scheduler.pending_bytes.try_acquire(byte_count);
-                let _permits = self.acquire_window_permits().await?;
-                self.send_until_outage().await
+                let (lane, permits) = self.acquire_window_permits().await?;
+                // A scan's first reads are as slow as its others, and must not block their lane.
+                let release_permits = async {
+                    while lane == Lane::Scan || !Lane::is_scan(self.context) {
+                        self.runtime.sleep(INTERVAL).await;
+                    }
+                    drop(permits);
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    outcome = self.send_until_outage() => outcome,
+                    never = release_permits => never,
+                }
             }
             _ if matches!(self.operation, Operation::List { .. }) => self.send_until_outage().await,
             _ if policy::is_swap(&self.operation) => self.send_swap().await,
@@ -106,12 +118,12 @@ impl<'a> Call<'a> {
     }
 
     /// Waits for the windows of a read, or refuses a new query. A conditional read usually has no body.
-    async fn acquire_window_permits(&self) -> Result<Vec<Permit>, BackendError> {
+    async fn acquire_window_permits(&self) -> Result<(Lane, Vec<Permit>), BackendError> {
         let Self { scheduler, runtime, context, created_at, .. } = *self;
         let byte_count = match &self.operation {
             Operation::Get { range: Some(range), .. } => range.end - range.start,
             Operation::Get { if_none_match: None, .. } => scheduler.pacer.get_whole_object_bytes(),
-            _ => return Ok(Vec::new()),
+            _ => return Ok((Lane::Query, Vec::new())),
         };
         let iter_windows = || scheduler.congestion.iter_windows(self.bucket_index);
         let refuse_read = || {
@@ -119,12 +131,12 @@ impl<'a> Call<'a> {
             BackendError::Throttled
         };
         // The reads of a first round may start on several threads, and share one decision.
-        let mut is_new = false;
-        let is_admitted = *context.counters.has_passed_windows.get_or_init(|| {
+        let (lane, mut is_new) = (Lane::assign_read(context, byte_count), false);
+        let is_admitted = *context.counters.has_passed_windows[lane as usize].get_or_init(|| {
             is_new = context.class == RequestClass::Foreground;
             let has_backlog = |window: &Window| {
                 window.is_limited()
-                    && window.check_backlog(context, scheduler.is_busy(), created_at)
+                    && window.check_backlog(lane, context, scheduler.is_busy(), created_at)
             };
             !(is_new && context.is_sheddable && iter_windows().any(has_backlog))
         });
@@ -135,14 +147,11 @@ impl<'a> Call<'a> {
         let mut acquire = pin!(async {
             let mut permits = Vec::new();
             for window in iter_windows() {
-                if context.class == RequestClass::Bulk {
-                    permits.push(window.acquire_bulk_permit(byte_count, caller).await);
-                    continue;
-                }
-                permits
-                    .push(window.acquire_permit(byte_count, caller, is_new, runtime.now()).await);
+                permits.push(
+                    window.acquire_permit(lane, byte_count, caller, is_new, runtime.now()).await,
+                );
                 if is_new {
-                    window.record_query_start(runtime.now());
+                    window.record_query_start(lane, runtime.now());
                 }
             }
             permits
@@ -152,7 +161,7 @@ impl<'a> Call<'a> {
             scheduler.congestion.update_windows(runtime.now());
             let deadline = context.deadline.min(runtime.now() + INTERVAL);
             match runtime.run_until(deadline, &mut acquire).await {
-                Ok(permits) => return Ok(permits),
+                Ok(permits) => return Ok((lane, permits)),
                 Err(_) if deadline == context.deadline => return Err(refuse_read()),
                 Err(_) => {}
             }
@@ -274,6 +283,7 @@ impl<'a> Call<'a> {
         if is_foreground
             && !iter_windows().any(Window::is_limited)
             && let Some(rate) = self.scheduler.get_link_rate(PACING_DURATION)
+            && !iter_windows().any(Window::has_slow_connections)
         {
             self.scheduler.pacer.wait_for_link(&self.operation, self.context, rate).await;
         }

@@ -15,7 +15,7 @@ use super::window::Window;
 /// The windows are adjusted at this interval, which is about one read under a limit.
 pub(super) const INTERVAL: Duration = Duration::from_millis(200);
 /// A tenth of what S3 gives one request, so that only a queue explains a lower rate.
-const BYTES_PER_SECOND_MIN: f64 = 2.5e6;
+pub(super) const BYTES_PER_SECOND_MIN: f64 = 2.5e6;
 /// A part of a body may also wait this long for the parts of other bodies.
 const TOLERATED_SECONDS: f64 = 0.04;
 /// The limit allows no more time for a longer body.
@@ -23,6 +23,16 @@ const TYPICAL_BODY_BYTES: u64 = 512 << 10;
 /// One of several buckets may be this much slower than the others, so that a full link limits only
 /// the node's window.
 const BUCKET_TOLERANCE_FACTOR: f64 = 2.0;
+
+/// A part of a body that has arrived.
+pub(super) struct Part {
+    pub(super) byte_count: u64,
+    pub(super) end_offset: u64,
+    /// The time from the request to the start of the body, from then on, and from the previous part on.
+    pub(super) latency: Duration,
+    pub(super) age: Duration,
+    pub(super) interval: Duration,
+}
 
 /// The bodies of one interval.
 #[derive(Clone, Copy, Default)]
@@ -32,14 +42,27 @@ pub(super) struct Sample {
     pub(super) slowness: f64,
     /// The mean duration of a read whose body has just the tolerated age.
     pub(super) target_seconds: f64,
+    /// The seconds that a body takes for each byte after its first part. Unlike the slowness, it does
+    /// not depend on the lengths of the bodies.
+    pub(super) pace: Option<f64>,
+}
+
+/// The sums behind a [`Sample`], weighted by bytes.
+#[derive(Clone, Default)]
+struct Sums {
+    byte_count: f64,
+    slowness: f64,
+    target_seconds: f64,
+    paced_bytes: f64,
+    paced_seconds: f64,
 }
 
 pub(super) struct CongestionController {
     node: Window,
     /// Empty if there is one bucket, whose window is the node's.
     buckets: Vec<Window>,
-    /// The start of the interval, and each bucket's sums in it, weighted by bytes.
-    interval: Mutex<(Instant, Vec<Sample>)>,
+    /// The start of the interval, and each bucket's sums in it.
+    interval: Mutex<(Instant, Vec<Sums>)>,
 }
 
 impl CongestionController {
@@ -48,7 +71,7 @@ impl CongestionController {
         Self {
             node: Window::new(),
             buckets: (0..window_count).map(|_| Window::new()).collect(),
-            interval: Mutex::new((now, vec![Sample::default(); bucket_count])),
+            interval: Mutex::new((now, vec![Sums::default(); bucket_count])),
         }
     }
 
@@ -62,15 +85,8 @@ impl CongestionController {
         self.buckets.iter().chain([&self.node]).map(Window::count_queued).sum()
     }
 
-    /// Records a part of `byte_count` bytes that ends `offset` bytes into a body. The body began
-    /// `latency` after its request, and has the given `age`.
-    pub(super) fn record_part(
-        &self,
-        bucket_index: usize,
-        (byte_count, offset): (u64, u64),
-        (latency, age): (Duration, Duration),
-        now: Instant,
-    ) {
+    pub(super) fn record_part(&self, bucket_index: usize, part: Part, now: Instant) {
+        let Part { byte_count, end_offset: offset, latency, age, interval } = part;
         self.update_windows(now);
         let compute_age_max = |offset| TOLERATED_SECONDS + offset as f64 / BYTES_PER_SECOND_MIN;
         // The mean byte arrives after half of its body's duration.
@@ -79,6 +95,10 @@ impl CongestionController {
         sums.byte_count += weight;
         sums.slowness += weight * age.as_secs_f64() / compute_age_max(offset);
         sums.target_seconds += weight * (latency.as_secs_f64() + body_seconds);
+        if offset > byte_count {
+            sums.paced_bytes += weight;
+            sums.paced_seconds += interval.as_secs_f64();
+        }
     }
 
     /// Adjusts the windows if the interval has ended.
@@ -101,13 +121,14 @@ impl CongestionController {
     }
 }
 
-impl Sample {
-    fn compute_means(self) -> Self {
+impl Sums {
+    fn compute_means(self) -> Sample {
         let weight = self.byte_count.max(1.0);
-        Self {
+        Sample {
+            byte_count: self.byte_count,
             slowness: self.slowness / weight,
             target_seconds: self.target_seconds / weight,
-            ..self
+            pace: (self.paced_seconds > 0.0).then(|| self.paced_seconds / self.paced_bytes),
         }
     }
 }
@@ -121,13 +142,15 @@ fn combine_samples(mut samples: Vec<Sample>) -> Sample {
     if samples.len() < required_count {
         return Sample { byte_count, ..Sample::default() };
     }
-    let mut find_median = |get_value: fn(&Sample) -> f64| {
-        samples.sort_by(|left, right| get_value(left).total_cmp(&get_value(right)));
-        get_value(&samples[(samples.len() - 1) / 2])
+    let find_median = |get_value: fn(&Sample) -> Option<f64>| {
+        let mut values = Vec::from_iter(samples.iter().filter_map(get_value));
+        values.sort_by(f64::total_cmp);
+        values.get(values.len().saturating_sub(1) / 2).copied()
     };
     Sample {
         byte_count,
-        slowness: find_median(|sample| sample.slowness),
-        target_seconds: find_median(|sample| sample.target_seconds),
+        slowness: find_median(|sample| Some(sample.slowness)).unwrap_or_default(),
+        target_seconds: find_median(|sample| Some(sample.target_seconds)).unwrap_or_default(),
+        pace: find_median(|sample| sample.pace),
     }
 }

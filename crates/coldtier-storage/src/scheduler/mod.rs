@@ -42,6 +42,7 @@ mod request_limit;
 mod semaphore;
 mod transfer;
 mod window;
+mod window_limit;
 
 use std::sync::Arc;
 use std::time::Duration;

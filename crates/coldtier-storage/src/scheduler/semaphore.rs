@@ -1,6 +1,5 @@
 //! A weighted semaphore with an adjustable limit, and a fair queue.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,9 +16,6 @@ struct State {
     queue: FairQueue<Waiter>,
     /// Whether the last permit may exceed the limit, so that a heavy one need not wait for all others.
     may_overcommit: bool,
-    /// The weights of the permits that can be exempted, by tenant and sequence number.
-    tenant_permits: BTreeMap<(u64, u64), u64>,
-    next_sequence: u64,
 }
 
 /// The limit of a semaphore and the total weight of its permits.
@@ -39,7 +35,6 @@ pub(crate) struct Permit {
     semaphore: FairSemaphore,
     weight: u64,
     queue_key: Option<QueueKey>,
-    tenant_key: Option<(u64, u64)>,
 }
 
 impl Usage {
@@ -52,8 +47,7 @@ impl Usage {
 impl FairSemaphore {
     pub(super) fn new(limit: u64) -> Self {
         let usage = Usage { limit, used: 0 };
-        let (queue, tenant_permits) = (FairQueue::new(), BTreeMap::new());
-        let state = State { usage, queue, may_overcommit: false, tenant_permits, next_sequence: 0 };
+        let state = State { usage, queue: FairQueue::new(), may_overcommit: false };
         Self(Arc::new(state.into()))
     }
 
@@ -69,31 +63,8 @@ impl FairSemaphore {
         let mut state = self.0.lock();
         (state.queue.len() == 0 && state.can_grant(weight)).then(|| {
             state.usage.used += weight;
-            Permit { semaphore: self.clone(), weight, queue_key: None, tenant_key: None }
+            Permit { semaphore: self.clone(), weight, queue_key: None }
         })
-    }
-
-    /// Like [`Self::try_acquire`], for a permit that [`Self::exempt_tenants`] can exempt.
-    pub(super) fn try_acquire_exemptible(&self, weight: u64, tenant: u64) -> Option<Permit> {
-        let mut permit = self.try_acquire(weight)?;
-        let mut state = self.0.lock();
-        let tenant_key = (tenant, state.next_sequence);
-        state.next_sequence += 1;
-        state.tenant_permits.insert(tenant_key, weight);
-        permit.tenant_key = Some(tenant_key);
-        Some(permit)
-    }
-
-    /// Stops counting the current permits of each tenant that holds over `weight_max`.
-    pub(super) fn exempt_tenants(&self, weight_max: u64) {
-        let State { usage, tenant_permits, .. } = &mut *self.0.lock();
-        let mut totals = BTreeMap::<u64, u64>::new();
-        for (&(tenant, _), weight) in tenant_permits.iter() {
-            *totals.entry(tenant).or_default() += weight;
-        }
-        totals.retain(|_, total| *total > weight_max);
-        tenant_permits.retain(|(tenant, _), _| !totals.contains_key(tenant));
-        usage.used -= totals.values().sum::<u64>();
     }
 
     pub(super) async fn acquire(&self, weight: u64, caller: Caller) -> Permit {
@@ -105,7 +76,7 @@ impl FairSemaphore {
             let (mut state, waiter) = (self.0.lock(), Waiter { weight, grant });
             let queue_key = Some(state.queue.push(caller, waiter));
             state.dispatch_waiters();
-            Permit { semaphore: self.clone(), weight, queue_key, tenant_key: None }
+            Permit { semaphore: self.clone(), weight, queue_key }
         };
         granted.await.expect("only a grant or the drop of `permit` removes the waiter");
         permit
@@ -160,9 +131,7 @@ impl Drop for Permit {
         let mut state = self.semaphore.0.lock();
         let was_granted =
             self.queue_key.and_then(|queue_key| state.queue.remove(queue_key)).is_none();
-        let is_exempt =
-            self.tenant_key.is_some_and(|key| state.tenant_permits.remove(&key).is_none());
-        if was_granted && !is_exempt {
+        if was_granted {
             state.usage.used -= self.weight;
         }
         state.dispatch_waiters();

@@ -9,6 +9,7 @@ use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
 use super::BucketClient;
+use super::congestion::Part;
 use crate::backend::{BodySink, Operation, Response};
 
 /// The state that all attempts of one request share.
@@ -185,9 +186,14 @@ impl BodySink for Transfer {
         let offset = self.start_offset + body.length;
         body.length += part.len() as u64;
         let (bucket, start) = (&self.progress.bucket, body.started_at.unwrap_or(now));
-        let (lengths, durations) =
-            ((part.len() as u64, body.length), (start - self.sent_at, now - start));
-        bucket.congestion.record_part(bucket.index, lengths, durations, now);
+        let part_record = Part {
+            byte_count: part.len() as u64,
+            end_offset: body.length,
+            latency: start - self.sent_at,
+            age: now - start,
+            interval: now - previous_arrival,
+        };
+        bucket.congestion.record_part(bucket.index, part_record, now);
         let Some(shared) = &self.progress.shared_body else {
             return body.bytes.extend_from_slice(part);
         };

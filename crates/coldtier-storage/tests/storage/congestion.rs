@@ -155,11 +155,11 @@ async fn loads_of_a_busy_node_leave_half_of_a_limited_link_to_queries() {
 }
 
 /// The count and the length of the GETs in each round of a cold query.
-const QUERY_ROUNDS: [(u64, u64); 3] = [(1, 300_000), (4, 150_000), (10, 10_000)];
+pub(crate) const QUERY_ROUNDS: [(u64, u64); 3] = [(1, 300_000), (4, 150_000), (10, 10_000)];
 const QUERY_BYTES: f64 = 1e6;
 
 /// Returns the result and the duration of `rounds` for `tenant`.
-async fn time_rounds(
+pub(crate) async fn time_rounds(
     client: &Client,
     tenant: u64,
     rounds: &[(u64, u64)],
@@ -176,7 +176,7 @@ async fn time_rounds(
 }
 
 /// Sends `rate` cold queries a second for `seconds`, to `clients` in turn.
-async fn send_cold_queries(
+pub(crate) async fn send_cold_queries(
     clients: &[Client],
     rate: u32,
     seconds: u32,

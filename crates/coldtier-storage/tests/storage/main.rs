@@ -25,3 +25,4 @@ mod support;
 mod throttling;
 mod upload;
 mod verify;
+mod window;

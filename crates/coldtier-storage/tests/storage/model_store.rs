@@ -41,6 +41,7 @@ pub(crate) struct ModelStore {
     script: Mutex<Script>,
     requests: Mutex<Vec<Request>>,
     link: Mutex<Option<Arc<SharedLink>>>,
+    connection_rate: Mutex<f64>,
 }
 
 impl ModelStore {
@@ -51,6 +52,7 @@ impl ModelStore {
             script,
             requests: Mutex::default(),
             link: Mutex::default(),
+            connection_rate: BYTES_PER_SECOND.into(),
         })
     }
 
@@ -82,13 +84,19 @@ impl ModelStore {
         *self.link.lock() = Some(SharedLink::new(megabytes_per_second));
     }
 
+    /// Limits each response to `megabytes_per_second`.
+    pub(crate) fn limit_connections(&self, megabytes_per_second: f64) {
+        *self.connection_rate.lock() = megabytes_per_second * 1e6;
+    }
+
     async fn transfer_body(&self, body: &[u8], object_length: u64, sink: &dyn BodySink) {
         sink.start_body(body.len() as u64, object_length);
         let mut time = Instant::now();
         for part in body.chunks(PART_LENGTH) {
             let (link, length) = (self.link.lock().clone(), part.len() as u64);
             let link_time = link.map_or(time, |link| link.reserve_transfer(length, time));
-            time = link_time.max(time + Duration::from_secs_f64(length as f64 / BYTES_PER_SECOND));
+            let seconds = length as f64 / *self.connection_rate.lock();
+            time = link_time.max(time + Duration::from_secs_f64(seconds));
             tokio::time::sleep_until(time).await;
             sink.write_part(part);
         }
