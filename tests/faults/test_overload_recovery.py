@@ -30,7 +30,6 @@ CORE_COUNTS = {
 }
 KNOWN_ISSUE_SCRIPTS = [
     "cold_node_with_slow_link_is_not_demoted.py",
-    "slow_connections_shrink_window_on_idle_link.py",
     "cold_scans_block_reads_of_other_tenants.py",
 ]
 
