@@ -22,7 +22,7 @@ mod thread_priority;
 mod virtual_time;
 
 pub use admission::{
-    Admission, ClientRead, LoadConfig, Overloaded, RequestKind, Ticket, UnitPhase,
+    Admission, ClientRead, LoadConfig, Overloaded, RequestKind, TaskGroup, TaskLevel, Ticket,
 };
 pub use attempt_budget::AttemptBudget;
 pub use connect::hedge_connect;

@@ -3,18 +3,24 @@
 //! The budgets may grant all memory but the minimum of the caches, and none of them sees allocator
 //! fragmentation or the buffers of HTTP libraries. So the governor measures the resident size, and
 //! the caches get what everything else leaves. See `journal/memory.md`.
+//!
+//! Its thread polls, and may be late. So a request whose reservation could reach the bound reclaims
+//! memory itself, before it allocates.
 
 use std::io;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coldtier_engine::Engine;
-use coldtier_runtime::MemoryLimits;
+use coldtier_runtime::{MemoryBudgets, MemoryLimits};
+use parking_lot::Mutex;
 
 /// Memory is reclaimed this far above the configured cache size. The rest absorbs the allocations between two polls.
 const HIGH_WATERMARK_BYTES: u64 = 320 << 20;
 /// Reclaiming stops, and the caches grow, at this overhead.
 const LOW_WATERMARK_BYTES: u64 = 256 << 20;
+/// A request reclaims memory if its reservation would exceed this overhead.
+const DIRECT_RECLAIM_BYTES: u64 = 416 << 20;
 /// The next poll precedes the time at which this rate of allocation would reach the bound.
 const BYTES_PER_MILLISECOND_MAX: u64 = 8 << 20;
 /// The resident memory of one more thread in each concurrent build.
@@ -31,24 +37,18 @@ pub(crate) fn limit_build_threads(thread_count: usize, configured_bytes: u64) ->
 /// Starts a thread that runs until `engine` is dropped, or not at all on a system without `/proc`.
 pub(crate) fn start_governor(
     engine: Weak<Engine>,
+    budgets: &MemoryBudgets,
     configured_bytes: u64,
     purge_freed_memory: fn(),
 ) -> io::Result<()> {
+    let limit = CacheLimit { configured_bytes, current_bytes: configured_bytes }.into();
+    let governor = Arc::new(Governor { engine, limit, purge_freed_memory });
+    let request_governor = governor.clone();
+    budgets.set_reclaimer(move |byte_count| _ = request_governor.prepare_allocation(byte_count));
     let run_governor = move || {
-        let mut limit = CacheLimit { configured_bytes, current_bytes: configured_bytes };
         let mut was_constrained = false;
         loop {
-            let (engine, mut resident_bytes) = (engine.upgrade()?, read_resident_bytes()?);
-            if limit.is_above_high_watermark(resident_bytes) {
-                purge_freed_memory();
-                resident_bytes = read_resident_bytes()?;
-                limit.fit_to_usage(resident_bytes, engine.get_cached_bytes());
-                engine.resize_caches(limit.current_bytes);
-                purge_freed_memory();
-            } else {
-                limit.grow_into_free_memory(resident_bytes, engine.get_cached_bytes());
-                engine.resize_caches(limit.current_bytes);
-            }
+            let (limit, resident_bytes) = governor.poll_memory()?;
             if limit.is_constrained() != was_constrained {
                 was_constrained = limit.is_constrained();
                 // The kernel refills the purged parts of huge pages, which the allocator does not
@@ -56,12 +56,55 @@ pub(crate) fn start_governor(
                 #[cfg(target_os = "linux")]
                 rustix::thread::disable_transparent_huge_pages(limit.is_constrained()).ok();
             }
-            drop(engine);
             std::thread::sleep(limit.compute_poll_interval(resident_bytes));
         }
     };
     let builder = std::thread::Builder::new().name("memory-governor".into());
     builder.spawn::<_, Option<()>>(run_governor).map(drop)
+}
+
+/// Its methods return `None` if the engine has been dropped, or the system has no `/proc`.
+struct Governor {
+    engine: Weak<Engine>,
+    limit: Mutex<CacheLimit>,
+    purge_freed_memory: fn(),
+}
+
+impl Governor {
+    /// Resizes the caches, and returns their limit and the resident size.
+    fn poll_memory(&self) -> Option<(CacheLimit, u64)> {
+        let (engine, mut resident_bytes) = (self.engine.upgrade()?, read_resident_bytes()?);
+        if self.get_limit().is_above_high_watermark(resident_bytes) {
+            resident_bytes = self.reclaim_memory()?;
+        } else {
+            let cached_bytes = engine.get_cached_bytes();
+            self.limit.lock().grow_into_free_memory(resident_bytes, cached_bytes);
+            engine.resize_caches(self.get_limit().current_bytes);
+        }
+        Some((self.get_limit(), resident_bytes))
+    }
+
+    fn prepare_allocation(&self, byte_count: u64) -> Option<()> {
+        if self.get_limit().needs_direct_reclaim(read_resident_bytes()?, byte_count) {
+            self.reclaim_memory()?;
+        }
+        Some(())
+    }
+
+    /// Returns the resident size before the caches have shrunk.
+    fn reclaim_memory(&self) -> Option<u64> {
+        (self.purge_freed_memory)();
+        let (engine, resident_bytes) = (self.engine.upgrade()?, read_resident_bytes()?);
+        let cached_bytes = engine.get_cached_bytes();
+        self.limit.lock().fit_to_usage(resident_bytes, cached_bytes);
+        engine.resize_caches(self.get_limit().current_bytes);
+        (self.purge_freed_memory)();
+        Some(resident_bytes)
+    }
+
+    fn get_limit(&self) -> CacheLimit {
+        *self.limit.lock()
+    }
 }
 
 /// Returns the resident memory of this process, or `None` on a system without `/proc`.
@@ -72,6 +115,7 @@ pub(crate) fn read_resident_bytes() -> Option<u64> {
 }
 
 /// The bytes that heads and blocks may use together: an eighth to all of `configured_bytes`.
+#[derive(Clone, Copy)]
 struct CacheLimit {
     configured_bytes: u64,
     current_bytes: u64,
@@ -80,6 +124,13 @@ struct CacheLimit {
 impl CacheLimit {
     fn is_above_high_watermark(&self, resident_bytes: u64) -> bool {
         resident_bytes.saturating_sub(HIGH_WATERMARK_BYTES) > self.configured_bytes
+    }
+
+    /// Below the low watermark there is nothing to reclaim.
+    fn needs_direct_reclaim(&self, resident_bytes: u64, requested_bytes: u64) -> bool {
+        let overhead_bytes = resident_bytes.saturating_sub(self.configured_bytes);
+        overhead_bytes > LOW_WATERMARK_BYTES
+            && overhead_bytes.saturating_add(requested_bytes) > DIRECT_RECLAIM_BYTES
     }
 
     fn compute_poll_interval(&self, resident_bytes: u64) -> Duration {
@@ -125,6 +176,19 @@ mod tests {
             assert_eq!(limit.is_constrained(), is_constrained);
             assert_eq!(limit_build_threads(12, configured_bytes), thread_count);
             assert_eq!(limit_build_threads(1, configured_bytes), 1);
+        }
+    }
+
+    #[test]
+    fn request_reclaims_only_if_its_reservation_approaches_the_bound() {
+        let limit = CacheLimit { configured_bytes: 256 * MIB, current_bytes: 256 * MIB };
+        for (resident_mib, requested_mib, expected) in
+            [(500, 400, false), (590, 64, false), (590, 128, true), (680, 8, true)]
+        {
+            assert_eq!(
+                limit.needs_direct_reclaim(resident_mib * MIB, requested_mib * MIB),
+                expected
+            );
         }
     }
 

@@ -250,6 +250,11 @@ impl Node {
         &self.routing.scatter.metrics
     }
 
+    /// Returns the node's memory budgets.
+    pub(crate) fn get_memory_budgets(&self) -> &MemoryBudgets {
+        self.routing.replicator.admission.get_memory_budgets()
+    }
+
     /// Returns the number of snapshots that this node holds for queries of several namespaces.
     pub fn count_sessions(&self) -> usize {
         self.routing.sessions.count_sessions()

@@ -206,8 +206,13 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
     ));
     let node = Node::start(config, runtime.clone(), backend, transport);
     let engine = Arc::downgrade(node.get_engine());
-    start_governor(engine, args.memory_cache_size.as_u64(), purge_freed_memory)
-        .map_err(ServeError::Process)?;
+    start_governor(
+        engine,
+        node.get_memory_budgets(),
+        args.memory_cache_size.as_u64(),
+        purge_freed_memory,
+    )
+    .map_err(ServeError::Process)?;
     let socket = socket.listen(LISTEN_BACKLOG).and_then(|socket| socket.into_std());
     let control_router = build_control_router(node.get_cluster().clone());
     let mut listener = Listener::start(

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use coldtier_index::model::{Filter, PatternPermit, QueryRequest, Value};
+use coldtier_index::model::{Filter, PatternPermit, QueryRequest, Schema, Value};
 use coldtier_index::query::{BoundRequest, HiddenRows};
 
-use crate::query::parsing::run_parser;
+use crate::query::cost::is_binding_expensive;
+use crate::query::parsing::{create_cancellation_check, run_parser};
 use crate::{
     Consistency, Engine, EngineError, HeldSnapshot, NamespaceMetadata, NamespaceName, QueryOutcome,
     ReadStatistics, RecallRequest, RecallSample, Result, ScatteredHead, UnitWorker,
@@ -66,6 +67,19 @@ impl Engine {
         parse: impl Fn(&PatternPermit) -> T + Send + 'static,
     ) -> T {
         run_parser(&self.environment.runtime, is_expensive, parse).await
+    }
+
+    /// Binds `request` to `schema`. Dropping the future stops that after the current subquery.
+    pub async fn bind_request(
+        &self,
+        schema: Arc<Schema>,
+        request: Arc<QueryRequest>,
+    ) -> Result<BoundRequest> {
+        let (_caller, check_cancellation) = create_cancellation_check();
+        let is_expensive = is_binding_expensive(&request);
+        let bind =
+            move |permit: &_| BoundRequest::bind(&schema, &request, permit, &check_cancellation);
+        Ok(run_parser(&self.environment.runtime, is_expensive, bind).await?)
     }
 
     /// Binds the `filter` of the rows of `held` that a query must treat as deleted.

@@ -9,7 +9,7 @@ use coldtier_runtime::Instant;
 
 use super::QueryService;
 use super::cost::is_binding_expensive;
-use super::parsing::run_parser;
+use super::parsing::{create_cancellation_check, run_parser};
 use crate::head::{Contents, StoredHead};
 use crate::unit::UnitRule;
 use crate::unit::scan::{count_scan_parts, is_divisible};
@@ -53,9 +53,11 @@ impl QueryService {
         let (request, part_bytes) = (request.clone(), self.config.scan_part_bytes);
         let is_expensive = is_binding_expensive(&request);
         let (name, stored, rule) = (name.clone(), stored.clone(), head.rule);
+        let (_caller, check_cancellation) = create_cancellation_check();
         let prepare = move |permit: &_| -> Result<_> {
             let contents = stored.head.get_contents(&name)?;
-            let bound = BoundRequest::bind(&contents.schema, &request, permit, || Ok(()))?;
+            let bound =
+                BoundRequest::bind(&contents.schema, &request, permit, &check_cancellation)?;
             let part_counts = match is_divisible(&request) {
                 true => count_scan_parts(contents, rule, bound.get_request(), part_bytes, permit),
                 false => BTreeMap::new(),

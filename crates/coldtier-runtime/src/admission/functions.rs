@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::loads::SLOW_FUNCTION_TIME_MIN;
 use super::{Admission, Overloaded, RequestKind, SLOW_TENANT_KEY_MASK, Ticket};
@@ -21,9 +22,16 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
 /// API key, which the key's other tenants pass.
 const UNMEASURED_TENANT_KEY_MASK: u64 = 1 << 62;
 
+/// The permit of a function, and its part of the window of its [`TaskGroup`](super::TaskGroup).
+pub(super) struct FunctionPermit {
+    permit: Permit,
+    window_permit: Option<OwnedSemaphorePermit>,
+}
+
 /// What a function holds until it returns, even if its request ends meanwhile.
 struct RunningFunction {
     permit: Permit,
+    _window_permit: Option<OwnedSemaphorePermit>,
     cpu_clock: Option<CpuClock>,
 }
 
@@ -38,11 +46,12 @@ impl Ticket {
             return Ok(());
         }
         let burst_timeout = self.state.lock().burst_timeout;
+        let window_permit = self.enter_function_window().await;
         loop {
             let (queue, holder) = self.select_function_queue();
             let permit = self.acquire_with_burst(queue, holder, 1, || burst_timeout).await?;
             if self.is_valid_permit(&permit) {
-                self.state.lock().next_function = Some(permit);
+                self.state.lock().next_function = Some(FunctionPermit { permit, window_permit });
                 return Ok(());
             }
         }
@@ -51,7 +60,11 @@ impl Ticket {
     /// Runs a foreground `function`. A pool cannot preempt it, so it gets a thread of low priority if
     /// its tenant is heavy or slow, or if its kind has half of the foreground threads.
     async fn run_function(self: Arc<Self>, function: BoxedFunction) -> BoxedOutput {
-        let mut reserved = self.state.lock().next_function.take();
+        let reserved = self.state.lock().next_function.take();
+        let (mut reserved, window_permit) = match reserved {
+            Some(FunctionPermit { permit, window_permit }) => (Some(permit), window_permit),
+            None => (None, self.enter_function_window().await),
+        };
         let permit = loop {
             let mut permit =
                 reserved.take().unwrap_or_else(|| self.enqueue_in(self.select_function_queue()));
@@ -81,25 +94,31 @@ impl Ticket {
             }
             (RequestKind::Read, _) => (BlockingClass::ThrottledRead, function),
         };
-        self.run_with_permit(class, permit, function).await
+        self.run_with_permit(class, FunctionPermit { permit, window_permit }, function).await
+    }
+
+    async fn enter_function_window(&self) -> Option<OwnedSemaphorePermit> {
+        Some(self.task_group.as_ref()?.0.enter_function_window().await)
     }
 
     /// Runs a `function` of a write whose time grows with the stored rows. It takes no thread that
     /// other writes need.
     async fn run_write_scan(self: Arc<Self>, function: BoxedFunction) -> BoxedOutput {
         let permit = self.acquire_in_order(&self.admission.write_scans, 1).await;
+        let permit = FunctionPermit { permit, window_permit: None };
         self.run_with_permit(BlockingClass::WriteScan, permit, function).await
     }
 
     async fn run_with_permit(
         self: Arc<Self>,
         class: BlockingClass,
-        permit: Permit,
+        FunctionPermit { permit, window_permit }: FunctionPermit,
         function: BoxedFunction,
     ) -> BoxedOutput {
         let Admission { runtime, read_functions, .. } = &*self.admission;
         let mut is_measured = Arc::ptr_eq(permit.get_queue(), read_functions);
-        let running = Arc::new(Mutex::new(Some(RunningFunction { permit, cpu_clock: None })));
+        let running = RunningFunction { permit, _window_permit: window_permit, cpu_clock: None };
+        let running = Arc::new(Mutex::new(Some(running)));
         let (ticket, shared) = (self.clone(), running.clone());
         let charge_function = move || {
             let admission = &ticket.admission;
@@ -125,7 +144,8 @@ impl Ticket {
     /// tenants. If it gets none, it makes [`Self::run_handler`] fail as soon as another tenant waits.
     fn demote_slow_function(&self, running: &SharedFunction) -> bool {
         let (tenant, mut running) = (self.get_holder().tenant, running.lock());
-        let Some(RunningFunction { permit, cpu_clock: Some(read_clock) }) = &mut *running else {
+        let Some(RunningFunction { permit, cpu_clock: Some(read_clock), .. }) = &mut *running
+        else {
             return false;
         };
         let cpu_time = read_clock();

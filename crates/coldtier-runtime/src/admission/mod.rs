@@ -38,6 +38,7 @@ mod loads;
 mod read_limit;
 mod retry_budget;
 mod shedding;
+mod task_group;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -55,7 +56,10 @@ pub use self::loads::{LoadConfig, RequestKind};
 use self::retry_budget::RetryBudgets;
 pub use self::shedding::ClientRead;
 use self::shedding::SheddingState;
-pub use self::ticket::{Overloaded, Ticket, UnitPhase};
+use self::task_group::TaskGroups;
+pub use self::task_group::{TaskGroup, TaskLevel};
+pub use self::ticket::{Overloaded, Ticket};
+use crate::instant::Instant;
 use crate::memory::{Budget, MemoryBudgets};
 use crate::platform::{READ_FUNCTIONS_PER_CORE, WRITE_FUNCTIONS_PER_CORE};
 use crate::queue::{FairQueue, Holder};
@@ -88,13 +92,15 @@ pub struct Admission {
     /// [`Budget::Queries`] grants it only a tenant's share.
     oversized_query_bytes: u64,
     oversized_queries: Arc<FairQueue>,
-    /// The same for [`Budget::Units`].
+    /// The same for [`Budget::Sessions`] and [`Budget::Units`].
+    oversized_sessions: Arc<FairQueue>,
     oversized_units: Arc<FairQueue>,
     loads: Mutex<LoadTable>,
     executor_delay: ExecutorDelay,
     shedding: Mutex<SheddingState>,
     retry_budgets: RetryBudgets,
     ticket_count: AtomicU64,
+    task_groups: TaskGroups,
 }
 
 impl Admission {
@@ -116,6 +122,7 @@ impl Admission {
             write_scans: create_queue("a scan thread", WRITE_FUNCTIONS_PER_CORE),
             oversized_query_bytes: memory[Budget::Queries].get_capacity() / 4 * 3,
             oversized_queries: FairQueue::new("query memory", 1, 1),
+            oversized_sessions: FairQueue::new("query memory", 1, 1),
             oversized_units: FairQueue::new("query memory", 1, 1),
             memory,
             loads: LoadTable::new(config).into(),
@@ -123,6 +130,7 @@ impl Admission {
             shedding: Mutex::new(SheddingState::new(config.core_count)),
             retry_budgets: RetryBudgets::new(config.core_count),
             ticket_count: AtomicU64::new(0),
+            task_groups: TaskGroups::default(),
         })
     }
 
@@ -136,31 +144,21 @@ impl Admission {
         kind: RequestKind,
         timeout: Duration,
     ) -> Arc<Ticket> {
-        Arc::new(self.create_ticket(holder.into(), kind, timeout))
-    }
-
-    /// Returns the ticket of one task of a scattered query. It never waits for memory that a
-    /// coordinator holds.
-    pub fn issue_unit_ticket(
-        self: &Arc<Self>,
-        holder: Holder,
-        phase: UnitPhase,
-        timeout: Duration,
-    ) -> Arc<Ticket> {
-        Arc::new(self.create_ticket(holder, RequestKind::Read, timeout).with_unit_phase(phase))
+        Arc::new(self.create_ticket(holder.into(), kind, self.runtime.now() + timeout))
     }
 
     fn create_ticket(
         self: &Arc<Self>,
         mut holder: Holder,
         kind: RequestKind,
-        timeout: Duration,
+        deadline: Instant,
     ) -> Ticket {
         let (number, now) = (self.ticket_count.fetch_add(1, Ordering::Relaxed), self.runtime.now());
+        let api_key = holder.api_key;
         if self.is_slow_tenant(kind, holder.tenant) {
             holder.api_key ^= SLOW_TENANT_KEY_MASK;
         }
-        let ticket = Ticket::new(self.clone(), number, holder, kind, now + timeout);
+        let ticket = Ticket::new(self.clone(), number, (holder, api_key), kind, deadline);
         if kind == RequestKind::Read && self.is_in_failover(now) {
             ticket.allow_burst();
         }
@@ -206,8 +204,8 @@ impl Admission {
 
     /// Returns the memory that queries have reserved.
     pub fn get_reserved_bytes(&self) -> u64 {
-        self.memory[Budget::Queries].get_held_amount()
-            + self.memory[Budget::Units].get_held_amount()
+        let budgets = [Budget::Queries, Budget::Sessions, Budget::Units];
+        budgets.into_iter().map(|budget| self.memory[budget].get_held_amount()).sum()
     }
 
     /// Returns whether the waiters of `queue` are reads that lack only a core.

@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Admission, RequestKind};
+use super::functions::FunctionPermit;
+use super::{Admission, RequestKind, TaskGroup, TaskLevel};
 use crate::instant::Instant;
 use crate::memory::Budget;
 use crate::queue::{
@@ -66,24 +67,17 @@ impl Overloaded {
     pub const ROUTING: Self = Self { resource_name: "routing" };
 }
 
-/// The position of a task in its scattered query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum UnitPhase {
-    /// The task may be refused.
-    First,
-    /// The unit has answered an earlier task of the query, whose work a refusal would waste.
-    Continued,
-}
-
 /// The deadline and the resources of one request on one node.
 pub struct Ticket {
     pub(super) admission: Arc<Admission>,
     /// Orders requests by their arrival.
     pub(super) number: u64,
     holder: Holder,
+    /// The client's key. That of `holder` differs if the tenant is slow.
+    api_key: u64,
     pub(super) kind: RequestKind,
-    /// `None` unless this is a task of a scattered query.
-    unit_phase: Option<UnitPhase>,
+    /// `None` unless this is a task of a query.
+    pub(super) task_group: Option<(Arc<TaskGroup>, TaskLevel)>,
     deadline: Instant,
     pub(super) state: Mutex<TicketState>,
 }
@@ -104,7 +98,7 @@ pub(super) struct TicketState {
     /// While the request has this permit, `memory` is a whole share.
     oversized_query: Option<Permit>,
     /// The permit of the next function on a thread pool.
-    pub(super) next_function: Option<Permit>,
+    pub(super) next_function: Option<FunctionPermit>,
     /// The read must release its thread, and is refused.
     pub(super) preemption: Option<Overloaded>,
 }
@@ -122,7 +116,7 @@ impl Ticket {
     pub(super) fn new(
         admission: Arc<Admission>,
         number: u64,
-        holder: Holder,
+        (holder, api_key): (Holder, u64),
         kind: RequestKind,
         deadline: Instant,
     ) -> Self {
@@ -130,15 +124,21 @@ impl Ticket {
             admission,
             number,
             holder,
+            api_key,
             kind,
-            unit_phase: None,
+            task_group: None,
             deadline,
             state: Mutex::default(),
         }
     }
 
-    pub(super) fn with_unit_phase(self, phase: UnitPhase) -> Self {
-        Self { unit_phase: Some(phase), ..self }
+    pub(super) fn with_task_group(self, group: Arc<TaskGroup>, level: TaskLevel) -> Self {
+        Self { task_group: Some((group, level)), ..self }
+    }
+
+    /// Returns the group of the tasks of query `id`, which inherit this request's key and deadline.
+    pub fn join_task_group(&self, id: u64) -> Arc<TaskGroup> {
+        self.admission.join_task_group(id, self.api_key, self.deadline)
     }
 
     /// Returns the CPU time of the request's finished polls and functions.
@@ -334,6 +334,14 @@ impl Ticket {
         poll_fn(|context| self.charge_function(|| work.as_mut().poll(context)).0).await
     }
 
+    /// Runs `work` with this ticket, inside a handler that is charged for its polls.
+    pub fn scope_work<F: Future>(
+        self: &Arc<Self>,
+        work: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        CURRENT_SCHEDULER.scope(self.clone(), work)
+    }
+
     async fn reserve_memory(
         &self,
         byte_count: u64,
@@ -344,6 +352,7 @@ impl Ticket {
             return Ok(());
         }
         let previous = self.state.lock().memory.take();
+        let held_bytes = previous.as_ref().map_or(0, |memory| memory.0);
         let memory = match previous {
             Some(memory) if memory.0 >= byte_count => memory,
             memory if self.kind == RequestKind::Write => {
@@ -371,11 +380,15 @@ impl Ticket {
         self.state.lock().memory = Some(memory);
         // The holder of this permit waits for no further memory, so it cannot deadlock.
         if self.kind == RequestKind::Read && byte_count > self.admission.oversized_query_bytes {
-            let Admission { oversized_queries, oversized_units, .. } = &*self.admission;
-            let queue = if self.unit_phase.is_some() { oversized_units } else { oversized_queries };
+            let queue = match self.task_group {
+                None => &self.admission.oversized_queries,
+                Some((_, TaskLevel::Session)) => &self.admission.oversized_sessions,
+                Some((_, TaskLevel::Unit)) => &self.admission.oversized_units,
+            };
             let permit = self.acquire_in_order(queue, 1).await;
             self.state.lock().oversized_query = Some(permit);
         }
+        self.admission.memory.prepare_allocation(byte_count.saturating_sub(held_bytes));
         Ok(())
     }
 
@@ -386,9 +399,31 @@ impl Ticket {
         amount: u64,
         get_burst_timeout: impl Fn() -> Duration,
     ) -> Result<Permit, Overloaded> {
-        if self.unit_phase == Some(UnitPhase::Continued) {
-            return Ok(self.acquire_in_order(queue, amount).await);
-        }
+        let Some((group, _)) = &self.task_group else {
+            return self.acquire_as_new_request(queue, holder, amount, get_burst_timeout).await;
+        };
+        let mut permit = tokio::select! {
+            biased;
+            () = group.wait_for_admission(queue.resource_name) => {
+                let phase = RequestPhase::Started { ticket_number: self.number };
+                queue.enqueue_request(&self.admission.runtime, holder, amount, phase)
+            }
+            // Boxing keeps a request small that has no group.
+            result = async {
+                Box::pin(self.acquire_as_new_request(queue, holder, amount, get_burst_timeout)).await
+            } => result.inspect(|_| group.admit_to_resource(queue.resource_name))?,
+        };
+        permit.wait_for_grant().await;
+        Ok(permit)
+    }
+
+    async fn acquire_as_new_request(
+        &self,
+        queue: &Arc<FairQueue>,
+        holder: Holder,
+        amount: u64,
+        get_burst_timeout: impl Fn() -> Duration,
+    ) -> Result<Permit, Overloaded> {
         let runtime = &self.admission.runtime;
         let mut permit = queue.enqueue_request(runtime, holder, amount, RequestPhase::New);
         if permit.is_granted() {
@@ -441,8 +476,11 @@ impl Ticket {
 
     fn select_memory_queue(&self, byte_count: u64) -> &Arc<FairQueue> {
         &self.admission.memory[match (self.kind, byte_count) {
-            (RequestKind::Read, _) if self.unit_phase.is_some() => Budget::Units,
-            (RequestKind::Read, _) => Budget::Queries,
+            (RequestKind::Read, _) => match self.task_group {
+                None => Budget::Queries,
+                Some((_, TaskLevel::Session)) => Budget::Sessions,
+                Some((_, TaskLevel::Unit)) => Budget::Units,
+            },
             (RequestKind::Write, ..=SMALL_WRITE_BYTES_MAX) => Budget::SmallWrites,
             (RequestKind::Write, ..=MEDIUM_WRITE_BYTES_MAX) => Budget::MediumWrites,
             (RequestKind::Write, _) => Budget::LargeWrites,

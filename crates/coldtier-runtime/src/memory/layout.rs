@@ -64,7 +64,9 @@ pub enum BodyClass {
 pub enum Budget {
     /// The reads, working memory and results of queries.
     Queries,
-    /// The same for the tasks of scattered queries, for which coordinators wait while they hold that.
+    /// The same for the sessions of a query, for which its coordinator waits while it holds that.
+    Sessions,
+    /// The same for the tasks of units, for which both wait.
     Units,
     /// The heads that commits load and encode.
     Commits,
@@ -120,6 +122,7 @@ impl Budget {
         });
         bodies.chain([
             Self::Queries,
+            Self::Sessions,
             Self::Units,
             Self::Commits,
             Self::SmallWrites,
@@ -146,7 +149,7 @@ impl Budget {
         let large_mib = (cache_bytes / 4 / MIB).max(256);
         let (resource_name, guarantee_mib, share_mib, capacity_mib) = match self {
             Self::Queries => ("query memory", 144, large_mib / 2, large_mib),
-            Self::Units => ("query memory", 18, large_mib / 2, large_mib),
+            Self::Sessions | Self::Units => ("query memory", 18, large_mib / 2, large_mib),
             // About 128 heads with a full tail.
             Self::Commits => ("the memory of commits", 36, 96, 192),
             Self::SmallWrites => ("write memory", 18, 48, 96),

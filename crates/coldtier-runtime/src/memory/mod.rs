@@ -20,16 +20,23 @@ mod pool;
 mod tests;
 
 use std::ops::Index;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 pub use self::layout::{BodyClass, BodyStage, Budget, MemoryLimits};
 use self::pool::Pool;
 use crate::queue::FairQueue;
 
+/// A smaller reservation is not passed to the [`Reclaimer`].
+const RECLAIMED_BYTES_MIN: u64 = 8 << 20;
+
+/// Makes room in the resident memory for the given bytes.
+type Reclaimer = Box<dyn Fn(u64) + Send + Sync>;
+
 /// The queue of each [`Budget`] of a node. A permit is one byte. Clones share all state.
 #[derive(Clone)]
 pub struct MemoryBudgets {
     queues: Arc<[Arc<FairQueue>]>,
+    reclaimer: Arc<OnceLock<Reclaimer>>,
 }
 
 impl MemoryBudgets {
@@ -53,7 +60,20 @@ impl MemoryBudgets {
                 FairQueue::with_parent(sizes.resource_name, sizes.share, sizes.capacity, account)
             })
         });
-        Self { queues: queues.collect() }
+        Self { queues: queues.collect(), reclaimer: Arc::default() }
+    }
+
+    /// Makes each request call `reclaim_memory` with the bytes of a large reservation, before it uses them.
+    pub fn set_reclaimer(&self, reclaim_memory: impl Fn(u64) + Send + Sync + 'static) {
+        self.reclaimer.get_or_init(|| Box::new(reclaim_memory));
+    }
+
+    pub(crate) fn prepare_allocation(&self, byte_count: u64) {
+        if byte_count >= RECLAIMED_BYTES_MIN
+            && let Some(reclaim_memory) = self.reclaimer.get()
+        {
+            reclaim_memory(byte_count);
+        }
     }
 
     /// Returns the bytes that are reserved in all budgets.

@@ -136,7 +136,7 @@ pub(crate) enum ReportedProof {
     Acknowledgement { age: Duration, checked_version: u64 },
 }
 
-fn deserialize_trailing_option<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+pub(super) fn deserialize_trailing_option<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or_default())

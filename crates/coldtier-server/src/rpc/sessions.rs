@@ -26,6 +26,9 @@ pub(crate) struct SessionRequest {
     pub(crate) hidden_rows: Option<Filter>,
     /// A token's filter. Other rows are hidden too, and do not shadow.
     pub(crate) visible_rows: Option<Filter>,
+    /// Identifies the query on every node. The request of version 0.4.0 ends before this field.
+    #[serde(deserialize_with = "super::message::deserialize_trailing_option")]
+    pub(crate) group_id: Option<u64>,
 }
 
 /// The response to a [`SessionRequest`].

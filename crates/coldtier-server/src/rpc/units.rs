@@ -8,15 +8,29 @@ use coldtier_engine::{
 };
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{Task, TaskOutput};
+use coldtier_runtime::{Runtime, TaskGroup};
 use serde::{Deserialize, Serialize};
 
 /// What all tasks of one query have in common.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct QueryHeader {
+    /// Random bits. The upper half identifies the client's query, which may read several namespaces.
     pub(crate) query_id: u128,
     /// Identifies the client's API key, for fairness.
     pub(crate) api_key: u64,
     pub(crate) mode: ReadMode,
+}
+
+impl QueryHeader {
+    /// Returns a header with a new `query_id` in `group`.
+    pub(crate) fn new(runtime: &Runtime, group: &TaskGroup, mode: ReadMode) -> Self {
+        let query_id = u128::from(group.get_id()) << 64 | u128::from(runtime.generate_u64());
+        Self { query_id, api_key: group.get_api_key(), mode }
+    }
+
+    pub(crate) fn get_group_id(&self) -> u64 {
+        (self.query_id >> 64) as u64
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,7 +47,7 @@ pub(crate) struct TaskMessage {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct TaskLimits {
-    /// The unit has answered an earlier task of this query, so this one is not refused.
+    /// The unit has answered an earlier task of this query, so no task of the query is refused.
     pub(crate) is_continued: bool,
     /// The result of [`Task::is_long`].
     pub(crate) is_long: bool,

@@ -17,7 +17,7 @@ use coldtier_index::model::IndexError;
 use coldtier_index::query::{
     BoundRequest, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
 };
-use coldtier_runtime::{Holder, Instant, Overloaded, TaskClass, Ticket};
+use coldtier_runtime::{Instant, Overloaded, TaskClass, TaskGroup, Ticket};
 use coldtier_storage::StorageError;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -47,10 +47,10 @@ const DESCRIPTION_COUNT_MAX: usize = 3;
 
 pub(super) struct ScatteredQuery<'a> {
     scatter: &'a Scatter,
+    group: Arc<TaskGroup>,
     header: QueryHeader,
     request: Arc<BoundRequest>,
     encoded_request: Bytes,
-    deadline: Instant,
     state: Mutex<QueryState>,
     output_memory: OutputMemory,
     /// The tenant of the tasks that run on this node, unless that is their namespace's.
@@ -95,26 +95,28 @@ impl<'a> ScatteredQuery<'a> {
     ) -> Self {
         scatter.metrics.query_count.fetch_add(1, Ordering::Relaxed);
         let api_key = Ticket::get_current().map_or(0, |ticket| ticket.get_holder().api_key);
-        let header = QueryHeader { query_id: scatter.runtime.generate_u128(), api_key, mode };
+        let group_id = scatter.runtime.generate_u64();
+        let group = scatter.worker.admission.join_task_group(group_id, api_key, deadline);
+        let header = QueryHeader::new(&scatter.runtime, &group, mode);
         let encoded_request = encode_message(&request);
-        Self::resume(scatter, header, (request, encoded_request), deadline, None)
+        Self::resume(scatter, group, header, (request, encoded_request), None)
     }
 
     /// Continues the query with `header`, of which earlier tasks may have run.
     pub(super) fn resume(
         scatter: &'a Scatter,
+        group: Arc<TaskGroup>,
         header: QueryHeader,
         (request, encoded_request): (Arc<BoundRequest>, Bytes),
-        deadline: Instant,
         local_tenant: Option<u64>,
     ) -> Self {
         let (state, output_memory) = Default::default();
         Self {
             scatter,
+            group,
             header,
             request,
             encoded_request,
-            deadline,
             state,
             output_memory,
             local_tenant,
@@ -132,7 +134,7 @@ impl<'a> ScatteredQuery<'a> {
         &self,
         coordinator: impl Future<Output = Result<T, IndexError>>,
     ) -> Result<T> {
-        let result = self.scatter.runtime.run_until(self.deadline, coordinator).await;
+        let result = self.scatter.runtime.run_until(self.group.get_deadline(), coordinator).await;
         let result = result.map_err(|_| EngineError::QueryTimedOut)?;
         result.map_err(|error| self.state.lock().error.take().unwrap_or(error.into()))
     }
@@ -347,7 +349,7 @@ impl RoutedUnit<'_> {
         loop {
             let is_continued = self.has_answered.load(Ordering::Relaxed);
             let sent_at = runtime.now();
-            let timeout = query.deadline - sent_at;
+            let timeout = query.group.get_deadline() - sent_at;
             let limits =
                 TaskLimits { is_continued, is_long: task.is_long(), timeout, output_bytes_max };
             let (reply, local_error) = match self.is_local(worker) {
@@ -444,10 +446,10 @@ impl RoutedUnit<'_> {
             role,
         };
         let tenant = self.query.local_tenant.unwrap_or_else(|| get_worker_tenant(&task.unit));
-        let holder = Holder { tenant, api_key: header.api_key };
-        let worker = scatter.worker.clone();
+        let (worker, group) = (scatter.worker.clone(), self.query.group.clone());
         let run = async move {
-            let (result, statistics) = worker.run_task(holder, limits, 0, || Ok(task)).await;
+            let (result, statistics) =
+                worker.run_task(&group, tenant, limits, 0, || Ok(task)).await;
             let error = result.as_ref().err().cloned();
             (Some(create_reply(result, statistics, limits)), error)
         };

@@ -10,7 +10,7 @@ use coldtier_cluster::encode_message;
 use coldtier_engine::{ReadMode, ReadStatistics, Result, ScatteredHead, WorkerRole};
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{BoundRequest, HiddenRows, QueryUnit, Task, TaskOutput};
-use coldtier_runtime::{Holder, Instant};
+use coldtier_runtime::TaskGroup;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -23,6 +23,7 @@ use crate::rpc::{ObjectReport, QueryHeader};
 
 /// The units of one snapshot, with the request that they answer.
 pub(crate) struct UnitGroup {
+    group: Arc<TaskGroup>,
     header: QueryHeader,
     request: Bytes,
     routes: Vec<UnitRoute>,
@@ -38,7 +39,7 @@ impl UnitGroup {
         scatter: &Scatter,
         head: &ScatteredHead,
         request: &BoundRequest,
-        Holder { tenant, api_key }: Holder,
+        (group, tenant): (&Arc<TaskGroup>, u64),
         role: WorkerRole,
     ) -> Self {
         let mode = ReadMode::Foreground;
@@ -53,7 +54,8 @@ impl UnitGroup {
             scatter.route_units(head, mode).await
         };
         Self {
-            header: QueryHeader { query_id: scatter.runtime.generate_u128(), api_key, mode },
+            group: group.clone(),
+            header: QueryHeader::new(&scatter.runtime, group, mode),
             request: encode_message(request),
             local_tenant: head.is_single_unit().then_some(tenant),
             worker_indexes: vec![None; routes.len()].into(),
@@ -66,7 +68,8 @@ impl UnitGroup {
         let mut request: BoundRequest = decode_request(&self.request)?;
         request.hidden_rows = Some(hidden);
         Ok(Self {
-            header: QueryHeader { query_id: scatter.runtime.generate_u128(), ..self.header },
+            group: self.group.clone(),
+            header: QueryHeader::new(&scatter.runtime, &self.group, self.header.mode),
             request: encode_message(&request),
             routes: self.routes.clone(),
             local_tenant: self.local_tenant,
@@ -87,11 +90,15 @@ impl UnitGroup {
         &self,
         scatter: &Scatter,
         tasks: Vec<(usize, Task)>,
-        deadline: Instant,
     ) -> Result<(Vec<TaskOutput>, ReadStatistics)> {
         let request = (decode_session_request(&self.request).await?, self.request.clone());
-        let query =
-            ScatteredQuery::resume(scatter, self.header, request, deadline, self.local_tenant);
+        let query = ScatteredQuery::resume(
+            scatter,
+            self.group.clone(),
+            self.header,
+            request,
+            self.local_tenant,
+        );
         let units = query.create_units(&self.routes).await?;
         for (unit, index) in units.iter().zip(&*self.worker_indexes.lock()) {
             index.iter().for_each(|&index| unit.set_worker_index(index));

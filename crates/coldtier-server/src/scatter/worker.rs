@@ -11,7 +11,7 @@ use coldtier_engine::{
 use coldtier_index::model::IndexError;
 use coldtier_index::query::TaskOutput;
 use coldtier_runtime::{
-    Admission, BlockingClass, ExpiringMap, Holder, MovingRate, Runtime, Ticket, UnitPhase,
+    Admission, BlockingClass, ExpiringMap, MovingRate, Runtime, TaskGroup, TaskLevel, Ticket,
     catch_panic,
 };
 use coldtier_storage::{LoadPolicy, StorageError};
@@ -46,7 +46,7 @@ struct ObjectUsage {
 
 pub(crate) struct Worker {
     runtime: Runtime,
-    admission: Arc<Admission>,
+    pub(super) admission: Arc<Admission>,
     engine_worker: EngineWorker,
     /// By the key of an object.
     usages: ExpiringMap<String, ObjectUsage>,
@@ -126,14 +126,17 @@ impl Worker {
             Ok(unit) => unit,
             Err(unknown) => return Ok(create_failure(TaskFailure::UnknownUnit(unknown))),
         };
-        let holder = Holder { tenant: get_worker_tenant(&unit), api_key: header.api_key };
+        let deadline = self.runtime.now() + limits.timeout;
+        let group = self.admission.join_task_group(header.get_group_id(), header.api_key, deadline);
+        let tenant = get_worker_tenant(&unit);
         let request_bytes = estimate_request_bytes(request.len());
         let create_task = || {
             let request = decode_request(&request)?;
             let (query_id, mode) = (header.query_id, header.mode);
             Ok(UnitTask { unit, part, query_id, request, request_bytes, task, mode, role })
         };
-        let (result, statistics) = self.run_task(holder, limits, request_bytes, create_task).await;
+        let (result, statistics) =
+            self.run_task(&group, tenant, limits, request_bytes, create_task).await;
         Ok(create_reply(result, statistics, limits))
     }
 
@@ -141,7 +144,8 @@ impl Worker {
     /// it runs it afterwards, which caches its ranges.
     pub(super) async fn run_task(
         self: &Arc<Self>,
-        holder: Holder,
+        group: &Arc<TaskGroup>,
+        tenant: u64,
         limits: TaskLimits,
         reserved_bytes: u64,
         create_task: impl FnOnce() -> Result<UnitTask>,
@@ -152,12 +156,16 @@ impl Worker {
             optional_task = (task.role == WorkerRole::OptionalHelper).then(|| task.clone());
             Ok(task)
         };
-        let reply = self.run_with_ticket(holder, limits, reserved_bytes, create_task).await;
+        let reply = self.run_with_ticket(group, tenant, limits, reserved_bytes, create_task).await;
         if let (Some(task), (Err(EngineError::NotCached), _)) = (optional_task, &reply) {
             let (worker, task) = (self.clone(), UnitTask { role: WorkerRole::Helper, ..task });
             let limits = TaskLimits { is_continued: false, ..limits };
+            // It serves later queries, so it has neither the admission nor the window of this one.
+            let (id, api_key) = (self.runtime.generate_u64(), group.get_api_key());
+            let group = self.admission.join_task_group(id, api_key, group.get_deadline());
             self.runtime.spawn(async move {
-                let run = worker.run_with_ticket(holder, limits, reserved_bytes, || Ok(task));
+                let run =
+                    worker.run_with_ticket(&group, tenant, limits, reserved_bytes, || Ok(task));
                 drop(catch_panic(run).await);
             });
         }
@@ -166,24 +174,25 @@ impl Worker {
 
     async fn run_with_ticket(
         &self,
-        mut holder: Holder,
-        TaskLimits { is_continued, is_long, timeout, .. }: TaskLimits,
+        group: &Arc<TaskGroup>,
+        tenant: u64,
+        TaskLimits { is_continued, is_long, .. }: TaskLimits,
         reserved_bytes: u64,
         create_task: impl FnOnce() -> Result<UnitTask>,
     ) -> (Result<TaskOutput>, ReadStatistics) {
         self.metrics.task_count.fetch_add(1, Ordering::Relaxed);
-        let phase = if is_continued { UnitPhase::Continued } else { UnitPhase::First };
-        if is_long {
-            holder.tenant ^= LONG_TASK_TENANT_MASK;
+        if is_continued {
+            group.admit_to_all_queues();
         }
-        let ticket = self.admission.issue_unit_ticket(holder, phase, timeout);
+        let tenant = if is_long { tenant ^ LONG_TASK_TENANT_MASK } else { tenant };
+        let ticket = group.issue_ticket(tenant, TaskLevel::Unit);
         let (mut statistics, mut usage) = (ReadStatistics::default(), None);
         let handler = async {
             if reserved_bytes > UNRESERVED_REQUEST_BYTES_MAX {
                 ticket.reserve_miss_memory(reserved_bytes).await?;
             }
             let _turn = match is_long {
-                true => Some(self.long_tasks.wait_for_turn(holder).await?),
+                true => Some(self.long_tasks.wait_for_turn(group, ticket.get_holder()).await?),
                 false => None,
             };
             let task = create_task()?;

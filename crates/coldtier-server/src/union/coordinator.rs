@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_cluster::{Incarnation, Member, encode_message};
-use coldtier_engine::{
-    EngineError, NamespaceName, QueryOutcome, ReadStatistics, is_binding_expensive,
-};
+use coldtier_engine::{EngineError, NamespaceName, QueryOutcome, ReadStatistics};
 use coldtier_index::model::Schema;
 use coldtier_index::query::{
     BoundRequest, MergedAttributes, QueryResponse, QueryUnit, coordinate_query,
 };
-use coldtier_runtime::{Instant, Ticket};
+use coldtier_runtime::{Instant, TaskGroup, TaskLevel, Ticket};
 use futures::future::{BoxFuture, try_join_all};
 use http::HeaderMap;
 use parking_lot::Mutex;
@@ -28,6 +26,10 @@ const ATTEMPT_COUNT_MAX: usize = 4;
 
 /// A query of more namespaces loads none of them whole at its first use.
 const SPECULATIVE_NAMESPACE_COUNT_MAX: usize = 4;
+
+/// The open of a session outlives its attempt by at most this long. One that completes meanwhile is
+/// closed, while one that is cancelled during its reply stays until it expires.
+const OPEN_CANCELLATION_DELAY: Duration = Duration::from_millis(500);
 
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -56,6 +58,7 @@ pub(super) struct Attempt<'a> {
     pub(super) coordinator: &'a Coordinator<'a>,
     pub(super) request: &'a SessionRequest,
     pub(super) open_sessions: Arc<OpenSessions>,
+    group: &'a Arc<TaskGroup>,
     /// The memory of the request and its copies.
     request_bytes: u64,
     failed_servers: &'a [Incarnation],
@@ -70,6 +73,7 @@ impl Coordinator<'_> {
     pub(crate) async fn execute_query(&self) -> Result<UnionOutcome, ApiError> {
         let UnionQuery { ticket, consistency, .. } = self.query;
         let namespace_count = self.query.list_names().count();
+        let group = ticket.join_task_group(self.sessions.peers.runtime.generate_u64());
         let request = SessionRequest {
             request: encode_message(&self.query.request),
             max_staleness: consistency.max_staleness,
@@ -78,6 +82,7 @@ impl Coordinator<'_> {
             shadow_attribute: None,
             hidden_rows: add_invisible_rows(None, self.query.visible_rows),
             visible_rows: self.query.visible_rows.cloned(),
+            group_id: Some(group.get_id()),
         };
         let copy_bytes = (request.request.len() * namespace_count) as u64;
         if copy_bytes > REQUEST_COPY_BYTES_MAX {
@@ -103,6 +108,7 @@ impl Coordinator<'_> {
                     coordinator: self,
                     request: &request,
                     request_bytes,
+                    group: &group,
                     open_sessions: Arc::new(OpenSessions { sessions, by_server }),
                     failed_servers: &failed_servers,
                 };
@@ -196,7 +202,7 @@ impl Attempt<'_> {
             let open = sessions.open_session(name, request.clone(), query.consistency, ticket);
             Box::pin(open).await.map_err(ApiError::from).inspect(|s| open_sessions.add_session(s))
         } else {
-            let ticket = sessions.issue_ticket(ticket.get_holder(), ticket.get_deadline());
+            let ticket = self.group.issue_ticket(request.tenant, TaskLevel::Session);
             let open = router.route_session(
                 name,
                 encode_message(request),
@@ -204,10 +210,21 @@ impl Attempt<'_> {
                 ticket,
                 self.failed_servers,
             );
-            // It outlives a failed attempt, which could otherwise not close the session.
             let open = async move { open.await.inspect(|s| open_sessions.add_session(s)) };
-            let (sender, receiver) = tokio::sync::oneshot::channel();
-            sessions.peers.runtime.spawn(async move { drop(sender.send(open.await)) });
+            let (mut sender, receiver) = tokio::sync::oneshot::channel();
+            let runtime = sessions.peers.runtime.clone();
+            sessions.peers.runtime.spawn(async move {
+                let wait_for_cancellation = async {
+                    sender.closed().await;
+                    runtime.sleep(OPEN_CANCELLATION_DELAY).await;
+                };
+                let result = tokio::select! {
+                    biased;
+                    result = open => result,
+                    () = wait_for_cancellation => return,
+                };
+                drop(sender.send(result));
+            });
             receiver.await.unwrap_or_else(|_| Err(EngineError::QueryTimedOut.into()))
         };
         let session = result.map_err(|error| error.add_namespace(name))?;
@@ -240,11 +257,7 @@ impl Attempt<'_> {
         let Coordinator { sessions, query, .. } = self.coordinator;
         let (first, request) = (&participants[0], &query.request);
         let schema = first.session.summary.get_schema();
-        let (bound_schema, bound_request) = (schema.clone(), request.clone());
-        let bind =
-            move |permit: &_| BoundRequest::bind(&bound_schema, &bound_request, permit, || Ok(()));
-        let bound = sessions.engine.run_parser(is_binding_expensive(request), bind).await;
-        let bound = bound.map_err(EngineError::from)?;
+        let bound = sessions.engine.bind_request(schema.clone(), request.clone()).await?;
         let mut attributes = MergedAttributes::default();
         attributes.add_request(request);
         attributes.add_request(bound.get_request());

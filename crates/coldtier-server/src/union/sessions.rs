@@ -11,7 +11,8 @@ use coldtier_engine::{
 };
 use coldtier_index::model::{Filter, QueryRequest};
 use coldtier_runtime::{
-    Admission, ExpiringMap, FairQueue, Holder, Instant, Permit, RequestKind, Ticket, catch_panic,
+    Admission, ExpiringMap, FairQueue, Holder, Permit, RequestKind, TaskGroup, TaskLevel, Ticket,
+    catch_panic,
 };
 use futures::FutureExt;
 use futures::future::join_all;
@@ -39,15 +40,22 @@ struct Session {
     units: UnitGroup,
     /// The filter of the client's token.
     visible_rows: Option<Filter>,
-    holder: Holder,
-    deadline: Instant,
+    group: Arc<TaskGroup>,
+    /// The tenant that all sessions of the query share.
+    tenant: u64,
     _memory: Permit,
+}
+
+impl Session {
+    fn issue_ticket(&self) -> Arc<Ticket> {
+        self.group.issue_ticket(self.tenant, TaskLevel::Session)
+    }
 }
 
 /// The open sessions of this node.
 pub(crate) struct Sessions {
     pub(super) peers: PeerClient,
-    pub(super) admission: Arc<Admission>,
+    admission: Arc<Admission>,
     pub(super) engine: Arc<Engine>,
     scatter: Arc<Scatter>,
     memory: Arc<FairQueue>,
@@ -79,6 +87,19 @@ impl Sessions {
         consistency: Consistency,
         ticket: &Ticket,
     ) -> Result<OpenedSession> {
+        let group_id = request.group_id.unwrap_or_else(|| self.peers.runtime.generate_u64());
+        let group = ticket.join_task_group(group_id);
+        let ticket = group.issue_ticket(request.tenant, TaskLevel::Session);
+        ticket.scope_work(self.open_in_group(name, request, consistency, &group).boxed()).await
+    }
+
+    async fn open_in_group(
+        &self,
+        name: &NamespaceName,
+        request: SessionRequest,
+        consistency: Consistency,
+        group: &Arc<TaskGroup>,
+    ) -> Result<OpenedSession> {
         let consistency = Consistency { max_staleness: request.max_staleness, ..consistency };
         let (snapshot, statistics, shadow_values) = loop {
             let (snapshot, mut statistics) =
@@ -107,19 +128,12 @@ impl Sessions {
         {
             bound.hidden_rows = Some(self.engine.bind_hidden_rows(&snapshot, filter).await?);
         }
-        let holder = Holder { tenant: request.tenant, ..ticket.get_holder() };
+        let owner = (group, request.tenant);
         let role = if request.expects_reuse { WorkerRole::Helper } else { WorkerRole::UnionPart };
-        let units = UnitGroup::new(&self.scatter, &head, &bound, holder, role).await;
+        let units = UnitGroup::new(&self.scatter, &head, &bound, owner, role).await;
         let (unit_count, summary) = (units.count_units(), snapshot.create_summary());
         let validity = snapshot.get_validity(LEASE_DURATION);
-        let id = self
-            .insert_session(
-                snapshot.into(),
-                (units, request.visible_rows),
-                holder,
-                ticket.get_deadline(),
-            )
-            .await?;
+        let id = self.insert_session(snapshot.into(), (units, request.visible_rows), owner).await?;
         let (server, now) = (self.peers.cluster.get_identity(), self.peers.runtime.now());
         let ages = Some(SnapshotAges {
             installation: now - validity.start,
@@ -128,25 +142,24 @@ impl Sessions {
         Ok(OpenedSession { server, id, unit_count, summary, shadow_values, statistics, ages })
     }
 
-    /// A wait for memory is bounded, so queries that each hold some cannot deadlock.
+    /// The wait for memory is outside `group`, and so is bounded. Otherwise queries that each hold
+    /// some could deadlock.
     async fn insert_session(
         &self,
         snapshot: Arc<HeldSnapshot>,
         (units, visible_rows): (UnitGroup, Option<Filter>),
-        holder: Holder,
-        deadline: Instant,
+        (group, tenant): (&Arc<TaskGroup>, u64),
     ) -> Result<u128> {
         let size = SESSION_OVERHEAD_BYTES + units.count_request_bytes();
-        let ticket = self.issue_ticket(holder, deadline);
+        let holder = Holder { tenant, api_key: group.get_api_key() };
+        let timeout = group.get_deadline() - self.peers.runtime.now();
+        let ticket = self.admission.issue_ticket(holder, RequestKind::Read, timeout);
         let _memory = ticket.acquire_permit(&self.memory, size).await?;
         let id = self.peers.runtime.generate_u128();
-        let session = Session { snapshot, units, visible_rows, holder, deadline, _memory };
+        let session =
+            Session { snapshot, units, visible_rows, group: group.clone(), tenant, _memory };
         self.sessions.insert_value(id, Arc::new(session), 0);
         Ok(id)
-    }
-
-    pub(super) fn issue_ticket(&self, holder: Holder, deadline: Instant) -> Arc<Ticket> {
-        self.admission.issue_ticket(holder, RequestKind::Read, deadline - self.peers.runtime.now())
     }
 
     /// Returns the encoded reply to `message`.
@@ -165,9 +178,9 @@ impl Sessions {
 
     /// Implements [`SessionMessage::ReadShadowValues`].
     pub(super) async fn read_shadow_values(&self, id: u128, attribute: &str) -> ShadowValueReply {
-        let Session { snapshot, visible_rows, holder, deadline, .. } = &*self.find_session(id)?;
-        let (ticket, mut statistics) =
-            (self.issue_ticket(*holder, *deadline), ReadStatistics::default());
+        let session = self.find_session(id)?;
+        let Session { snapshot, visible_rows, .. } = &*session;
+        let (ticket, mut statistics) = (session.issue_ticket(), ReadStatistics::default());
         let read = self.engine.read_shadow_values(
             snapshot,
             attribute,
@@ -185,13 +198,14 @@ impl Sessions {
 
     /// Implements [`SessionMessage::HideRows`].
     pub(super) async fn hide_rows(&self, id: u128, filter: Filter) -> Result<u128, SessionFailure> {
-        let Session { snapshot, units, visible_rows, holder, deadline, .. } =
-            &*self.find_session(id)?;
+        let session = self.find_session(id)?;
+        let Session { snapshot, units, visible_rows, group, tenant, .. } = &*session;
         let filter =
             add_invisible_rows(Some(filter), visible_rows.as_ref()).expect("it has a filter");
-        let hidden = self.engine.bind_hidden_rows(snapshot, filter).await?;
+        let bind = self.engine.bind_hidden_rows(snapshot, filter).boxed();
+        let hidden = session.issue_ticket().run_delegated_work(bind).await?;
         let units = (units.hide_rows(&self.scatter, hidden)?, visible_rows.clone());
-        Ok(self.insert_session(snapshot.clone(), units, *holder, *deadline).await?)
+        Ok(self.insert_session(snapshot.clone(), units, (group, *tenant)).await?)
     }
 
     /// Implements [`SessionMessage::RunTasks`].
@@ -205,9 +219,9 @@ impl Sessions {
 
     async fn run_session_tasks(&self, tasks: SessionTasks) -> SessionReply {
         let SessionTasks { id, tasks, output_bytes_max } = tasks;
-        let Session { snapshot, units, holder, deadline, .. } = &*self.find_session(id)?;
-        let ticket = self.issue_ticket(*holder, *deadline);
-        let run = units.run_tasks(&self.scatter, tasks, *deadline);
+        let session = self.find_session(id)?;
+        let (Session { snapshot, units, .. }, ticket) = (&*session, session.issue_ticket());
+        let run = units.run_tasks(&self.scatter, tasks);
         match ticket.run_delegated_work(Box::pin(run)).await {
             Ok((outputs, statistics)) => match measure_output(&outputs) {
                 size if size > output_bytes_max => {

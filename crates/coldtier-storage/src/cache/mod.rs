@@ -273,6 +273,7 @@ impl BlockCache {
     /// Keeps the memory tier within `limit_bytes` as well as its capacity, until the next call.
     pub fn set_memory_limit(&self, limit_bytes: u64) {
         self.tiers.memory.set_limit(limit_bytes);
+        self.tiers.disk.iter().for_each(|disk| disk.trim_write_backlog(&self.tiers.memory));
     }
 
     /// Returns a snapshot of the counters.

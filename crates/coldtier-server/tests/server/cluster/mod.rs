@@ -35,6 +35,7 @@ mod sdk_retries;
 mod shared_delay;
 mod slow_nodes;
 mod snapshot_pins;
+mod task_groups;
 mod tenant_isolation;
 mod tenants;
 mod traffic;

@@ -11,6 +11,7 @@ mod erasure;
 mod files;
 mod index;
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use coldtier_runtime::{BlockingClass, Instant, Runtime};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::files::CacheFiles;
 pub(super) use self::files::delete_blocks;
@@ -57,6 +58,8 @@ pub(super) struct DiskCache {
     write_failed_at: Mutex<Option<Instant>>,
     index: Mutex<DiskIndex>,
     write_backlog: Arc<Semaphore>,
+    /// The background writes that wait for the writer, each with its part of `write_backlog`.
+    queued_writes: Mutex<VecDeque<(FillToken, Vec<Block>, OwnedSemaphorePermit)>>,
     /// Held during a write. The kernel serializes the writes to a file, so concurrent ones would
     /// only take threads, and cores from the query that fetched their blocks.
     writer: Arc<Semaphore>,
@@ -91,6 +94,7 @@ impl DiskCache {
             write_failed_at: Mutex::default(),
             index: Mutex::new(DiskIndex::recover(geometry, &[])),
             write_backlog: Arc::new(Semaphore::new(WRITE_BACKLOG_MAX)),
+            queued_writes: Mutex::default(),
             writer: Arc::new(Semaphore::new(1)),
             readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
             bulk_readers: Arc::new(Semaphore::new(CONCURRENT_READ_JOBS_MAX)),
@@ -189,14 +193,14 @@ impl DiskCache {
         pool: BlockingClass,
     ) {
         let disk = self.clone();
-        let write = move || {
-            let mut sequences = blocks.chunk_by(|left, right| left.get_range().end == right.start);
-            if let Err(error) = sequences.try_for_each(|blocks| disk.write_records(&token, blocks))
-            {
-                disk.report_write_error("write", &error);
-            }
-        };
-        self.run_job(&self.writer, pool, write).await;
+        self.run_job(&self.writer, pool, move || disk.write_sequences(&token, &blocks)).await;
+    }
+
+    fn write_sequences(&self, token: &FillToken, blocks: &[Block]) {
+        let mut sequences = blocks.chunk_by(|left, right| left.get_range().end == right.start);
+        if let Err(error) = sequences.try_for_each(|blocks| self.write_records(token, blocks)) {
+            self.report_write_error("write", &error);
+        }
     }
 
     /// Runs `job` with one of `permits`, which it keeps even if the caller stops waiting.
@@ -223,16 +227,36 @@ impl DiskCache {
         memory: &MemoryCache,
     ) {
         let length = blocks.iter().map(|block| block.bytes.len() as u32).sum();
-        let queued_bytes = WRITE_BACKLOG_MAX - self.write_backlog.available_permits();
-        if queued_bytes < (memory.get_limit() as usize).max(WRITE_BACKLOG_MIN)
+        if self.count_queued_bytes() < get_backlog_limit(memory)
             && let Ok(backlog) = self.write_backlog.clone().try_acquire_many_owned(length)
         {
+            self.queued_writes.lock().push_back((token, blocks, backlog));
             let disk = self.clone();
             self.runtime.spawn(async move {
-                disk.write_blocks(token, blocks, pool).await;
-                drop(backlog);
+                let writer = disk.clone();
+                let write_oldest = move || {
+                    let write = writer.queued_writes.lock().pop_front();
+                    write
+                        .iter()
+                        .for_each(|(token, blocks, _)| writer.write_sequences(token, blocks));
+                };
+                disk.run_job(&disk.writer, pool, write_oldest).await;
             });
         }
+    }
+
+    /// Drops the queued writes that `memory` would have refused at its current limit.
+    pub(super) fn trim_write_backlog(&self, memory: &MemoryCache) {
+        let mut writes = self.queued_writes.lock();
+        while let Some((_, _, backlog)) = writes.back()
+            && self.count_queued_bytes() - backlog.num_permits() >= get_backlog_limit(memory)
+        {
+            writes.pop_back();
+        }
+    }
+
+    fn count_queued_bytes(&self) -> usize {
+        WRITE_BACKLOG_MAX - self.write_backlog.available_permits()
     }
 
     /// Completes after the background writes that are queued now.
@@ -380,6 +404,10 @@ impl DiskCache {
     }
 }
 
+fn get_backlog_limit(memory: &MemoryCache) -> usize {
+    (memory.get_limit() as usize).max(WRITE_BACKLOG_MIN)
+}
+
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
@@ -418,6 +446,9 @@ mod tests {
             }
             let queued_bytes = WRITE_BACKLOG_MAX - disk.write_backlog.available_permits();
             assert_eq!(queued_bytes, expected_mib * MIB);
+            memory.set_limit(48 * MIB as u64);
+            disk.trim_write_backlog(&memory);
+            assert_eq!(disk.count_queued_bytes(), expected_mib.min(48) * MIB);
         }
     }
 
