@@ -21,7 +21,8 @@ Collection takes the union of the table and the list. An outdated or surplus ent
 - **A search reads a branch's list only if it is about to release something.** Reading each one would double the 50 s of a purge with 10,000 branches.
 - **An entry names no segment, and stands in for no checkpoint.** It may be ahead of the head that a collector has read, and its checkpoint may then name other segments.
 
-The list is in the bucket of its head. So `coldtier verify --repair` adds every branch to the lists of its origins, and a restore from the backup adds the holders of the copy.
+In a store of several buckets, the list is [in the bucket after that of its head](bugs/bucket-rollback-loses-branch.md).
+For the loss of both, `coldtier verify --repair` adds every branch to the lists of its origins, and a restore from the backup adds the holders of the copy.
 
 ## Cost
 
@@ -31,5 +32,4 @@ A branch adds at most one GET and one PUT. A collection of segments adds one GET
 
 A lossless store can get a surplus recovered checkpoint, which stays while its branch uses a shared segment: 6 of 2,000 seeds of the simulation ended with one.
 The likely cause is a sweep that imports an entry whose checkpoint was just spilled or removed. It retains no unused segment, and costs a read of that branch in each collection.
-
-A rollback of one whole bucket of several takes both records, while a branch in another bucket survives. `verify --repair` must then run before the source replaces the segment, or have a backup of it.
+`failed_update_of_the_holder_list_leaves_no_surplus_checkpoint` is its expected failure.

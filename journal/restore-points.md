@@ -34,6 +34,8 @@ the next write arrives, and nothing happens until then.
 Evicting old points would let 128 cheap deletions remove the one that matters. Refusing the write would break jobs that recreate a namespace all day.
 So beyond 128 only periodic points are added. A head with 128 points is below 32 KiB (`no_series_of_writes_removes_a_restore_point`).
 
+Since format version 5, [pages](restore-point-pages.md) replace the limit.
+
 A purge must remove restore points, so it needs its own permission. A rule that asked for it only while points exist would race with a deletion.
 
 ## A large share

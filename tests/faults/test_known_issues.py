@@ -22,7 +22,6 @@ DETERMINISTIC_SCRIPTS: list[str] = [
     "sdk_write_with_per_call_key_is_refused.py",
     "overlay_with_schema_of_base_is_refused.py",
     "sdk_operations_route_is_missing.py",
-    "write_key_reads_rows_through_filter.py",
     "incomplete_listing_hides_objects.py",
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
@@ -70,6 +69,7 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "write_key_reads_rows_through_filter.py",
     "sweep_restarts_copy_with_replace.py",
     "async_copy_polled_as_vendor_documents_never_finishes.py",
     "former_owner_expires_pin.py",

@@ -11,6 +11,7 @@ use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::keys::SLOT_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use twox_hash::XxHash3_128;
 
 use crate::NamespaceName;
 use crate::head::{Checkpoint, Log, SUPERSESSION_STEP};
@@ -30,6 +31,12 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(16);
 /// The longest time between two checks of a release.
 const RELEASE_DELAY_MAX: Duration = Duration::from_secs(60);
+
+/// Returns the prefix of the records of the namespaces whose segments `name` has released, which its
+/// purge must find in the backup. The name of such an origin follows it, and may be `..`.
+pub(crate) fn format_origins_prefix(name: &NamespaceName) -> String {
+    format!("store/backup-origins/{:032x}/o-", XxHash3_128::oneshot(name.as_str().as_bytes()))
+}
 
 /// What the backup of one namespace needs.
 #[derive(Clone, Default)]

@@ -67,6 +67,11 @@ pub struct Idempotency {
 }
 
 impl Idempotency {
+    /// The `request_hash` of the commit of an asynchronous copy.
+    pub(crate) const COPY_HASH: u64 = 1;
+    /// The `request_hash` of a purge.
+    pub(crate) const PURGE_HASH: u64 = 2;
+
     /// Identifies the write with `key` and the decompressed `request_body`.
     pub fn new(key: &[u8], request_body: &[u8]) -> Self {
         use twox_hash::{XxHash3_64, XxHash3_128};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use coldtier_runtime::{Platform, TaskClass};
 use coldtier_storage::keys::{
     MAP_KEY, get_branch_index_key, get_head_key, get_head_record_key, get_holder_list_key,
-    get_striped_flag_key,
+    get_member_key, get_striped_flag_key,
 };
 use futures::future::{join_all, try_join_all};
 
@@ -130,7 +130,11 @@ fn list_unused_keys(world: &World) -> BTreeSet<String> {
         let (head, head_key) = (checker.get_head(index), get_head_key(name.as_str()));
         keys.remove(&get_striped_flag_key(&head_key));
         keys.remove(&get_head_record_key(name.as_str()));
-        keys.remove(&get_holder_list_key(name.as_str()));
+        let list_key = get_holder_list_key(name.as_str());
+        keys.remove(&match world.scenario.bucket_count {
+            1 => list_key,
+            _ => get_member_key(&list_key, 1),
+        });
         remove_branch_index_keys(world, &mut keys, &get_branch_index_key(name.as_str()));
         keys.retain(|key| *key != head_key && !head.live_keys.contains(key));
         let records = head.restore_points.iter().map(|(_, key)| key);

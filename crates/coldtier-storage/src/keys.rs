@@ -106,6 +106,11 @@ pub fn get_holder_list_key(namespace: &str) -> String {
     get_permanent_key(namespace, "holders")
 }
 
+/// Returns the prefix of [`get_holder_list_key`] for the namespaces of `slot`.
+pub fn get_holder_list_prefix(slot: u16) -> String {
+    format!("{}{SEPARATOR}holders-", get_slot_prefix(slot))
+}
+
 /// Returns a key in the slot of `namespace`, but outside its prefix.
 fn get_permanent_key(namespace: &str, kind: &str) -> String {
     let (prefix, hash) =

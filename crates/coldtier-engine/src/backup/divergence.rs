@@ -121,7 +121,7 @@ impl Backup {
     /// Reports whether `head` must supersede its diverged `copy` now. Without a commit of its own, it
     /// leaves the copy as it is, which a promotion then serves, until that has rows to erase.
     pub(super) fn needs_import(&self, head: &Head, copy: &Head) -> bool {
-        let points = copy.log.get_restore_points().get_points().iter();
+        let points = copy.log.get_restore_points().list_entries();
         let point_times =
             points.map(|point| point.first_deletion_ms.unwrap_or(point.replaced_at_ms));
         let times = copy.contents.iter().flat_map(|contents| contents.deletion_times_ms.values());

@@ -6,18 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_index::format::FormatVersion;
-use twox_hash::XxHash3_128;
 
 use super::Backup;
-use super::records::ORIGINS_PREFIX;
 use super::rounds::create_error;
-use crate::backup_queue::Task;
+use crate::backup_queue::{Task, format_origins_prefix};
 use crate::catalog::objects::parse_segment_names;
 use crate::context::create_sweep_context;
 use crate::error::{CommitError, is_damaged_head};
+use crate::gc::erasure::PurgeCall;
 use crate::head::{Head, ObjectName, SUPERSESSION_STEP};
 use crate::retention::shared_segments::{CollectionLimits, RetainedSegments};
-use crate::{EngineError, NamespaceName, PurgeOutcome, Result, WritePosition};
+use crate::{EngineError, NamespaceName, PurgeOutcome, Result};
 
 /// Covers the rounds that a shared object waits for, and is below the SDKs' timeout.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(45);
@@ -30,11 +29,6 @@ fn list_origins(head: &Head) -> impl Iterator<Item = NamespaceName> {
         ObjectName::Shared(origin, _) => Some(origin),
         _ => None,
     })
-}
-
-/// The name of an origin follows it, which may be `..`.
-fn format_origins_prefix(name: &NamespaceName) -> String {
-    format!("{ORIGINS_PREFIX}{:032x}/o-", XxHash3_128::oneshot(name.as_str().as_bytes()))
 }
 
 impl Backup {
@@ -76,7 +70,7 @@ impl Backup {
     pub(crate) async fn purge_namespace(
         &self,
         name: &NamespaceName,
-        position: Option<&WritePosition>,
+        call: PurgeCall<'_>,
     ) -> Result<PurgeOutcome> {
         let overflow_count = self.queue.count_overflows();
         // A cluster that writes version 3 has copied nothing.
@@ -88,7 +82,7 @@ impl Backup {
         if has_copies() {
             self.record_origins(name, &origins).await?;
         }
-        let mut outcome = self.collector.purge_namespace(name, position).await;
+        let mut outcome = self.collector.purge_namespace(name, call).await;
         // The store may have lost all of a namespace.
         let is_lost = matches!(outcome, Err(EngineError::NamespaceNotFound(_)))
             && self.create_write_context().is_ok()
@@ -108,7 +102,7 @@ impl Backup {
             if self.supersede_purged_copy(name).await?
                 || self.read_generation(name).await? >= generation
             {
-                outcome = self.collector.purge_namespace(name, position).await;
+                outcome = self.collector.purge_namespace(name, call).await;
             }
             self.purge_copy(name, outcome.as_mut().map_err(|error| error.clone())?).await
         };

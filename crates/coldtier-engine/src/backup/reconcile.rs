@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use coldtier_storage::keys;
 use futures::FutureExt;
-use futures::future::{OptionFuture, join_all};
-use futures::stream::{self, StreamExt};
+use futures::future::{OptionFuture, join_all, try_join3};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::sync::OnceCell;
 
 use super::Backup;
 use super::records::BackupState;
+use super::releases::list_shared_objects;
 use super::store::{
     NamespaceListing, SLOT_GROUP_COUNT, SlotLister, SlotListing, create_store_context,
     list_group_slots,
@@ -119,14 +121,20 @@ impl Backup {
     async fn compare_swept_slots(&self) {
         loop {
             let state = self.wait_for_state().await;
-            let (failing, progress) = (self.list_failing_namespaces(&state), &state.progress);
-            // With more failures than the state names, the comparison deletes nothing.
-            if failing.is_none() && progress.failure_count <= progress.failures.len() as u64 {
+            let attached_at_ms = self.view.lock().attached_at_ms;
+            let times_ms = (0..).zip(state.progress.watermarks.iter_times());
+            let lagging_slots = Vec::from_iter(
+                times_ms.filter(|&(_, ms)| ms < attached_at_ms).map(|(slot, _)| slot),
+            );
+            // A slot without a failure catches up soon.
+            if lagging_slots.len() as u64 > state.progress.failure_count {
                 continue;
             }
-            let failing = failing.as_ref();
+            let retained_keys = OnceCell::new();
+            let list_keys = || self.list_keys_of_outdated_copies(&state, &lagging_slots);
+            let get_retained_keys = &|| retained_keys.get_or_try_init(list_keys);
             let compare_slot = |slot| async move {
-                if let Err(error) = self.compare_slot(slot, failing).await {
+                if let Err(error) = self.compare_slot(slot, get_retained_keys).await {
                     tracing::warn!(slot, %error, "cannot compare the slot with the backup");
                     self.queue.request_sweep(slot);
                 }
@@ -136,21 +144,40 @@ impl Backup {
         }
     }
 
-    /// Returns the namespaces whose copies may be older than this node's first round, once all other
-    /// slots are newer. While a node without the backup ran, checkpoints did not wait for copies.
-    fn list_failing_namespaces(&self, state: &BackupState) -> Option<BTreeSet<NamespaceName>> {
-        let names =
+    /// Returns the keys of the shared objects of the copies that may be older than this node's first
+    /// round. While a node without the backup ran, checkpoints did not wait for copies.
+    async fn list_keys_of_outdated_copies(
+        &self,
+        state: &BackupState,
+        lagging_slots: &[u16],
+    ) -> Result<BTreeSet<String>> {
+        let mut names =
             BTreeSet::from_iter(state.progress.failures.iter().map(|(name, _)| name.clone()));
-        let slots = BTreeSet::from_iter(names.iter().map(NamespaceName::compute_slot));
-        let attached_at_ms = self.view.lock().attached_at_ms;
-        let mut times_ms = (0..).zip(state.progress.watermarks.iter_times());
-        times_ms.all(|(slot, ms)| ms >= attached_at_ms || slots.contains(&slot)).then_some(names)
+        for &slot in lagging_slots {
+            let [mut lister, mut copy_lister] = [&self.primary, &self.storage].map(SlotLister::new);
+            let (listing, copies, index) = try_join3(
+                lister.list_slot(slot, || create_sweep_context(&self.runtime)),
+                copy_lister.list_slot(slot, || create_store_context(&self.runtime)),
+                self.read_index(slot),
+            )
+            .await?;
+            names.extend(copies.namespaces.into_keys().filter(|name| {
+                let head = listing.namespaces.get(name).and_then(|listed| listed.head.as_ref());
+                head.is_none_or(|head| !index.contains_head(name, head, None))
+            }));
+        }
+        let read_keys = |name: NamespaceName| async move {
+            let objects = list_shared_objects(&self.read_copy(&name).await?.head);
+            Ok(Vec::from_iter(objects.iter().map(|object| object.get_key(&name))))
+        };
+        let reads = stream::iter(names).map(read_keys).buffered(LISTING_CONCURRENCY);
+        reads.try_concat().await.map(BTreeSet::from_iter)
     }
 
-    async fn compare_slot(
+    async fn compare_slot<'a, F: Future<Output = Result<&'a BTreeSet<String>>>>(
         &self,
         slot: u16,
-        failing: Option<&BTreeSet<NamespaceName>>,
+        get_retained_keys: impl Fn() -> F,
     ) -> Result<()> {
         let [mut lister, mut copy_lister] = [&self.primary, &self.storage].map(SlotLister::new);
         let copies =
@@ -171,14 +198,10 @@ impl Backup {
                 continue;
             }
             let mut extra_keys = copy.keys.clone();
-            extra_keys.retain(|key| failing.is_some() && !listed.keys.contains(key));
-            for other in failing.into_iter().flatten().filter(|&other| other != name) {
-                if !extra_keys.is_empty() {
-                    let objects = self.read_copy(other).await?.head.list_required_objects();
-                    let keys = Vec::from_iter(objects.into_keys().map(|o| o.get_key(other)));
-                    // A stripe's key contains that of its object.
-                    extra_keys.retain(|extra| !keys.iter().any(|key| extra.contains(key)));
-                }
+            extra_keys.retain(|key| !listed.keys.contains(key));
+            if !extra_keys.is_empty() {
+                let retained_keys = get_retained_keys().await?;
+                extra_keys.retain(|key| !retained_keys.contains(key));
             }
             let task = Task {
                 needs_check: listed.keys != copy.keys,

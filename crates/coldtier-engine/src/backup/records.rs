@@ -34,7 +34,6 @@ pub(super) const STATE_KEY: &str = "store/backup-state";
 pub(super) const LOCATION_KEY: &str = "store/backup-location";
 pub(super) const PROMOTION_KEY: &str = "store/backup-promotion";
 pub(super) const INDEX_PREFIX: &str = "store/backup-index/";
-pub(super) const ORIGINS_PREFIX: &str = "store/backup-origins/";
 pub(super) const PROGRESS_PREFIX: &str = "store/backup-progress/";
 pub(super) const LINK_PREFIX: &str = "store/backup-links/";
 

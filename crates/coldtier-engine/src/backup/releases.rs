@@ -25,7 +25,7 @@ enum Verdict {
     Diverged { keys: BTreeSet<String>, may_have_branches: bool },
 }
 
-fn list_shared_objects(head: &Head) -> BTreeSet<ObjectName> {
+pub(super) fn list_shared_objects(head: &Head) -> BTreeSet<ObjectName> {
     let objects = head.list_required_objects().into_keys();
     objects.filter(|object| matches!(object, ObjectName::Shared(..))).collect()
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_index::format::FormatVersion;
-use coldtier_runtime::catch_panic;
+use coldtier_runtime::{Instant, catch_panic};
 use coldtier_storage::{
     ETag, GetOutcome, RequestClass, StorageError, SwapOutcome, confirm_corruption, keys,
 };
@@ -22,9 +22,10 @@ use crate::catalog::markers::CONFIRMED_BODY;
 use crate::context::{MAINTENANCE_TIMEOUT, create_context, create_sweep_context};
 use crate::error::{CommitError, CommitResult};
 use crate::head::{
-    CheckpointPage, Head, IndexRecord, MisplacedHead, ObjectName, StoredHead, has_valid_checksum,
+    CheckpointPage, Contents, Head, IndexRecord, LostPageRule, MisplacedHead, ObjectName,
+    RestorePointPage, StoredHead, has_valid_checksum,
 };
-use crate::{EngineError, NamespaceName, Result};
+use crate::{EngineError, NamespaceName, Result, RowCounts, WriteOutcome};
 
 /// The sum of the heads of the running tasks. Each task holds about three times its head.
 const RUNNING_BYTES_MAX: u64 = 12 << 20;
@@ -41,15 +42,19 @@ fn create_transit_error(key: &str) -> EngineError {
 }
 
 impl Head {
-    /// Reports whether `bytes` are `object` of this head: a restore point's record or a page of
-    /// checkpoints. A checksum does not tell it from another one.
+    /// Reports whether `bytes` are `object` of this head: a restore point's record or a page.
+    /// A checksum does not tell it from another one.
     pub(super) fn is_intact_object(
         &self,
         name: &NamespaceName,
         object: &ObjectName,
         bytes: &[u8],
     ) -> bool {
-        let mut points = self.log.get_restore_points().get_points().iter();
+        let table = self.log.get_restore_points();
+        if let Some(page) = table.get_pages().iter().find(|p| p.summary.get_record() == *object) {
+            return page.decode(bytes).is_some();
+        }
+        let mut points = table.get_points().iter();
         match points.find(|point| point.get_record() == *object) {
             Some(point) => Self::decode(name, bytes, &[]).is_ok_and(|record| {
                 record.log.snapshot_version == point.snapshot_version && record.contents.is_some()
@@ -92,6 +97,30 @@ impl Backup {
                 drop(permit);
             });
         }
+    }
+
+    /// Implements [`crate::Engine::repair_backup`].
+    pub(crate) async fn repair_copy(
+        &self,
+        name: &NamespaceName,
+        deadline: Instant,
+    ) -> Result<WriteOutcome> {
+        self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
+        self.create_write_context()?;
+        let task = Task { needs_read: true, needs_check: true, ..Task::default() };
+        if self.runtime.run_until(deadline, self.wait_for_task(name, task)).await.is_err() {
+            let cause = self.queue.get_error(name).unwrap_or_else(|| "its copy continues".into());
+            return Err(create_error(format!("the backup of {name} is not repaired yet: {cause}")));
+        }
+        // A node that has lost the namespace skips its tasks.
+        self.ownership.acquire_commit_permit(name.compute_slot(), deadline).await?;
+        let copy =
+            read_head(&self.storage, name, &[], &create_store_context(&self.runtime)).await?;
+        copy.etag.as_ref().ok_or_else(|| EngineError::NamespaceNotFound(name.clone()))?;
+        let upserted = copy.head.contents.as_ref().map_or(0, Contents::count_rows);
+        let row_counts = RowCounts { upserted, ..RowCounts::default() };
+        let snapshot_version = copy.head.log.snapshot_version;
+        Ok(WriteOutcome { snapshot_version, row_counts, ..WriteOutcome::default() })
     }
 
     fn is_owner(&self, name: &NamespaceName) -> bool {
@@ -239,11 +268,16 @@ impl Backup {
                     return Ok(Some(stored));
                 }
                 Err(CommitError::Stale) => {}
-                Err(CommitError::Failed(EngineError::Storage(StorageError::NotFound { key }))) => {
+                Err(CommitError::Failed(EngineError::Storage(
+                    ref error @ (StorageError::NotFound { ref key }
+                    | StorageError::Corrupt { ref key, .. }),
+                ))) => {
                     let context = create_sweep_context(&self.runtime);
                     // Collection deletes the objects that a newer head has replaced.
-                    if self.catalog.read_uncached_head(name, &context).await?.etag == stored.etag {
-                        return Err(StorageError::NotFound { key }.into());
+                    if self.catalog.read_uncached_head(name, &context).await?.etag == stored.etag
+                        && !self.collector.rewrite_damaged_segment(name, &stored.head, key).await
+                    {
+                        return Err(error.clone().into());
                     }
                 }
                 Err(error) => return Err(error),
@@ -286,8 +320,14 @@ impl Backup {
             self.swap_copy(name, &tombstone, None).await?;
             return Err(CommitError::Stale);
         }
-        let (mut objects, copied) =
-            (head.list_required_objects(), copy.head.list_required_objects());
+        let copied = copy.head.list_required_objects();
+        let is_new = |page: &RestorePointPage| {
+            needs_check || !copied.contains_key(&page.summary.get_record())
+        };
+        let (location, context) = ((&self.primary, name), &create_sweep_context(&self.runtime));
+        let expanded =
+            &*head.read_restore_points(location, is_new, LostPageRule::Skip, context).await?;
+        let mut objects = expanded.list_required_objects();
         // The backup may lack an object that only restore points of `copy` use.
         let [live, copied_live] =
             [head, &copy.head].map(|h| BTreeSet::from_iter(h.list_live_objects()));
@@ -297,7 +337,7 @@ impl Backup {
                 || (live.contains(object) && !copied_live.contains(object))
         });
         let copy_object = |(object, length): (ObjectName, _)| async move {
-            match self.copy_object(name, head, object.clone(), length).await {
+            match self.copy_object(name, expanded, object.clone(), length).await {
                 Err(EngineError::Storage(
                     StorageError::NotFound { key } | StorageError::Corrupt { key, .. },
                 )) if self.is_lost_restore_point_object(name, head, &object).await? => {
@@ -350,7 +390,11 @@ impl Backup {
         }
         let context = create_sweep_context(&self.runtime);
         let current = self.catalog.read_uncached_head(name, &context).await?;
-        Ok(current.head.log.get_restore_points().list_objects().any(|retained| retained == *object))
+        let current = current
+            .head
+            .read_all_restore_points((&self.primary, name), LostPageRule::Skip, &context)
+            .await?;
+        Ok(current.log.get_restore_points().list_objects().any(|retained| retained == *object))
     }
 
     /// Returns the ETag of the marker, if there is an `incarnation`.

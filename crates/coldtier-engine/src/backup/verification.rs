@@ -25,7 +25,7 @@ use super::store::{
 };
 use crate::catalog::markers::MarkerState;
 use crate::catalog::objects::LIST_PAGE_SIZE;
-use crate::head::{Divergence, Head, ObjectName};
+use crate::head::{Divergence, Head, LostPageRule, ObjectName};
 use crate::retention::holder_list::{HolderList, create_entry};
 use crate::{Damage, DamageKind, EngineError, NamespaceName, Result, VerifiedNamespace};
 
@@ -350,7 +350,11 @@ impl Verifier {
                 true if has_marker || is_outdated => return Ok(Err(DamageKind::Missing)),
                 true if self.has_confirmed_marker(name, context).await? => has_marker = true,
                 false if is_outdated => return Ok(Err(DamageKind::Outdated)),
-                _ => return Ok(Ok(stored.head.clone())),
+                _ => {
+                    let (location, rule) = ((&self.storage, name), LostPageRule::Skip);
+                    let head = stored.head.read_all_restore_points(location, rule, context).await?;
+                    return Ok(Ok(head.into_owned()));
+                }
             }
         }
     }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 
 use super::queue::{Claimant, PendingCommit};
 use super::receipt_clock::ReceiptTime;
-use super::restore_points::PriorState;
+use super::restore_points::{PriorState, RecordGuard};
 use super::{CommitScope, Committed, Committer, Mutation, receipt};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
@@ -159,14 +159,15 @@ impl Committer {
             let follows_write = head.log.snapshot_version > base.head.log.snapshot_version
                 && self.creates_restore_points(&base.head.log);
             // A burst of equal changes of rows shares a group and its restore point, or it would commit
-            // only six times a second.
+            // only six times a second. Any other write ends it.
             let needs_own_group = |reason: RestorePointReason| {
                 use RestorePointReason::{RowDeletion, RowOverwrite, RowPatch};
                 let is_burst = matches!(reason, RowDeletion | RowPatch | RowOverwrite)
                     && outcomes
                         .iter()
                         .flatten()
-                        .any(|outcome: &WriteOutcome| outcome.destruction == Some(reason));
+                        .filter(|outcome: &&WriteOutcome| outcome.snapshot_version > 0)
+                        .all(|outcome| outcome.destruction == Some(reason));
                 follows_write && !is_burst
             };
             if pending.destruction.is_some_and(needs_own_group) {
@@ -231,7 +232,7 @@ impl Committer {
             let cause = destruction.or(has_changed_rows.then_some(RestorePointReason::Periodic));
             let expiry_ms = receipt_time.expiry_ms;
             let upload = group.iter_mut().find_map(|pending| pending.record_upload.take());
-            let record = self
+            let records = self
                 .update_restore_points(scope, &base.head, &mut head, cause, upload, expiry_ms)
                 .await?;
             // The lease of an ownership term that has ended could expire during the swap. A refusal before
@@ -253,8 +254,8 @@ impl Committer {
             let next_upload =
                 next.map(|next| (next, self.start_record_upload(scope, &head, false)));
             let result = self.swap_head(namespace, &base, &mut head, &context).await;
-            if let Some(record) = record.filter(|_| !matches!(result, Ok(SwapResult::Rejected))) {
-                record.keep_record();
+            if !matches!(result, Ok(SwapResult::Rejected)) {
+                records.into_iter().for_each(RecordGuard::keep_record);
             }
             if result? == SwapResult::Rejected {
                 return Ok(None);

@@ -30,6 +30,7 @@ pub(crate) use self::mutation::{
     CommitScope, HeadRewrite, Mutation, PreparedMutation, check_generation,
 };
 use self::queue::{Claimant, CommitQueue, PendingCommit, lock_commit_queue};
+pub(crate) use self::receipt::COPY_WINDOW_MS;
 use self::receipt_clock::ReceiptClock;
 use crate::backup_queue::BackupQueue;
 use crate::build::SegmentWriter;
@@ -61,7 +62,7 @@ pub(crate) struct Committed {
 pub(crate) struct Committer {
     config: Arc<EngineConfig>,
     pub(crate) runtime: Runtime,
-    storage: Storage,
+    pub(crate) storage: Storage,
     ownership: Arc<dyn Ownership>,
     pub(crate) format: Arc<dyn ClusterFormat>,
     registry: Arc<Registry>,

@@ -12,8 +12,10 @@ use async_trait::async_trait;
 use super::receipt_clock::{IDEMPOTENCY_WINDOW_MS, ReceiptTime};
 use super::{CommitScope, Committer, Mutation};
 use crate::error::{CommitError, CommitResult};
-use crate::head::{Head, Log, Receipt, RequestHistory};
-use crate::{EngineError, Idempotency, RequestAttempt, Result, WriteOptions, WriteOutcome};
+use crate::head::{Head, Log, Receipt, RequestHistory, SUPERSESSION_STEP};
+use crate::{
+    EngineError, Idempotency, RequestAttempt, Result, RowCounts, WriteOptions, WriteOutcome,
+};
 
 /// A commit id recurs within its write's deadline. A later attempt has only its fingerprint.
 const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
@@ -21,6 +23,13 @@ const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
 /// That of an operation also recurs while a node holds its body. Its receipt lasts that long in a
 /// head with fewer than this many receipts, which bounds the cost at 10 KB.
 const OPERATION_RECEIPT_COUNT_MAX: usize = 256;
+
+/// An owner keeps the result of an operation in memory. So only the receipts of an earlier owner, which
+/// may have failed before it told anyone, must last while a node holds their bodies.
+const INHERITED_WINDOW_MS: i64 = 120 * 1000;
+
+/// The time for which the token of an asynchronous copy is valid.
+pub(crate) const COPY_WINDOW_MS: i64 = 3_600_000;
 
 /// Stands in for a write that already has a receipt, and so needs no preparation.
 pub(super) struct Repeat;
@@ -46,15 +55,19 @@ impl ReceiptTime {
     /// earlier owner cannot shorten the window of a commit id.
     fn get_remaining_ms(self, receipt: &Receipt) -> i64 {
         let remaining_ms = receipt.expires_at_ms - self.expiry_ms;
+        let term_ms = self.logical_ms - self.activated_ms;
+        let is_inherited = receipt.expires_at_ms - COMMIT_ID_WINDOW_MS < self.expiry_ms - term_ms;
         match receipt.request_hash {
-            0 => remaining_ms.max(self.activated_ms + COMMIT_ID_WINDOW_MS - self.logical_ms),
+            0 if is_inherited => remaining_ms.max(INHERITED_WINDOW_MS - term_ms),
+            0 => remaining_ms.max(COMMIT_ID_WINDOW_MS - term_ms),
             _ => remaining_ms,
         }
     }
 
-    /// Returns the time until all receipts of `log` have expired, if it has any.
+    /// Returns the time until all receipts of writes in `log` have expired, if it has any.
     pub(crate) fn get_receipt_expiry_delay(self, log: &Log) -> Option<Duration> {
-        log.list_receipts().map(|receipt| self.get_remaining_ms(receipt)).max().map(compute_delay)
+        let receipts = log.list_receipts().filter(|r| r.request_hash != Idempotency::COPY_HASH);
+        receipts.map(|receipt| self.get_remaining_ms(receipt)).max().map(compute_delay)
     }
 
     /// Returns the time until all fingerprints of `history` have expired, if it has any.
@@ -157,6 +170,27 @@ impl Committer {
         }
     }
 
+    /// Adds a receipt of the purge with `idempotency` to `log`, of a namespace in `slot`, unless it has
+    /// one. Returns the namespace's version at the first of those purges.
+    pub(crate) fn record_purge(&self, slot: u16, log: &mut Log, idempotency: Idempotency) -> u64 {
+        // A deletion may have the same key.
+        let (key, version) = (!idempotency.key_hash, log.snapshot_version);
+        // A purge from before the import of lost commits has not removed their restore points.
+        log.retain_receipts(|r| r.key != key || version < r.snapshot_version + SUPERSESSION_STEP);
+        if let Some(receipt) = log.list_receipts().find(|receipt| receipt.key == key) {
+            return receipt.snapshot_version;
+        }
+        let receipt = Receipt {
+            key,
+            request_hash: Idempotency::PURGE_HASH,
+            expires_at_ms: self.read_receipt_time(slot).wall_ms + IDEMPOTENCY_WINDOW_MS,
+            snapshot_version: version,
+            row_counts: RowCounts::default(),
+        };
+        log.add_receipt(receipt, self.config.receipt_count_max);
+        version
+    }
+
     /// Adds the receipt and the fingerprint of an applied write to `log`.
     pub(crate) fn record_write(
         &self,
@@ -185,6 +219,7 @@ impl Committer {
                 COMMIT_ID_WINDOW_MS.max(attempt.poll_window.as_millis() as i64)
             }
             (0, _) => COMMIT_ID_WINDOW_MS,
+            (Idempotency::COPY_HASH, _) => COPY_WINDOW_MS + IDEMPOTENCY_WINDOW_MS,
             _ => IDEMPOTENCY_WINDOW_MS,
         };
         // The unkeyed receipts of one commit stay in the order of their writes.

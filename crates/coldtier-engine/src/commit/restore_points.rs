@@ -6,21 +6,27 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::Schema;
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{RequestClass, StorageError};
+use coldtier_storage::{RequestClass, RequestContext, StorageError};
 use tokio::sync::oneshot;
 
 use super::{CommitScope, Committer};
 use crate::context::{MAINTENANCE_TIMEOUT, create_context};
-use crate::head::{Contents, Head, Log, ObjectName, RestorePoint};
+use crate::head::{Contents, Head, Log, ObjectName, RestorePoint, RestorePointPage};
 use crate::{EngineError, NamespaceName, RestorePointReason, Result, RowCounts};
 
-/// These bound the head. No write removes an hourly restore point, or one of this many oldest and
-/// newest ones. Overwrites are frequent in ordinary use, so they are counted apart from the others.
+/// These bound a head of format version 4, which keeps its hourly restore points, and this many oldest
+/// and newest ones.
 const KEPT_POINT_COUNT: usize = 128;
-const KEPT_OVERWRITE_COUNT: usize = 16;
+
+/// Since version 5, older restore points move to a page if there are this many, and as many as pages. So
+/// the head grows with the square root of their number.
+const PAGED_POINT_COUNT_MIN: usize = 128;
+/// The newest restore points, which stay in the head.
+const INLINE_POINT_COUNT: usize = 16;
 
 /// A write is destructive if it deletes or patches this share of the rows, and at least the minimum.
 const DESTRUCTIVE_PERCENT: u64 = 10;
@@ -87,18 +93,12 @@ impl PriorState {
 /// Returns the restore point that exceeds the bound. The first one of each interval is hourly.
 fn select_excess_point(points: &[RestorePoint], interval_ms: i64) -> Option<RestorePoint> {
     let get_interval = |point: &RestorePoint| point.replaced_at_ms.div_euclid(interval_ms.max(1));
-    let select_excess = |is_overwrite: bool, kept_count: usize| {
-        let pairs = points.windows(2).filter(|pair| {
-            let (reason, is_hourly) =
-                (pair[1].reason, get_interval(&pair[0]) != get_interval(&pair[1]));
-            !is_hourly
-                && !matches!(reason, RestorePointReason::Periodic | RestorePointReason::LostCommits)
-                && (reason == RestorePointReason::RowOverwrite) == is_overwrite
-        });
-        let removable = Vec::from_iter(pairs.map(|pair| pair[1]));
-        (removable.len() > 2 * kept_count).then(|| removable[kept_count])
-    };
-    select_excess(true, KEPT_OVERWRITE_COUNT).or_else(|| select_excess(false, KEPT_POINT_COUNT))
+    let pairs = points.windows(2).filter(|pair| {
+        pair[1].reason != RestorePointReason::Periodic
+            && get_interval(&pair[0]) == get_interval(&pair[1])
+    });
+    let removable = Vec::from_iter(pairs.map(|pair| pair[1]));
+    (removable.len() > 2 * KEPT_POINT_COUNT).then(|| removable[KEPT_POINT_COUNT])
 }
 
 /// The running upload of a restore point's record.
@@ -110,7 +110,7 @@ pub(super) struct RecordUpload {
     guard: RecordGuard,
 }
 
-/// Deletes the record of a new restore point when it is dropped.
+/// Deletes the record of a new restore point, or a new page, when it is dropped.
 pub(super) struct RecordGuard(oneshot::Sender<()>);
 
 impl RecordGuard {
@@ -148,7 +148,7 @@ impl Committer {
         name: &NamespaceName,
         log: &Log,
     ) -> Option<Duration> {
-        let points = log.get_restore_points().get_points().iter();
+        let points = log.get_restore_points().list_entries();
         let expiry_ms = points.map(|point| self.get_restore_point_expiry(point)).min()?;
         let now_ms = self.read_receipt_time(name.compute_slot()).expiry_ms;
         let now_ms = now_ms.min(self.runtime.get_unix_time_ms());
@@ -166,11 +166,12 @@ impl Committer {
         cause: Option<RestorePointReason>,
         upload: Option<RecordUpload>,
         expiry_ms: i64,
-    ) -> Result<Option<RecordGuard>> {
+    ) -> Result<Vec<RecordGuard>> {
         // Neither a wrong wall clock nor a wrong clock of the store may end a restore point early.
         let now_ms = scope.now_ms.max(self.storage.correct_time(scope.now_ms) - CLOCK_LAG_MAX_MS);
         let expiry_ms = expiry_ms.min(self.runtime.get_unix_time_ms());
-        let mut guard = None;
+        let version = self.format.get_write_version().max(base.log.format_version);
+        let mut guards = Vec::new();
         if let Some(contents) = &base.contents
             && head.log.snapshot_version > base.log.snapshot_version
             && self.creates_restore_points(&base.log)
@@ -182,7 +183,6 @@ impl Committer {
             let is_due = now_ms.abs_diff(latest_ms) >= interval_ms;
             // In its first interval, a namespace gets one before the first change of an existing row.
             let has_own_point = latest_ms > contents.created_at_ms;
-            let version = self.format.get_write_version().max(base.log.format_version);
             let cause = match cause {
                 Some(RestorePointReason::RowOverwrite) if version < FormatVersion::V5 => {
                     Some(RestorePointReason::Periodic)
@@ -194,7 +194,8 @@ impl Committer {
                     Some(RestorePointReason::Periodic)
                 }
                 Some(RestorePointReason::Periodic)
-                    if has_own_point || points.len() >= KEPT_POINT_COUNT =>
+                    if has_own_point
+                        || (version < FormatVersion::V5 && points.len() >= KEPT_POINT_COUNT) =>
                 {
                     None
                 }
@@ -216,23 +217,60 @@ impl Committer {
                 if !is_periodic {
                     upload.result.await.map_err(|_| EngineError::DeadlineExceeded)??;
                 }
-                guard = Some(upload.guard);
+                guards.push(upload.guard);
                 head.log.extension.checkpoints.restore_points.add_point(point, contents, version);
                 self.restore_point_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             }
         }
         head.remove_restore_points(scope.now_ms, |p| self.get_restore_point_expiry(p) <= expiry_ms);
         let interval_ms = self.config.get_restore_point_interval().as_millis() as i64;
-        if let Some(excess) =
+        if version >= FormatVersion::V5 {
+            if !guards.is_empty() {
+                guards.extend(self.store_page(scope, base, head, interval_ms).await);
+            }
+        } else if let Some(excess) =
             select_excess_point(head.log.get_restore_points().get_points(), interval_ms)
         {
             head.remove_restore_points(scope.now_ms, |point| *point == excess);
         }
-        Ok(guard)
+        Ok(guards)
     }
 
-    /// Stores the contents of `base` as a record, in a task that a purge waits for. The
-    /// record is of the base's generation, so no earlier sweep deletes it.
+    /// If `head` has many older restore points, moves the most that expire in one interval to a page.
+    /// After a failure they stay.
+    async fn store_page(
+        &self,
+        scope: &CommitScope<'_>,
+        base: &Head,
+        head: &mut Head,
+        interval_ms: i64,
+    ) -> Option<RecordGuard> {
+        let table = head.log.get_restore_points();
+        let older_count = table.get_points().len().saturating_sub(INLINE_POINT_COUNT);
+        if older_count < PAGED_POINT_COUNT_MIN.max(table.get_pages().len()) {
+            return None;
+        }
+        let mut older = table.get_points()[..older_count].to_vec();
+        older.retain(|point| point.reason != RestorePointReason::LostCommits);
+        older.sort_by_key(|point| self.get_restore_point_expiry(point));
+        let get_interval =
+            |point: &RestorePoint| self.get_restore_point_expiry(point) / interval_ms.max(1);
+        let groups = older.chunk_by(|left, right| get_interval(left) == get_interval(right));
+        let points = groups.max_by_key(|group| group.len())?;
+        let name = self.create_record_name(base);
+        let (page, body) = RestorePointPage::encode(name, points, table);
+        let upload = self.start_upload(scope, base, name, move || body, scope.context.clone());
+        upload.result.await.ok()?.ok()?;
+        head.move_restore_points(points, page);
+        Some(upload.guard)
+    }
+
+    /// The name is of the generation of `base`, so no earlier sweep deletes its object.
+    fn create_record_name(&self, base: &Head) -> SegmentName {
+        SegmentName { generation: base.log.upload_generation, nonce: self.runtime.generate_u128() }
+    }
+
+    /// Stores the contents of `base` as a record.
     pub(super) fn start_record_upload(
         &self,
         scope: &CommitScope<'_>,
@@ -243,23 +281,33 @@ impl Committer {
         let mut record = Head { contents: base.contents.clone(), ..Head::default() };
         (record.log.sequence, record.log.snapshot_version) =
             (base.log.sequence, base.log.snapshot_version);
-        let record_name = SegmentName {
-            generation: base.log.upload_generation,
-            nonce: self.runtime.generate_u128(),
-        };
         let context = match is_periodic {
             true => {
                 create_context(&name, RequestClass::Bulk, self.runtime.now() + MAINTENANCE_TIMEOUT)
             }
             false => scope.context.clone(),
         };
+        let encode = move || record.encode(&name, FormatVersion::V4);
+        self.start_upload(scope, base, self.create_record_name(base), encode, context)
+    }
+
+    /// Stores a record or a page for a successor of `base`, in a task that a purge waits for.
+    fn start_upload(
+        &self,
+        scope: &CommitScope<'_>,
+        base: &Head,
+        record_name: SegmentName,
+        encode: impl FnOnce() -> Bytes + Send + 'static,
+        context: RequestContext,
+    ) -> RecordUpload {
+        let name = scope.namespace.name.clone();
         let (key, storage) =
             (ObjectName::CheckpointPage(record_name).get_key(&name), self.storage.clone());
         let segment_writer = self.segment_writer.clone();
         let token = segment_writer.cleaner.register_upload(&name);
         let ((reply, result), (guard, is_kept)) = (oneshot::channel(), oneshot::channel());
         self.runtime.spawn(async move {
-            let body = record.encode(&name, FormatVersion::V4);
+            let body = encode();
             if let Err(Err(error)) = reply.send(storage.put_object(&key, body, &context).await) {
                 tracing::warn!(namespace = %name, %error, "cannot store a periodic restore point");
             }

@@ -4,28 +4,31 @@ use std::collections::BTreeSet;
 
 use crate::backup::check_absent_backup;
 use crate::environment::Environment;
-use crate::{Engine, NamespaceName, PurgeOutcome, Result, WritePosition};
+use crate::gc::erasure::PurgeCall;
+use crate::{Engine, Idempotency, NamespaceName, PurgeOutcome, Result, WritePosition};
 
 impl Engine {
     /// Removes from the store and the backup what was deleted from namespace `name` before this call, except for
     /// the objects that branches use. Its timeout grows with the size of the namespace.
     pub async fn purge_namespace(&self, name: &NamespaceName) -> Result<PurgeOutcome> {
-        self.purge_for_client(name, None).await
+        self.purge_for_client(name, None, None).await
     }
 
     /// Like [`Self::purge_namespace`], but removes a restore point only if the client of `position` has
-    /// still waited after its creation.
+    /// still waited after its creation, and it precedes the first purge with `idempotency`.
     pub async fn purge_for_client(
         &self,
         name: &NamespaceName,
         position: Option<&WritePosition>,
+        idempotency: Option<Idempotency>,
     ) -> Result<PurgeOutcome> {
+        let call = PurgeCall { position, idempotency };
         position.inspect(|position| position.mark_unordered());
         if let Some(backup) = &self.backup {
-            return backup.purge_namespace(name, position).await;
+            return backup.purge_namespace(name, call).await;
         }
         let Environment { storage, runtime, .. } = &self.environment;
-        let purge = self.collector.purge_namespace(name, position);
+        let purge = self.collector.purge_namespace(name, call);
         let (outcome, check) = futures::join!(purge, check_absent_backup(storage, runtime));
         outcome.and_then(|outcome| check.map(|()| outcome))
     }

@@ -85,6 +85,17 @@ impl Engine {
         self.lifecycle.overwrite_backup(self.get_backup()?, name, options).await
     }
 
+    /// Copies what the backup lacks of namespace `name`, which includes a damaged head. It discards no
+    /// lost commits. The outcome describes the copy.
+    pub async fn repair_backup(
+        &self,
+        name: &NamespaceName,
+        options: WriteOptions,
+    ) -> Result<WriteOutcome> {
+        options.position.as_ref().inspect(|position| position.mark_unordered());
+        self.get_backup()?.repair_copy(name, options.deadline).await
+    }
+
     /// Returns the names with `prefix` that have a head, including a tombstone, in the store or in the
     /// backup. `group` is below [`crate::SLOT_GROUP_COUNT`]. It lists all keys of that group.
     pub async fn list_stored_namespaces(

@@ -21,7 +21,8 @@ use crate::head::{Garbage, Head, HeadSegment, ObjectName, RestorePoint};
 use crate::namespace::Namespace;
 use crate::retention::shared_segments::{CollectionLimits, PURGED_TIME_MS, RetainedSegments};
 use crate::{
-    EngineError, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome, WritePosition,
+    EngineError, Idempotency, NamespaceName, OwnershipError, PurgeOutcome, Result, WriteOutcome,
+    WritePosition,
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -33,12 +34,19 @@ const SWEEP_WAIT_DIVISOR: u32 = 256;
 /// It covers the listing of all slots at 80 ms each, and is below the SDKs' timeout.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(50);
 
+/// The call for which a purge runs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PurgeCall<'a> {
+    pub(crate) position: Option<&'a WritePosition>,
+    pub(crate) idempotency: Option<Idempotency>,
+}
+
 impl Collector {
     /// Implements [`crate::Engine::purge_namespace`].
     pub(crate) async fn purge_namespace(
         &self,
         name: &NamespaceName,
-        position: Option<&WritePosition>,
+        call: PurgeCall<'_>,
     ) -> Result<PurgeOutcome> {
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT;
         let namespace = self.registry.open_namespace(name);
@@ -53,7 +61,7 @@ impl Collector {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
         let deadline = deadline + MAINTENANCE_TIMEOUT + stored.head.compute_rewrite_timeout();
-        self.run_purge(&namespace, position, deadline).await.map_err(|error| match error {
+        self.run_purge(&namespace, call, deadline).await.map_err(|error| match error {
             CommitError::Failed(error) => error,
             _ => EngineError::CompactionBehind(name.clone()),
         })
@@ -80,11 +88,12 @@ impl Collector {
     async fn run_purge(
         &self,
         namespace: &Arc<Namespace>,
-        position: Option<&WritePosition>,
+        PurgeCall { position, idempotency }: PurgeCall<'_>,
         deadline: Instant,
     ) -> CommitResult<PurgeOutcome> {
         let list_points = || {
-            namespace.get_cached_head().stored.head.log.get_restore_points().get_points().to_vec()
+            let stored = namespace.get_cached_head().stored;
+            Vec::from_iter(stored.head.log.get_restore_points().list_entries().copied())
         };
         let confirmed_points = list_points();
         self.confirm_purge(namespace, position).await?;
@@ -94,14 +103,20 @@ impl Collector {
             let ids = list_segments_to_purge(&namespace.get_cached_head().stored.head);
             self.rewrite_segments(namespace, &ids, deadline).await?;
         }
-        // A restore point from after this has no row that was deleted before the purge.
-        let expiry = Arc::new(GarbageExpiry(list_points()));
-        // A purge whose client has given up must not remove the restore point of a newer write.
-        if expiry.0.iter().any(|point| !confirmed_points.contains(point)) {
-            self.confirm_purge(namespace, position).await?;
-        }
-        if !expiry.0.is_empty() {
-            self.committer.commit_mutation(namespace, expiry.clone(), None).await?;
+        loop {
+            // A restore point from after this has no row that was deleted before the purge.
+            let expiry = Arc::new(GarbageExpiry { points: list_points(), idempotency });
+            // A purge whose client has given up must not remove the restore point of a newer write.
+            if expiry.points.iter().any(|point| !confirmed_points.contains(point)) {
+                self.confirm_purge(namespace, position).await?;
+            }
+            if expiry.points.is_empty() && idempotency.is_none() {
+                break;
+            }
+            match self.committer.commit_mutation(namespace, expiry, None).await {
+                Err(CommitError::Stale) if self.runtime.now() < deadline => {}
+                result => break result.map(drop)?,
+            }
         }
         self.segment_writer.wait_for_cleanups(namespace, deadline).await?;
         let name = &namespace.name;
@@ -111,6 +126,7 @@ impl Collector {
                 && garbage.replaced_at_ms != PURGED_TIME_MS
         };
         if namespace.get_cached_head().stored.head.log.garbage.iter().any(is_shared) {
+            let expiry = Arc::new(GarbageExpiry { points: Vec::new(), idempotency: None });
             self.committer.commit_mutation(namespace, expiry, None).await?;
         }
         let limits = CollectionLimits::create_unbounded(Duration::ZERO);
@@ -188,6 +204,26 @@ impl Collector {
         }
     }
 
+    /// Replaces the live segment of `head` whose stored object `key` is damaged, which succeeds if the
+    /// caches have its rows. Returns whether it has.
+    pub(crate) async fn rewrite_damaged_segment(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        key: &str,
+    ) -> bool {
+        // The key of a member ends with that of its object.
+        let is_damaged = |segment: &&HeadSegment| {
+            segment.get_object().is_some_and(|object| key.ends_with(&object.get_key(name)))
+        };
+        let ids = BTreeSet::from_iter(head.get_segments().iter().filter(is_damaged).map(|s| s.id));
+        let namespace = self.registry.open_namespace(name);
+        let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT + head.compute_rewrite_timeout();
+        !ids.is_empty()
+            && self.head_cache.has_cached_head(name, head.log.sequence)
+            && self.rewrite_segments(&namespace, &ids, deadline).await.is_ok()
+    }
+
     /// Returns once compaction has replaced the segments with `ids`, or a merge of them has failed
     /// for a reason that is not transient.
     async fn rewrite_segments(
@@ -263,16 +299,31 @@ impl Collector {
     }
 }
 
-/// Removes these restore points, and ends the grace period of the garbage. Until then, collection counts
+/// Removes restore points, and ends the grace period of the garbage. Until then, collection counts
 /// a branch's garbage as used.
-struct GarbageExpiry(Vec<RestorePoint>);
+struct GarbageExpiry {
+    points: Vec<RestorePoint>,
+    /// A repeat keeps the restore points of the writes that have followed the first purge.
+    idempotency: Option<Idempotency>,
+}
 
 #[async_trait]
 impl Mutation for GarbageExpiry {
-    async fn apply(&self, _: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+    async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        // One of the points may have moved to a page, with newer ones.
+        let last_version = self.points.iter().map(|point| point.snapshot_version).max();
+        let mut pages = head.log.get_restore_points().get_pages().iter();
+        if pages.any(|p| Some(p.first_version) <= last_version && !self.points.contains(&p.summary))
+        {
+            return Err(CommitError::Stale);
+        }
+        let record = |key| scope.committer.record_purge(scope.namespace.slot, &mut head.log, key);
+        let purged_version = self.idempotency.map_or(u64::MAX, record);
         let kept_version = head.get_unpurgeable_version();
         head.remove_restore_points(PURGED_TIME_MS, |point| {
-            self.0.contains(point) && Some(point.snapshot_version) != kept_version
+            self.points.contains(point)
+                && point.snapshot_version < purged_version
+                && Some(point.snapshot_version) != kept_version
         });
         head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = PURGED_TIME_MS);
         Ok(WriteOutcome::default())

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 
 use super::Collector;
+use crate::backup_queue::format_origins_prefix;
 use crate::commit::{CommitScope, Mutation};
 use crate::context::{compute_remaining_time, create_sweep_context};
 use crate::error::{CommitResult, is_damaged_head};
 use crate::head::{Garbage, Head, Log, ObjectName};
 use crate::namespace::Namespace;
 use crate::retention::shared_segments::CollectionLimits;
-use crate::{NamespaceName, WriteOutcome};
+use crate::{NamespaceName, Result, WriteOutcome};
 
 /// A restore point that expires later is left to the next commit or the sweep, so that an idle
 /// namespace has no timer.
@@ -99,8 +101,11 @@ impl Collector {
             errors.push(error);
         }
         for (origin, segments) in shared_segments {
-            if let Err(error) =
+            let deletion = async {
+                self.record_uncopied_origin(namespace, &origin).await?;
                 self.retention.delete_shared_segments(&origin, segments, limits).await
+            };
+            if let Err(error) = deletion.await
                 && !(limits.is_unbounded() && is_damaged_head(&error))
             {
                 collected
@@ -119,6 +124,23 @@ impl Collector {
             };
         }
         errors.pop().map_or(Ok(()), Err)
+    }
+
+    /// Records `origin` for a purge of `namespace`, unless its copy in the backup names that origin.
+    async fn record_uncopied_origin(
+        &self,
+        namespace: &Namespace,
+        origin: &NamespaceName,
+    ) -> Result<()> {
+        let activated_at = self.ownership.get_activation_time(namespace.slot);
+        if self.backup_queue.is_copied(&namespace.name, activated_at) {
+            return Ok(());
+        }
+        let key = format!("{}{origin}", format_origins_prefix(&namespace.name));
+        Ok(self
+            .storage
+            .put_object(&key, Bytes::new(), &create_sweep_context(&self.runtime))
+            .await?)
     }
 }
 

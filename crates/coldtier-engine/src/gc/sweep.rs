@@ -13,7 +13,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
-use coldtier_storage::{RequestContext, keys};
+use coldtier_storage::{RequestClass, RequestContext, keys};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
@@ -25,14 +25,18 @@ use crate::catalog::objects::{
 use crate::commit::{CommitScope, Mutation};
 use crate::context::create_sweep_context;
 use crate::error::CommitResult;
-use crate::head::{Head, ObjectName};
+use crate::head::{Head, LostPageRule, ObjectName};
 use crate::namespace::observer::MaintenanceEvent;
+use crate::retention::holder_list::list_moved_keys;
 use crate::retention::references::parse_references;
 use crate::retention::shared_segments::{CollectionLimits, RetainedSegments};
 use crate::{NamespaceName, Result, WriteOutcome};
 
 /// No counter of a head reaches this value, so a key with a higher one must not advance them.
 const COUNTER_LIMIT: u64 = 1 << 53;
+
+/// Bounds the time for which the outage of another bucket delays the sweep of a slot.
+const HOLDER_LISTING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The slots that are being swept.
 #[derive(Default)]
@@ -63,18 +67,25 @@ impl Collector {
         let Some(_guard) = self.running_sweeps.register_sweep(slot) else { return Ok(false) };
         let mut is_complete = true;
         let (prefix, mut listed_keys) = (keys::get_slot_prefix(slot), Vec::new());
-        let (mut has_striped_flag, mut index_keys) = (false, BTreeSet::new());
+        let (mut has_striped_flag, mut index_keys) = (false, Some(BTreeSet::new()));
         loop {
             let context = create_sweep_context(&self.runtime);
             let start_after = listed_keys.last().map(String::as_str);
             let page =
                 self.storage.list_objects(&prefix, start_after, LIST_PAGE_SIZE, &context).await?;
             let is_last_page = page.len() < LIST_PAGE_SIZE;
+            if start_after.is_none() && !page.is_empty() {
+                let deadline = self.runtime.now() + HOLDER_LISTING_TIMEOUT;
+                let context = &RequestContext::new(RequestClass::Foreground, 0, deadline);
+                index_keys = list_moved_keys(&self.storage, slot, context).await.ok();
+            }
             listed_keys.extend(page.into_iter().map(|entry| entry.key));
             has_striped_flag |= listed_keys.contains(&keys::get_striped_flag_key(&prefix));
             let is_index =
                 |key: &&String| key.contains("/!branches-") || key.contains("/!holders-");
-            index_keys.extend(listed_keys.iter().filter(is_index).cloned());
+            index_keys
+                .iter_mut()
+                .for_each(|keys| keys.extend(listed_keys.iter().filter(is_index).cloned()));
             if is_last_page {
                 break;
             }
@@ -82,38 +93,40 @@ impl Collector {
             let last_name = listed_keys.last().and_then(|key| parse_namespace_name(key));
             let is_earlier = |key: &String| parse_namespace_name(key) != last_name;
             let key_count = listed_keys.iter().rposition(is_earlier).map_or(0, |index| index + 1);
-            is_complete &= self.sweep_namespaces(&listed_keys[..key_count], &index_keys).await;
+            is_complete &=
+                self.sweep_namespaces(&listed_keys[..key_count], index_keys.as_ref()).await;
             listed_keys.drain(..key_count);
         }
-        is_complete &= self.sweep_namespaces(&listed_keys, &index_keys).await;
-        if has_striped_flag {
+        is_complete &= self.sweep_namespaces(&listed_keys, index_keys.as_ref()).await;
+        if has_striped_flag && index_keys.is_some() {
             let striped_keys = self
                 .storage
                 .list_striped_keys(&prefix, &create_sweep_context(&self.runtime))
                 .await?;
-            self.sweep_namespaces(&Vec::from_iter(striped_keys), &BTreeSet::new()).await;
+            self.sweep_namespaces(&Vec::from_iter(striped_keys), Some(&BTreeSet::new())).await;
         }
         self.backup_queue.request_sweep(slot);
         Ok(is_complete)
     }
 
     /// `index_keys` has the listed objects of the slot's indexes of branch references, and its holder lists.
-    /// Returns whether no namespace has failed.
+    /// It is `None` if the bucket of those lists is unreachable. Returns whether no namespace has failed.
     async fn sweep_namespaces(
         self: &Arc<Self>,
         listed_keys: &[String],
-        index_keys: &BTreeSet<String>,
+        index_keys: Option<&BTreeSet<String>>,
     ) -> bool {
         let mut is_complete = true;
         for (name, listed_keys) in group_by_namespace(listed_keys) {
             // The store may have lost the root, whose key is a prefix of those of the shards.
             let root_key = keys::get_branch_index_key(name.as_str());
-            let next_key = index_keys.range(root_key.clone()..).next();
+            let next_key = index_keys.and_then(|keys| keys.range(root_key.clone()..).next());
             let has_index = next_key.is_some_and(|key| key.starts_with(&root_key));
-            let has_holder_list = index_keys.contains(&keys::get_holder_list_key(name.as_str()));
+            let has_holder_list =
+                index_keys.map(|listed| listed.contains(&keys::get_holder_list_key(name.as_str())));
             let sweep = self.sweep_namespace(&name, listed_keys, has_index, has_holder_list);
             let result = catch_panic(sweep).await;
-            is_complete &= matches!(result, Ok(Ok(())));
+            is_complete &= matches!(result, Ok(Ok(()))) && index_keys.is_some();
             if let Ok(Err(error)) = result {
                 tracing::warn!(namespace = %name, %error, "cannot sweep the namespace");
             }
@@ -121,13 +134,14 @@ impl Collector {
         is_complete
     }
 
-    /// Deletes the orphans among `listed_keys`, and resumes pending maintenance.
+    /// Deletes the orphans among `listed_keys`, and resumes pending maintenance. It deletes no segment
+    /// if `has_holder_list` is unknown.
     async fn sweep_namespace(
         self: &Arc<Self>,
         name: &NamespaceName,
         listed_keys: &[String],
         has_index: bool,
-        has_holder_list: bool,
+        has_holder_list: Option<bool>,
     ) -> CommitResult<()> {
         let context = create_sweep_context(&self.runtime);
         let stored = self.catalog.read_uncached_head(name, &context).await?;
@@ -167,10 +181,11 @@ impl Collector {
             .map(|_| self.catalog.restore_marker(name, head.log.incarnation, &context));
         let restore_result = OptionFuture::from(restore_marker).await.unwrap_or(Ok(()));
         let marker_result = marker_result.and(restore_result.map_err(Into::into));
-        let reconcile = (has_holder_list || head.log.may_have_branches())
+        let reconcile = has_holder_list
+            .is_some_and(|is_listed| is_listed || head.log.may_have_branches())
             .then(|| self.retention.reconcile_holders(name, &head.log));
         let holder_result = OptionFuture::from(reconcile).await.unwrap_or(Ok(()));
-        let delete_segments = (!is_copying).then(|| {
+        let delete_segments = (!is_copying && has_holder_list.is_some()).then(|| {
             self.delete_orphaned_segments(name, head, listed_keys, has_index, grace_period)
         });
         let segment_result = OptionFuture::from(delete_segments).await.transpose();
@@ -235,16 +250,31 @@ impl Collector {
         head: &Head,
         mut candidates: Vec<ObjectName>,
     ) -> CommitResult<(Vec<ObjectName>, Option<Arc<Head>>)> {
-        candidates.retain(|object| !head.references_object(name, object));
+        self.remove_referenced_objects(name, head, &mut candidates).await?;
         if candidates.iter().all(|object| is_fenced(head, object)) {
             return Ok((candidates, None));
         }
         let namespace = self.registry.open_namespace(name);
         let fence = Arc::new(OrphanFence::new(&candidates));
         let head = self.committer.commit_mutation(&namespace, fence, None).await?.head;
-        candidates
-            .retain(|object| is_fenced(&head, object) && !head.references_object(name, object));
+        candidates.retain(|object| is_fenced(&head, object));
+        self.remove_referenced_objects(name, &head, &mut candidates).await?;
         Ok((candidates, Some(head)))
+    }
+
+    /// Removes from `objects` those that `head` or one of its pages of restore points references.
+    async fn remove_referenced_objects(
+        &self,
+        name: &NamespaceName,
+        head: &Head,
+        objects: &mut Vec<ObjectName>,
+    ) -> Result<()> {
+        let needs_pages = objects.iter().any(|object| !matches!(object, ObjectName::Marker(_)));
+        let (location, context) = ((&self.storage, name), &create_sweep_context(&self.runtime));
+        let head = head.read_restore_points(location, |_| needs_pages, LostPageRule::Fail, context);
+        let referenced = head.await?.list_referenced_objects(name);
+        objects.retain(|object| !referenced.contains(object));
+        Ok(())
     }
 }
 

@@ -49,7 +49,7 @@ struct ExtensionRecord {
 /// Follows the [`ExtensionRecord`] since version 3. An [`IndexRecord`] follows it, which
 /// version 3 omits if it is empty. Version 4 then has the [`LogExtension`] and the search depth level,
 /// and the [`ContentsExtension`] unless that has its defaults and no [`SealedRecord`] follows.
-/// Version 5 has a [`LogExtensionV5`] before the [`HeadRecord`].
+/// Version 5 has a [`LogExtensionV5`] and the pages of restore points before the [`HeadRecord`].
 #[derive(Default, Serialize, Deserialize)]
 struct LogExtensionRecord {
     request_history: Option<RequestHistory>,
@@ -104,8 +104,11 @@ impl Head {
         let record = HeadRecord { log: Cow::Borrowed(&self.log), contents };
         let mut header = [MAGIC, &u32::from(version.get_number()).to_le_bytes()].concat();
         if version >= FormatVersion::V5 {
-            header = postcard::to_extend(&self.log.extension_v5, header)
-                .expect("a Vec accepts any record");
+            header = postcard::to_extend(
+                &(&self.log.extension_v5, &self.log.get_restore_points().pages),
+                header,
+            )
+            .expect("a Vec accepts any record");
         }
         let record_size = postcard::serialize_with_flavor(&record, Size::default()).unwrap_or(0);
         let extension =
@@ -177,9 +180,9 @@ impl Head {
             let latest = FormatVersion::LATEST;
             return Err(format!("format version is {number}, expected 1 to {latest}").into());
         };
-        let (extension_v5, body) = match version >= FormatVersion::V5 {
+        let ((extension_v5, restore_point_pages), body) = match version >= FormatVersion::V5 {
             true => postcard::take_from_bytes(body)?,
-            false => (LogExtensionV5::default(), body),
+            false => ((LogExtensionV5::default(), Vec::new()), body),
         };
         let (mut index_record, mut contents_extension) = Default::default();
         let mut sealed_record = None::<SealedRecord>;
@@ -237,6 +240,7 @@ impl Head {
         if version < FormatVersion::V4 {
             latest_extension.ancestry = Ancestry::create_unrecorded(record.log.sequence);
         }
+        latest_extension.checkpoints.restore_points.pages = restore_point_pages;
         let log = Log {
             request_history,
             index_record,

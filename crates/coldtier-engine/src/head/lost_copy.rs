@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Head, Log};
-use crate::RestorePointReason;
+use crate::{Idempotency, RestorePointReason};
 
 /// Records that the head has superseded a copy with lost commits, about which no operator has decided.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,7 +42,8 @@ impl Head {
     /// Reports whether a client has certainly deleted the namespace after it diverged from `copy`. A
     /// commit after a rollback to an older deletion leaves its receipt only if `copy` has that too.
     pub(crate) fn is_deleted_after(&self, copy: &Log) -> bool {
-        let mut receipts = self.log.list_receipts();
+        let mut receipts =
+            self.log.list_receipts().filter(|r| r.request_hash != Idempotency::PURGE_HASH);
         self.contents.is_none()
             && self.log.has_commits_beyond(copy)
             && receipts.any(|receipt| {

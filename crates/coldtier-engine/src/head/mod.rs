@@ -12,10 +12,11 @@ mod index_record;
 mod lost_copy;
 mod objects;
 mod request_history;
+mod restore_point_pages;
 mod restore_points;
 mod summary;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ use coldtier_runtime::Instant;
 use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
-use crate::{EngineError, NamespaceName, Result, RowCounts};
+use crate::{EngineError, Idempotency, NamespaceName, Result, RowCounts};
 pub(crate) use ancestry::{Ancestry, Divergence, RUN_COUNT_MIN, SUPERSESSION_STEP};
 pub(crate) use checkpoints::{
     BranchAttempt, Checkpoint, CheckpointPage, CheckpointTable, Holder, Recovery, ScanPosition,
@@ -40,6 +41,7 @@ pub(crate) use lost_copy::LostCopy;
 pub use objects::SegmentObject;
 pub(crate) use objects::SegmentObjects;
 pub(crate) use request_history::{CallHistory, RequestHistory};
+pub(crate) use restore_point_pages::{LostPageRule, RestorePointPage};
 pub(crate) use restore_points::{RestorePoint, RestorePointTable};
 pub use summary::{CheckpointSummary, HeadSummary};
 
@@ -235,19 +237,18 @@ impl Head {
         segments.chain(marker)
     }
 
-    /// Reports whether `object` of this head's namespace `name` is live, or a segment within its
-    /// grace period. A namespace that was restored from a branch shares its own segments.
-    pub(crate) fn references_object(&self, name: &NamespaceName, object: &ObjectName) -> bool {
+    /// Returns the objects of this head's namespace `name` that it lists, but no marker in its garbage.
+    /// A namespace that was restored from a branch shares its own segments.
+    pub(crate) fn list_referenced_objects(&self, name: &NamespaceName) -> BTreeSet<ObjectName> {
         let garbage = self.log.garbage.iter().map(|garbage| garbage.object.clone());
         let garbage = garbage.filter(|object| !matches!(object, ObjectName::Marker(_)));
         let pages =
             self.log.extension.checkpoints.list_objects().chain(self.log.get_deletion_object());
-        self.list_live_objects().chain(pages).chain(garbage).any(|referenced| match referenced {
-            ObjectName::Shared(origin, segment) => {
-                origin == *name && ObjectName::Segment(segment) == *object
-            }
-            _ => referenced == *object,
-        })
+        let objects = self.list_live_objects().chain(pages).chain(garbage);
+        BTreeSet::from_iter(objects.map(|object| match object {
+            ObjectName::Shared(origin, segment) if origin == *name => ObjectName::Segment(segment),
+            object => object,
+        }))
     }
 
     pub(crate) fn check_writable(&self, name: &NamespaceName) -> Result<()> {
@@ -296,11 +297,15 @@ impl Log {
     }
 
     /// Adds `receipt`. In a full log, it replaces one of an earlier commit: the oldest without a
-    /// request hash, or else the oldest. Versions tell the age, since owners' clocks differ.
+    /// request hash, or else the oldest, and that of a copy last. Versions tell the age, since owners'
+    /// clocks differ.
     pub(crate) fn add_receipt(&mut self, receipt: Receipt, receipt_count_max: usize) {
+        let get_priority = |hash| (hash == Idempotency::COPY_HASH, hash != 0);
         let candidates = (self.receipts.iter().enumerate())
             .filter(|(_, other)| other.snapshot_version < receipt.snapshot_version)
-            .map(|(index, other)| (other.request_hash != 0, other.snapshot_version, index));
+            .map(|(index, other)| {
+                (get_priority(other.request_hash), other.snapshot_version, index)
+            });
         if self.receipts.len() >= receipt_count_max
             && let Some((.., index)) = candidates.min()
         {

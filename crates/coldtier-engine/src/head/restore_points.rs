@@ -10,7 +10,7 @@ use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Serialize};
 
-use super::{Contents, Head, Log, ObjectName};
+use super::{Contents, Head, Log, ObjectName, RestorePointPage};
 use crate::{EngineError, NamespaceName, RestorePointReason, Result, SnapshotSelector};
 
 /// The restore points of one namespace. They outlive its deletion.
@@ -18,7 +18,10 @@ use crate::{EngineError, NamespaceName, RestorePointReason, Result, SnapshotSele
 pub(crate) struct RestorePointTable {
     /// The oldest first. Only the points from a diverged copy break the order of versions.
     pub(super) points: Vec<RestorePoint>,
-    objects: Vec<RetainedObject>,
+    pub(super) objects: Vec<RetainedObject>,
+    /// Stored since version 5.
+    #[serde(skip)]
+    pub(super) pages: Vec<RestorePointPage>,
 }
 
 /// A snapshot that a later write has replaced.
@@ -36,17 +39,22 @@ pub(crate) struct RestorePoint {
 }
 
 /// An object that the restore points in a range of versions may use.
-#[derive(Clone, Serialize, Deserialize)]
-struct RetainedObject {
-    object: ObjectName,
-    length: u64,
-    first_version: u64,
-    last_version: u64,
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct RetainedObject {
+    pub(super) object: ObjectName,
+    pub(super) length: u64,
+    pub(super) first_version: u64,
+    pub(super) last_version: u64,
 }
 
 impl RetainedObject {
-    fn is_used_by(&self, point: &RestorePoint) -> bool {
+    pub(super) fn is_used_by(&self, point: &RestorePoint) -> bool {
         (self.first_version..=self.last_version).contains(&point.snapshot_version)
+    }
+
+    fn overlaps_page(&self, page: &RestorePointPage) -> bool {
+        self.first_version <= page.summary.snapshot_version
+            && page.first_version <= self.last_version
     }
 }
 
@@ -57,8 +65,14 @@ impl RestorePoint {
 }
 
 impl RestorePointTable {
+    /// Returns the points in the head, which omits those of unread pages.
     pub(crate) fn get_points(&self) -> &[RestorePoint] {
         &self.points
+    }
+
+    /// Returns the summary of each page, and the points in the head.
+    pub(crate) fn list_entries(&self) -> impl Iterator<Item = &RestorePoint> {
+        self.pages.iter().map(|page| &page.summary).chain(&self.points)
     }
 
     /// Adds `point` of the head's own snapshot, which has `contents`. The head has `format_version`.
@@ -107,7 +121,11 @@ impl RestorePointTable {
     }
 
     /// Inserts `point` after the last one that `is_older` selects, or that has no later write.
-    fn insert_point(&mut self, point: RestorePoint, is_older: impl Fn(&RestorePoint) -> bool) {
+    pub(super) fn insert_point(
+        &mut self,
+        point: RestorePoint,
+        is_older: impl Fn(&RestorePoint) -> bool,
+    ) {
         let previous_index = (self.points.iter())
             .rposition(|other| is_older(other) || other.written_at_ms <= point.written_at_ms);
         self.points.insert(previous_index.map_or(0, |index| index + 1), point);
@@ -135,9 +153,9 @@ impl RestorePointTable {
         deletions.next().into_iter().chain(deletions.last()).collect()
     }
 
-    /// Returns the records and the data objects.
+    /// Returns the pages, the records and the data objects.
     pub(crate) fn list_objects(&self) -> impl Iterator<Item = ObjectName> {
-        let records = self.points.iter().map(RestorePoint::get_record);
+        let records = self.list_entries().map(RestorePoint::get_record);
         records.chain(self.list_data_objects().map(|(object, _)| object))
     }
 }
@@ -149,20 +167,23 @@ impl Log {
 }
 
 impl Head {
-    /// Removes the restore points that `is_removed` selects. Afterwards the garbage has each object
-    /// that only they used, and none that another one uses.
+    /// Removes the restore points and pages that `is_removed` selects. Afterwards the garbage has each
+    /// listed object that only they used, and none that another one uses. The others become orphans.
     pub(crate) fn remove_restore_points(
         &mut self,
         now_ms: i64,
         is_removed: impl Fn(&RestorePoint) -> bool,
     ) {
-        let RestorePointTable { points, objects } =
+        let RestorePointTable { points, objects, pages } =
             &mut self.log.extension.checkpoints.restore_points;
-        let removed = points.extract_if(.., |point| is_removed(point));
+        let removed = pages.extract_if(.., |page| is_removed(&page.summary)).map(|p| p.summary);
+        let removed = removed.chain(points.extract_if(.., |point| is_removed(point)));
         let mut released = Vec::from_iter(removed.map(|point| point.get_record()));
         if !released.is_empty() {
-            let unused =
-                objects.extract_if(.., |o| !points.iter().any(|point| o.is_used_by(point)));
+            let unused = objects.extract_if(.., |o| {
+                !points.iter().any(|point| o.is_used_by(point))
+                    && !pages.iter().any(|page| o.overlaps_page(page))
+            });
             released.extend(BTreeSet::from_iter(unused.map(|retained| retained.object)));
             released.retain(|object| objects.iter().all(|retained| retained.object != *object));
         }

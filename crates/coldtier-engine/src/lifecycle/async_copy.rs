@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lifecycle;
 use super::clone::DestinationRule;
-use crate::commit::{CommitScope, Mutation, PreparedMutation};
+use crate::commit::{COPY_WINDOW_MS, CommitScope, Mutation, PreparedMutation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{CopyRecord, Head};
@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// A copy is resumed or retried for this long after its start, and a failure is kept this long.
-const LIFETIME_MS: i64 = 3_600_000;
+const LIFETIME_MS: i64 = COPY_WINDOW_MS;
 
 /// The running and failed copies of a node. The oldest failure is dropped for a new copy.
 const ENTRY_COUNT_MAX: usize = 4096;
@@ -49,9 +49,6 @@ pub struct CopyOperation {
     pub started_at_ms: i64,
     /// The `snapshot_version` that the start has given the destination.
     base_version: u64,
-    /// The call has an `Idempotency-Key`, so a receipt keeps its result through a deletion.
-    #[serde(skip)]
-    pub is_keyed: bool,
 }
 
 /// The state of a [`CopyOperation`].
@@ -140,7 +137,7 @@ impl CopyOperation {
             Some((record.snapshot_version, record.row_count, contents.created_at_ms))
         };
         let find_receipt = || {
-            let receipt = head.log.list_receipts().find(|r| self.is_keyed && r.key == self.id)?;
+            let receipt = head.log.list_receipts().find(|r| r.key == self.id)?;
             Some((receipt.snapshot_version, receipt.row_counts.upserted, now_ms))
         };
         let (snapshot_version, upserted, finished_at_ms) = find_record().or_else(find_receipt)?;
@@ -215,7 +212,6 @@ impl Lifecycle {
             source,
             started_at_ms: self.runtime.get_unix_time_ms(),
             base_version: started.snapshot_version,
-            is_keyed: options.idempotency.is_some(),
         };
         if operation.check_base(&namespace.get_cached_head().stored.head).is_ok() {
             // If other copies have filled the table meanwhile, a poll starts this one.
@@ -312,8 +308,9 @@ impl Lifecycle {
         destination: &NamespaceName,
         task: &Arc<CopyTask>,
     ) -> Result<()> {
-        let CopyOperation { id, source, is_keyed, .. } = &task.operation;
-        let idempotency = is_keyed.then_some(Idempotency { key_hash: *id, request_hash: 1 });
+        let CopyOperation { id, source, .. } = &task.operation;
+        // The receipt keeps the result through a deletion.
+        let idempotency = Some(Idempotency { key_hash: *id, request_hash: Idempotency::COPY_HASH });
         loop {
             // The condition on the version replaces the checks against a replay.
             let options = WriteOptions::without_client(*id, self.runtime.now() + ATTEMPT_TIMEOUT);

@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_crypto::KeyError;
 use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use coldtier_storage::{RequestClass, RequestContext, Storage, StorageError, confirm_corruption};
+use futures::future::try_join;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
@@ -20,12 +22,22 @@ use super::copy::rename_segment;
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{
-    Contents, Head, HeadSegment, ObjectName, RestorePoint, SUPERSESSION_STEP, StoredHead,
+    Contents, Head, HeadSegment, LostPageRule, ObjectName, RestorePoint, SUPERSESSION_STEP,
+    StoredHead,
 };
 use crate::retention::restore_points::read_record;
 use crate::{EngineError, NamespaceName, OwnershipError, RestorePointReason, Result};
 
 const OBJECT_CONCURRENCY: usize = 4;
+
+/// The time for one restore point without its bytes, in two attempts.
+const POINT_IMPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns the time that the import of the restore points of `copy` may take, with 1 s for each MB.
+pub(super) fn compute_import_timeout(copy: &Head) -> Duration {
+    let (point_count, data_bytes) = copy.log.get_restore_points().estimate_size();
+    POINT_IMPORT_TIMEOUT * point_count as u32 + Duration::from_micros(data_bytes)
+}
 
 /// The copies of snapshots of one namespace. They share the objects that their originals share.
 pub(super) struct BackupImport<'a> {
@@ -73,8 +85,27 @@ impl<'a> BackupImport<'a> {
 
     /// Returns `source` with its objects in the store.
     pub(super) async fn copy_contents(&self, source: &Contents) -> Result<Contents> {
+        self.copy_segments(source, false).await
+    }
+
+    /// With `keeps_damaged_segments`, a segment that the backup cannot give is taken from the store, or
+    /// else keeps its object. The backup then retains what it has of that, for a later repair.
+    async fn copy_segments(
+        &self,
+        source: &Contents,
+        keeps_damaged_segments: bool,
+    ) -> Result<Contents> {
         self.lifecycle.committer.require_version(source.get_required_version(), "the snapshot")?;
-        let copies = source.segments.iter().map(|segment| self.copy_segment(segment));
+        let copy_segment = async |segment: &HeadSegment| {
+            for storage in [self.backup, &self.lifecycle.storage] {
+                match self.copy_segment(storage, segment).await {
+                    Err(error) if keeps_damaged_segments && is_unreadable(&error) => {}
+                    result => return result,
+                }
+            }
+            Ok(segment.clone())
+        };
+        let copies = source.segments.iter().map(copy_segment);
         let copies = stream::iter(Vec::from_iter(copies)).buffered(OBJECT_CONCURRENCY);
         Ok(Contents {
             created_at_ms: source.created_at_ms,
@@ -84,7 +115,7 @@ impl<'a> BackupImport<'a> {
         })
     }
 
-    async fn copy_segment(&self, segment: &HeadSegment) -> Result<HeadSegment> {
+    async fn copy_segment(&self, storage: &Storage, segment: &HeadSegment) -> Result<HeadSegment> {
         let known_name = segment.get_object().and_then(|o| self.names.lock().get(&o).copied());
         let name = known_name.unwrap_or_else(|| self.create_name());
         let copy = rename_segment(segment, name)?;
@@ -93,11 +124,11 @@ impl<'a> BackupImport<'a> {
             let (from_key, to_key) = (from.get_key(self.source), to.get_key(self.destination));
             let (copier, length) = (&self.lifecycle.copier, segment.live.segment.get_data_length());
             self.uploaded_keys.lock().push(to_key.clone());
-            let (backup, context) = (self.backup, &self.context);
-            match copier.transfer_object(backup, &from_key, &to_key, length, context).await {
+            let context = &self.context;
+            match copier.transfer_object(storage, &from_key, &to_key, length, context).await {
                 // A snapshot counts as unreadable only if the backup has the damage.
                 Err(StorageError::Corrupt { offset, .. })
-                    if !confirm_corruption(backup, &from_key, length, offset, context).await? =>
+                    if !confirm_corruption(storage, &from_key, length, offset, context).await? =>
                 {
                     let message = format!("a response for {from_key} was damaged in transit");
                     return Err(OwnershipError::Unavailable(message).into());
@@ -123,7 +154,17 @@ impl<'a> BackupImport<'a> {
         if !is_required && !committer.creates_restore_points(&head.log) {
             return Ok(imported);
         }
-        let (log, now_ms) = (&copy.head.log, runtime.get_unix_time_ms());
+        let (rule, context) = (LostPageRule::Skip, &self.context);
+        let (copy_head, head) = &try_join(
+            copy.head.read_all_restore_points((self.backup, self.source), rule, context),
+            head.read_all_restore_points(
+                (&self.lifecycle.storage, self.destination),
+                rule,
+                context,
+            ),
+        )
+        .await?;
+        let (log, now_ms) = (&copy_head.log, runtime.get_unix_time_ms());
         let newest = copy.head.contents.as_ref().map(|contents| RestorePoint {
             snapshot_version: log.snapshot_version,
             record: self.create_name(),
@@ -142,26 +183,26 @@ impl<'a> BackupImport<'a> {
             if own_points.contains(&point) || committer.get_restore_point_expiry(&point) <= now_ms {
                 continue;
             }
+            let is_lost = is_required && Some(point) == newest;
             let contents = async {
                 let stored = match Some(point) == newest {
                     true => copy.clone(),
                     false => read_record(self.backup, self.source, &point, &self.context).await?,
                 };
                 let stored = stored.unseal(&self.lifecycle.key_ring).await?;
-                self.copy_contents(stored.head.get_contents(self.source)?).await
+                self.copy_segments(stored.head.get_contents(self.source)?, is_lost).await
             };
             // A tenant gives up the snapshots of a key that it has replaced, but not those of its last one.
             let has_last_key = point.reason == RestorePointReason::NamespaceDeletion;
             let mut contents = match contents.await {
                 Err(error @ EngineError::Key(_)) if has_last_key => return Err(error),
-                Err(error) if is_unreadable(&error) && !(is_required && Some(point) == newest) => {
+                Err(error) if is_unreadable(&error) && !is_lost => {
                     let (namespace, version) = (self.source, point.snapshot_version);
                     tracing::warn!(%namespace, version, %error, "the backup cannot give a snapshot");
                     continue;
                 }
                 result => result?,
             };
-            let is_lost = is_required && Some(point) == newest;
             // A repair restores the namespace's settings too.
             if let Some(source) = copy.head.contents.as_ref().filter(|_| is_lost) {
                 (contents.read_only, contents.extension) =

@@ -12,7 +12,7 @@ use futures::future::ready;
 use parking_lot::Mutex;
 
 use super::Lifecycle;
-use super::backup_import::{BackupImport, ImportedPoints};
+use super::backup_import::{BackupImport, ImportedPoints, compute_import_timeout};
 use super::clone::DestinationRule;
 use super::deletion::remove_contents;
 use super::restore::replace_contents;
@@ -32,9 +32,6 @@ use crate::{
     BackupRestoreRequest, EngineError, NamespaceName, RestoreCondition, RestorePointReason, Result,
     SnapshotSelector, WriteOptions, WriteOutcome,
 };
-
-/// The time for one restore point without its bytes, in two attempts.
-const POINT_IMPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One attempt to restore a snapshot of the backup.
 struct RestoreAttempt<'a> {
@@ -144,18 +141,12 @@ impl Lifecycle {
                 lost_head,
                 uploaded_keys,
             };
-            // The restore points of an own copy may be copied too, at the same 1 s for each MB.
-            let copies = attempt.own_copy.iter().map(|copy| &copy.head);
-            let objects = copies.flat_map(|head| head.log.get_restore_points().list_data_objects());
+            // The restore points of an own copy may be copied too.
+            let import_timeout =
+                attempt.own_copy.as_ref().map(|copy| compute_import_timeout(&copy.head));
             let timeout =
                 stored.head.compute_rewrite_timeout().max(copy.head.compute_rewrite_timeout())
-                    + Duration::from_micros(objects.map(|(_, length)| length).sum());
-            // Each point also takes a few round trips.
-            let point_count = attempt
-                .own_copy
-                .as_ref()
-                .map_or(0, |copy| copy.head.log.get_restore_points().get_points().len());
-            let timeout = timeout + POINT_IMPORT_TIMEOUT * point_count as u32;
+                    + import_timeout.unwrap_or_default();
             options.deadline = options.deadline.max(deadline + timeout);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
 

@@ -10,7 +10,7 @@ use futures::future::ready;
 use parking_lot::Mutex;
 
 use super::Lifecycle;
-use super::backup_import::{BackupImport, ImportedPoints};
+use super::backup_import::{BackupImport, ImportedPoints, compute_import_timeout};
 use crate::backup::Backup;
 use crate::backup::divergence::CopyImporter;
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
@@ -35,9 +35,7 @@ impl CopyImporter for Lifecycle {
         // A head with a revoked key takes no writes, and its copy may have a valid one.
         head.check_key()?;
         let copy = copy.clone().unseal(&self.key_ring).await.map_err(EngineError::from)?;
-        let points = copy.head.log.get_restore_points().list_data_objects();
-        // That is 1 s for each MB.
-        let timeout = Duration::from_micros(points.map(|(_, length)| length).sum())
+        let timeout = compute_import_timeout(&copy.head)
             + copy.head.compute_rewrite_timeout()
             + MAINTENANCE_TIMEOUT;
         let context = &create_context(name, RequestClass::Bulk, self.runtime.now() + timeout);

@@ -32,7 +32,9 @@ impl Lifecycle {
         let prepare = |stored: Arc<StoredHead>| async move {
             let (mut snapshot, mut unstored) = (None, Vec::new());
             // Any refusal of the selection comes from the commit, which knows that its head is current.
-            if let Ok(Some(_)) = stored.head.select_restore_point(name, selector, &[]) {
+            let head =
+                stored.head.read_selectable_points((&self.storage, name), selector, &[], context);
+            if let Ok(Some(_)) = head.await?.select_restore_point(name, selector, &[]) {
                 let selection = self.retention.select_snapshot(name, &stored, selector, context);
                 let marker = self.catalog.store_marker(name, &stored.head, context);
                 let (selection, ()) = try_join(selection, marker).await?;
@@ -81,7 +83,10 @@ impl Mutation for Restore {
         // A restore point of the replaced head is added only at the end of the group.
         let base = scope.namespace.get_cached_head().stored;
         let is_changed = base.head.log.snapshot_version != head.log.snapshot_version;
-        let selected = base.head.select_restore_point(name, self.selector, &self.unstored)?;
+        let (location, selector) = ((&scope.committer.storage, name), self.selector);
+        let selectable =
+            base.head.read_selectable_points(location, selector, &self.unstored, scope.context);
+        let selected = selectable.await?.select_restore_point(name, selector, &self.unstored)?;
         if is_changed && selected.is_none() {
             return Err(CommitError::Stale);
         }
@@ -92,7 +97,12 @@ impl Mutation for Restore {
             let destruction = Some(RestorePointReason::Restore);
             return Ok(WriteOutcome { row_counts, destruction, ..WriteOutcome::default() });
         };
-        if !head.log.get_restore_points().get_points().contains(&point) {
+        let [base_table, table] = [&base.head, &*head].map(|head| head.log.get_restore_points());
+        let is_paged = !base_table.get_points().contains(&point);
+        if is_paged && table.get_pages().len() != base_table.get_pages().len() {
+            return Err(CommitError::Stale);
+        }
+        if !is_paged && !table.get_points().contains(&point) {
             return Err(EngineError::NoRestorePoint(self.selector).into());
         }
         let snapshot = self.snapshot.as_ref().filter(|(prepared, _)| *prepared == point);
@@ -103,6 +113,9 @@ impl Mutation for Restore {
         scope.check_change()?;
         let mut contents = contents.clone();
         head.contents.iter().try_for_each(|current| contents.inherit_key(current))?;
+        if is_paged {
+            head.log.extension.checkpoints.restore_points.retain_paged_objects(&contents);
+        }
         Ok(replace_contents(head, contents, scope.now_ms))
     }
 }

@@ -18,7 +18,9 @@ use crate::commit::{CommitScope, Mutation};
 use crate::context::{MAINTENANCE_TIMEOUT, create_context};
 use crate::error::{CommitError, CommitResult};
 use crate::head::delta::{HeadDelta, KnownSegments};
-use crate::head::{BranchAttempt, Checkpoint, Contents, Head, HeadSegment, Holder, ObjectName};
+use crate::head::{
+    BranchAttempt, Checkpoint, Contents, Head, HeadSegment, Holder, LostPageRule, ObjectName,
+};
 use crate::namespace::Namespace;
 use crate::{NamespaceName, OwnershipError, Result, SnapshotSelector, WriteOutcome};
 
@@ -243,9 +245,16 @@ struct SnapshotSharing {
 impl Mutation for SnapshotSharing {
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
         check_write_version(scope)?;
-        let retained = head.list_live_objects().chain(head.log.get_restore_points().list_objects());
-        let retained = std::collections::BTreeSet::from_iter(retained);
-        if !self.objects.iter().all(|object| retained.contains(object)) {
+        let retains_objects = |head: &Head| {
+            let retained =
+                head.list_live_objects().chain(head.log.get_restore_points().list_objects());
+            let retained = std::collections::BTreeSet::from_iter(retained);
+            self.objects.iter().all(|object| retained.contains(object))
+        };
+        let location = (&scope.committer.storage, &scope.namespace.name);
+        let read_pages =
+            || head.read_all_restore_points(location, LostPageRule::Skip, scope.context);
+        if !retains_objects(head) && !retains_objects(&*read_pages().await?) {
             return Err(CommitError::Stale);
         }
         let get_name = |object: &ObjectName| match *object {

@@ -3,6 +3,7 @@
 //! The *holder list* has the id and the holder of each checkpoint. An entry that the table lacks counts as
 //! a checkpoint of its own, so collection needs only one of the two. The owner adds an entry while the
 //! branch commits, and removes it after its checkpoint. The sweep completes each from the other.
+//! In a store of several buckets the two are in different ones, so a rollback of one takes only one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,7 +49,7 @@ impl<'a> HolderList<'a> {
         name: &'a NamespaceName,
         context: &RequestContext,
     ) -> Result<Self> {
-        let key = keys::get_holder_list_key(name.as_str());
+        let key = select_key(storage, keys::get_holder_list_key(name.as_str()));
         let (bytes, etag) = read_checked_object(storage, &key, context).await?.unzip();
         let entries = bytes.and_then(|bytes| Some(CheckpointPage::decode(&bytes)?.1));
         Ok(Self { storage, name, entries: entries.unwrap_or_default(), etag })
@@ -69,7 +70,7 @@ impl<'a> HolderList<'a> {
         change: impl Fn(&BTreeSet<Checkpoint>) -> BTreeSet<Checkpoint>,
         context: &RequestContext,
     ) -> Result<usize> {
-        let key = keys::get_holder_list_key(self.name.as_str());
+        let key = select_key(self.storage, keys::get_holder_list_key(self.name.as_str()));
         loop {
             let entries = change(&self.entries);
             if entries == self.entries {
@@ -84,6 +85,29 @@ impl<'a> HolderList<'a> {
             }
         }
     }
+}
+
+/// Moves `key`, of a slot's holder list or their prefix, to the next bucket if `storage` has several.
+fn select_key(storage: &Storage, key: String) -> String {
+    let moved_key = keys::get_member_key(&key, 1);
+    if storage.select_bucket(&moved_key) == storage.select_bucket(&key) { key } else { moved_key }
+}
+
+/// Returns the [`keys::get_holder_list_key`] of each list of `slot` that is in another bucket.
+pub(crate) async fn list_moved_keys(
+    storage: &Storage,
+    slot: u16,
+    context: &RequestContext,
+) -> Result<BTreeSet<String>> {
+    let prefix = select_key(storage, keys::get_holder_list_prefix(slot));
+    if keys::parse_member_key(&prefix).is_none() {
+        return Ok(BTreeSet::new());
+    }
+    let entries = storage.list_objects(&prefix, None, usize::MAX, context).await?;
+    Ok(entries
+        .iter()
+        .filter_map(|entry| Some(keys::parse_member_key(&entry.key)?.0.into()))
+        .collect())
 }
 
 /// Returns the object `key`, which ends with its checksum unless it is stored corrupt.

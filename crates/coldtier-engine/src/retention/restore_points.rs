@@ -6,7 +6,7 @@ use coldtier_storage::{GetOutcome, RequestContext, Storage, StorageError};
 use futures::future::try_join_all;
 
 use super::Retention;
-use crate::head::{Head, RestorePoint, StoredHead};
+use crate::head::{Head, LostPageRule, RestorePoint, StoredHead};
 use crate::key_ring::{KeyRing, NamespaceKey};
 use crate::{
     EngineError, NamespaceName, RestorePointList, RestorePointMetadata, RestorePointReason, Result,
@@ -60,8 +60,13 @@ pub(crate) async fn select_snapshot(
     selector: SnapshotSelector,
     context: &RequestContext,
 ) -> Result<SnapshotSelection> {
-    let (table, mut selection) = (head.log.get_restore_points(), SnapshotSelection::default());
-    while let Some(point) = head.select_restore_point(name, selector, &selection.unstored)? {
+    let mut selection = SnapshotSelection::default();
+    loop {
+        let unstored = &selection.unstored;
+        let head =
+            head.read_selectable_points((storage, name), selector, unstored, context).await?;
+        let Some(point) = head.select_restore_point(name, selector, unstored)? else { break };
+        let table = head.log.get_restore_points();
         let record = match read_record(storage, name, &point, context).await {
             Err(EngineError::Storage(StorageError::NotFound { .. }))
                 if table.may_lack_record(&point.get_record()) =>
@@ -134,8 +139,11 @@ impl Retention {
         name: &NamespaceName,
     ) -> Result<RestorePointList> {
         let head = &self.head_cache.get_current_head(name).await?.head;
-        let (table, context) =
-            (head.log.get_restore_points(), &self.head_cache.create_query_context(name));
+        let (location, context) =
+            ((&self.storage, name), &self.head_cache.create_query_context(name));
+        // Like a periodic point without its record, one without its page cannot be restored.
+        let head = head.read_all_restore_points(location, LostPageRule::Skip, context).await?;
+        let table = head.log.get_restore_points();
         if table.get_points().is_empty() {
             head.get_contents(name)?;
         }

@@ -11,7 +11,7 @@ use super::Retention;
 use super::graph::CheckpointSet;
 use crate::context::{compute_remaining_time, create_sweep_context};
 use crate::error::CommitResult;
-use crate::head::{Checkpoint, Garbage, Head, Log, ObjectName};
+use crate::head::{Checkpoint, Garbage, Head, Log, LostPageRule, ObjectName};
 use crate::{NamespaceName, Result};
 
 /// With more checkpoints, replaced segments are left to the sweep, which follows them once a day.
@@ -75,7 +75,10 @@ impl Retention {
         if stored.etag.is_none() {
             return Err(StorageError::NotFound { key: keys::get_head_key(origin.as_str()) }.into());
         }
-        let used = self.list_used_objects(origin, &stored.head, limits.grace_period).await;
+        let (location, context) = ((&self.storage, origin), &create_sweep_context(&self.runtime));
+        let head =
+            stored.head.read_all_restore_points(location, LostPageRule::Fail, context).await?;
+        let used = self.list_used_objects(origin, &head, limits.grace_period).await;
         segments.retain(|&segment| {
             !used.contains(&ObjectName::Segment(segment))
                 && !used.contains(&ObjectName::Shared(origin.clone(), segment))

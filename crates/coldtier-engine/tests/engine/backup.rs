@@ -1,9 +1,11 @@
 //! The backup: its copies, collection and purges, restores from it, its promotion and verification.
 
 mod clock;
+mod damaged_segments;
 mod lost_commits;
 mod promotion;
 mod purges;
+mod restore_point_pages;
 mod restores;
 mod shared_segments;
 mod source;

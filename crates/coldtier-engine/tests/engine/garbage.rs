@@ -240,6 +240,13 @@ async fn hanging_bucket_does_not_delay_the_sweep_of_another() {
     for key in orphan_keys.filter(|key| !key.starts_with('0')) {
         node.store.objects.put_object(&key, Default::default());
     }
+    // A branch in the hanging bucket may use a segment whose holder list is there.
+    let mut retained_keys = node.store.list_segment_keys();
+    retained_keys.retain(|key| keys::get_member_key(key, 1).starts_with('0'));
+    assert_eq!(retained_keys.len(), 2);
+    sleep_seconds(65).await;
+    assert_eq!(node.store.list_segment_keys(), retained_keys);
+    *node.store.hanging_partition.lock() = None;
     sleep_seconds(65).await;
     assert_eq!(node.store.list_segment_keys(), [""; 0]);
 }

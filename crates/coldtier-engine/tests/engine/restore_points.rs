@@ -1,5 +1,6 @@
 //! Restore points: their creation, cost, use and expiry.
 
+mod pages;
 mod undo;
 
 use std::sync::Arc;

@@ -1,7 +1,11 @@
 //! Branches whose source the store rolls back, which no head shows.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use coldtier_storage::keys;
+use coldtier_runtime::{Runtime, VirtualPlatform};
+use coldtier_storage::{Backend, BucketRouter, keys};
 
 use crate::branches::*;
 use crate::harness::*;
@@ -105,16 +109,70 @@ async fn sweep_restores_either_record_of_a_branch_from_the_other() {
     }
 }
 
-/// Outside the assumptions: the source's whole bucket is rolled back, and the branch's is not.
+/// Returns `repository` with 300 rows, in a store of `bucket_count` buckets.
+async fn start_with_buckets(bucket_count: usize) -> TestNode {
+    let mut store = TestStore::default();
+    store.router = Some(BucketRouter::new(vec![store.objects.clone(); bucket_count]));
+    let runtime = Runtime::new(VirtualPlatform::new(0));
+    let source = TestNode::start(Arc::new(store), runtime, create_config(), None).activate().await;
+    source.write_rows(create_upsert(0..300)).await.unwrap();
+    source
+}
+
+fn get_bucket_index(node: &TestNode, name: &str) -> usize {
+    node.store.select_bucket(&keys::get_head_key(name))
+}
+
+fn find_name(node: &TestNode, prefix: &str, bucket_index: usize) -> String {
+    let mut names = (0..).map(|index| format!("{prefix}{index}"));
+    names.find(|name| get_bucket_index(node, name) == bucket_index).unwrap()
+}
+
+/// Runs `writes`, rolls the bucket at `bucket_index` back to before them, and fails `node` over.
+async fn roll_back_bucket(node: &TestNode, bucket_index: usize, writes: impl Future) -> TestNode {
+    let is_in_bucket = |key: &str| node.store.select_bucket(key) == bucket_index;
+    let objects = &node.store.objects;
+    let keys = objects.list_keys().into_iter().filter(|key| is_in_bucket(key));
+    let earlier = BTreeMap::from_iter(keys.map(|key| (key.clone(), objects.get_object(&key))));
+    writes.await;
+    sleep_seconds(1).await;
+    lose_objects(node, is_in_bucket);
+    earlier.into_iter().for_each(|(key, bytes)| objects.put_object(&key, bytes.unwrap()));
+    node.fail_over().await.select_namespace(node.name.as_str())
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the shared segment is deleted")]
-async fn branch_keeps_its_segment_after_the_loss_of_both_its_records() {
-    let source = start_with_source().await;
-    let head = read_head(&source);
-    create_branch(&source, "fork").await;
+async fn branch_keeps_its_rows_after_the_rollback_of_any_other_bucket() {
+    for (bucket_count, lost_offset, branch_offset) in [(2, 0, 1), (3, 0, 1), (3, 0, 2), (3, 1, 2)] {
+        let source = start_with_buckets(bucket_count).await;
+        let get_index = |offset| (get_bucket_index(&source, "repository") + offset) % bucket_count;
+        let name = find_name(&source, "fork", get_index(branch_offset));
+        let branch = create_branch(&source, &name);
+        let source = roll_back_bucket(&source, get_index(lost_offset), branch).await;
+        assert_branch_outlasts_sources(&[&source], &name).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn indirect_branch_keeps_its_rows_after_the_rollback_of_the_bucket_of_its_parent() {
+    for parent_offset in [0, 1] {
+        let source = start_with_buckets(2).await;
+        let lost_index = (get_bucket_index(&source, "repository") + parent_offset) % 2;
+        let parent = create_branch(&source, &find_name(&source, "parent", lost_index)).await;
+        let name = find_name(&source, "fork", 1 - lost_index);
+        let parent = roll_back_bucket(&parent, lost_index, create_branch(&parent, &name)).await;
+        assert_branch_outlasts_sources(&[&parent, &parent.select_namespace("repository")], &name)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_restores_the_checkpoint_of_a_branch_from_another_bucket() {
+    let source = start_with_buckets(2).await;
+    let lost_index = get_bucket_index(&source, "repository");
+    let name = find_name(&source, "fork", 1 - lost_index);
+    let source = roll_back_bucket(&source, lost_index, create_branch(&source, &name)).await;
+    sweep_namespaces(&[&source]).await;
     lose_objects(&source, is_holder_list);
-    let source = roll_back_head(&source, head).await;
-    source.delete_namespace().await.unwrap();
-    sleep_seconds(200).await;
-    assert!(count_segments(&source) > 0, "the shared segment is deleted");
+    assert_branch_outlasts_sources(&[&source], &name).await;
 }

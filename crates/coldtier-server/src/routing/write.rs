@@ -303,6 +303,10 @@ impl Routing {
         let arrival = request.parts.extensions.get::<ForwardedArrival>();
         let registration = arrival.map(|arrival| arrival.take_registration(self, &request.name));
         let registration = registration.as_ref().map(|registration| &registration.order);
+        let get_result = |write: ForwardedWrite| self.find_success(write.commit_id, &request.name);
+        if let Some(response) = header.write.and_then(get_result) {
+            return response;
+        }
         let error = match self.accept_forwarded_write(&request, header).await {
             Ok(options) => {
                 let response = self.write_locally(&request, options, registration, header.write);

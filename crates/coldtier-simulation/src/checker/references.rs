@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use coldtier_engine::{CheckpointSummary, NamespaceName};
-use coldtier_storage::keys::{get_holder_list_key, parse_object_key};
+use coldtier_storage::keys::{get_holder_list_key, get_member_key, parse_object_key};
 
 use super::Checker;
 
@@ -61,7 +61,8 @@ impl Checker {
             });
             let checkpoints = Vec::from_iter(paged.chain(head.inline_checkpoints.clone()));
             // Each listed holder has a checkpoint. The sweep recovers one for an outdated entry too.
-            let list = get_object(&get_holder_list_key(name.as_str()));
+            let list_key = get_holder_list_key(name.as_str());
+            let list = get_object(&list_key).or_else(|| get_object(&get_member_key(&list_key, 1)));
             let mut listed =
                 list.and_then(|b| CheckpointSummary::decode_page(&b)).unwrap_or_default();
             for checkpoint in &checkpoints {

@@ -8,7 +8,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use coldtier_engine::{ForeignCause, VerificationOptions, VerifiedNamespace, Verifier};
 use coldtier_index::model::format_datetime;
+use coldtier_storage::keys::get_head_key;
 use reqwest::StatusCode;
+use serde_json::json;
 
 use super::api::{ApiClient, ConnectionArgs, get_api_error};
 use super::restore::RestoreSource;
@@ -33,7 +35,8 @@ pub(crate) struct VerifyArgs {
     #[arg(long)]
     quick: bool,
     /// Copy damaged objects from the other store. If that leaves a namespace of `--store` unreadable,
-    /// the cluster at `--url` restores it from the backup, without the writes that this lacks.
+    /// the cluster at `--url` restores it from the backup, without the writes that this lacks. The
+    /// cluster also replaces a damaged head of the backup.
     #[arg(long, requires_all = ["stores", "backup_stores"])]
     repair: bool,
     #[command(flatten)]
@@ -141,7 +144,21 @@ pub(super) async fn verify_store(args: VerifyArgs) -> Result<()> {
                 Err(error) => print_notice(format_args!("Cannot restore {name}: {error:#}")),
             }
         }
-        unrepaired_count += usize::from(unrepaired.next().is_some());
+        // Only the owner writes a head of the backup.
+        let head_key = get_head_key(name.as_str());
+        let mut repaired_key = None;
+        if args.repair && !is_other_backup && unrepaired.clone().any(|d| d.key == head_key) {
+            let repair = async {
+                check_cluster(&client, &backup).await?;
+                let body = json!({"keep_lost_commits": true});
+                client.post_write(name.as_str(), &["overwrite_backup"], &body).await
+            };
+            match repair.await {
+                Ok(_) => repaired_key = Some(&head_key),
+                Err(error) => print_notice(format_args!("Cannot repair {name}: {error:#}")),
+            }
+        }
+        unrepaired_count += usize::from(unrepaired.any(|damage| Some(&damage.key) != repaired_key));
     }
     let (size, damaged_count) = (ByteSize(byte_count), damaged.len());
     writeln!(

@@ -85,6 +85,12 @@ async fn commands_undo_deletions_repair_a_namespace_and_promote_the_backup() {
         let has_cause = String::from_utf8_lossy(&output.stderr).contains("is also a --store");
         assert!(!output.status.success() && has_cause, "{output:?}");
     }
+    let copy_url = format!("{}/backup/{}", cluster.get_store_url(), get_head_key("other"));
+    let damage = create_http_client().put(copy_url).body("damaged");
+    damage.send().await.unwrap().error_for_status().unwrap();
+    let repair = ["verify", STORE_OPTION, BACKUP_OPTION, "--check-backup", "--repair"];
+    assert_output(&cluster, &repair, "1 damaged, 1 repaired");
+    assert_output(&cluster, &["verify", BACKUP_OPTION], "0 damaged");
     let head_url = format_object_url(&cluster, &get_head_key("other"));
     create_http_client().delete(head_url).send().await.unwrap().error_for_status().unwrap();
     let output = run_command(&cluster, &["verify", STORE_OPTION]);

@@ -92,7 +92,6 @@ async fn purge_of_lost_commits_succeeds_only_after_the_search_for_their_branches
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge has left a shared segment")]
 async fn purge_erases_the_segment_of_a_branch_that_lived_within_one_outage_of_the_backup() {
     let mut fixture = Fixture::start().await;
     let source = fixture.node.select_namespace("source");
@@ -143,7 +142,6 @@ async fn sweep_repairs_the_backup_while_many_namespaces_fail() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sweep has left an orphan")]
 async fn sweep_erases_an_orphan_of_the_backup_while_many_namespaces_fail() {
     let fixture = start_with_many_failures().await;
     let key = keys::get_object_key("repository", &format!("0-{:032x}", 1));

@@ -88,7 +88,7 @@ impl TestStore {
 #[async_trait]
 impl Backend for TestStore {
     fn count_buckets(&self) -> usize {
-        2
+        self.router.as_ref().map_or(2, BucketRouter::count_buckets)
     }
 
     fn select_bucket(&self, key: &str) -> usize {

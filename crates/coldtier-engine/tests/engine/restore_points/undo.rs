@@ -74,13 +74,21 @@ async fn first_change_of_a_row_in_each_incarnation_has_a_restore_point() {
 
 #[tokio::test(start_paused = true)]
 async fn latest_deletion_is_undone_after_any_number_of_others() {
-    let node = start_with_rows().await;
+    assert_deletions_are_undone(FormatVersion::V4, 257).await;
+    assert_deletions_are_undone(FormatVersion::V5, 301).await;
+}
+
+async fn assert_deletions_are_undone(format_version: FormatVersion, point_count: usize) {
+    let node = start_node(create_retaining_config()).await;
+    node.set_write_version(format_version);
+    node.write_rows(create_upsert(0..3000)).await.unwrap();
+    node.write_rows(create_upsert(3000..3010)).await.unwrap();
     let version = node.delete_namespace().await.unwrap().snapshot_version - 1;
     for id in 0..300 {
         node.write_rows(create_upsert(id..id + 1)).await.unwrap();
         node.delete_namespace().await.unwrap();
     }
-    assert_eq!(node.list_points().await.len(), 257);
+    assert_eq!(node.list_points().await.len(), point_count);
     assert_last_write_is_undone(&node, 299..300).await;
     let head_bytes = node.get_metadata().await.head_bytes;
     assert!(head_bytes < 48 << 10, "{head_bytes}");
@@ -89,7 +97,6 @@ async fn latest_deletion_is_undone_after_any_number_of_others() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "NoRestorePoint")]
 async fn each_of_more_than_256_deletions_of_one_day_is_undone() {
     let node = start_node(create_retaining_config()).await;
     let mut versions = Vec::new();
@@ -189,7 +196,7 @@ async fn overwrites_do_not_displace_the_restore_point_of_a_patch() {
         }
         node.write_rows(create_upsert(0..20)).await.unwrap();
     }
-    assert_eq!(node.list_points().await.len(), 34);
+    assert_eq!(node.list_points().await.len(), 301);
     node.restore_version(version).await.unwrap();
 }
 
@@ -206,4 +213,21 @@ async fn burst_of_overwrites_shares_its_swaps() {
     };
     let versions = futures::future::join_all((0..100).map(send_write)).await;
     assert!(versions[99] - versions[0] < 50, "{versions:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_between_two_queued_deletions_is_in_a_restore_point() {
+    let node = &start_with_rows().await;
+    let requests = [
+        create_upsert(3010..3011),
+        create_delete(0..1000),
+        create_upsert(3011..3012),
+        create_delete(1000..3012),
+    ];
+    let send_write = async |(index, request): (u64, WriteRequest)| {
+        sleep(Duration::from_millis(10 * index)).await;
+        node.write_rows(request).await.unwrap();
+    };
+    futures::future::join_all((0..).zip(requests).map(send_write)).await;
+    assert_last_write_is_undone(node, 1000..3012).await;
 }

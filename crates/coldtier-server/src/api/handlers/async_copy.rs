@@ -31,7 +31,7 @@ pub(super) async fn start_copy(scope: &RequestScope<'_>, name: &NamespaceName) -
     let written_bytes = scope.api.engine.get_cached_live_bytes(&operation.source);
     let usage = Usage { write_count: 1.0, written_bytes: written_bytes as f64, ..Usage::default() };
     scope.api.metering.record_request(name, usage);
-    let claims = (&operation, written_bytes, operation.is_keyed);
+    let claims = (&operation, written_bytes);
     let mut bytes = postcard::to_stdvec(&claims).map_err(report_internal_error)?;
     bytes.extend(compute_tag(scope, name, &bytes)?);
     let token = format!("{COPY_TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes));
@@ -89,10 +89,5 @@ fn decode_token(
     let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let Some((claims, tag)) = bytes.split_last_chunk::<32>() else { return Ok(None) };
     let is_valid = bool::from(compute_tag(scope, name, claims)?.ct_eq(tag));
-    let decoded = postcard::take_from_bytes::<(CopyOperation, u64)>(claims).ok();
-    Ok(decoded.filter(|_| is_valid).map(|((mut operation, written_bytes), remainder)| {
-        // A token of release 0.4.0 ends before this field.
-        operation.is_keyed = postcard::from_bytes(remainder).unwrap_or(false);
-        (operation, written_bytes)
-    }))
+    Ok(postcard::from_bytes(claims).ok().filter(|_| is_valid))
 }

@@ -84,12 +84,22 @@ pub(super) async fn restore_from_backup(
     run_restore(scope, scope.api.engine.restore_from_backup(&request, name, options)).await
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct OverwriteBody {
+    keep_lost_commits: bool,
+}
+
 pub(super) async fn overwrite_backup(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     scope.get_grant()?.check_permission(Permission::Admin, Some(name))?;
     let options = build_write_options(scope).await?;
+    let parse = |body: &[u8]| if body.is_empty() { Ok(None) } else { parse_json(body) };
+    if let Some(OverwriteBody { keep_lost_commits: true }) = scope.parse_body(parse).await? {
+        return run_restore(scope, scope.api.engine.repair_backup(name, options)).await;
+    }
     run_restore(scope, scope.api.engine.overwrite_backup(name, options)).await
 }
 

@@ -37,7 +37,7 @@ pub(super) async fn write_namespace(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let options = identify_write(scope, name).await?;
-    let (mut outcome, summary) = match Box::pin(delegate_write(scope, name, &options)).await? {
+    let (mut outcome, mut summary) = match Box::pin(delegate_write(scope, name, &options)).await? {
         DelegatedWrite::Committed(outcome, logical_bytes, returns_ids) => {
             (outcome, WriteSummary::from_upserts(logical_bytes, returns_ids))
         }
@@ -63,6 +63,9 @@ pub(super) async fn write_namespace(
         .api
         .metering
         .record_request(name, Usage { write_count: 1.0, written_bytes, ..Usage::default() });
+    if !may_read(scope, name)? {
+        summary.omit_filtered_counts(&mut outcome.row_counts);
+    }
     let total_time = scope.api.runtime.now() - scope.started_at;
     encode_write_response(&outcome, summary, total_time).map_err(report_internal_error)
 }
@@ -137,6 +140,11 @@ async fn commit_body(
         match write {
             ParsedWrite::Rows(request, summary) => {
                 check_encryption_key(scope, request.encryption.as_deref())?;
+                if summary.has_filters && summary.returns_ids {
+                    let field = "return_affected_ids with a filter or a condition reads rows";
+                    let check = scope.get_grant()?.check_permission(Permission::Read, Some(name));
+                    check.map_err(|error| error.add_context(field))?;
+                }
                 if summary.has_values()
                     && let Some(error) =
                         find_quota_error(scope, summary.logical_bytes, None).await?
@@ -234,8 +242,9 @@ pub(super) async fn purge_namespace(
         let check = grant.check_permission(Permission::Purge, Some(name));
         check.map_err(|error| error.add_context(field))?;
     }
-    let position = get_extension::<WriteOptions>(scope.parts)?.position.as_ref();
-    let mut outcome = scope.api.engine.purge_for_client(name, position).await?;
+    let WriteOptions { position, idempotency, .. } = build_write_options(scope).await?;
+    let mut outcome =
+        scope.api.engine.purge_for_client(name, position.as_ref(), idempotency).await?;
     (outcome.retaining_branches)
         .retain(|branch| grant.check_permission(Permission::Write, Some(branch)).is_ok());
     encode_json(&outcome)

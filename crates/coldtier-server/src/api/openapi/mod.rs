@@ -166,7 +166,8 @@ fn get_signature(route: &Route) -> (&'static str, Option<&'static str>, Option<&
                 "RestoreResponse",
             ),
             OverwriteBackup => (
-                "Discard the lost commits that the backup keeps; also needs the admin permission",
+                "Discard the lost commits that the backup keeps, or with keep_lost_commits only repair \
+                 its copy; also needs the admin permission",
                 None,
                 "RestoreResponse",
             ),

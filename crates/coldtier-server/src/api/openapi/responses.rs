@@ -122,6 +122,7 @@ fn describe_write() -> Value {
         "patched_ids": ids,
         "deleted_ids": ids,
         "affected_ids_omitted": describe_type("boolean"),
+        "row_counts_omitted": describe_type("boolean"),
     });
     describe_object(required, optional)
 }

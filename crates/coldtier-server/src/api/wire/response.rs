@@ -355,6 +355,8 @@ struct WriteBody<'a> {
     deleted_ids: Vec<WireId<'a>>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     affected_ids_omitted: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    row_counts_omitted: bool,
     billing: serde_json::Value,
     performance: serde_json::Value,
 }
@@ -378,6 +380,7 @@ pub(in crate::api) fn encode_write_response(
         patched_ids: ids.patched.iter().map(WireId).collect(),
         deleted_ids: ids.deleted.iter().map(WireId).collect(),
         affected_ids_omitted: summary.omits_ids(outcome),
+        row_counts_omitted: summary.omits_counts,
         billing: serde_json::json!({"billable_logical_bytes_written": summary.compute_written_bytes(counts)}),
         performance: serde_json::json!({"server_total_ms": total_time.as_millis() as u64}),
     })

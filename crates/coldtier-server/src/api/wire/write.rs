@@ -31,6 +31,10 @@ pub(in crate::api) struct WriteSummary {
     pub(super) has_deletes: bool,
     pub(super) allows_partial: bool,
     pub(in crate::api) returns_ids: bool,
+    /// Whether it has a filter or a condition, so that its counts depend on stored values.
+    pub(in crate::api) has_filters: bool,
+    has_upsert_condition: bool,
+    pub(super) omits_counts: bool,
     /// The upserted and patched rows as sent, or the source of a copy.
     pub(in crate::api) logical_bytes: u64,
     patched_id_count: u64,
@@ -56,6 +60,16 @@ impl WriteSummary {
         self.returns_ids
             && upserted + patched + deleted > 0
             && outcome.affected_ids == AffectedIds::default()
+    }
+
+    /// Removes from the response those `counts` that a filter or a condition can affect.
+    pub(in crate::api) fn omit_filtered_counts(&mut self, counts: &mut RowCounts) {
+        if self.has_filters {
+            self.has_upserts &= !self.has_upsert_condition;
+            (self.has_patches, self.has_deletes, self.omits_counts) = (false, false, true);
+            let upserted = if self.has_upserts { counts.upserted } else { 0 };
+            *counts = RowCounts { upserted, patched: 0, deleted: 0, ..*counts };
+        }
     }
 
     pub(in crate::api) fn from_upserts(logical_bytes: u64, returns_ids: bool) -> Self {
@@ -239,6 +253,11 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         allows_partial: request.delete_by_filter_allow_partial
             || request.patch_by_filter_allow_partial,
         returns_ids: request.return_affected_ids,
+        has_filters: request.delete_by_filter.is_some()
+            || request.patch_by_filter.is_some()
+            || request.conditions != WriteConditions::default(),
+        has_upsert_condition: request.conditions.upsert.is_some(),
+        omits_counts: false,
         logical_bytes: request
             .upserts
             .iter()

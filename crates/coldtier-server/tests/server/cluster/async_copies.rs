@@ -85,12 +85,12 @@ async fn neither_a_paused_owner_nor_a_poll_recreates_a_deleted_copy() {
     let copy = RunningCopy::start().await;
     copy.cluster.run_for(Duration::from_secs(1)).await;
     copy.cluster.set_state(0, ProcessState::Paused);
-    assert!(copy.wait_for_result().await["success"].is_object());
+    let version = copy.wait_for_result().await["success"]["snapshot_version"].as_u64().unwrap();
     copy.client.delete_namespace().await.unwrap();
     copy.cluster.set_state(0, ProcessState::Running);
     for _ in 0..2 {
         copy.cluster.run_for(Duration::from_secs(15)).await;
-        assert_eq!(copy.wait_for_result().await["error"]["status_code"], 400);
+        assert_eq!(copy.wait_for_result().await["success"]["snapshot_version"], version);
     }
     assert_eq!(copy.client.read_value().await.unwrap_err(), "not_found");
 }

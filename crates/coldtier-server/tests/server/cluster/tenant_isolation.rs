@@ -180,6 +180,43 @@ async fn read_only_is_acknowledged_while_the_key_is_revoked() {
     assert_eq!(fixture.send_request("acme", METADATA_ROUTE, json!({})).await.1["read_only"], true);
 }
 
+#[tokio::test(start_paused = true)]
+async fn response_to_a_key_without_read_does_not_depend_on_its_filters() {
+    const ROUTE: &str = "POST /v2/namespaces/acme-2";
+    let fixture = Fixture::start().await;
+    let build_writes = |filter: Value| {
+        let rows = json!([{"id": 1, "salary": 1}]);
+        [
+            json!({"patch_by_filter": {"filters": filter, "patch": {"salary": 1}}}),
+            json!({"delete_by_filter": filter, "patch_rows": rows}),
+            json!({"upsert_rows": rows, "upsert_condition": filter}),
+            json!({"patch_rows": rows, "patch_condition": filter}),
+            json!({"deletes": [1], "delete_condition": filter}),
+        ]
+    };
+    let send_write = async |key: &str, write: &Value| {
+        fixture.send_request("acme", ROUTE, json!({"upsert_rows": [{"id": 1, "salary": 5}]})).await;
+        let (status, mut body) = fixture.send_request(key, ROUTE, write.clone()).await;
+        (body["snapshot_version"], body["performance"]) = (Value::Null, Value::Null);
+        let query = json!({"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": true});
+        let mut rows = fixture.send_request("acme", &format!("{ROUTE}/query"), query).await.1;
+        (status, body, rows["rows"].take())
+    };
+    let [matching, other] = [5, 6].map(|salary| build_writes(json!(["salary", "Eq", salary])));
+    for (mut matching, other) in matching.into_iter().zip(other) {
+        let (status, body, rows) = send_write("acme-writer", &matching).await;
+        assert_eq!((status, &body), (StatusCode::OK, &send_write("acme-writer", &other).await.1));
+        assert_eq!(body["row_counts_omitted"], true);
+        let (_, full_body, expected_rows) = send_write("acme", &matching).await;
+        assert_eq!((&full_body["rows_affected"], rows), (&json!(1), expected_rows));
+        matching["return_affected_ids"] = true.into();
+        let (status, _, rows) = send_write("acme-writer", &matching).await;
+        assert_eq!((status, rows), (StatusCode::FORBIDDEN, json!([{"id": 1, "salary": 5}])));
+    }
+    let deletion = json!({"deletes": [1], "return_affected_ids": true});
+    assert_eq!(send_write("acme-writer", &deletion).await.1["deleted_ids"], json!([1]));
+}
+
 /// A known issue: only eviction removes decrypted blocks.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the rows were still in memory")]

@@ -235,6 +235,12 @@ impl Routing {
         Some(peer.incarnation)
     }
 
+    /// Returns the result of an operation that has applied. Its receipt may have expired.
+    pub(super) fn find_success(&self, id: u128, name: &NamespaceName) -> Option<Response> {
+        let result = self.operations.get_result(&(id, name.clone()))?;
+        result.status().is_success().then(|| result.map(Into::into))
+    }
+
     /// Replaces the held body of a forwarded operation by `response`, if that is final.
     pub(super) async fn record_operation_response(
         &self,

@@ -125,17 +125,12 @@ async fn abandoned_purge_keeps_the_restore_point_of_a_newer_deletion() {
     for entry_index in [0, 1] {
         let fixture = Fixture::start().await;
         let (client, path) = (fixture.create_client(2), "/v2/namespaces/{}/purge");
-        let count_restore_points = async || {
-            let path = format!("/v2/namespaces/{}/restore_points", fixture.namespace);
-            let body = parse_body(&fixture.send_poll(2, &path).await.unwrap());
-            body["restore_points"].as_array().map_or(0, Vec::len)
-        };
         let poll_path = fixture.start_operation(entry_index, "POST", path, json!({})).await;
         timeout(Duration::from_secs(1), client.delete_namespace()).await.unwrap().unwrap();
         fixture.send_poll(2, &poll_path).await;
-        assert_eq!(count_restore_points().await, 1);
+        assert_eq!(fixture.count_restore_points().await, 1);
         fixture.poll_result(2, &poll_path).await.unwrap();
-        assert_eq!(count_restore_points().await, 0);
+        assert_eq!(fixture.count_restore_points().await, 0);
     }
 }
 
@@ -178,28 +173,55 @@ async fn late_repeats_of_a_poll_do_not_confirm_the_write_of_an_sdk() {
     }
 }
 
-/// Known issue: a purge has no receipt.
+impl Fixture {
+    async fn send_keyed_request(&self, method: &str, suffix: &str, key: &str) {
+        let path = format!("/v2/namespaces/{}{suffix}", self.namespace);
+        let request = Request::builder().method(method).uri(path).header("idempotency-key", key);
+        let response = self.send_request(1, request.body(Bytes::new()).unwrap()).await.unwrap();
+        assert_eq!(response.status(), StatusCode::OK, "{response:?}");
+    }
+
+    async fn count_restore_points(&self) -> usize {
+        let path = format!("/v2/namespaces/{}/restore_points", self.namespace);
+        let body = parse_body(&self.send_poll(2, &path).await.unwrap());
+        body["restore_points"].as_array().map_or(0, Vec::len)
+    }
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restore point is lost")]
 async fn keyed_purge_applies_once() {
     let fixture = Fixture::start().await;
-    let send_purge = async || {
-        let request = Request::post(format!("/v2/namespaces/{}/purge", fixture.namespace));
-        let request = request.header("idempotency-key", "1").body(Bytes::new()).unwrap();
-        assert_eq!(fixture.send_request(1, request).await.unwrap().status(), StatusCode::OK);
-    };
+    let send_purge = || fixture.send_keyed_request("POST", "/purge", "1");
     send_purge().await;
     fixture.assert_deletion_outlasts_purge(send_purge()).await;
 }
 
-/// Known issue: without a key, only the destination's contents record the copy.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the success has become an error")]
+async fn key_of_a_purge_outlasts_a_restart_and_differs_from_that_of_a_write() {
+    let mut fixture = Fixture::start().await;
+    fixture.send_keyed_request("DELETE", "", "1").await;
+    fixture.send_keyed_request("POST", "/purge", "1").await;
+    assert_eq!(fixture.count_restore_points().await, 0);
+    fixture.create_client(2).write_value(1).await.unwrap();
+    fixture.cluster.restart_all_nodes().await;
+    sleep(Duration::from_secs(300)).await;
+    fixture.assert_deletion_outlasts_purge(fixture.send_keyed_request("POST", "/purge", "1")).await;
+    fixture.send_keyed_request("POST", "/purge", "2").await;
+    assert_eq!(fixture.count_restore_points().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn result_of_a_copy_outlasts_the_deletion_of_its_destination() {
     let fixture = Fixture::start_with_source().await;
     let started = parse_body(&fixture.send_copy(1, &[]).await);
     assert!(fixture.wait_for_copy(&started).await["success"].is_object());
     fixture.create_client(2).delete_namespace().await.unwrap();
-    let result = fixture.wait_for_copy(&started).await;
-    assert!(result["success"].is_object(), "the success has become an error: {result}");
+    for minute_count in [0, 50] {
+        sleep(Duration::from_mins(minute_count)).await;
+        let client = fixture.create_client(2);
+        client.write_value(1).await.unwrap();
+        client.delete_namespace().await.unwrap();
+        let result = fixture.wait_for_copy(&started).await;
+        assert!(result["success"].is_object(), "the success has become an error: {result}");
+    }
 }

@@ -123,9 +123,7 @@ async fn client_that_polls_only_its_first_location_gets_a_result() {
     }
 }
 
-/// Known issue: in a head with 256 receipts, a new one lasts only 10 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the result is that of a second attempt")]
 async fn late_repeat_of_a_poll_to_a_busy_namespace_gets_the_first_result() {
     let mut fixture = Fixture::start().await;
     let (client, deletion) = (fixture.create_client(0), json!({"deletes": [1]}));
@@ -138,4 +136,23 @@ async fn late_repeat_of_a_poll_to_a_busy_namespace_gets_the_first_result() {
     sleep(Duration::from_secs(45)).await;
     let result = fixture.poll_result(2, &path).await.unwrap();
     assert_eq!(result["rows_deleted"], 1, "the result is that of a second attempt");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_node_that_has_missed_the_result_of_a_busy_namespace_gets_it_from_the_owner() {
+    let fixture = Fixture::start().await;
+    let (client, deletion) = (fixture.create_client(0), json!({"deletes": [1]}));
+    for index in 0..256 {
+        client.send_keyed_write(&index.to_string(), build_upsert(0)).await.unwrap();
+    }
+    let break_links = async |sources, targets| {
+        fixture.cluster.break_links(sources, targets);
+        sleep(Duration::from_millis(700)).await;
+        fixture.cluster.repair_links();
+    };
+    let path = fixture.start_write(0, deletion).await;
+    tokio::join!(break_links(0..1, 1..3), fixture.send_poll(0, &path));
+    sleep(Duration::from_secs(15)).await;
+    let ((), result) = tokio::join!(break_links(1..3, 0..1), fixture.poll_result(1, &path));
+    assert_eq!(result.unwrap()["rows_deleted"], 1, "the result is that of a second attempt");
 }
