@@ -13,7 +13,7 @@ use super::CachedObject;
 use super::extent_map::ExtentMap;
 use super::memory::concatenate_blocks;
 use super::object::FillToken;
-use super::planner::{CostModel, READ_LENGTH_MAX, UnitGrid, plan_round};
+use super::planner::{BusyRound, CostModel, READ_LENGTH_MAX, UnitGrid, plan_round};
 use super::shared_read::ReadKind::{Load, Round, ThrottledRound, Unit};
 use super::shared_read::{Fill, SharedRead};
 use crate::object::pages::{Block, align_range};
@@ -260,6 +260,10 @@ impl CachedObject {
         let is_retained = is_resident && (is_request_limited || self.are_ranges_retained(ranges));
         let is_congested = scheduler.is_congested(stored_key);
         let has_slow_bodies = scheduler.has_slow_bodies(stored_key);
+        let busy_round = (is_busy && !is_congested).then(|| BusyRound {
+            preceding_bytes: context.counters.get_storage_bytes() + scheduler.count_backlog_bytes(),
+            is_object_reused: self.is_reused(),
+        });
         let mut pending = self.object.pending_reads.lock();
         let grid = UnitGrid::select(
             &self.object,
@@ -291,8 +295,7 @@ impl CachedObject {
         let missing = self.tiers.memory.collect_blocks(&self.object, &missing, blocks);
         let reads = match grid {
             None => {
-                let saves_requests = is_busy && !is_congested;
-                plan_round(&self.object, &missing, is_request_limited, request_cost, saves_requests)
+                plan_round(&self.object, &missing, is_request_limited, request_cost, busy_round)
             }
             Some(grid) => {
                 let units =

@@ -5,8 +5,11 @@
 //!
 //! The planner merges the ranges of a round into GETs. It reads up to 100 KB of unneeded bytes to
 //! save one request, and more in a round above 3.2 MB. The longest GET grows with the round: 1 MB
-//! of up to 3 MB, and 4 MB of 50 MB. Concurrent queries share their GETs. On a busy node, a request of a
-//! round of up to 4 MB is worth 200 KB.
+//! of up to 3 MB, and 4 MB of 50 MB. Concurrent queries share their GETs.
+//!
+//! On a busy node a request is worth 160 KB, or 350 KB in a reused object, whose gaps later queries may
+//! need. That falls to 40 KB until the query's bytes and the link's backlog are within 4 MB, so only the
+//! queries that would set the tail latency pay for it in requests. See `journal/request-price.md`.
 //!
 //! At about 300 queries a second, a cold segment of up to 345 MB is cheaper to read whole. Its
 //! queries then read and share aligned units of 1.35 MB, and any part of its load that is in
@@ -31,8 +34,16 @@ const REQUEST_COST_BYTES: u64 = 100_000;
 /// ranges are so scattered that the gaps would exceed those bytes.
 const REQUEST_COST_DIVISOR: u64 = 32;
 const REQUEST_COST_BYTES_MAX: u64 = 800_000;
-/// A longer round sets the tail of a busy node's latency, so it keeps the usual cost of a request.
-const BUSY_ROUND_BYTES_MAX: u64 = 4_000_000;
+/// The greatest cost of a request on a busy node, at an object's first use and at a later one.
+const FIRST_USE_COST_BYTES: u64 = 160_000;
+const REUSE_COST_BYTES: u64 = 350_000;
+/// The longest GET at those costs.
+const BUSY_READ_LENGTH: u64 = 384 * PAGE_SIZE;
+/// A query that waits for more of a busy node's link sets the tail latency: 20 ms at 200 MB/s.
+const BUSY_QUERY_BYTES_MAX: u64 = 4_000_000;
+/// The least cost of a request there. It is this fraction of a larger round, which bounds its requests.
+const BUSY_COST_BYTES_MIN: u64 = 40_000;
+const BUSY_COST_DIVISOR: u64 = 200;
 /// The least cost of a request while requests delay a round more than bytes do.
 const LIMITED_COST_BYTES_MIN: u64 = 3_000_000;
 /// A further GET is worth it if it shortens the longest one by this, which is 4 ms at 90 MB/s. The
@@ -64,26 +75,31 @@ pub(super) fn select_chunk_length(object: &Object, is_request_limited: bool) -> 
 /// The ranges of one GET: a single one, or parts of consecutive stripes of one member.
 pub(super) type ReadRanges = Vec<Range<u64>>;
 
+/// The state of a busy node that determines the cost of a request.
+#[derive(Clone, Copy)]
+pub(super) struct BusyRound {
+    /// The bytes of the query's earlier rounds, and of the link's backlog.
+    pub(super) preceding_bytes: u64,
+    pub(super) is_object_reused: bool,
+}
+
 /// Returns the GETs of a round that reads no units. `request_cost` is that of a saturated partition.
 pub(super) fn plan_round(
     object: &Object,
     ranges: &[Range<u64>],
     is_request_limited: bool,
     request_cost: Option<u64>,
-    is_busy: bool,
+    busy_round: Option<BusyRound>,
 ) -> Vec<ReadRanges> {
     let stripe_length = object.stripe_length.unwrap_or(u64::MAX);
     if is_request_limited && stripe_length < READ_LENGTH_MAX {
         return UnitGrid::new(object, MEMBER_READ_LENGTH).plan_reads(ranges);
     }
     let Some(request_cost) = request_cost else {
-        let is_short = |reads: &Vec<Range<u64>>| sum_lengths(reads) <= BUSY_ROUND_BYTES_MAX;
-        let reads = is_busy.then(|| CostModel::BUSY.plan_reads(ranges)).filter(is_short);
-        let mut reads = reads.unwrap_or_else(|| plan_foreground_reads(ranges));
-        if is_busy {
-            // A paced round ends sooner if its last GET is short.
-            reads.sort_by_key(|range| Reverse(get_length(range)));
-        }
+        let reads = match busy_round {
+            Some(round) => plan_busy_reads(ranges, round),
+            None => plan_foreground_reads(ranges),
+        };
         return reads.into_iter().map(|range| vec![range]).collect();
     };
     let cost_min = if is_request_limited { LIMITED_COST_BYTES_MIN } else { REQUEST_COST_BYTES };
@@ -100,17 +116,38 @@ pub(super) fn plan_round(
 /// Returns the GETs of a round that a client waits for. `ranges` are as in [`CostModel::plan_reads`].
 fn plan_foreground_reads(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
     let needed_bytes = sum_lengths(ranges);
-    let plan_with_cost = |request_cost: u64| {
-        let length = (needed_bytes * SPLIT_GAIN_BYTES).isqrt().max(request_cost * 3 / 2);
-        let length = length.clamp(SPLIT_LENGTH_MIN, READ_LENGTH_MAX);
-        CostModel { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }
-            .plan_reads(ranges)
-    };
+    let plan_with_cost = |cost| CostModel::for_round(needed_bytes, cost).plan_reads(ranges);
     let large_round_cost = (needed_bytes / REQUEST_COST_DIVISOR).min(REQUEST_COST_BYTES_MAX);
     (large_round_cost > REQUEST_COST_BYTES)
         .then(|| plan_with_cost(large_round_cost))
         .filter(|reads| sum_lengths(reads) <= 2 * needed_bytes)
         .unwrap_or_else(|| plan_with_cost(REQUEST_COST_BYTES))
+}
+
+/// Like [`plan_foreground_reads`], on a busy node.
+fn plan_busy_reads(ranges: &[Range<u64>], round: BusyRound) -> Vec<Range<u64>> {
+    let needed_bytes = sum_lengths(ranges);
+    let bytes_max = BUSY_QUERY_BYTES_MAX.saturating_sub(round.preceding_bytes);
+    let cost_min =
+        (needed_bytes / BUSY_COST_DIVISOR).clamp(BUSY_COST_BYTES_MIN, REQUEST_COST_BYTES_MAX);
+    let mut cost = match (needed_bytes < bytes_max, round.is_object_reused) {
+        (false, _) => cost_min,
+        (true, false) => FIRST_USE_COST_BYTES,
+        (true, true) => REUSE_COST_BYTES,
+    };
+    loop {
+        let mut model = CostModel::for_round(needed_bytes, cost);
+        if cost >= FIRST_USE_COST_BYTES {
+            model.max_length = model.max_length.max(BUSY_READ_LENGTH);
+        }
+        let mut reads = model.plan_reads(ranges);
+        if cost == cost_min || sum_lengths(&reads) <= bytes_max {
+            // A paced round ends sooner if its last GET is short.
+            reads.sort_by_key(|range| Reverse(get_length(range)));
+            return reads;
+        }
+        cost = cost_min.max(cost * 2 / 3);
+    }
 }
 
 /// The parameters of a plan.
@@ -123,10 +160,15 @@ pub(super) struct CostModel {
 }
 
 impl CostModel {
-    /// A busy node's requests cost CPU time and the store's capacity, and its link is shared anyway.
-    const BUSY: Self = Self { max_length: 384 * PAGE_SIZE, request_cost: 2 * REQUEST_COST_BYTES };
     pub(super) const BULK: Self =
         Self { max_length: READ_LENGTH_MAX, request_cost: READ_LENGTH_MAX / 4 };
+
+    /// Returns the model of a foreground round of `needed_bytes`.
+    fn for_round(needed_bytes: u64, request_cost: u64) -> Self {
+        let length = (needed_bytes * SPLIT_GAIN_BYTES).isqrt().max(request_cost * 3 / 2);
+        let length = length.clamp(SPLIT_LENGTH_MIN, READ_LENGTH_MAX);
+        Self { max_length: length.next_multiple_of(PAGE_SIZE), request_cost }
+    }
 
     /// Returns GETs that cover `ranges`, which are sorted, disjoint and page-aligned.
     pub(super) fn plan_reads(self, ranges: &[Range<u64>]) -> Vec<Range<u64>> {

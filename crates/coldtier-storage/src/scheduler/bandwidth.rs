@@ -1,6 +1,7 @@
 //! Estimates the node's bandwidth from the bytes that it receives.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -28,6 +29,13 @@ const LINK_SAMPLE_SHARE_MIN: f64 = 0.8;
 const LINK_RATE_MIN: f64 = 40e6;
 /// A body has filled the link only together with at least this many times its bytes.
 const LINK_SAMPLE_FACTOR_MIN: u64 = 6;
+/// Paced reads rarely fill the link, so any body of this duration tests its rate. The node's rate during
+/// it confirms that one between these factors, and this many faster ones refute it.
+const TEST_DURATION_MIN: Duration = Duration::from_millis(8);
+const CONFIRMING_FACTORS: Range<f64> = 0.6..1.1;
+const FASTER_TEST_COUNT_MAX: u32 = 3;
+/// The bytes of this time may have been in buffers at the start of a test.
+const BUFFERED_SECONDS: f64 = 0.0025;
 
 #[derive(Default)]
 pub(super) struct BandwidthEstimator {
@@ -48,6 +56,10 @@ struct Peak {
     link_samples: VecDeque<f64>,
     link_sampled_at: Instant,
     link_rate: f64,
+    link_confirmed_at: Instant,
+    /// The tests since `link_sampled_at` that exceed `link_rate`, and the end of the last.
+    faster_test_count: u32,
+    faster_tested_at: Instant,
 }
 
 impl BandwidthEstimator {
@@ -96,6 +108,8 @@ impl BandwidthEstimator {
             && total_bytes >= LINK_SAMPLE_FACTOR_MIN * byte_count
         {
             self.peak.lock().record_link_sample(total_bytes, start, now);
+        } else if now - start >= TEST_DURATION_MIN {
+            self.peak.lock().test_link_rate(total_bytes, start, now);
         }
         if byte_count >= SLOW_BODY_BYTES_MIN
             && (byte_count as f64) < SLOW_BODY_BYTES_PER_SECOND * (now - start).as_secs_f64()
@@ -110,12 +124,17 @@ impl BandwidthEstimator {
         (now < peak.limited_until).then_some(peak.rate)
     }
 
-    /// Returns the bytes per second of the node's link, if reads have filled it within `duration`.
+    /// Returns the bytes per second of the node's link, if reads have filled it or confirmed that rate
+    /// within `duration`.
     pub(super) fn get_link_rate(&self, duration: Duration, now: Instant) -> Option<f64> {
         let peak = self.peak.lock();
-        let is_valid = now - peak.link_sampled_at < duration
-            && peak.link_samples.len() >= LINK_SAMPLE_COUNT_MIN
-            && peak.link_rate >= LINK_SAMPLE_SHARE_MIN * peak.rate;
+        let is_measured = now - peak.link_sampled_at < duration
+            && peak.link_samples.len() >= LINK_SAMPLE_COUNT_MIN;
+        let is_confirmed = now - peak.link_confirmed_at < duration
+            && peak.faster_test_count < FASTER_TEST_COUNT_MAX
+            && !peak.link_samples.is_empty();
+        let is_valid =
+            (is_measured || is_confirmed) && peak.link_rate >= LINK_SAMPLE_SHARE_MIN * peak.rate;
         is_valid.then_some(peak.link_rate)
     }
 }
@@ -134,5 +153,18 @@ impl Peak {
         let mut rates = Vec::from(self.link_samples.clone());
         rates.sort_by(f64::total_cmp);
         (self.link_rate, self.link_sampled_at) = (rates[rates.len() * 3 / 4], now);
+        (self.link_confirmed_at, self.faster_test_count) = (now, 0);
+    }
+
+    /// Like [`Self::record_link_sample`], while the link may not have been full.
+    fn test_link_rate(&mut self, byte_count: u64, start: Instant, now: Instant) {
+        let link_bytes = self.link_rate * ((now - start).as_secs_f64() + BUFFERED_SECONDS);
+        let factor = byte_count as f64 / link_bytes.max(1.0);
+        if CONFIRMING_FACTORS.contains(&factor) {
+            self.link_confirmed_at = now;
+        } else if factor >= CONFIRMING_FACTORS.end && start >= self.faster_tested_at {
+            self.faster_test_count = self.faster_test_count.saturating_add(1);
+            self.faster_tested_at = now;
+        }
     }
 }

@@ -69,7 +69,7 @@ use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics}
 
 /// The GETs that a queued query has left: half of those of a cold query under throttling.
 const READS_PER_QUERY: u64 = 4;
-/// Paced reads rarely fill the link, so its rate is measured again this long after the last sample.
+/// Reads stay paced for this long after the last evidence of the link's rate.
 const PACING_DURATION: Duration = Duration::from_secs(10);
 /// Loads stay paced meanwhile.
 const LOAD_PACING_DURATION: Duration = Duration::from_secs(60);
@@ -238,6 +238,16 @@ impl Scheduler {
         self.pending_bytes.get_usage().used
     }
 
+    /// Returns whether the node is busy, and its link limits the loads.
+    pub(crate) fn is_paced(&self) -> bool {
+        self.get_link_rate(LOAD_PACING_DURATION).is_some()
+    }
+
+    /// Returns the bytes of the paced reads that a new one would wait for.
+    pub(crate) fn count_backlog_bytes(&self) -> u64 {
+        self.get_link_rate(PACING_DURATION).map_or(0, |rate| self.pacer.count_backlog_bytes(rate))
+    }
+
     /// Returns whether many tenants wait for reads, as after a cache loss.
     pub(crate) fn is_busy(&self) -> bool {
         self.bulk_controller.lock().is_busy(self.runtime.now())
@@ -281,8 +291,7 @@ impl Scheduler {
             .filter(|window| window.has_queue(now))
             .map(Window::get_bulk_read_length)
             .min();
-        let is_link_shared =
-            queued_length.is_none() && self.get_link_rate(LOAD_PACING_DURATION).is_some();
+        let is_link_shared = queued_length.is_none() && self.is_paced();
         if is_link_shared && !self.pacer.is_load_due(now) {
             return None;
         }

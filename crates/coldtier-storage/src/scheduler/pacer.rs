@@ -10,6 +10,7 @@
 //!
 //! The measurements are in `journal/link-pacing.md`.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime};
@@ -22,8 +23,9 @@ use crate::backend::Operation;
 
 /// The link's estimated rate is about 5% too high, and the tail is shortest 5% below the real one.
 const UTILIZATION: f64 = 0.9;
-/// Reads are sent this far ahead, so that several connections share the link.
-const LEAD_TIME: Duration = Duration::from_millis(6);
+/// Reads are sent this far ahead, so that several connections share the link, and reveal a faster one.
+const LEAD_SECONDS_MIN: f64 = 0.004;
+const LEAD_BYTES_MIN: f64 = 1e6;
 /// Shorter reads, like the rows of a last round, take too little of the link to delay others.
 const QUEUED_BYTES_MIN: u64 = 128 << 10;
 /// The age of a cold query in its last round. A long scan gains no more by its age.
@@ -32,8 +34,8 @@ const AGE_MAX: Duration = Duration::from_millis(170);
 const DELAY_MAX: Duration = Duration::from_millis(250);
 /// Reads that did not wait defer the others by at most this much: one of 8 MiB at 200 MB/s.
 const BACKLOG_MAX: Duration = Duration::from_millis(50);
-/// At 200 MB/s, the bodies of chunks then do not overlap.
-const LOAD_SHARE: f64 = 0.45;
+/// Faster loads fill the disk with segments that the next minute's displace.
+const LOAD_SHARE: f64 = 0.38;
 /// A chunk delays the reads that follow it by at most 10 ms at 200 MB/s.
 pub(super) const LOAD_LENGTH: u64 = 2 << 20;
 /// The loader looks for capacity at this interval.
@@ -43,6 +45,7 @@ pub(super) struct Pacer {
     runtime: Runtime,
     /// Its only permit is held while the link has a backlog, so that the next read is chosen last.
     queue: FairSemaphore,
+    queued_bytes: AtomicU64,
     /// When the link will have carried the foreground reads so far, less the store's latency.
     idle_at: Mutex<Instant>,
     next_load_at: Mutex<Instant>,
@@ -52,8 +55,9 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub(super) fn new(runtime: Runtime) -> Self {
-        let (idle_at, next_load_at, whole_object_bytes) = Default::default();
-        Self { runtime, queue: FairSemaphore::new(1), idle_at, next_load_at, whole_object_bytes }
+        let (queued_bytes, idle_at, next_load_at, whole_object_bytes) = Default::default();
+        let queue = FairSemaphore::new(1);
+        Self { runtime, queue, queued_bytes, idle_at, next_load_at, whole_object_bytes }
     }
 
     /// Completes when the foreground GET `operation` may be sent over a link of `bytes_per_second`.
@@ -72,12 +76,15 @@ impl Pacer {
             && byte_count >= QUEUED_BYTES_MIN
         {
             let (caller, deadline) = self.plan_wait(context);
+            self.queued_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            scopeguard::defer! { self.queued_bytes.fetch_sub(byte_count, Ordering::Relaxed); }
             permit = self.runtime.run_until(deadline, self.queue.acquire(1, caller)).await.ok();
         }
         let seconds = byte_count as f64 / (UTILIZATION * bytes_per_second);
         let (mut idle_at, now) = (self.idle_at.lock(), self.runtime.now());
         *idle_at = (*idle_at).clamp(now, now + BACKLOG_MAX) + Duration::from_secs_f64(seconds);
-        let release_at = *idle_at - LEAD_TIME;
+        let lead_seconds = LEAD_SECONDS_MIN.max(LEAD_BYTES_MIN / bytes_per_second);
+        let release_at = *idle_at - Duration::from_secs_f64(lead_seconds);
         if let Some(permit) = permit.filter(|_| release_at > now) {
             let backlog = self.runtime.sleep_until(release_at);
             self.runtime.spawn(async move {
@@ -85,6 +92,13 @@ impl Pacer {
                 drop(permit);
             });
         }
+    }
+
+    /// Returns the foreground bytes that precede a new read on a link of `bytes_per_second`.
+    pub(super) fn count_backlog_bytes(&self, bytes_per_second: f64) -> u64 {
+        let backlog = *self.idle_at.lock() - self.runtime.now();
+        self.queued_bytes.load(Ordering::Relaxed)
+            + (backlog.as_secs_f64() * bytes_per_second) as u64
     }
 
     /// Returns the expected length of a read without a range.

@@ -15,6 +15,7 @@ mod loader;
 mod mock_server;
 mod model_store;
 mod outage;
+mod paced_link;
 mod s3_connections;
 mod s3_faults;
 mod s3_responses;

@@ -18,6 +18,8 @@ const BURST_USE_COUNT: u32 = 8;
 const BYTES_PER_REUSE: f64 = 24e6;
 /// The queries of a larger object cost more, so this many reuses justify any load.
 const REUSE_COUNT_MAX: f64 = 16.0;
+/// Two recent reuses. On a limited link, most objects with one would not be used again.
+const PACED_REUSE_COUNT_MIN: f64 = 1.8;
 /// The bytes of a cold query at 50,000 rows.
 const QUERY_BYTES: f64 = 1.5e6;
 /// A cold query of a larger object reads about this share of it.
@@ -94,8 +96,10 @@ impl Demand {
 
     /// Returns whether the reuse so far justifies a load. `byte_cost` is relative to the usual cost.
     /// A single use justifies none, even at a cost of zero.
-    pub(super) fn is_load_amortized(&self, byte_cost: f64, now: Instant) -> bool {
+    pub(super) fn is_load_amortized(&self, byte_cost: f64, is_paced: bool, now: Instant) -> bool {
         let cost = (sum_lengths(&self.ranges) as f64 * byte_cost).max(1.0);
-        self.count_uses(now) - 1.0 >= REUSE_COUNT_MAX.min(cost / BYTES_PER_REUSE)
+        let reuse_count_min = if is_paced { PACED_REUSE_COUNT_MIN } else { 0.0 };
+        self.count_uses(now) - 1.0
+            >= (cost / BYTES_PER_REUSE).clamp(reuse_count_min, REUSE_COUNT_MAX)
     }
 }

@@ -10,7 +10,7 @@
 //! | Case | The segment is loaded |
 //! |---|---|
 //! | The node is idle | After the first use on its owner |
-//! | The node is *busy*: six or more namespaces read from the store within 0.5 s | After one further use for each 24 MB, and at most 16 |
+//! | The node is *busy*: six or more namespaces read from the store within 0.5 s | After one further use for each 24 MB, and at most 16. On a limited link, after at least two |
 //! | `hint_cache_warm`, a handover or a new replica | Always |
 //!
 //! While its bucket is contended, the load of a busy node pauses once it has read as many bytes as
@@ -195,6 +195,11 @@ impl CachedObject {
         }
     }
 
+    /// Returns whether the object has had a recent use before the current one.
+    pub(super) fn is_reused(&self) -> bool {
+        self.object.demand.lock().count_uses(self.tiers.storage.get_runtime().now()).round() > 1.0
+    }
+
     pub(super) fn is_resident(&self) -> bool {
         self.tiers.loader.residents.contains_object(self.object.id)
     }
@@ -230,9 +235,10 @@ impl CachedObject {
             true => scheduler.count_pending_bytes() as f64 / NOMINAL_PENDING_BYTES,
             false => 1.0,
         };
+        let is_paced = scheduler.is_paced();
         policy == LoadPolicy::Unconditional
             || (policy == LoadPolicy::Speculative && !is_throttled && !scheduler.is_busy())
-            || self.object.demand.lock().is_load_amortized(byte_cost, now)
+            || self.object.demand.lock().is_load_amortized(byte_cost, is_paced, now)
     }
 
     fn queue_load(&self, policy: LoadPolicy) {
