@@ -145,7 +145,9 @@ impl RequestLimiter {
         partition_permit: Option<Permit>,
     ) -> Permits {
         let partition = self.select_partition(key);
-        self.limit.lock().record_request(self.runtime.now());
+        let now = self.runtime.now();
+        let success_rate = self.bucket.success_rate.lock().get_rate(now);
+        self.limit.lock().record_request(success_rate, now);
         let mut permits = Permits { partition: partition_permit, ..Permits::default() };
         match class {
             RequestClass::Lease => {}
@@ -259,6 +261,7 @@ impl RequestLimiter {
             let success_rate = self.bucket.success_rate.lock().get_rate(now);
             self.limit.lock().record_throttling(success_rate, now);
         }
+        self.limit.lock().restart_burst(now);
     }
 
     pub(super) fn count_queued(&self) -> u64 {

@@ -12,50 +12,100 @@ use coldtier_runtime::Instant;
 const RATE_SECONDS: f64 = 0.25;
 /// Requests are scarce from this share of the limit: partitions are not used evenly, and the queries
 /// in progress have rounds left.
-const SCARCE_SHARE: f64 = 0.3;
+const SCARCE_SHARE: f64 = 0.15;
 /// A store splits busy partitions. So if requests are scarce for this long without a 503, which
 /// exceeds the burst after a cache loss, the threshold grows by a factor in each further second.
 const BURST_DURATION: Duration = Duration::from_secs(3);
 const GROWTH_FACTOR: f64 = 4.0;
 /// A shorter pause of the requests does not end a burst.
 const BURST_PAUSE_MIN: Duration = Duration::from_secs(5);
+/// The limit is forgotten once the bucket answers this multiple of it without a 503, or after a day.
+const REFUTING_FACTOR: f64 = 1.5;
+const LIMIT_DURATION: Duration = Duration::from_secs(86_400);
 
 #[derive(Default)]
 pub(super) struct RequestLimit {
     /// Reads per second at `updated_at`.
     rate: f64,
     updated_at: Instant,
-    /// The rate from which requests are scarce, if the bucket has ever throttled.
-    threshold: Option<f64>,
+    limit: Option<Limit>,
+}
+
+struct Limit {
+    /// The highest rate of successes since the bucket began to throttle, and its last 503.
+    success_rate: f64,
+    throttled_at: Instant,
+    /// The rate from which requests are scarce, at the start of a burst and now.
+    initial_threshold: f64,
+    threshold: f64,
     /// The start of the current burst or its last 503, and its last request.
     burst: (Instant, Instant),
+    /// When the rate last reached `initial_threshold`.
+    active_at: Instant,
 }
 
 impl RequestLimit {
-    pub(super) fn record_request(&mut self, now: Instant) {
-        if self.is_near(now) {
-            let (start, end) = self.burst;
-            let is_continued = now - end < BURST_PAUSE_MIN;
-            if is_continued && now - start > BURST_DURATION {
-                let factor = GROWTH_FACTOR.powf((now - end).as_secs_f64().min(RATE_SECONDS));
-                self.threshold = self.threshold.map(|threshold| threshold * factor);
-            }
-            self.burst = (if is_continued { start } else { now }, now);
-        }
-        (self.rate, self.updated_at) = (self.get_rate(now) + 1.0 / RATE_SECONDS, now);
+    /// `success_rate` is as in [`Self::record_throttling`].
+    pub(super) fn record_request(&mut self, success_rate: f64, now: Instant) {
+        let rate = self.get_rate(now);
+        (self.rate, self.updated_at) = (rate + 1.0 / RATE_SECONDS, now);
+        self.limit.take_if(|limit| limit.is_obsolete(success_rate, now));
+        self.limit.iter_mut().for_each(|limit| limit.update_threshold(rate, now));
     }
 
     /// Records that the bucket throttles, and has recently answered `success_rate` reads a second.
     pub(super) fn record_throttling(&mut self, success_rate: f64, now: Instant) {
-        (self.threshold, self.burst) = (Some(SCARCE_SHARE * success_rate), (now, now));
+        let recent = self.limit.take().filter(|limit| now - limit.throttled_at < BURST_PAUSE_MIN);
+        let threshold = SCARCE_SHARE * success_rate;
+        self.limit = Some(Limit {
+            success_rate: recent.map_or(success_rate, |limit| limit.success_rate.max(success_rate)),
+            throttled_at: now,
+            initial_threshold: threshold,
+            threshold,
+            burst: (now, now),
+            active_at: now,
+        });
+    }
+
+    /// Records a 503 of any partition, which shows that a remembered limit still holds.
+    pub(super) fn restart_burst(&mut self, now: Instant) {
+        if let Some(limit) = &mut self.limit {
+            (limit.threshold, limit.burst) = (limit.initial_threshold, (now, now));
+        }
     }
 
     /// Returns whether the read rate approaches a remembered limit.
     pub(super) fn is_near(&self, now: Instant) -> bool {
-        self.threshold.is_some_and(|threshold| self.get_rate(now) >= threshold)
+        self.limit.as_ref().is_some_and(|limit| self.get_rate(now) >= limit.threshold)
     }
 
     fn get_rate(&self, now: Instant) -> f64 {
         self.rate * (-(now - self.updated_at).as_secs_f64() / RATE_SECONDS).exp()
+    }
+}
+
+impl Limit {
+    fn is_obsolete(&self, success_rate: f64, now: Instant) -> bool {
+        let age = now - self.throttled_at;
+        age > LIMIT_DURATION
+            || (age > BURST_DURATION && success_rate > REFUTING_FACTOR * self.success_rate)
+    }
+
+    /// A burst that ends without a 503 is no evidence of a higher limit, so the next starts like it.
+    fn update_threshold(&mut self, rate: f64, now: Instant) {
+        if now - self.active_at >= BURST_PAUSE_MIN {
+            self.threshold = self.initial_threshold;
+        }
+        if rate >= self.initial_threshold {
+            self.active_at = now;
+        }
+        if rate >= self.threshold {
+            let (start, end) = self.burst;
+            let is_continued = now - end < BURST_PAUSE_MIN;
+            if is_continued && now - start > BURST_DURATION {
+                self.threshold *= GROWTH_FACTOR.powf((now - end).as_secs_f64().min(RATE_SECONDS));
+            }
+            self.burst = (if is_continued { start } else { now }, now);
+        }
     }
 }

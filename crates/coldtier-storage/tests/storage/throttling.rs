@@ -270,3 +270,20 @@ async fn node_stays_below_a_limit_that_it_has_met_until_the_store_raises_it() {
     }
     assert!(time_cache_loss(&fixture).await < LATENCY * 11 / 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn long_burst_below_a_limit_does_not_erase_it() {
+    let fixture = Fixture::new(8 * MIB).await;
+    fixture.store.limit_request_rate(300);
+    assert!(time_cache_loss(&fixture).await > 4 * LATENCY);
+    sleep(Duration::from_secs(60)).await;
+    let context = fixture.client.create_context(RequestClass::Foreground);
+    let send_read = async |index: u32| {
+        sleep(Duration::from_secs(index.into()) / 280).await;
+        fixture.client.storage.contains_object(KEY, &context).await.unwrap()
+    };
+    join_all((0..8 * 280).map(send_read)).await;
+    sleep(Duration::from_secs(60)).await;
+    let duration = time_cache_loss(&fixture).await;
+    assert!(duration < 3 * LATENCY, "the slowest query took {duration:?}");
+}
