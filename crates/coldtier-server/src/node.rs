@@ -235,6 +235,10 @@ impl Node {
         futures::join!(handover.preload_successors(), objects);
     }
 
+    pub(crate) fn get_storage(&self) -> &Storage {
+        &self.storage
+    }
+
     /// Returns the node's namespaces.
     pub fn get_engine(&self) -> &Arc<Engine> {
         &self.routing.engine

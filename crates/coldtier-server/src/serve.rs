@@ -205,6 +205,7 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
         limits.outbound_count,
     ));
     let node = Node::start(config, runtime.clone(), backend, transport);
+    runtime.spawn(node.get_storage().clone().share_request_limits());
     let engine = Arc::downgrade(node.get_engine());
     start_governor(
         engine,

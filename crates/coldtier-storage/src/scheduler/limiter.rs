@@ -83,7 +83,7 @@ pub(super) struct RequestLimiter {
     foreground_bytes: FairSemaphore,
     bulk_requests: FairSemaphore,
     lease_throttled_until: Mutex<Instant>,
-    limit: Mutex<RequestLimit>,
+    pub(super) limit: Mutex<RequestLimit>,
 }
 
 struct RequestWindow {

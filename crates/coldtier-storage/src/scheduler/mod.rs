@@ -61,6 +61,7 @@ use self::latency::LatencyBaseline;
 use self::limiter::RequestLimiter;
 use self::outage::OutageDetector;
 use self::pacer::Pacer;
+pub(crate) use self::request_limit::LimitRecord;
 use self::semaphore::FairSemaphore;
 pub(crate) use self::semaphore::Permit;
 use self::window::Window;
@@ -227,6 +228,23 @@ impl Scheduler {
             transfer_seconds
                 < THROTTLED_WAIT_SECONDS + self.select_read_limiter(key).estimate_queue_seconds(key)
         })
+    }
+
+    /// Returns each bucket's remembered limit of reads, if one has changed since the last call.
+    pub(crate) fn take_changed_limits(&self) -> Option<Vec<Option<LimitRecord>>> {
+        let records =
+            self.buckets.iter().map(|b| b.reads.limit.lock().take_record(self.runtime.now()));
+        let (records, changes): (Vec<_>, Vec<_>) = records.unzip();
+        changes.contains(&true).then_some(records)
+    }
+
+    /// Adopts a result of [`Self::take_changed_limits`] that has the given `age`.
+    pub(crate) fn adopt_limits(&self, records: Vec<Option<LimitRecord>>, age: Duration) {
+        for (bucket, record) in self.buckets.iter().zip(records) {
+            if let Some(record) = record {
+                bucket.reads.limit.lock().adopt_record(record, age, self.runtime.now());
+            }
+        }
     }
 
     fn select_read_limiter(&self, key: &str) -> &RequestLimiter {

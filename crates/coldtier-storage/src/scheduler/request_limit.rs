@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
+use serde::{Deserialize, Serialize};
 
 /// The averaging time of the read rate. The first rounds after a cache loss raise it enough.
 const RATE_SECONDS: f64 = 0.25;
@@ -29,6 +30,15 @@ pub(super) struct RequestLimit {
     rate: f64,
     updated_at: Instant,
     limit: Option<Limit>,
+    has_changed: bool,
+}
+
+/// The stored form of a [`Limit`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LimitRecord {
+    success_rate: f64,
+    threshold: f64,
+    age_seconds: u64,
 }
 
 struct Limit {
@@ -49,22 +59,35 @@ impl RequestLimit {
     pub(super) fn record_request(&mut self, success_rate: f64, now: Instant) {
         let rate = self.get_rate(now);
         (self.rate, self.updated_at) = (rate + 1.0 / RATE_SECONDS, now);
-        self.limit.take_if(|limit| limit.is_obsolete(success_rate, now));
+        self.has_changed |= self.limit.take_if(|l| l.is_obsolete(success_rate, now)).is_some();
         self.limit.iter_mut().for_each(|limit| limit.update_threshold(rate, now));
     }
 
     /// Records that the bucket throttles, and has recently answered `success_rate` reads a second.
     pub(super) fn record_throttling(&mut self, success_rate: f64, now: Instant) {
         let recent = self.limit.take().filter(|limit| now - limit.throttled_at < BURST_PAUSE_MIN);
-        let threshold = SCARCE_SHARE * success_rate;
-        self.limit = Some(Limit {
-            success_rate: recent.map_or(success_rate, |limit| limit.success_rate.max(success_rate)),
-            throttled_at: now,
-            initial_threshold: threshold,
-            threshold,
-            burst: (now, now),
-            active_at: now,
+        let highest_rate =
+            recent.map_or(success_rate, |limit| limit.success_rate.max(success_rate));
+        self.limit = Some(Limit::new(highest_rate, SCARCE_SHARE * success_rate, now));
+        self.has_changed = true;
+    }
+
+    /// Returns the limit, and whether this node has changed it since the last call.
+    pub(super) fn take_record(&mut self, now: Instant) -> (Option<LimitRecord>, bool) {
+        let record = self.limit.as_ref().map(|limit| LimitRecord {
+            success_rate: limit.success_rate,
+            threshold: limit.initial_threshold,
+            age_seconds: (now - limit.throttled_at).as_secs(),
         });
+        (record, std::mem::take(&mut self.has_changed))
+    }
+
+    /// Adopts `record`, which was stored `age` ago, unless this node has met a limit itself.
+    pub(super) fn adopt_record(&mut self, record: LimitRecord, age: Duration, now: Instant) {
+        let age = age.saturating_add(Duration::from_secs(record.age_seconds));
+        if self.limit.is_none() && age < LIMIT_DURATION {
+            self.limit = Some(Limit::new(record.success_rate, record.threshold, now - age));
+        }
     }
 
     /// Records a 503 of any partition, which shows that a remembered limit still holds.
@@ -85,6 +108,18 @@ impl RequestLimit {
 }
 
 impl Limit {
+    fn new(success_rate: f64, threshold: f64, throttled_at: Instant) -> Self {
+        let (burst, active_at) = ((throttled_at, throttled_at), throttled_at);
+        Self {
+            success_rate,
+            throttled_at,
+            initial_threshold: threshold,
+            threshold,
+            burst,
+            active_at,
+        }
+    }
+
     fn is_obsolete(&self, success_rate: f64, now: Instant) -> bool {
         let age = now - self.throttled_at;
         age > LIMIT_DURATION

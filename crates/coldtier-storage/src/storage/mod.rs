@@ -1,6 +1,7 @@
 //! The typed interface to the scheduler.
 
 mod multipart;
+mod request_limits;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use coldtier_storage::backend::{Operation, Request};
 use coldtier_storage::keys::{MAP_KEY, list_stored_keys};
 use coldtier_storage::{
-    BackendError, CachedObject, LoadPolicy, RequestClass, RequestContext, StorageError,
-    UploadSource,
+    BackendError, CachedObject, LoadPolicy, RequestClass, RequestContext, Storage, StorageConfig,
+    StorageError, UploadSource,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -286,4 +286,23 @@ async fn long_burst_below_a_limit_does_not_erase_it() {
     sleep(Duration::from_secs(60)).await;
     let duration = time_cache_loss(&fixture).await;
     assert!(duration < 3 * LATENCY, "the slowest query took {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_node_stays_below_a_stored_limit_for_a_day() {
+    let mut fixture = Fixture::new(8 * MIB).await;
+    fixture.store.limit_request_rate(300);
+    for (downtime_seconds, is_throttled) in [(0, true), (3600, false), (90_000, true)] {
+        sleep(Duration::from_secs(downtime_seconds)).await;
+        let runtime = fixture.client.runtime.clone();
+        let storage = Storage::new(fixture.store.clone(), runtime, StorageConfig::default());
+        let task = tokio::spawn(storage.clone().share_request_limits());
+        fixture.client.storage = storage;
+        sleep(Duration::from_secs(1)).await;
+        time_cache_loss(&fixture).await;
+        let throttle_count = fixture.client.storage.get_metrics().get.throttle_count;
+        assert_eq!(throttle_count > 0, is_throttled, "after {downtime_seconds} s");
+        sleep(Duration::from_secs(70)).await;
+        task.abort();
+    }
 }
