@@ -25,15 +25,24 @@ pub(crate) fn compute_distances(source: &dyn Source, queries: &[&Query]) -> Vec<
             list.truncate(count);
         }
     };
+    let compute_norm = |query: &&Query| match &query.ranking {
+        Ranking::Vector(vector) => compute_dot_product(vector, vector).sqrt(),
+        _ => 1.0,
+    };
+    let query_norms = Vec::from_iter(queries.iter().map(compute_norm));
     let add_row = |mut lists: Vec<Vec<f32>>, row| {
         let document = source.generate_document(row, 0);
         let stored = document.vector.to_f32_vec();
         let norm = compute_dot_product(&stored, &stored).sqrt();
-        for (query, list) in queries.iter().zip(&mut lists) {
+        for ((query, list), query_norm) in queries.iter().zip(&mut lists).zip(&query_norms) {
             if let Ranking::Vector(vector) = &query.ranking
                 && query.filter.as_ref().is_none_or(|filter| filter.matches_document(&document))
             {
-                insert(list, 1.0 - compute_dot_product(vector, &stored) / norm, query.top_k);
+                insert(
+                    list,
+                    1.0 - compute_dot_product(vector, &stored) / norm / query_norm,
+                    query.top_k,
+                );
             }
         }
         lists

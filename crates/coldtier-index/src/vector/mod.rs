@@ -10,6 +10,7 @@ pub(crate) mod chance;
 pub(crate) mod cluster_model;
 pub(crate) mod cluster_selection;
 pub(crate) mod codes;
+pub(crate) mod denoised_query;
 pub(crate) mod digests;
 pub(crate) mod directory;
 pub(crate) mod distance;
@@ -20,6 +21,7 @@ pub(crate) mod ordered_copy;
 pub(crate) mod prepared;
 pub(crate) mod rotation;
 pub(crate) mod routing;
+pub(crate) mod short_codes;
 pub(crate) mod space;
 
 pub(crate) use build::{

@@ -1,11 +1,15 @@
 //! A query in the space of one segment's codes.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 
 use super::codes::LookupTables;
+use super::denoised_query::DenoisedQuery;
 use super::directory::Directory;
 use super::index::VectorIndex;
 use super::routing::Routing;
+use super::short_codes::{ShortCodeHeader, ShortQuery};
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
 pub(crate) struct PreparedQuery<'a> {
@@ -19,6 +23,7 @@ pub(crate) struct PreparedQuery<'a> {
     pub(crate) error_factor: Option<f32>,
     /// The result of [`Directory::score_clusters`].
     pub(crate) cluster_scores: Vec<f32>,
+    denoised: OnceLock<Option<DenoisedQuery>>,
 }
 
 impl<'a> PreparedQuery<'a> {
@@ -35,6 +40,7 @@ impl<'a> PreparedQuery<'a> {
             directory,
             rotated,
             tables,
+            denoised: OnceLock::new(),
         }
     }
 
@@ -73,6 +79,24 @@ impl<'a> PreparedQuery<'a> {
     /// Returns about the squared distance from its centroid of a row whose code has `scale`.
     pub(crate) fn estimate_squared_residual(&self, scale: f32) -> f32 {
         scale * scale * self.rotated.len() as f32 / std::f32::consts::TAU
+    }
+
+    /// Returns the query in the space of the short codes, if the column has them.
+    pub(crate) fn project_short_query(&self) -> Option<ShortQuery> {
+        let projection = self.index.split_short_projection(&self.directory).1;
+        Some(ShortQuery::new(self.index.header.short_codes?, projection, &self.rotated))
+    }
+
+    /// Returns the part of the query that the axes of the short codes do not span.
+    pub(super) fn remove_principal_axes(&self) -> Vec<f32> {
+        let projection = self.index.split_short_projection(&self.directory).1;
+        let remove_axes = |codes: ShortCodeHeader| codes.remove_axes(projection, &self.rotated);
+        self.index.header.short_codes.map_or_else(|| self.rotated.clone(), remove_axes)
+    }
+
+    /// Returns the filtered query, if that lowers the errors.
+    pub(crate) fn get_denoised(&self) -> Option<&DenoisedQuery> {
+        self.denoised.get_or_init(|| DenoisedQuery::new(self)).as_ref()
     }
 
     pub(crate) fn get_routing(&self) -> Option<Routing<'_>> {

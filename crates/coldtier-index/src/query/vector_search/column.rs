@@ -50,6 +50,8 @@ pub(super) struct Column<'a> {
     pub(super) is_speculative: bool,
     pub(super) is_filtered: bool,
     is_selective: bool,
+    /// Whether other units share the search.
+    pub(super) is_shared: bool,
     /// Whether the rows are in the head or read whole.
     pub(super) are_rows_free: bool,
     /// With a filter, in a segment that has an ordered copy.
@@ -65,6 +67,7 @@ impl<'a> Column<'a> {
         reader: &'a Reader,
         search: &VectorSearch<'_>,
         filter: Option<&FilterSummary>,
+        is_shared: bool,
     ) -> Result<Vec<Self>> {
         let is_read_whole = snapshot.is_read_whole();
         let is_selective = filter
@@ -97,6 +100,7 @@ impl<'a> Column<'a> {
                 is_speculative: false,
                 is_filtered: filter.is_some(),
                 is_selective,
+                is_shared,
                 are_rows_free: is_read_whole || is_inline,
                 copy: None,
                 live,

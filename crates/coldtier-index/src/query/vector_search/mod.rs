@@ -24,6 +24,7 @@ mod row_selection;
 mod scan_depth;
 mod selection;
 mod sharing;
+mod short_scan;
 #[cfg(test)]
 mod tests;
 mod ties;
@@ -110,7 +111,7 @@ pub(super) async fn search_filtered_vectors(
     peers: Option<&Peers>,
 ) -> Result<Vec<Neighbor>> {
     let (summary, matches) = filter.unzip();
-    let columns = Column::open_all(snapshot, reader, search, summary)?;
+    let columns = Column::open_all(snapshot, reader, search, summary, peers.is_some())?;
     let mut query = search.vector.to_vec();
     let query_class = normalize_vector(search.metric, &mut query);
     let is_approximate = !search.is_exact

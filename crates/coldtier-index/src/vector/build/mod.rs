@@ -11,9 +11,11 @@ mod loader;
 mod matrix;
 mod ordered_copy;
 mod points;
+mod principal_axes;
 mod reassignment;
 mod residual_lists;
 mod shaping;
+mod short_codes;
 
 use std::io::Write;
 use std::ops::Range;
@@ -27,6 +29,7 @@ use self::loader::VectorLoader;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use self::ordered_copy::{CopyOrder, write_copy};
 use self::residual_lists::{ResidualLists, ResidualLoader};
+use self::short_codes::ShortEncoder;
 use super::calibration::Calibration;
 use super::codes::{BlockWriter, ErrorSample, get_block_length};
 use super::digests::DigestTables;
@@ -34,6 +37,7 @@ use super::directory::{DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
 use super::index::{Header, HeaderExtensions, ProbeModel, VectorIndex};
 use super::routing::{ClusterProfile, RoutingHeader, encode_profiles, store_cosine_bounds};
+use super::short_codes::ShortCodeHeader;
 use super::space::{VectorClass, get_padded_dimension_count};
 use crate::format::FormatVersion;
 use crate::format::size_threshold::resolve_threshold;
@@ -175,11 +179,11 @@ impl VectorLayout {
         let encoder = Encoder::train(&loader, clustered, &center, !self.is_provisional)?;
         let encoder = ClusterEncoder { loader: &loader, center: &center, encoder: &encoder };
         let (mut header, mut directory, clusters) = self.write_clusters(&encoder, output)?;
+        let get_members = |Range { start, end }| &self.order[start as usize..end as usize];
+        let members = Vec::from_iter(clusters.iter().map(|c| get_members(c.positions.clone())));
+        let residuals = ResidualLoader { loader: &loader, center: &center, clusters: &members };
         let mut residual_rows = Vec::new();
         if self.is_routed {
-            let get_members = |Range { start, end }| &self.order[start as usize..end as usize];
-            let members = Vec::from_iter(clusters.iter().map(|c| get_members(c.positions.clone())));
-            let residuals = ResidualLoader { loader: &loader, center: &center, clusters: &members };
             let (routing, bytes, order) =
                 Self::build_routing(encoder.encoder, &residuals, source, &clusters)?;
             header.routing = Some(routing);
@@ -209,6 +213,14 @@ impl VectorLayout {
         }
         header.is_directory_in_root =
             directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX);
+        // In a smaller column they would save few bytes, and their projection would enlarge the root.
+        let needs_short_codes =
+            self.is_routed && self.version >= FormatVersion::V5 && !header.is_directory_in_root;
+        let short_encoder = match needs_short_codes {
+            true => ShortEncoder::train(&residuals, clustered.len())?,
+            false => None,
+        };
+        directory.extend(short_encoder.iter().flat_map(ShortEncoder::encode_projection));
         if let Some(ordinals) = ordinals {
             header.has_ordinals = true;
             let encode_ordinal = |&index: &u32| ordinals[index as usize].to_le_bytes();
@@ -228,6 +240,11 @@ impl VectorLayout {
             routing.residual_start = output.get_offset() - data_offset;
             let row_count = routing.residual_row_count as usize;
             write_copy(&clusters, &residual_rows, row_count, loader.bit_count, output)?;
+        }
+        if let Some(encoder) = short_encoder {
+            let start = output.get_offset() - data_offset;
+            header.short_codes = Some(ShortCodeHeader { start, ..encoder.header });
+            encoder.write_codes(&residuals, &clusters, output)?;
         }
         let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
         header.digest_tables = DigestTables::write(digests, data_offset, output)?;
@@ -349,6 +366,7 @@ impl VectorLayout {
             extensions,
             digest_tables: DigestTables::default(),
             routing: None,
+            short_codes: None,
         };
         Ok((header, directory, clusters))
     }

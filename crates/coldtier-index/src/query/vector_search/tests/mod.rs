@@ -8,6 +8,7 @@ mod reads;
 mod recall;
 mod scan_depth;
 mod sharing;
+mod short_codes;
 mod stored_format;
 
 use std::sync::Arc;

@@ -102,7 +102,7 @@ impl Fixture {
         Outcome { rows: rows.iter().take(search.top_k).map(find_row).collect(), ..outcome }
     }
 
-    fn assert_shared_recall(
+    pub(super) fn assert_shared_recall(
         &self,
         label: &str,
         (queries, top_k): (&[Vec<f32>], usize),

@@ -1,0 +1,219 @@
+//! Columns with short codes, and the denoised estimates that their axes permit.
+
+use super::*;
+use crate::vector::VectorIndex;
+use crate::vector::space::{add_scaled, normalize_vector};
+
+const DIMENSION_COUNT: usize = 512;
+const ROW_COUNT: usize = 80_000;
+const QUERY_COUNT: usize = 40;
+
+/// With this divisor of the thresholds, the directory of 20,000 rows is outside the root. A search then
+/// reads short codes if they save 400 KB, and all full codes fit one batch.
+const DIVISOR: usize = 16;
+
+/// Returns unit vectors whose variance is concentrated like that of embeddings.
+fn generate_concentrated(seed: u64, count: usize) -> Vec<Vec<f32>> {
+    let mut vectors = generate_uniform(seed, count, DIMENSION_COUNT);
+    for vector in &mut vectors {
+        vector.iter_mut().zip(12u16..).for_each(|(value, axis)| *value /= f32::from(axis));
+        normalize_vector(CosineDistance, vector);
+    }
+    vectors
+}
+
+fn generate_isotropic(seed: u64, count: usize) -> Vec<Vec<f32>> {
+    let mut vectors = generate_uniform(seed, count, DIMENSION_COUNT);
+    vectors.iter_mut().for_each(|vector| _ = normalize_vector(CosineDistance, vector));
+    vectors
+}
+
+/// Returns sums of noise and of a subject, which about ten rows share.
+fn generate_embeddings(seed: u64, count: usize) -> Vec<Vec<f32>> {
+    let subjects = generate_concentrated(0, ROW_COUNT / 10);
+    let mut vectors = generate_concentrated(seed, count);
+    for (vector, subject) in vectors.iter_mut().zip(subjects.iter().cycle()) {
+        add_scaled(vector, 1.0, subject);
+        normalize_vector(CosineDistance, vector);
+    }
+    vectors
+}
+
+fn build_large(metric: DistanceMetric, vectors: Vec<Vec<f32>>, sizes: &[usize]) -> Fixture {
+    let build = || Fixture::build_with(metric, ElementType::F32, FIRST_COLUMN, vectors, sizes);
+    let fixture = run_with_divided_thresholds(DIVISOR, build);
+    assert!(get_index(&fixture).header.short_codes.is_some());
+    fixture
+}
+
+fn get_index(fixture: &Fixture) -> &VectorIndex {
+    fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap()
+}
+
+/// Asserts the recall among the rows for which `is_match` is true, with a filter unless that is all rows.
+fn assert_recall(
+    label: &str,
+    fixture: &Fixture,
+    (queries, top_k): (&[Vec<f32>], usize),
+    is_match: impl Fn(usize) -> bool + Sync,
+) {
+    let matches = (!(0..ROW_COUNT).all(&is_match)).then(|| fixture.select_rows(&is_match));
+    let count_found = |query: &Vec<f32>| {
+        let search = fixture.create_search(query, top_k);
+        let rows = fixture.search_rows(&search, matches.clone());
+        assert!(rows.iter().all(|&row| is_match(row)), "{label}");
+        fixture.rank_rows(&search, &is_match)[..top_k].iter().filter(|r| rows.contains(r)).count()
+    };
+    let count: usize =
+        run_with_divided_thresholds(DIVISOR, || queries.iter().map(count_found).sum());
+    let recall = count as f64 / (queries.len() * top_k) as f64;
+    assert!(recall >= 0.95, "{label}, top_k {top_k}: {recall}");
+}
+
+/// The means of searches in one segment.
+#[derive(Debug, Default)]
+struct Reads {
+    code_bytes: f64,
+    short_code_bytes: f64,
+    row_blocks: f64,
+    rounds: f64,
+}
+
+fn measure_reads(fixture: &Fixture, queries: &[Vec<f32>]) -> Reads {
+    let (index, share) = (get_index(fixture), (queries.len() as f64).recip());
+    let short_codes = index.header.short_codes.map(|codes| {
+        let blocks = codes.locate_blocks(0..index.header.clustered_count);
+        index.data_offset + blocks.start..index.data_offset + blocks.end
+    });
+    let mut reads = Reads::default();
+    for query in queries {
+        let search = || fixture.try_search(&fixture.create_search(query, 10), None).1;
+        let rounds = run_with_divided_thresholds(DIVISOR, search);
+        reads.rounds += share * rounds.len() as f64;
+        for range in rounds.iter().flat_map(Round::values).flatten() {
+            let length = share * (range.end - range.start) as f64;
+            if range.start < index.data_offset {
+                reads.row_blocks += share;
+            } else if index.get_clusters_range().contains(&range.start) {
+                reads.code_bytes += length;
+            } else if short_codes.as_ref().is_some_and(|codes| codes.contains(&range.start)) {
+                reads.code_bytes += length;
+                reads.short_code_bytes += length;
+            }
+        }
+    }
+    reads
+}
+
+#[test]
+fn large_column_reads_fewer_codes_and_rows() {
+    let vectors = generate_embeddings(1, ROW_COUNT);
+    let small = Fixture::build(CosineDistance, vectors.clone());
+    assert!(get_index(&small).header.short_codes.is_none());
+    let fixtures = [&small, &build_large(CosineDistance, vectors, &[ROW_COUNT])];
+
+    let queries = generate_embeddings(2, QUERY_COUNT);
+    let reads @ [before, after] = &fixtures.map(|fixture| measure_reads(fixture, &queries));
+    assert!(after.code_bytes < 0.65 * before.code_bytes, "{reads:?}");
+    assert!(after.rounds < 3.05, "{reads:?}");
+
+    let queries = generate_isotropic(2, QUERY_COUNT);
+    let reads @ [before, after] = &fixtures.map(|fixture| measure_reads(fixture, &queries));
+    assert!(after.row_blocks < 0.5 * before.row_blocks, "{reads:?}");
+    assert_eq!(after.short_code_bytes, 0.0);
+    assert_recall("isotropic", fixtures[1], (&queries, 10), |_| true);
+}
+
+#[test]
+fn recall_holds_with_short_codes() {
+    let queries = generate_embeddings(2, QUERY_COUNT);
+    for metric in [CosineDistance, EuclideanSquared] {
+        let mut vectors = generate_embeddings(1, ROW_COUNT);
+        for (vector, index) in vectors.iter_mut().zip((0..7u8).cycle()) {
+            vector.iter_mut().for_each(|value| *value *= 0.85 + 0.05 * f32::from(index));
+        }
+        let fixture = build_large(metric, vectors, &[ROW_COUNT]);
+        for top_k in [10, 100] {
+            assert_recall("subjects", &fixture, (&queries, top_k), |_| true);
+        }
+        assert_recall("noise", &fixture, (&generate_concentrated(3, QUERY_COUNT), 10), |_| true);
+        assert_recall("filter", &fixture, (&queries, 10), |row| row % 3 == 0);
+        let other_subjects = |row| row % (ROW_COUNT / 10) >= QUERY_COUNT;
+        assert_recall("other subjects", &fixture, (&queries, 10), other_subjects);
+    }
+}
+
+#[test]
+fn recall_holds_for_units_with_short_codes() {
+    let fixture =
+        build_large(CosineDistance, generate_embeddings(1, 2 * ROW_COUNT), &[ROW_COUNT; 2]);
+    for queries in [generate_embeddings(2, QUERY_COUNT), generate_isotropic(2, QUERY_COUNT)] {
+        let assert_recall = || fixture.assert_shared_recall("units", (&queries, 10), None);
+        run_with_divided_thresholds(DIVISOR, assert_recall);
+    }
+}
+
+/// The topics are isotropic, so the axes omit most of them. At the least weight, their rows are about as near
+/// as the nearest others. The last topic has thousands of rows within the error of a code.
+#[test]
+fn recall_holds_for_topics_outside_the_axes() {
+    let (mut vectors, topics) = (generate_embeddings(1, ROW_COUNT), generate_isotropic(4, 161));
+    let weights = [0.14, 0.18, 0.25, 0.5];
+    for (index, vector) in vectors.iter_mut().step_by(37).take(160 * 12).enumerate() {
+        add_scaled(vector, weights[index % 160 / 40], &topics[index % 160]);
+    }
+    vectors[1..].iter_mut().step_by(37).for_each(|vector| add_scaled(vector, 0.12, &topics[160]));
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT]);
+    for (topics, weight) in topics.chunks(40).zip(weights) {
+        assert_recall(&format!("weight {weight}"), &fixture, (topics, 10), |_| true);
+    }
+    let mut queries = generate_isotropic(5, 40);
+    queries.iter_mut().for_each(|query| add_scaled(query, 2.0, &topics[160]));
+    assert_recall("frequent topic", &fixture, (&queries, 10), |_| true);
+    for weight in [0.3, 0.5, 1.0] {
+        let mut queries = generate_embeddings(2, 40);
+        queries.iter_mut().zip(&topics[120..]).for_each(|(q, topic)| add_scaled(q, weight, topic));
+        assert_recall(&format!("with a subject, {weight}"), &fixture, (&queries, 10), |_| true);
+    }
+}
+
+#[test]
+fn column_of_isotropic_vectors_or_of_version_4_has_no_short_codes() {
+    let cases = [
+        (generate_embeddings(1, 20_000), FormatVersion::V5, true),
+        (generate_embeddings(1, 20_000), FormatVersion::V4, false),
+        (generate_isotropic(1, 20_000), FormatVersion::V5, false),
+    ];
+    for (vectors, version, has_short_codes) in cases {
+        let (dimension_count, element_type) = (DIMENSION_COUNT as u32, ElementType::F32);
+        let vector_type = VectorType { dimension_count, element_type, metric: CosineDistance };
+        let root = run_with_divided_thresholds(DIVISOR, || {
+            let schema = Arc::new(create_schema(vector_type, 1));
+            let mut builder = SegmentBuilder::new(schema, version, None);
+            for (vector, id) in vectors.into_iter().zip(0..) {
+                let attributes = vec![(FIRST_COLUMN, Value::Vector(Vector::F32(vector)))];
+                builder.add_document(&Document { id: Id::Uint(id), attributes }).unwrap();
+            }
+            builder.write_segment(&mut Vec::new()).unwrap().root
+        });
+        let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
+        let segment = Segment::open(root, location).unwrap();
+        let header = &segment.get_vector_index(FIRST_COLUMN).unwrap().header;
+        assert!(header.routing.is_some() && !header.is_directory_in_root);
+        assert_eq!(header.short_codes.is_some(), has_short_codes, "version {version}");
+    }
+}
+
+/// The group fills many clusters, and no code orders its rows.
+#[test]
+fn excessive_short_candidates_are_replaced_by_full_codes() {
+    let mut vectors = generate_embeddings(1, ROW_COUNT);
+    let group = &generate_concentrated(6, 1)[0];
+    vectors.iter_mut().step_by(8).for_each(|vector| add_scaled(vector, 8.0, group));
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT]);
+    let mut queries = generate_concentrated(7, 20);
+    queries.iter_mut().for_each(|query| add_scaled(query, 0.6, group));
+    let reads = measure_reads(&fixture, &queries);
+    assert!(reads.short_code_bytes > 0.0 && reads.row_blocks < 200.0, "{reads:?}");
+    assert_recall("group", &fixture, (&queries, 10), |_| true);
+}
