@@ -39,6 +39,10 @@ pub(crate) const HEDGED_DOWNLOAD_DURATION_MAX: Duration = Duration::from_millis(
 /// within [`DRAIN_TIMEOUT`].
 pub(crate) const EDIT_DELAY_MAX: Duration = Duration::from_secs(2);
 
+/// After a recent local delay, an edit that is not urgent follows the previous one by this much for each
+/// member, and at most by [`EDIT_DELAY_MAX`].
+pub(crate) const EDIT_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
+
 /// The interval between heartbeats to each observed member.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -67,20 +71,48 @@ pub(crate) const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The result of a probe is reused for this long.
 pub(crate) const PROBE_REUSE_DURATION: Duration = Duration::from_millis(100);
 
-/// A reported member is not evicted if it answers the coordinator within this duration.
+/// The longest interval between the probes for one slow request.
+pub(crate) const STALL_CHECK_INTERVAL_MAX: Duration = Duration::from_secs(1);
+
+/// A reported member is not evicted if it answers the coordinator within this duration. A slow
+/// majority extends that up to the second.
 pub(crate) const VETO_TIMEOUT: Duration = Duration::from_millis(100);
+pub(crate) const VETO_TIMEOUT_MAX: Duration = Duration::from_secs(2);
 
 /// A node's *local delay* is what its own ticks or most of its heartbeats show. It extends the timeouts
 /// by which the node judges a peer. Below the first duration it counts as zero, and the second makes
 /// [`SUSPICION_TIMEOUT`] seven times as long. No duration of leases or pauses depends on it.
 pub(crate) const LOCAL_DELAY_MIN: Duration = Duration::from_millis(20);
 pub(crate) const LOCAL_DELAY_MAX: Duration = Duration::from_secs(2);
+pub(crate) const EXTRA_TIMEOUT_MAX: Duration = LOCAL_DELAY_MAX.saturating_mul(3);
+
+/// From this local delay on, and for the second duration after it, a node is *congested*. A late reply
+/// is then no sign of a fault, so the node pays for each attempt that one would start.
+pub(crate) const CONGESTION_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const CONGESTION_DURATION: Duration = Duration::from_secs(5);
+
+/// A congested node removes several members, or takes over, only after this long without their reply.
+pub(crate) const CONGESTED_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// A request that fails sooner was refused, since a connect times out after 1 s.
+pub(crate) const REFUSAL_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// The longest interval between the heartbeats of a node whose ticks are late.
 pub(crate) const HEARTBEAT_INTERVAL_MAX: Duration = Duration::from_millis(750);
 
-/// In this period, at most a tenth of the members, or else one, give up their slots for slowness.
-pub(crate) const DEMOTION_PERIOD: Duration = Duration::from_secs(30);
+/// In this period, at most a fiftieth of the members, or else one, give up their slots for slowness. The
+/// other moves of slots from running owners have a like limit.
+pub(crate) const DISPLACEMENT_PERIOD: Duration = Duration::from_secs(30);
+
+/// After its own pause, or a stall that most of its peers report, a node works off a backlog. It does
+/// not count as slow for this long.
+pub(crate) const BACKLOG_DURATION: Duration = Duration::from_secs(10);
+
+/// A process that is evicted again within the first duration waits before it rejoins: for the second,
+/// which doubles with each such eviction, up to the third.
+pub(crate) const REPEATED_EVICTION_PERIOD: Duration = Duration::from_secs(30);
+pub(crate) const REJOIN_DELAY_MIN: Duration = Duration::from_secs(1);
+pub(crate) const REJOIN_DELAY_MAX: Duration = Duration::from_secs(8);
 
 /// A gap of this length between heartbeat ticks means that the process was paused.
 pub(crate) const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
@@ -149,8 +181,10 @@ pub(crate) const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A route with a longer round trip counts as broken.
 pub(crate) const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A check tries relays if the direct link has not answered within this duration.
+/// A check tries relays if the direct link has not answered within this duration, or within the second
+/// after a recent local delay.
 pub(crate) const RELAY_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const RELAY_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// A search for a route starts when the checks of a link have failed for this long. A dead peer has
 /// been evicted by then.

@@ -90,6 +90,7 @@ impl Components {
             runtime: runtime.clone(),
             storage: storage.clone(),
             view: view.clone(),
+            peer_table: peer_table.clone(),
         });
 
         let map_sync = Arc::new(MapSync {
@@ -119,6 +120,7 @@ impl Components {
             links: links.clone(),
             peers: peers.clone(),
             map_sync: map_sync.clone(),
+            isolation_period: Mutex::default(),
         });
         let sweeper = Arc::new(RecordSweeper {
             runtime: runtime.clone(),
@@ -155,6 +157,7 @@ impl Components {
             health: health.clone(),
             takeover,
             history: Default::default(),
+            limit: Default::default(),
         };
         let coordinator = Coordinator {
             runtime: runtime.clone(),

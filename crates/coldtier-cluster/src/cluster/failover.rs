@@ -1,15 +1,55 @@
 //! Selects the node that answers a slot's reads between its owner's failure and the eviction.
 
+use coldtier_runtime::Instant;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
 use super::Cluster;
 use crate::map::{Member, RoutingMap};
+use crate::timing::{EXTRA_TIMEOUT_MAX, PROBE_REUSE_DURATION, STALL_CHECK_INTERVAL_MAX};
 
 /// The members that are tried if the predicted successor has failed too.
 const ALTERNATE_COUNT: usize = 2;
 
 impl Cluster {
+    /// Returns whether all exchanges of this node are slow, so that a late one is no sign of a fault.
+    pub fn is_congested(&self) -> bool {
+        self.components.links.is_congested()
+    }
+
+    /// Returns whether `attempt_count` requests may start that only a late or failed one has called for.
+    /// A congested node pays for them from its attempt budget.
+    pub fn admit_attempts(&self, attempt_count: usize) -> bool {
+        self.components.links.admit_attempts(attempt_count)
+    }
+
+    /// Waits until the request that was `sent_at` to `member` is late enough for a further probe, and for
+    /// a fallback if that fails. The interval grows with its age, so waiting costs little CPU time.
+    pub async fn wait_for_probe_turn(&self, member: &Member, sent_at: Instant) {
+        let (runtime, links) = (&self.components.runtime, &self.components.links);
+        loop {
+            let interval = (runtime.now() - sent_at) / 2;
+            runtime.sleep(interval.clamp(PROBE_REUSE_DURATION, STALL_CHECK_INTERVAL_MAX)).await;
+            // The probe's own timeout is extended too, and both together by at most the maximum.
+            let timeout = links.get_local_timeout();
+            let is_late = runtime.now() - sent_at >= timeout.min(EXTRA_TIMEOUT_MAX - timeout);
+            let is_admitted = match links.is_congested() {
+                true => is_late && links.admit_attempts(1),
+                false => {
+                    !self
+                        .components
+                        .health
+                        .peer_table
+                        .is_delay_explained(member.incarnation, runtime.now())
+                        || runtime.get_attempt_budget().try_spend()
+                }
+            };
+            if is_admitted || !self.get_map().has_member(member.incarnation) {
+                return;
+            }
+        }
+    }
+
     /// Returns whether `member` answers one of three probes within 250 ms, and reaches storage if this
     /// node does. Concurrent callers share a probe, and its result is reused for 100 ms.
     pub async fn is_available(&self, member: &Member) -> bool {

@@ -130,7 +130,9 @@ impl BucketMonitor {
             let has_put_failed = has_new_failure(&old_totals.put, &totals.put);
             if bucket_index == self.map_bucket_index {
                 self.check_map_bucket(has_put_failed).await;
-            } else if has_put_failed || has_new_failure(&old_totals.get, &totals.get) {
+            } else if (has_put_failed || has_new_failure(&old_totals.get, &totals.get))
+                && self.links.admit_attempts(TEST_ATTEMPT_COUNT as usize)
+            {
                 // A write does not get to its PUT if the read of its head fails.
                 self.check_data_bucket(bucket_index).await;
             }
@@ -242,6 +244,10 @@ impl BucketMonitor {
         members: &[&Member],
         bucket_index: usize,
     ) -> usize {
+        // Each request makes its receiver write and delete an object.
+        if !self.links.admit_attempts(3 * members.len()) {
+            return 0;
+        }
         let deadline = self.runtime.now() + LEASE_DURATION * 2;
         let request_test = |member| async move {
             let request = create_peer_request(CONTROL_PATH, &Message::TestBucket { bucket_index });

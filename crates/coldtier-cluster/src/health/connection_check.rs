@@ -26,6 +26,9 @@ use crate::wire::{create_peer_request, pad_message};
 /// A check compares the peer with other ones this many times.
 const COMPARISON_COUNT: usize = 2;
 
+/// The messages of one comparison.
+const COMPARISON_MESSAGE_COUNT: usize = 16;
+
 const RUNNING_CHECK_COUNT_MAX: usize = 8;
 
 pub(crate) struct ConnectionChecker {
@@ -71,13 +74,16 @@ impl ConnectionChecker {
     /// Returns `None` unless the fault is confirmed.
     async fn check_connection(&self, peer: Incarnation) -> Option<()> {
         let map = &self.view.get_map();
-        let member = map.find_member(peer)?;
+        let member = map.find_member(peer).filter(|_| self.links.admit_check(2))?;
         // The failure detector covers a peer that does not answer at all.
         self.test_exchange(map, member, &Message::Heartbeat).await.then_some(())?;
         let can_connect = || self.test_exchange(map, member, &Message::TestConnection);
         // Failures before and after each comparison exclude a short fault that all nodes share.
         for _ in 0..COMPARISON_COUNT {
-            if can_connect().await || !self.is_fault_confined(map, member).await {
+            if can_connect().await
+                || !self.links.admit_check(COMPARISON_MESSAGE_COUNT)
+                || !self.is_fault_confined(map, member).await
+            {
                 return None;
             }
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use coldtier_runtime::Runtime;
 use coldtier_storage::Storage;
 
+use super::peer_table::PeerTable;
 use crate::slowness::UsageTotals;
 use crate::timing::{HEARTBEAT_INTERVAL, REQUEST_TICK_INTERVAL};
 use crate::view::{View, ViewState};
@@ -14,6 +15,7 @@ pub(crate) struct DelayMonitor {
     pub(crate) runtime: Runtime,
     pub(crate) storage: Storage,
     pub(crate) view: Arc<View>,
+    pub(crate) peer_table: Arc<PeerTable>,
 }
 
 impl DelayMonitor {
@@ -30,7 +32,10 @@ impl DelayMonitor {
                 state.pauses.record_request_tick(now);
                 state.delays.restart_timer(now + interval, busy_time, now);
             }
+            let due_at = self.runtime.now() + interval;
             self.runtime.sleep(interval).await;
+            let now = self.runtime.now();
+            self.peer_table.record_request_delay(now - due_at, now);
         }
     }
 

@@ -22,7 +22,7 @@ use super::peer_state::{PeerHealth, REQUEST_ROUND_TRIP_COUNT, Route};
 use super::peer_table::PeerTable;
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::peer::{CONTROL_PATH, Message, SigningClient, TransportError};
-use crate::timing::{LINK_CHECK_TIMEOUT, RELAY_DELAY, VETO_TIMEOUT};
+use crate::timing::{LINK_CHECK_TIMEOUT, RELAY_DELAY, RELAY_DELAY_MAX, VETO_TIMEOUT};
 use crate::wire::{create_peer_request, decode_message, pad_message};
 
 /// Has a value for each node that a request has left before its current sender.
@@ -39,6 +39,10 @@ const RANDOM_RELAY_COUNT: usize = 16;
 
 /// The searches that a node starts within [`LINK_CHECK_TIMEOUT`], however many peers are unreachable.
 const SEARCH_COUNT_MAX: usize = 8;
+
+/// The messages of a check through the successors, and of a search.
+const CHECK_MESSAGE_COUNT: usize = 5;
+const SEARCH_MESSAGE_COUNT: usize = CHECK_MESSAGE_COUNT + RANDOM_RELAY_COUNT;
 
 /// The parameters of one check.
 struct CheckPlan {
@@ -94,8 +98,24 @@ impl Links {
     }
 
     /// Returns the time to add to every timeout while all exchanges of this node are slow.
-    pub(super) fn get_local_timeout(&self) -> Duration {
+    pub(crate) fn get_local_timeout(&self) -> Duration {
         self.peer_table.get_extra_timeout(self.runtime.now())
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.peer_table.is_congested(self.runtime.now())
+    }
+
+    /// Returns whether `attempt_count` requests may start that only a late reply has called for. They
+    /// are free unless this node is congested, so that the loss of a zone cannot exhaust them.
+    pub(crate) fn admit_attempts(&self, attempt_count: usize) -> bool {
+        !self.is_congested() || self.runtime.get_attempt_budget().try_spend_attempts(attempt_count)
+    }
+
+    /// Likewise for the messages of a check, which no read waits for. They are free only without any delay.
+    pub(super) fn admit_check(&self, message_count: usize) -> bool {
+        !self.peer_table.has_recent_delay(self.runtime.now())
+            || self.runtime.get_attempt_budget().try_spend_attempts(message_count)
     }
 
     /// Returns the time to add to the timeout of a request to `member`.
@@ -196,7 +216,8 @@ impl Links {
         requested_depth: Option<u8>,
     ) {
         let Some(sender) = *self.client.proven_incarnation.read() else { return };
-        let now = self.runtime.now();
+        let (now, budget) = (self.runtime.now(), self.runtime.get_attempt_budget());
+        let is_delayed = self.peer_table.has_recent_delay(now);
         let start_check = |health: &mut PeerHealth| {
             if !health.may_start_link_check(now) {
                 return None;
@@ -207,7 +228,10 @@ impl Links {
                 .or(is_search_due.then_some(SEARCH_DEPTH_MAX))
                 .filter(|_| map.has_member(sender) && map.has_member(member.incarnation));
             let is_search = search_depth.is_some() && self.try_admit_search(now);
-            if requested_depth.is_some() && !is_search {
+            let message_count = if is_search { SEARCH_MESSAGE_COUNT } else { CHECK_MESSAGE_COUNT };
+            if requested_depth.is_some() && !is_search
+                || is_delayed && !budget.try_spend_attempts(message_count)
+            {
                 return None;
             }
             health.start_link_check(now);
@@ -269,8 +293,15 @@ impl Links {
                 .map(|next| Route { round_trip: next.round_trip.min(first.round_trip), ..next });
         }
         let relay = route.and_then(|route| map.find_member(route.relay?));
-        if let Some(relay) = relay.filter(|_| self.get_route(member).relay.is_none()) {
-            tracing::warn!(member.name, relay.name, "relaying around a broken or slow link");
+        if let Some(relay) = relay {
+            match self.get_route(member).relay {
+                // The link is really broken, and its route must last although the budget is short.
+                Some(_) => (0..CHECK_MESSAGE_COUNT)
+                    .for_each(|_| self.runtime.get_attempt_budget().refund()),
+                None => {
+                    tracing::warn!(member.name, relay.name, "relaying around a broken or slow link")
+                }
+            }
         }
         self.peer_table
             .update_peer(member.incarnation, |health| health.finish_link_check(route, started_at));
@@ -304,7 +335,11 @@ impl Links {
         search_depth: Option<u8>,
     ) -> Option<Route> {
         if relay.is_some() {
-            self.sleep_with_local_timeout(RELAY_DELAY).await;
+            // On saturated cores a relay often overtakes the new connection of a working link.
+            let is_doubtful = self.get_route(member).relay.is_none()
+                && self.peer_table.has_recent_delay(self.runtime.now());
+            self.sleep_with_local_timeout(if is_doubtful { RELAY_DELAY_MAX } else { RELAY_DELAY })
+                .await;
         }
         let message = match relay.is_some() && self.requires_connection_test(map, member) {
             true => Message::TestConnection,

@@ -7,7 +7,9 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 
 use crate::map::Incarnation;
-use crate::timing::{HEARTBEAT_INTERVAL, LOCAL_DELAY_MAX, LOCAL_DELAY_MIN};
+use crate::timing::{
+    CONGESTION_DELAY, CONGESTION_DURATION, HEARTBEAT_INTERVAL, LOCAL_DELAY_MAX, LOCAL_DELAY_MIN,
+};
 
 /// A sample counts for this long.
 const RETENTION: Duration = Duration::from_secs(2);
@@ -32,6 +34,9 @@ pub(super) struct LocalDelay {
     /// Both as of the latest tick.
     tick_delay: Duration,
     shared_round_trip: Duration,
+    congested_until: Instant,
+    delayed_until: Instant,
+    request_backlog_until: Instant,
 }
 
 impl LocalDelay {
@@ -51,8 +56,8 @@ impl LocalDelay {
         // One late tick before a punctual one was a pause. A lack of CPU time delays several.
         let mut delays = Vec::from_iter(self.tick_delays.0.iter().map(|&(_, delay)| delay));
         delays.sort();
-        self.tick_delay =
-            delays.iter().rev().nth(1).map_or(latest_delay, |&delay| delay.max(latest_delay));
+        let repeated_delay = delays.iter().rev().nth(1).copied().unwrap_or_default();
+        self.tick_delay = repeated_delay.max(latest_delay);
         self.ticked_at = Some(now);
         let mut round_trips = Vec::new();
         self.round_trips.retain(|_, samples| {
@@ -64,6 +69,33 @@ impl LocalDelay {
             0 | 1 => Duration::ZERO,
             count => round_trips[(count - 1) / 2],
         };
+        let delay = repeated_delay.max(self.shared_round_trip);
+        if delay >= CONGESTION_DELAY {
+            self.congested_until = now + CONGESTION_DURATION;
+        }
+        // On saturated cores, the longest round trips are many times the median.
+        let has_late_peers = round_trips.iter().rev().nth(1) >= Some(&CONGESTION_DELAY);
+        if delay >= LOCAL_DELAY_MIN || has_late_peers {
+            self.delayed_until = now + CONGESTION_DURATION;
+        }
+    }
+
+    pub(super) fn record_request_delay(&mut self, delay: Duration, now: Instant) {
+        if delay >= CONGESTION_DELAY {
+            self.request_backlog_until = now + RETENTION;
+        }
+    }
+
+    pub(super) fn has_request_backlog(&self, now: Instant) -> bool {
+        now < self.request_backlog_until
+    }
+
+    pub(super) fn has_recent_delay(&self, now: Instant) -> bool {
+        now < self.delayed_until || self.is_congested(now)
+    }
+
+    pub(super) fn is_congested(&self, now: Instant) -> bool {
+        now < self.congested_until || self.get_delay(now) >= CONGESTION_DELAY
     }
 
     /// Returns how late the control thread has recently been, or is.

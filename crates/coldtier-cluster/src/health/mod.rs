@@ -13,7 +13,8 @@
 //! | `bucket_check` | A failed storage request | Whether this node alone cannot write to the bucket |
 //!
 //! Only a node whose other exchanges are fast takes a late reply for a fault: its `local_delay` extends
-//! the timeouts of these checks, and so defers them.
+//! the timeouts of these checks, and so defers them. A congested node also pays for each check from its
+//! [attempt budget](coldtier_runtime::AttemptBudget).
 //!
 //! [`NodeHealth`] derives this node's status and readiness from them. Membership acts on the statuses.
 

@@ -14,8 +14,8 @@ use super::peer_table::PeerTable;
 use crate::map::{Incarnation, Member, RoutingMap};
 use crate::peer::{CONTROL_PATH, Message, Status};
 use crate::timing::{
-    AVAILABILITY_TIMEOUT, FAN_OUT_INTERVAL, PROBE_ATTEMPT_COUNT, PROBE_REPEAT_INTERVAL,
-    PROBE_TIMEOUT, VETO_TIMEOUT,
+    AVAILABILITY_TIMEOUT, CONGESTED_SILENCE_TIMEOUT, FAN_OUT_INTERVAL, PROBE_ATTEMPT_COUNT,
+    PROBE_REPEAT_INTERVAL, PROBE_TIMEOUT, VETO_TIMEOUT,
 };
 use crate::wire::{create_peer_request, extract_reply};
 
@@ -158,6 +158,31 @@ impl PeerClient {
         };
         let _ = self.runtime.run_until(deadline, collect).await;
         statuses
+    }
+
+    /// Returns those of `members` that do not answer, or stops when only `tolerated_count` are left. A
+    /// congested node keeps probing them, since its own probes delay each other.
+    pub(crate) async fn find_silent_members<'a>(
+        &self,
+        map: &Arc<RoutingMap>,
+        mut members: Vec<&'a Member>,
+        tolerated_count: usize,
+    ) -> Vec<&'a Member> {
+        let deadline = self.runtime.now() + CONGESTED_SILENCE_TIMEOUT;
+        loop {
+            let (retry_at, count_max) =
+                (self.runtime.now() + PROBE_TIMEOUT, members.len().saturating_sub(tolerated_count));
+            let statuses =
+                self.collect_statuses(map, members.clone(), count_max, PROBE_TIMEOUT).await;
+            members.retain(|member| !statuses.contains_key(&member.incarnation));
+            if statuses.len() == count_max
+                || !self.links.is_congested()
+                || self.runtime.now() >= deadline
+            {
+                return members;
+            }
+            self.runtime.sleep_until(retry_at).await;
+        }
     }
 
     /// Sends `message` to `members`, and waits up to `timeout` for each reply.

@@ -167,6 +167,11 @@ impl PeerHealth {
         self.healthy_at = Some(now);
     }
 
+    pub(super) fn try_skip_heartbeat(&mut self, sent_at: Instant, now: Instant) -> bool {
+        let healthy_at = self.healthy_at.as_mut().filter(|healthy_at| **healthy_at > sent_at);
+        healthy_at.map(|healthy_at| *healthy_at = now).is_some()
+    }
+
     /// Starts or continues the observation. Returns the time since the last healthy reply in it.
     pub(super) fn continue_observation(&mut self, now: Instant) -> Duration {
         now - *self.healthy_at.get_or_insert(now)
@@ -174,6 +179,10 @@ impl PeerHealth {
 
     pub(super) fn end_observation(&mut self) {
         self.healthy_at = None;
+    }
+
+    pub(super) fn has_unanswered_probe(&self) -> bool {
+        self.probe.as_ref().is_some_and(|probe| !matches!(probe.result.peek(), Some(Some(_))))
     }
 
     /// Returns the current probe. If there is none, `start` returns the timeout and the result of one.

@@ -49,6 +49,27 @@ impl PeerTable {
         self.local_delay.read().get_delay(now)
     }
 
+    /// Returns whether the local delay has recently reached `CONGESTION_DELAY`.
+    pub(crate) fn is_congested(&self, now: Instant) -> bool {
+        self.local_delay.read().is_congested(now)
+    }
+
+    /// Returns whether this node has recently had any local delay, or late replies from several peers.
+    pub(crate) fn has_recent_delay(&self, now: Instant) -> bool {
+        self.local_delay.read().has_recent_delay(now)
+    }
+
+    /// Records how late a timer of the request threads was.
+    pub(super) fn record_request_delay(&self, delay: Duration, now: Instant) {
+        self.local_delay.write().record_request_delay(delay, now);
+    }
+
+    /// Returns whether the request threads' own backlog may be all that delays a request to `peer`.
+    pub(crate) fn is_delay_explained(&self, peer: Incarnation, now: Instant) -> bool {
+        let has_backlog = self.local_delay.read().has_request_backlog(now);
+        has_backlog && !self.read_peer(peer, PeerHealth::has_unanswered_probe)
+    }
+
     /// Returns the part of the local delay that a lack of CPU time causes.
     pub(crate) fn get_tick_delay(&self, now: Instant) -> Duration {
         self.local_delay.read().get_tick_delay(now)
@@ -104,6 +125,16 @@ impl PeerTable {
 
     pub(crate) fn record_healthy_reply(&self, peer: Incarnation, now: Instant) {
         self.update_peer(peer, |health| health.record_healthy_reply(now));
+    }
+
+    /// Returns whether `peer` has sent a healthy reply since `sent_at`. If so, it counts as healthy now.
+    pub(crate) fn try_skip_heartbeat(
+        &self,
+        peer: Incarnation,
+        sent_at: Instant,
+        now: Instant,
+    ) -> bool {
+        self.update_peer(peer, |health| health.try_skip_heartbeat(sent_at, now))
     }
 
     /// Records that `peer`, which cannot reach this node, has connected to its own address.

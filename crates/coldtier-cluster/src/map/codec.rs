@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use twox_hash::XxHash3_64;
 
 use super::edit_log::{EditLog, LogHeader};
@@ -32,7 +33,7 @@ pub enum MapDecodeError {
     Invalid(&'static str),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct StoredMap {
     epoch: u64,
     secret: u128,
@@ -44,7 +45,7 @@ struct StoredMap {
 }
 
 /// The additions of format version 4. They are omitted while all have their defaults.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct StoredPlacement {
     /// The profile of each member, and whether it is slow.
     members: Vec<(MemberProfile, bool)>,
@@ -60,6 +61,15 @@ struct StoredSlot {
     age: u64,
     /// The slot's epoch minus its previous epoch.
     previous_duration: u64,
+}
+
+/// Is serialized like a vector of its items.
+struct Sequence<I>(I);
+
+impl<I: Iterator<Item: Serialize> + Clone> Serialize for Sequence<I> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
+    }
 }
 
 impl StoredSlot {
@@ -87,34 +97,27 @@ impl RoutingMap {
         bytes.into()
     }
 
-    /// Encodes a [`StoredMap`] the members' format versions and a [`StoredPlacement`].
+    /// Encodes a [`StoredMap`] the members' format versions and a [`StoredPlacement`]. Every node does so
+    /// for each edit, so it copies neither the slots nor the members.
     pub(super) fn encode_state(&self) -> Bytes {
-        let encode_slot = |slot: &Slot| StoredSlot {
-            owner_number: slot
-                .owner
-                .and_then(|owner| self.find_member_index(owner))
-                .map_or(0, |index| index + 1),
+        let incarnations = self.members.iter().map(|member| Some(member.incarnation));
+        let owner_numbers = FxHashMap::from_iter(incarnations.zip(1..));
+        let slots = Sequence(self.slots.iter().map(|slot| StoredSlot {
+            owner_number: owner_numbers.get(&slot.owner).copied().unwrap_or(0),
             age: self.epoch - slot.epoch,
             previous_duration: slot.epoch - slot.previous_epoch,
-        };
-        let stored = StoredMap {
-            epoch: self.epoch,
-            secret: self.secret,
-            editor: self.editor,
-            takeover: self.takeover,
-            members: self.members.clone(),
-            tombstones: self.tombstones.clone(),
-            slots: self.slots.iter().map(encode_slot).collect(),
-        };
-        let versions = Vec::from_iter(self.members.iter().map(|member| member.format_version));
-        let members = self.members.iter().map(|member| (member.profile.clone(), member.is_slow));
-        let placement =
-            StoredPlacement { members: members.collect(), busy_slots: self.busy_slots.clone() };
-        let is_default = placement.busy_slots.is_empty()
-            && placement.members.iter().all(|member| *member == Default::default());
+        }));
+        let Self { epoch, secret, editor, takeover, members, tombstones, busy_slots, .. } = self;
+        let stored = (epoch, secret, editor, takeover, members, tombstones, slots);
+        let versions = Sequence(members.iter().map(|member| member.format_version));
+        let profiles = Sequence(members.iter().map(|member| (&member.profile, member.is_slow)));
+        let is_default = busy_slots.is_empty()
+            && members
+                .iter()
+                .all(|member| member.profile == MemberProfile::default() && !member.is_slow);
         match is_default {
             true => encode_message(&(stored, versions)),
-            false => encode_message(&(stored, versions, placement)),
+            false => encode_message(&(stored, versions, (profiles, busy_slots))),
         }
     }
 

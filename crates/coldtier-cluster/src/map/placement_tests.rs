@@ -76,7 +76,9 @@ fn every_member_has_two_observers_in_other_zones() {
     for observer in &map.members {
         let observed = map.list_observed_members(observer.incarnation);
         assert!(observed.len() <= 12);
-        for member in observed.into_iter().filter(|m| m.profile.zone != observer.profile.zone) {
+        for (member, _) in
+            observed.into_iter().filter(|m| m.0.profile.zone != observer.profile.zone)
+        {
             counts[map.find_member_index(member.incarnation).unwrap()] += 1;
         }
     }

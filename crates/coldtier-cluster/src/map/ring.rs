@@ -27,7 +27,8 @@ impl RoutingMap {
     }
 
     /// Returns the members that `observer` sends heartbeats to, its ring successors first.
-    pub(crate) fn list_observed_members(&self, observer: Incarnation) -> Vec<&Member> {
+    /// Each has a flag for whether `observer` is one of the two whose reports usually evict it.
+    pub(crate) fn list_observed_members(&self, observer: Incarnation) -> Vec<(&Member, bool)> {
         let Some(observer) = self.find_member(observer) else { return Vec::new() };
         let (mut observed, mut zone_counts) = (Vec::new(), BTreeMap::new());
         let ring = self.iter_ring(observer.incarnation).take(OBSERVED_COUNT_MAX);
@@ -36,8 +37,11 @@ impl RoutingMap {
             let is_foreign_observer = member.profile.zone != observer.profile.zone
                 && passed_count - *zone_count < FOREIGN_OBSERVER_COUNT;
             *zone_count += 1;
-            observed
-                .extend((passed_count < OBSERVER_COUNT || is_foreign_observer).then_some(member));
+            let is_observed = passed_count < OBSERVER_COUNT || is_foreign_observer;
+            observed.extend(is_observed.then_some((member, is_foreign_observer)));
+        }
+        if zone_counts.keys().all(|&zone| *zone == observer.profile.zone) {
+            observed.iter_mut().take(FOREIGN_OBSERVER_COUNT).for_each(|entry| entry.1 = true);
         }
         observed
     }

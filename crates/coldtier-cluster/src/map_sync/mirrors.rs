@@ -67,7 +67,9 @@ impl MapSync {
         let maintain_mirror = async |bucket_index| {
             let key = find_mirror_key(|key| storage.select_bucket(key), bucket_index);
             let mirror = Mirror { sync: &self, bucket_index, key, download_lock };
-            let poll = run_periodically(&self.runtime, POLL_INTERVAL, || mirror.poll_mirror());
+            let mut turns = (0..storage.count_buckets()).cycle();
+            let start_poll = || mirror.poll_mirror(turns.next() == Some(bucket_index));
+            let poll = run_periodically(&self.runtime, POLL_INTERVAL, start_poll);
             join(poll, mirror.copy_versions()).await;
         };
         let buckets = (0..storage.count_buckets()).filter(|&b| b != storage.select_bucket(MAP_KEY));
@@ -76,9 +78,10 @@ impl MapSync {
 }
 
 impl Mirror<'_> {
-    /// Renews the lease on the bucket's slots while reads of the map are overdue.
-    async fn poll_mirror(&self) {
-        let MapSync { runtime, view, .. } = self.sync;
+    /// Renews the lease on the bucket's slots while reads of the map are overdue. A congested node has
+    /// only the poll of the mirror that `has_turn` for free.
+    async fn poll_mirror(&self, has_turn: bool) {
+        let MapSync { runtime, view, links, .. } = self.sync;
         let is_due = {
             let state = view.read_state();
             state.map.has_profiles()
@@ -86,6 +89,7 @@ impl Mirror<'_> {
                 && runtime.now() - state.confirmed_at >= MIRROR_POLL_DELAY
         };
         if is_due
+            && (has_turn || links.admit_attempts(1))
             && let Some(MirrorState { epoch: Some(epoch), .. }) = self.read_header().await
             && epoch > view.get_map().epoch
             && self.download_map().await.is_some()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Instant, Runtime};
 
 use super::eviction::EvictionPolicy;
 use super::inbox::{Inbox, list_joiners};
@@ -11,7 +11,9 @@ use crate::health::{FAN_OUT_BATCH_SIZE, NodeHealth};
 use crate::map::{Change, Incarnation, RoutingMap, Slot};
 use crate::map_sync::MapSync;
 use crate::peer::Status;
-use crate::timing::{BUSY_SLOT_EDIT_INTERVAL, PROBE_TIMEOUT, VETO_TIMEOUT};
+use crate::timing::{
+    BUSY_SLOT_EDIT_INTERVAL, EDIT_DELAY_MAX, EDIT_DELAY_PER_MEMBER, PROBE_TIMEOUT, VETO_TIMEOUT,
+};
 use crate::view::View;
 
 /// The rounds of probes before a rebalancing. Each replaces the owners that the last ruled out.
@@ -33,10 +35,10 @@ impl Coordinator {
         loop {
             let started_at = self.runtime.now();
             self.run_round().await;
-            let propagated_at = self.view.read_state().propagated_at;
+            let next_edit_at = self.compute_next_edit_time();
             tokio::select! {
                 biased;
-                () = self.runtime.sleep_until(propagated_at), if started_at < propagated_at => {}
+                () = self.runtime.sleep_until(next_edit_at), if started_at < next_edit_at => {}
                 () = self.inbox.request_added.notified() => {}
                 () = self.view.wait_for_change() => {}
             }
@@ -56,12 +58,12 @@ impl Coordinator {
         let is_evicting = !changes.is_empty();
         changes.extend(self.eviction_policy.check_takeover(&map, member_index).await);
         // Only evictions and the veto of a takeover are urgent. The rest forms a larger batch.
-        if changes.is_empty() && now < self.view.read_state().propagated_at {
+        if changes.is_empty() && now < self.compute_next_edit_time() {
             return;
         }
         let installed_at = self.view.read_state().installed_at;
         if self.inbox.has_urgent_change() || now - installed_at >= BUSY_SLOT_EDIT_INTERVAL {
-            changes.extend(self.inbox.take_changes());
+            changes.extend(self.take_changes(&map));
         }
 
         // An eviction does not wait for the probes that rebalancing needs.
@@ -72,9 +74,23 @@ impl Coordinator {
         } else {
             BTreeMap::new()
         };
-        changes.extend(self.inbox.take_changes());
+        changes.extend(self.take_changes(&map));
         self.remove_excess_demotions(&mut changes);
         self.commit_changes(&changes, &statuses).await;
+    }
+
+    /// Every member applies each edit, which costs more than all else that an idle node does.
+    fn compute_next_edit_time(&self) -> Instant {
+        let is_delayed = self.health.peer_table.has_recent_delay(self.runtime.now());
+        let state = self.view.read_state();
+        let delay = (EDIT_DELAY_PER_MEMBER * state.map.members.len() as u32).min(EDIT_DELAY_MAX);
+        state.propagated_at.max(state.installed_at + delay * u32::from(is_delayed))
+    }
+
+    fn take_changes(&mut self, map: &RoutingMap) -> Vec<Change> {
+        let mut changes = self.inbox.take_changes();
+        self.eviction_policy.remove_excess_changes(map, &mut changes);
+        changes
     }
 
     /// Several members may ask at once. Those that stay slow ask again.

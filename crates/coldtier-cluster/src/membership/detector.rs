@@ -1,7 +1,9 @@
 //! Sends heartbeats to a fixed number of members and reports those that fail.
 //!
-//! The cost per node does not depend on the size of the cluster.
+//! The cost per node does not depend on the size of the cluster. Two of a member's observers send it a
+//! heartbeat at each tick, and the others at every second one while it answers.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use coldtier_runtime::{Instant, Runtime};
@@ -28,39 +30,58 @@ pub(crate) struct FailureDetector {
 
 impl FailureDetector {
     pub(crate) async fn detect_failures(self) {
-        let mut observed_at = Instant::default();
+        let (mut observed_at, mut is_full_round) = (Instant::default(), false);
         let start_tick = || {
             let now = self.runtime.now();
             self.view.write_state().record_tick(now);
             self.peer_table.record_tick(now);
             // A node that lacks CPU time sends fewer heartbeats, which leaves it more for its lease.
-            let is_due = now - observed_at
-                >= (self.peer_table.get_tick_delay(now) * 3).min(HEARTBEAT_INTERVAL_MAX);
-            if is_due {
-                observed_at = now;
-            }
-            OptionFuture::from(is_due.then(|| self.observe_members(now))).map(drop)
+            let tick_delay = self.peer_table.get_tick_delay(now);
+            let is_due = tick_delay.is_zero()
+                || now - observed_at
+                    >= (HEARTBEAT_INTERVAL + tick_delay * 3).min(HEARTBEAT_INTERVAL_MAX);
+            let round = is_due.then(|| {
+                is_full_round = !is_full_round || !tick_delay.is_zero();
+                let previous_round = replace(&mut observed_at, now);
+                self.observe_members((!is_full_round).then_some(previous_round), now)
+            });
+            OptionFuture::from(round).map(drop)
         };
         run_periodically(&self.runtime, HEARTBEAT_INTERVAL, start_tick).await;
     }
 
-    async fn observe_members(&self, now: Instant) {
+    /// Only primary observers repeat a heartbeat that has been answered since `previous_round`.
+    async fn observe_members(&self, previous_round: Option<Instant>, now: Instant) {
         let (map, observer) = (self.view.get_map(), self.view.get_incarnation());
         let mut observed = map.list_observed_members(observer);
         let successor_count = map.get_ring_successors(observer).count().min(observed.len());
         // Their other observers may not need a new connection.
         for peer in self.peer_table.list_refusing_peers() {
             let member = map.find_member(peer).filter(|_| map.has_member(observer));
-            observed.extend(member.filter(|member| !observed.contains(member)));
+            let is_new = observed.iter().all(|(other, _)| other.incarnation != peer);
+            observed.extend(member.filter(|_| is_new).map(|member| (member, true)));
         }
-        let incarnations = Vec::from_iter(observed.iter().map(|member| member.incarnation));
+        let incarnations = Vec::from_iter(observed.iter().map(|(member, _)| member.incarnation));
+        if let Some(sent_at) = previous_round {
+            // Under a local delay, the reply may still be on its way.
+            let is_prompt = self.peer_table.get_local_delay(now).is_zero();
+            observed.retain(|&(member, is_primary)| {
+                is_primary
+                    || !self.peer_table.try_skip_heartbeat(member.incarnation, sent_at, now)
+                        && is_prompt
+            });
+        }
         let suspects = self.peer_table.find_suspects(&incarnations, successor_count, now);
         let may_report = now >= self.view.read_state().suspicion_resumes_at;
-        let heartbeats = join_all(observed.iter().map(|member| self.send_heartbeat(&map, member)));
+        let heartbeats =
+            join_all(observed.iter().map(|(member, _)| self.send_heartbeat(&map, member)));
         let report = async {
             if may_report && !suspects.is_empty() {
                 self.inbox.submit_report(observer, &suspects).await;
-            } else if may_report && self.peer_table.has_silent_peer(&incarnations, now) {
+            } else if may_report
+                && !self.links.is_congested()
+                && self.peer_table.has_silent_peer(&incarnations, now)
+            {
                 // The first voters may have failed together with that peer.
                 self.inbox.find_coordinator(&map, &[]).await;
             }

@@ -130,6 +130,7 @@ fn select_change(state: &ViewState, has_bucket_fault: bool, now: Instant) -> Opt
             .then_some(Change::Remove(state.identity.incarnation)),
         false => state.get_required_change(),
     };
+    let is_early = is_early || matches!(change, Some(Change::Join(_))) && now < state.rejoins_at;
     change.filter(|_| state.leases.is_valid(now) && !is_early)
 }
 

@@ -6,18 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_runtime::{Instant, Runtime, TaskClass};
-use futures::future::RemoteHandle;
+use futures::future::{RemoteHandle, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
+use super::displacement::DisplacementLimit;
+use super::inbox::PREFERRED_COORDINATOR_COUNT;
 use super::takeover::TakeoverProtocol;
 use crate::health::{BucketMonitor, Links, NodeHealth, PeerTable};
 use crate::map::{Change, Incarnation, Member, RoutingMap, Takeover};
 use crate::peer::{Message, Status};
 use crate::timing::{
-    HEARTBEAT_INTERVAL, LEASE_DURATION, LINK_CHECK_TIMEOUT, POLL_INTERVAL, PROBE_TIMEOUT,
+    HEARTBEAT_INTERVAL, LEASE_DURATION, LINK_CHECK_TIMEOUT, POLL_INTERVAL, REFUSAL_TIMEOUT,
     SHARED_FAULT_TIMEOUT, SUSPICION_TIMEOUT, TAKEOVER_CHECK_STAGGER, VETO_TIMEOUT,
-    WRITE_FAULT_TIMEOUT,
+    VETO_TIMEOUT_MAX, WRITE_FAULT_TIMEOUT,
 };
 use crate::view::View;
 
@@ -39,6 +41,7 @@ pub(crate) struct EvictionPolicy {
     pub(crate) health: Arc<NodeHealth>,
     pub(crate) takeover: Arc<TakeoverProtocol>,
     pub(crate) history: EvictionHistory,
+    pub(crate) limit: DisplacementLimit,
 }
 
 /// The results of the policy's earlier checks.
@@ -69,9 +72,10 @@ impl EvictionPolicy {
         // A broken link or a shared fault causes reports indefinitely, but must not cause as many
         // probes.
         let shared_fault_seen_at = self.view.read_state().shared_fault_seen_at;
+        let check_interval = SUSPICION_TIMEOUT + self.links.get_local_timeout();
         if report_counts.is_empty()
             || suspects.is_empty()
-                && self.is_recent(self.history.majority_confirmed_at, SUSPICION_TIMEOUT)
+                && self.is_recent(self.history.majority_confirmed_at, check_interval)
             || self.is_recent(shared_fault_seen_at, POLL_INTERVAL)
         {
             return Vec::new();
@@ -82,9 +86,12 @@ impl EvictionPolicy {
             return Vec::new();
         }
         // These probes follow the majority's replies, which show that this node's links work.
-        let timeout = VETO_TIMEOUT.max((self.runtime.now() - started_at) * VETO_TIMEOUT_FACTOR);
-        let statuses =
-            self.health.collect_statuses(map, suspects.clone(), usize::MAX, timeout).await;
+        let timeout = ((self.runtime.now() - started_at) * VETO_TIMEOUT_FACTOR)
+            .clamp(VETO_TIMEOUT, VETO_TIMEOUT_MAX);
+        let (statuses, refusing_suspects) = futures::join!(
+            self.health.collect_statuses(map, suspects.clone(), usize::MAX, timeout),
+            self.find_refusing_members(map, &suspects),
+        );
         // A suspect may answer only because its connection is older than the fault.
         for (&suspect, _) in statuses.iter().filter(|(_, status)| status.is_operational()) {
             self.peer_table.request_connection_check(suspect);
@@ -113,10 +120,49 @@ impl EvictionPolicy {
                     || has_write_fault && is_write_fault_local
             })
         };
-        (suspects.into_iter().filter(has_failed))
-            .inspect(|suspect| tracing::warn!(suspect.name, "evicting an unresponsive member"))
-            .map(|suspect| Change::Remove(suspect.incarnation))
-            .collect()
+        for suspect in &suspects {
+            let is_silent = !statuses.contains_key(&suspect.incarnation);
+            self.limit.record_probe(
+                suspect.incarnation,
+                has_failed(suspect),
+                is_silent,
+                self.runtime.now(),
+            );
+        }
+        refusing_suspects.into_iter().for_each(|suspect| self.limit.record_refusal(suspect));
+        let failed = Vec::from_iter(suspects.into_iter().filter(has_failed));
+        let mut changes =
+            failed.iter().map(|suspect| Change::Remove(suspect.incarnation)).collect();
+        self.remove_excess_changes(map, &mut changes);
+        for suspect in failed {
+            if changes.contains(&Change::Remove(suspect.incarnation)) {
+                tracing::warn!(suspect.name, "evicting an unresponsive member");
+            }
+        }
+        changes
+    }
+
+    /// Returns those of `members` whose heartbeat fails before any timeout, if this node is congested.
+    async fn find_refusing_members(
+        &self,
+        map: &RoutingMap,
+        members: &[&Member],
+    ) -> Vec<Incarnation> {
+        let deadline = self.runtime.now() + REFUSAL_TIMEOUT;
+        let check_member = |&member| async move {
+            let exchange = self.links.exchange_message(map, None, member, &Message::Heartbeat);
+            let result = self.runtime.run_until(deadline, exchange).await;
+            (result == Ok(false) && self.runtime.now() < deadline).then_some(member.incarnation)
+        };
+        let members = if self.links.is_congested() { members } else { &[] };
+        join_all(members.iter().map(check_member)).await.into_iter().flatten().collect()
+    }
+
+    /// Removes the `changes` that would take too many slots from running owners.
+    pub(super) fn remove_excess_changes(&mut self, map: &RoutingMap, changes: &mut Vec<Change>) {
+        let (now, is_congested) = (self.runtime.now(), self.links.is_congested());
+        let removed_count = self.view.read_state().count_recent_removals(now);
+        self.limit.remove_excess_changes(map, changes, removed_count, is_congested, now);
     }
 
     /// Returns whether this node's writes to the store succeed steadily, and those of a majority or of
@@ -182,7 +228,9 @@ impl EvictionPolicy {
         let age = self.runtime.now() - self.view.read_state().takeover_seen_at;
         let is_due = map.takeover.is_some()
             && age >= TAKEOVER_CHECK_STAGGER * member_index as u32
-            && !self.is_recent(self.history.majority_missed_at, HEARTBEAT_INTERVAL);
+            && !self.is_recent(self.history.majority_missed_at, HEARTBEAT_INTERVAL)
+            && (member_index < PREFERRED_COORDINATOR_COUNT
+                || self.links.admit_attempts(map.get_voters().len()));
         (is_due && self.check_majority(map).await).then_some(())?;
         // A member without a majority stays in the map if the nodes that reach it cannot evict it.
         let is_member_request = map.has_member(map.takeover?.requester);
@@ -210,13 +258,14 @@ impl EvictionPolicy {
     }
 
     async fn check_majority(&mut self, map: &Arc<RoutingMap>) -> bool {
-        let voters = Vec::from_iter(map.get_voters());
-        let majority_count = voters.len() / 2 + 1;
-        let statuses =
-            self.health.collect_statuses(map, voters, majority_count, PROBE_TIMEOUT).await;
-        let (has_majority, now) = (statuses.len() >= majority_count, self.runtime.now());
+        let (voters, incarnation) = (map.get_voters(), self.view.get_incarnation());
+        let others = voters.iter().filter(|voter| voter.incarnation != incarnation).collect();
+        let minority_count = (voters.len() - 1) / 2;
+        let silent = self.health.peers.find_silent_members(map, others, minority_count).await;
+        let (has_majority, now) = (silent.len() <= minority_count, self.runtime.now());
         self.history.majority_confirmed_at = has_majority.then_some(now);
         self.history.majority_missed_at = (!has_majority).then_some(now);
+        self.takeover.isolation_period.lock().take_if(|_| has_majority);
         has_majority
     }
 

@@ -16,6 +16,9 @@ use crate::peer::Message;
 use crate::timing::{PROBE_TIMEOUT, SUSPICION_TIMEOUT};
 use crate::view::View;
 
+/// A congested node asks this many members to coordinate, and pays for the probes of further ones.
+pub(super) const PREFERRED_COORDINATOR_COUNT: usize = 7;
+
 pub(super) fn list_joiners(changes: &[Change]) -> impl Iterator<Item = Incarnation> {
     changes.iter().filter_map(|change| match change {
         Change::Join(member) => Some(member.incarnation),
@@ -82,7 +85,16 @@ impl Inbox {
             .filter(|member| member.incarnation != incarnation && !member.is_slow)
             .filter(|member| !suspects.contains(&member.incarnation))
             .collect();
-        self.peers.find_available(map, &candidates).await
+        let (preferred, others) =
+            candidates.split_at(candidates.len().min(PREFERRED_COORDINATOR_COUNT));
+        match self.peers.find_available(map, preferred).await {
+            // Otherwise each node would probe all voters, and then coordinate itself.
+            None if !others.is_empty() && !self.peers.links.admit_attempts(others.len()) => {
+                Some(preferred[self.runtime.generate_u64() as usize % preferred.len()])
+            }
+            None => self.peers.find_available(map, others).await,
+            member => member,
+        }
     }
 
     /// Queues `change` for the next edit.
@@ -129,11 +141,10 @@ impl Inbox {
         map: &RoutingMap,
         now: Instant,
     ) -> BTreeMap<Incarnation, usize> {
+        let timeout = SUSPICION_TIMEOUT + self.peers.links.get_local_timeout();
         let mut reports = self.reports.lock();
         reports.retain(|&(suspect, observer), &mut reported_at| {
-            now - reported_at < SUSPICION_TIMEOUT
-                && map.has_member(suspect)
-                && map.has_member(observer)
+            now - reported_at < timeout && map.has_member(suspect) && map.has_member(observer)
         });
         let mut report_counts = BTreeMap::new();
         for &(suspect, _) in reports.keys() {

@@ -6,6 +6,7 @@
 
 mod coordinator;
 mod detector;
+mod displacement;
 mod driver;
 mod eviction;
 mod inbox;

@@ -10,16 +10,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coldtier_runtime::Runtime;
+use coldtier_runtime::{Instant, Runtime};
 use coldtier_storage::{ObjectEntry, Storage, StorageError};
 use futures::future::{join, join_all};
+use parking_lot::Mutex;
 
 use crate::health::{Links, PeerClient};
 use crate::map::{Change, Member, RoutingMap};
 use crate::map_sync::MapSync;
 use crate::peer::{Message, StoreProofs, create_record_context, create_request_context};
 use crate::timing::{
-    LEASE_DURATION, LINK_CHECK_TIMEOUT, POLL_INTERVAL, PROBE_TIMEOUT, TAKEOVER_DELAY,
+    CONGESTED_SILENCE_TIMEOUT, LEASE_DURATION, LINK_CHECK_TIMEOUT, POLL_INTERVAL, TAKEOVER_DELAY,
     TAKEOVER_RECORD_RETENTION,
 };
 use crate::view::View;
@@ -35,6 +36,8 @@ pub(crate) struct TakeoverProtocol {
     pub(crate) links: Arc<Links>,
     pub(crate) peers: Arc<PeerClient>,
     pub(crate) map_sync: Arc<MapSync>,
+    /// The first and the latest of the consecutive checks that have found no majority.
+    pub(crate) isolation_period: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl TakeoverProtocol {
@@ -47,6 +50,7 @@ impl TakeoverProtocol {
             let state = self.view.read_state();
             (now - state.takeover_seen_at, state.takeover_allowed_at)
         };
+        let is_isolation_confirmed = self.record_isolation(now);
         let is_request_due = match map.takeover {
             Some(takeover) if takeover.requester == incarnation => {
                 if request_age >= TAKEOVER_DELAY {
@@ -55,8 +59,8 @@ impl TakeoverProtocol {
                 false
             }
             // The requester has failed too.
-            Some(_) => request_age >= TAKEOVER_DELAY + LEASE_DURATION * 2,
-            None => now >= allowed_at,
+            Some(_) => is_isolation_confirmed && request_age >= TAKEOVER_DELAY + LEASE_DURATION * 2,
+            None => is_isolation_confirmed && now >= allowed_at,
         };
         if is_request_due {
             tracing::warn!("no majority of the members answers; requesting a takeover");
@@ -66,6 +70,14 @@ impl TakeoverProtocol {
         }
         is_request_due
             && self.view.get_map().takeover.is_some_and(|new| new.requester == incarnation)
+    }
+
+    /// Records a check that has found no majority. Returns false while congestion may explain that.
+    fn record_isolation(&self, now: Instant) -> bool {
+        let mut period = self.isolation_period.lock();
+        let continued = period.filter(|&(_, latest)| now - latest < 2 * CONGESTED_SILENCE_TIMEOUT);
+        let (first, _) = *period.insert((continued.map_or(now, |(first, _)| first), now));
+        !self.links.is_congested() || now - first >= CONGESTED_SILENCE_TIMEOUT
     }
 
     /// Completes a takeover at once if this node was evicted, and its group of isolated nodes is larger
@@ -126,20 +138,19 @@ impl TakeoverProtocol {
         // Without the record, only the evicted processes themselves can reverse this takeover.
         let request_context = create_request_context(self.runtime.now() + POLL_INTERVAL * 2);
         let key = format!("{RECORD_PREFIX}{}", map.members.len());
-        let (statuses, _) = join(
-            self.peers.collect_statuses(map, others.clone(), usize::MAX, PROBE_TIMEOUT),
+        let (silent, _) = join(
+            self.peers.find_silent_members(map, others, 0),
             self.storage.put_object(&key, Bytes::new(), &request_context),
         )
         .await;
         let mut changes = vec![Change::ClearTakeover, Change::Join(identity.clone())];
-        let silent = others.iter().filter(|member| !statuses.contains_key(&member.incarnation));
-        changes.extend(silent.map(|member| Change::Remove(member.incarnation)));
+        changes.extend(silent.iter().map(|member| Change::Remove(member.incarnation)));
         let edit = |current: &RoutingMap| {
             let is_valid = is_permitted(current) && !current.is_retired(&identity);
             is_valid.then(|| current.apply_changes(incarnation, &changes, |_, _| false)).flatten()
         };
         if self.map_sync.edit_map(edit).await {
-            tracing::warn!(removed_count = others.len() - statuses.len(), "completed a takeover");
+            tracing::warn!(removed_count = silent.len(), "completed a takeover");
         }
     }
 

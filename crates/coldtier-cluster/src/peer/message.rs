@@ -115,13 +115,22 @@ pub(crate) struct Status {
 
 impl Status {
     pub(crate) fn encode(&self, map: &RoutingMap) -> Bytes {
-        if map.has_profiles() { encode_message(&(self, self.delays)) } else { encode_message(self) }
+        let link_rate = self.delays.and_then(|delays| delays.link_bytes_per_second);
+        match map.has_profiles() {
+            true => encode_message(&(self, self.delays, link_rate)),
+            false => encode_message(self),
+        }
     }
 
     /// The sender may not have seen the format version of `map` yet.
     pub(crate) fn decode(reply: &[u8], map: &RoutingMap) -> Option<Self> {
         let (status, rest) = postcard::take_from_bytes(reply).ok()?;
-        let delays = postcard::from_bytes(rest).ok().flatten().filter(|_| map.has_profiles());
+        let (mut delays, rest) =
+            postcard::take_from_bytes::<Option<DelayReport>>(rest).unwrap_or_default();
+        if let Some(delays) = &mut delays {
+            delays.link_bytes_per_second = postcard::from_bytes(rest).ok().flatten();
+        }
+        let delays = delays.filter(|_| map.has_profiles());
         Some(Self { delays, ..status })
     }
 

@@ -10,6 +10,19 @@ const UTILIZATION_MIN: f32 = 0.2;
 const STORE_BYTES_PER_SECOND_MIN: f32 = 4e6;
 const DISK_BYTES_PER_SECOND_MIN: f32 = 50e6;
 
+/// A fault gives a node no further work. So this multiple of its usual utilization explains a lack of
+/// CPU time, which would follow that work to any other node.
+const UTILIZATION_GROWTH_FACTOR: f32 = 1.5;
+
+/// The time by which an exchange may be late if the request threads always wait for a core.
+const CORE_WAIT_SECONDS: f32 = 0.1;
+
+/// A node that has not filled its link assumes this rate of it.
+pub(super) const LINK_BYTES_PER_SECOND_MAX: f32 = 40e6;
+
+/// If most peers' threads are this late, the cause is a pause or a lack of cores that all share.
+const SHARED_STALL_SECONDS: f32 = 0.05;
+
 /// What makes a node slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SlowResource {
@@ -76,9 +89,30 @@ pub(crate) struct DelayReport {
     pub(super) utilization: f32,
     pub(super) store_bytes_per_second: f32,
     pub(super) disk_bytes_per_second: f32,
+    /// The rate at which the node has recently filled its link. It follows the report in a
+    /// [`Status`](crate::peer::Status), and release 0.4.0 omits it.
+    #[serde(skip)]
+    pub(crate) link_bytes_per_second: Option<f32>,
+    /// The mean utilization of the last minutes, which only the node itself needs.
+    #[serde(skip)]
+    pub(super) usual_utilization: Option<f32>,
+}
+
+/// Returns whether the threads of most `peers` have stalled.
+pub(super) fn has_shared_stall(peers: &[DelayReport]) -> bool {
+    let stalls = peers.iter().filter_map(|peer| peer.delays[SlowResource::Threads as usize]);
+    stalls.filter(|stall| stall.higher >= SHARED_STALL_SECONDS).count() * 2 > peers.len()
 }
 
 impl DelayReport {
+    /// Returns whether most of the node's exchanges wait in a queue, whatever its peers' do.
+    pub(super) fn has_link_queue(&self) -> bool {
+        use SlowResource::{PeerLinks, StoreLink};
+        let [peers, store] = [PeerLinks, StoreLink].map(|resource| self.delays[resource as usize]);
+        peers.is_some_and(|delay| delay.higher > PeerLinks.compute_delay_limit(0.0))
+            || store.is_some_and(|delay| delay.lower > StoreLink.compute_delay_limit(0.08))
+    }
+
     /// Returns the first resource whose delay stands out from those of `peers`, and is not explained.
     pub(crate) fn find_slow_resource(&self, peers: &[Self]) -> Option<SlowResource> {
         let exceeds_peers = |usage_min: f32, get_usage: fn(&Self) -> f32| {
@@ -87,15 +121,21 @@ impl DelayReport {
         };
         let is_computing = self.utilization > SATURATED_UTILIZATION
             || exceeds_peers(UTILIZATION_MIN, |report| report.utilization);
+        let has_more_work = self.usual_utilization.is_some_and(|usual| {
+            self.utilization > UTILIZATION_MIN.max(UTILIZATION_GROWTH_FACTOR * usual)
+        });
+        // A transfer explains nothing if the peers' links would carry it easily.
+        let link_rates = peers.iter().filter_map(|peer| peer.link_bytes_per_second);
+        let link_rate = link_rates.fold(LINK_BYTES_PER_SECOND_MAX, f32::min);
         let is_transferring =
-            exceeds_peers(STORE_BYTES_PER_SECOND_MIN, |report| report.store_bytes_per_second);
+            exceeds_peers(STORE_BYTES_PER_SECOND_MIN.max(link_rate / 2.0), |report| {
+                report.store_bytes_per_second
+            });
         let is_reading_disk =
             exceeds_peers(DISK_BYTES_PER_SECOND_MIN, |report| report.disk_bytes_per_second);
         SlowResource::ALL.into_iter().find(|&resource| {
             let is_explained = match resource {
-                // Its samples exclude the time that the process has computed.
-                SlowResource::Threads => false,
-                SlowResource::Cores => is_computing,
+                SlowResource::Threads | SlowResource::Cores => is_computing || has_more_work,
                 SlowResource::PeerLinks => is_computing || is_transferring,
                 SlowResource::StoreLink => is_transferring,
                 SlowResource::Disk => is_computing || is_reading_disk,
@@ -108,11 +148,15 @@ impl DelayReport {
                 get_delay(peer).into_iter().chain(stall).map(|delay| delay.higher).reduce(f32::max)
             };
             // This node's own stalls delay the start and the end of each exchange that it measures.
-            let own_stall = match resource {
-                SlowResource::Threads | SlowResource::Cores => None,
-                _ => self.delays[SlowResource::Threads as usize],
+            let get_own_delay =
+                |cause: SlowResource| self.delays[cause as usize].map_or(0.0, |delay| delay.higher);
+            let tolerance = match resource {
+                SlowResource::Threads | SlowResource::Cores => 0.0,
+                _ => {
+                    2.0 * get_own_delay(SlowResource::Threads)
+                        + CORE_WAIT_SECONDS * get_own_delay(SlowResource::Cores)
+                }
             };
-            let tolerance = own_stall.map_or(0.0, |stall| 2.0 * stall.higher);
             let limit = compute_upper_median(peers.iter().filter_map(get_peer_delay))
                 .map(|peer_delay| resource.compute_delay_limit(peer_delay) + tolerance);
             !is_explained
@@ -145,6 +189,48 @@ mod tests {
             assert_eq!(slow.find_slow_resource(&[fast, fast, fast, slow]), Some(resource));
             assert_eq!(slow.find_slow_resource(&[fast, fast, slow, slow]), None);
             assert_eq!(slow.find_slow_resource(&[DelayReport::default()]), None);
+        }
+    }
+
+    #[test]
+    fn transfers_explain_a_slow_link_only_if_they_would_fill_half_of_a_peers() {
+        for (own_rate, peer_link_rate, is_slow) in [
+            (12e6, None, true),
+            (12e6, Some(12e6), false),
+            (5e6, Some(12e6), true),
+            (25e6, None, false),
+        ] {
+            let mut report = create_report(SlowResource::PeerLinks, 0.05, 0.1);
+            let mut peer = create_report(SlowResource::PeerLinks, 0.001, 0.1);
+            (report.store_bytes_per_second, peer.link_bytes_per_second) =
+                (own_rate, peer_link_rate);
+            assert_eq!(report.find_slow_resource(&[peer]).is_some(), is_slow, "{own_rate}");
+        }
+    }
+
+    #[test]
+    fn node_that_has_got_more_work_is_not_slow_for_its_lack_of_cores() {
+        for resource in [SlowResource::Threads, SlowResource::Cores] {
+            for (utilization, usual, is_slow) in
+                [(0.4, 0.2, false), (0.4, 0.4, true), (0.1, 0.01, true), (0.7, 0.7, false)]
+            {
+                let mut report = create_report(resource, 0.7, utilization);
+                report.usual_utilization = Some(usual);
+                let cause = report.find_slow_resource(&[create_report(resource, 0.001, 0.3)]);
+                assert_eq!(cause.is_some(), is_slow, "{resource} at {utilization}");
+            }
+        }
+    }
+
+    #[test]
+    fn wait_for_cores_explains_a_slightly_longer_round_trip() {
+        let mut peer = create_report(SlowResource::PeerLinks, 0.001, 0.3);
+        peer.delays[SlowResource::Cores as usize] = Some(Delay { lower: 0.1, higher: 0.1 });
+        for (core_wait, is_slow) in [(0.05, true), (0.4, false)] {
+            let mut report = create_report(SlowResource::PeerLinks, 0.04, 0.3);
+            report.delays[SlowResource::Cores as usize] =
+                Some(Delay { lower: core_wait, higher: core_wait });
+            assert_eq!(report.find_slow_resource(&[peer]).is_some(), is_slow, "{core_wait}");
         }
     }
 

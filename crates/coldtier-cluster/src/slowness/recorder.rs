@@ -5,11 +5,25 @@ use std::time::Duration;
 
 use coldtier_runtime::Instant;
 
-use super::comparison::{Delay, DelayReport, SlowResource};
+use super::comparison::{
+    Delay, DelayReport, LINK_BYTES_PER_SECOND_MAX, SlowResource, has_shared_stall,
+};
 use crate::map::Incarnation;
+use crate::timing::BACKLOG_DURATION;
 
 /// Samples and reports are kept for this long.
 const RETENTION: Duration = Duration::from_secs(2);
+
+/// The rate of a full link is reported for this long. While the link stays full, each comparison may lower
+/// it by the factor.
+const LINK_RATE_RETENTION: Duration = Duration::from_secs(300);
+const LINK_RATE_DECAY: f32 = 0.97;
+
+/// The usual utilization is the mean of about this many comparisons, which take two minutes.
+const UTILIZATION_SAMPLE_COUNT: f32 = 480.0;
+
+/// A queue at a lower rate of this node has another cause.
+const LINK_BYTES_PER_SECOND_MIN: f32 = 1e6;
 
 /// The samples of one delay.
 #[derive(Default)]
@@ -74,10 +88,31 @@ pub(crate) struct DelayRecorder {
     pub(crate) disk_bytes: u64,
     /// When the timer of the request threads is due, and the busy time at its start.
     timer: Option<(Instant, Duration)>,
+    /// The rate of this node's link, and when that was last full.
+    link_rate: Option<(f32, Instant)>,
+    backlog_ends_at: Instant,
+    /// The mean utilization, and the number of its samples.
+    usual_utilization: (f32, f32),
     pub(crate) report: DelayReport,
 }
 
 impl DelayRecorder {
+    /// Records a pause, whose backlog explains the next delays.
+    pub(crate) fn record_backlog(&mut self, now: Instant) {
+        self.backlog_ends_at = now + BACKLOG_DURATION;
+    }
+
+    /// Estimates the rate of the link from the latest report.
+    fn update_link_rate(&mut self, now: Instant) -> Option<f32> {
+        let rate = self.report.store_bytes_per_second;
+        let earlier = self.link_rate.filter(|&(_, time)| now - time < LINK_RATE_RETENTION);
+        self.link_rate = match rate >= LINK_BYTES_PER_SECOND_MIN && self.report.has_link_queue() {
+            true => Some((earlier.map_or(rate, |(old, _)| rate.max(old * LINK_RATE_DECAY)), now)),
+            false => earlier.map(|(old, time)| (old.max(rate), time)),
+        };
+        Some(self.link_rate?.0.min(LINK_BYTES_PER_SECOND_MAX))
+    }
+
     pub(crate) fn add_sample(&mut self, resource: SlowResource, value: f32, now: Instant) {
         self.samples[resource as usize].add_sample(value, now);
     }
@@ -155,9 +190,19 @@ impl DelayRecorder {
                 / seconds,
             store_bytes_per_second: (totals.store_bytes - old_totals.store_bytes) as f32 / seconds,
             disk_bytes_per_second: (self.disk_bytes - old_disk_bytes) as f32 / seconds,
+            ..DelayReport::default()
         };
+        let (mean, count) = &mut self.usual_utilization;
+        *count = UTILIZATION_SAMPLE_COUNT.min(*count + 1.0);
+        *mean += (self.report.utilization - *mean) / *count;
+        self.report.usual_utilization = Some(*mean);
+        self.report.link_bytes_per_second = self.update_link_rate(now);
         let peers = self.peers.iter().filter(|&(&peer, _)| is_comparable(peer));
-        self.report.find_slow_resource(&Vec::from_iter(peers.filter_map(|(_, entry)| entry.1)))
+        let peers = Vec::from_iter(peers.filter_map(|(_, entry)| entry.1));
+        if has_shared_stall(&peers) {
+            self.record_backlog(now);
+        }
+        self.report.find_slow_resource(&peers).filter(|_| now >= self.backlog_ends_at)
     }
 }
 

@@ -12,7 +12,13 @@ use crate::lease::{LeaseTable, OwnershipTerm, PauseDetector};
 use crate::map::{Change, Incarnation, Member, RoutingMap};
 use crate::placement::SlotPin;
 use crate::slowness::{DelayRecorder, Demotion};
-use crate::timing::{DEMOTION_PERIOD, EDIT_DELAY_MAX, LEASE_DURATION, TAKEOVER_BACKOFF};
+use crate::timing::{
+    DISPLACEMENT_PERIOD, EDIT_DELAY_MAX, LEASE_DURATION, REJOIN_DELAY_MAX, REJOIN_DELAY_MIN,
+    REPEATED_EVICTION_PERIOD, TAKEOVER_BACKOFF,
+};
+
+/// One part in this many of the members may be demoted in a period. More slow ones are an overload.
+const DEMOTED_SHARE_DIVISOR: usize = 50;
 
 /// The reason why a node refuses a new write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,6 +80,9 @@ pub(crate) struct ViewState {
     /// The latest attempt to join found no member that answers.
     pub(crate) is_isolated: bool,
     pub(crate) was_evicted: bool,
+    /// The end and the length of the wait after the latest eviction.
+    pub(crate) rejoins_at: Instant,
+    rejoin_delay: Duration,
     /// The current incarnation has had all its terms active at some time.
     was_fully_active: bool,
     pub(crate) pauses: PauseDetector,
@@ -81,6 +90,8 @@ pub(crate) struct ViewState {
     pub(crate) demotion: Demotion,
     /// When this node saw each of the recent demotions of any member.
     demotion_times: Vec<Instant>,
+    /// Likewise for the removals of members that had not drained.
+    removal_times: Vec<Instant>,
     /// After an own pause or storage failure, this node suspects nobody until this instant.
     pub(crate) suspicion_resumes_at: Instant,
     /// Since when this node has seen the map's takeover request without interruption.
@@ -113,11 +124,14 @@ impl ViewState {
             shared_fault_seen_at: None,
             is_isolated: false,
             was_evicted: false,
+            rejoins_at: now,
+            rejoin_delay: Duration::ZERO,
             was_fully_active: false,
             pauses: PauseDetector::new(now),
             delays: DelayRecorder::default(),
             demotion: Demotion::default(),
             demotion_times: Vec::new(),
+            removal_times: Vec::new(),
             suspicion_resumes_at: now,
             takeover_seen_at: now,
             takeover_allowed_at: now,
@@ -143,6 +157,12 @@ impl ViewState {
             if self.phase == Phase::Serving {
                 self.phase = Phase::Starting;
             }
+            self.rejoin_delay =
+                match self.was_evicted && now - self.rejoins_at < REPEATED_EVICTION_PERIOD {
+                    true => (self.rejoin_delay * 2).clamp(REJOIN_DELAY_MIN, REJOIN_DELAY_MAX),
+                    false => Duration::ZERO,
+                };
+            self.rejoins_at = now + self.rejoin_delay;
             self.was_evicted = true;
             self.is_isolated = false;
             self.was_fully_active = false;
@@ -163,11 +183,13 @@ impl ViewState {
                 self.takeover_allowed_at = now + TAKEOVER_BACKOFF;
             }
         }
+        self.removal_times.retain(|&time| now - time < DISPLACEMENT_PERIOD);
         // A removed node that cannot read the map keeps sending under its incarnation.
         for member in self.map.members.iter().filter(|member| !map.has_member(member.incarnation)) {
             self.proven_peers.add_incarnation(member.incarnation);
+            self.removal_times.extend((!member.is_draining).then_some(now));
         }
-        self.demotion_times.retain(|&time| now - time < DEMOTION_PERIOD);
+        self.demotion_times.retain(|&time| now - time < DISPLACEMENT_PERIOD);
         for member in map.members.iter().filter(|member| member.is_slow) {
             if self.map.find_member(member.incarnation).is_some_and(|old| !old.is_slow) {
                 self.demotion_times.push(now);
@@ -215,6 +237,9 @@ impl ViewState {
     /// Detects this node's own pauses and storage failures, which distort what it observes.
     pub(crate) fn record_tick(&mut self, now: Instant) {
         let was_paused = self.pauses.record_tick(now);
+        if was_paused {
+            self.delays.record_backlog(now);
+        }
         if self.read_error.is_some() && !self.leases.is_valid(now) && !was_paused {
             self.shared_fault_seen_at = Some(now);
         }
@@ -288,8 +313,13 @@ impl ViewState {
     /// Returns how many more members may give up their slots now. Their successors load those slots,
     /// which can make them slow in turn.
     pub(crate) fn count_permitted_demotions(&self, now: Instant) -> usize {
-        let recent_times = self.demotion_times.iter().filter(|&&time| now - time < DEMOTION_PERIOD);
-        (self.map.members.len() / 10).max(1).saturating_sub(recent_times.count())
+        let recent_times =
+            self.demotion_times.iter().filter(|&&time| now - time < DISPLACEMENT_PERIOD);
+        (self.map.members.len() / DEMOTED_SHARE_DIVISOR).max(1).saturating_sub(recent_times.count())
+    }
+
+    pub(crate) fn count_recent_removals(&self, now: Instant) -> usize {
+        self.removal_times.iter().filter(|&&time| now - time < DISPLACEMENT_PERIOD).count()
     }
 
     pub(crate) fn demote_if_slow(&mut self, now: Instant) {
@@ -357,6 +387,21 @@ mod tests {
             assert!(!state.map.has_member(node.incarnation));
             assert_ne!(state.identity.incarnation, node.incarnation);
             assert!(state.was_evicted);
+        }
+    }
+
+    #[test]
+    fn process_that_is_evicted_repeatedly_waits_ever_longer_to_rejoin() {
+        let mut state = ViewState::new(create_member(2, 0), create_map(8, 2), Instant::default());
+        for (interval_seconds, expected_seconds) in
+            [(1, 0), (1, 1), (1, 2), (1, 4), (1, 8), (1, 8), (30, 0)]
+        {
+            let now = state.rejoins_at + Duration::from_secs(interval_seconds);
+            let joined = apply_changes(&state.map, &[Change::Join(state.identity.clone())]);
+            let evicted = apply_changes(&joined, &[Change::Remove(state.identity.incarnation)]);
+            let spare_incarnation = Incarnation::from_bits(evicted.epoch);
+            state.install_map(evicted, spare_incarnation, now);
+            assert_eq!((state.rejoins_at - now).as_secs(), expected_seconds);
         }
     }
 

@@ -12,6 +12,7 @@
 //! obey. Bulk writes are exempt, unless their namespace causes the overload. Any node that gets a
 //! 429 from a namespace's server refuses that namespace's excess itself, instead of forwarding it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::read_limit::{ReadLimit, ReadOutcome};
@@ -34,11 +35,15 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 /// that evens out the load of the survivors.
 pub(super) const FAILOVER_DURATION: Duration = Duration::from_secs(15);
 
+/// Fallbacks that continue for longer are an overload, in which longer queues only delay the refusals.
+const FAILOVER_DURATION_MAX: Duration = Duration::from_secs(30);
+
 pub(super) struct SheddingState {
     read_limit: ReadLimit,
     refused_until: Vec<Instant>,
     write_rate: MovingRate<1>,
-    failover_until: Instant,
+    /// From the first of the consecutive fallbacks until [`FAILOVER_DURATION`] after the latest.
+    fallback_period: Range<Instant>,
 }
 
 /// A client's read in flight, until it is dropped.
@@ -55,7 +60,7 @@ impl SheddingState {
             read_limit: ReadLimit::new(core_count),
             refused_until: vec![Instant::default(); REFUSAL_BUCKET_COUNT],
             write_rate: MovingRate::default(),
-            failover_until: Instant::default(),
+            fallback_period: Range::default(),
         }
     }
 }
@@ -89,11 +94,13 @@ impl Admission {
     /// Records that a read has left its failed owner. The backlog of a failover drains by itself, so
     /// meanwhile reads may wait as after a cache loss.
     pub fn record_failover(&self) {
-        self.shedding.lock().failover_until = self.runtime.now() + FAILOVER_DURATION;
+        let (period, now) = (&mut self.shedding.lock().fallback_period, self.runtime.now());
+        *period = if now < period.end { period.start } else { now }..now + FAILOVER_DURATION;
     }
 
     pub(super) fn is_in_failover(&self, now: Instant) -> bool {
-        now < self.shedding.lock().failover_until
+        let Range { start, end } = self.shedding.lock().fallback_period;
+        now < end.min(start + FAILOVER_DURATION_MAX)
     }
 
     /// Records that a read of `tenant` got a 429, from this node or from a peer.
@@ -166,5 +173,27 @@ impl Drop for ClientRead<'_> {
             ReadOutcome::Answered
         };
         admission.shedding.lock().read_limit.remove_read(holder, outcome);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::{LoadConfig, MemoryBudgets, Runtime, VirtualPlatform};
+
+    #[tokio::test(start_paused = true)]
+    async fn continuous_fallbacks_end_the_failover_mode_until_they_pause() {
+        let runtime = Runtime::new(VirtualPlatform::new(0));
+        let admission = Admission::new(runtime.clone(), LoadConfig::new(1), MemoryBudgets::new(0));
+        for _ in 0..2 {
+            for second in 0..60 {
+                admission.record_failover();
+                assert_eq!(admission.is_in_failover(runtime.now()), second < 30, "second {second}");
+                sleep(Duration::from_secs(1)).await;
+            }
+            sleep(FAILOVER_DURATION).await;
+        }
     }
 }

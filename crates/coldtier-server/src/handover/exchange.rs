@@ -93,6 +93,8 @@ impl Handover {
 
     /// If this node stands out, returns a member and the load that gives both the same utilization.
     async fn find_partner(&self) -> Option<(Member, f64)> {
+        // The coordinator would probably refuse the moves, after both nodes have loaded the slots.
+        (!self.cluster.is_congested()).then_some(())?;
         let own = self.get_node_load().filter(|own| own.get_utilization() >= UTILIZATION_MIN)?;
         let (map, incarnation) = (self.cluster.get_map(), self.cluster.get_incarnation());
         let mut members = map.rank_members(self.runtime.generate_u64());

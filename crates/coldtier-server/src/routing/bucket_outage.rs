@@ -8,6 +8,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use axum::response::Response;
+use coldtier_storage::keys::get_slot_prefix;
 use futures::future::join_all;
 use http::HeaderName;
 
@@ -29,12 +30,19 @@ impl Routing {
         }
     }
 
-    /// Probes the idle buckets after [`PROBE_DELAY`]. Never completes.
-    pub(super) async fn probe_buckets<T>(&self) -> T {
-        if self.storage.count_buckets() > 1 {
+    /// After [`PROBE_DELAY`], probes the bucket of `key_slot` if it is idle, and likewise the others if the
+    /// attempt budget pays for them. A congested node probes none. Never completes.
+    pub(super) async fn probe_buckets<T>(&self, key_slot: u16) -> T {
+        let bucket_count = self.storage.count_buckets();
+        if bucket_count > 1 {
             self.runtime.sleep(PROBE_DELAY).await;
-            let buckets = 0..self.storage.count_buckets();
-            join_all(buckets.map(|index| self.storage.wait_for_bucket_outage(index))).await;
+            if !self.cluster.is_congested() {
+                let own_index = self.storage.select_bucket(&get_slot_prefix(key_slot));
+                let is_paid =
+                    self.runtime.get_attempt_budget().try_spend_attempts(bucket_count - 1);
+                let buckets = if is_paid { 0..bucket_count } else { own_index..own_index + 1 };
+                join_all(buckets.map(|index| self.storage.wait_for_bucket_outage(index))).await;
+            }
         }
         pending().await
     }

@@ -348,7 +348,7 @@ impl<'a> Read<'a> {
             biased;
             response = &mut read => response,
             () = self.wait_for_stall(&peer) => return Attempt::Stalled(read),
-            never = routing.probe_buckets() => never,
+            never = routing.probe_buckets(request.key_slot) => never,
         };
         let Some(response) = response else { return Attempt::Failed };
         let now = routing.runtime.now();
@@ -360,7 +360,11 @@ impl<'a> Read<'a> {
                 self.overload_response = Some(response);
             }
             // If storage is unreachable from here too, another attempt would only delay the error.
-            StatusCode::SERVICE_UNAVAILABLE if routing.is_storage_reachable() && !is_fallback => {
+            StatusCode::SERVICE_UNAVAILABLE
+                if routing.is_storage_reachable()
+                    && !is_fallback
+                    && routing.cluster.admit_attempts(1) =>
+            {
                 return Attempt::Unavailable(response);
             }
             _ => {
@@ -378,8 +382,9 @@ impl<'a> Read<'a> {
     /// Completes when `peer` has failed a probe.
     async fn wait_for_stall(&mut self, peer: &Member) {
         let Routing { runtime, cluster, .. } = &**self.routing;
+        let sent_at = runtime.now();
         loop {
-            runtime.sleep(STALL_CHECK_INTERVAL).await;
+            cluster.wait_for_probe_turn(peer, sent_at).await;
             let is_available = tokio::select! {
                 biased;
                 is_available = cluster.is_available(peer) => is_available,
@@ -395,10 +400,12 @@ impl<'a> Read<'a> {
         }
     }
 
-    /// Makes the slot's successor read the head, if `peer` is its owner.
+    /// Makes the slot's successor read the head, if `peer` is its owner and no congestion explains its delay.
     fn start_head_prefetch(&mut self, peer: &Member) {
         let (key_slot, name) = (self.request.key_slot, self.request.name.clone());
-        if self.map.get_slot(key_slot).owner != Some(peer.incarnation) {
+        if self.map.get_slot(key_slot).owner != Some(peer.incarnation)
+            || self.routing.cluster.is_congested()
+        {
             return;
         }
         let (routing, map) = (self.routing.clone(), self.map.clone());

@@ -68,8 +68,9 @@ impl PeerClient {
     }
 
     pub(crate) async fn wait_until_unavailable(&self, peer: &Member) {
+        let sent_at = self.runtime.now();
         loop {
-            self.runtime.sleep(STALL_CHECK_INTERVAL).await;
+            self.cluster.wait_for_probe_turn(peer, sent_at).await;
             if !self.cluster.is_available(peer).await {
                 return;
             }
