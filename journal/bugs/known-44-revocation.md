@@ -18,3 +18,6 @@
 
 Two designs for the last were considered, and neither was built. Evicting at the first refusal misses idle namespaces, for which a node makes no call, and workers, which have only a segment's key.
 Expiring each encrypted block after a lifetime covers both, but needs a new state in the block cache, and makes a namespace cold after five idle minutes. Neither overwrites freed memory.
+
+A second look found a third obstacle. The cache's handle of an object keeps its data key, which is copied freely, and the disk keeps the ciphertext.
+So whoever reads a node's memory could decrypt the rows after either eviction. A fix needs keys that are never copied and an allocator that overwrites, and was not built.

@@ -2,6 +2,7 @@
 
 mod clock;
 mod damaged_segments;
+mod known_issues;
 mod lost_commits;
 mod promotion;
 mod purges;

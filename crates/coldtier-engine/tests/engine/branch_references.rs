@@ -325,3 +325,18 @@ async fn collection_stops_reading_branches_once_it_has_found_too_many() {
     assert!(listing_count < 15, "{listing_count} listings");
     assert_stored_ids(&leaves[1], 0..300).await;
 }
+
+/// A known issue: a listing is the only way to find a reference of format version 2.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branches are not found")]
+async fn branch_of_format_version_2_that_listings_omit_keeps_its_segment() {
+    let source = TestNode::start_on_earlier_store(2).await;
+    source.store.set_handler(|objects, request| {
+        let mut response = objects.apply_request(request)?;
+        if let Response::Listing { entries, .. } = &mut response {
+            entries.retain(|entry| !entry.key.contains("/branch!"));
+        }
+        Ok(response)
+    });
+    assert_eq!(purge_source(&source).await, 2, "the branches are not found");
+}

@@ -174,3 +174,14 @@ async fn only_a_store_without_namespaces_skips_its_audit() {
         assert_eq!(requests.iter().any(|r| matches!(r.operation, Operation::List { .. })), !is_new);
     }
 }
+
+/// A known issue: one node audits 200 heads a second.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "read every head")]
+async fn purge_succeeds_right_after_the_upgrade_of_a_large_store() {
+    let source = start_with_source().await;
+    create_small_namespaces(&source, 15_000).await;
+    source.delete_namespace().await.unwrap();
+    let source = upgrade_node(&source, create_auditing_config()).await;
+    source.engine.purge_namespace(&source.name).await.unwrap();
+}

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use coldtier_engine::CloneMode;
 use coldtier_runtime::{Runtime, VirtualPlatform};
-use coldtier_storage::{Backend, BucketRouter, keys};
+use coldtier_storage::backend::Operation;
+use coldtier_storage::{Backend, BackendError, BucketRouter, keys};
 
 use crate::branches::*;
 use crate::harness::*;
@@ -175,4 +177,28 @@ async fn sweep_restores_the_checkpoint_of_a_branch_from_another_bucket() {
     sweep_namespaces(&[&source]).await;
     lose_objects(&source, is_holder_list);
     assert_branch_outlasts_sources(&[&source], &name).await;
+}
+
+/// A known issue: the sweep takes an outdated entry of the holder list for a lost checkpoint.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a surplus checkpoint remains")]
+async fn failed_update_of_the_holder_list_leaves_no_surplus_checkpoint() {
+    let source = start_with_source().await;
+    let branch = create_branch(&source, "fork").await;
+    let options = branch.create_options();
+    let reset =
+        branch.engine.replace_namespace(&source.name, &branch.name, CloneMode::Branch, options);
+    reset.await.unwrap();
+    sleep_seconds(1).await;
+    source.store.set_handler(|objects, request| match request.operation {
+        Operation::Put { .. } if is_holder_list(&request.key) => {
+            Err(BackendError::Refused("status 403".into()))
+        }
+        _ => objects.apply_request(request),
+    });
+    sweep_namespaces(&[&source]).await;
+    assert_eq!(count_checkpoints(&source), 1);
+    source.store.set_handler(|objects, request| objects.apply_request(request));
+    sweep_namespaces(&[&source; 3]).await;
+    assert_eq!(count_checkpoints(&source), 1, "a surplus checkpoint remains");
 }

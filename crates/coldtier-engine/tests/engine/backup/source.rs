@@ -8,7 +8,11 @@ fn create_location(bucket: &str, endpoint: &str) -> StoreLocation {
 
 impl Fixture {
     /// Starts a cluster with this backup on a copy of the store.
-    async fn start_on_copy(&self, store_location: StoreLocation, keeps_times: bool) -> Self {
+    pub(super) async fn start_on_copy(
+        &self,
+        store_location: StoreLocation,
+        keeps_times: bool,
+    ) -> Self {
         let (store, runtime) = (Arc::<TestStore>::default(), self.node.runtime.clone());
         let clock = StoreClock::install(&store, &runtime);
         for key in self.node.store.objects.list_keys() {

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rand::prelude::*;
+
 use super::*;
 use crate::branches::{lose_objects, read_head_summary};
 
@@ -150,4 +152,71 @@ async fn each_restore_point_lasts_a_day_and_at_most_an_hour_more() {
     let first_version = node.list_points().await.last().unwrap().snapshot_version;
     assert!((155..=168).contains(&first_version), "{first_version}");
     node.assert_snapshots(&snapshots.split_off(&168), 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn listed_restore_points_keep_their_rows_through_random_operations() {
+    for seed in 0..2 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut node = start_node(create_retaining_config()).await;
+        let mut ids_by_version = BTreeMap::new();
+        for step in 0..1500 {
+            let points = node.engine.list_restore_points(&node.name).await.ok();
+            let point = points.as_ref().and_then(|list| list.restore_points.choose(random));
+            let version = point.map_or(0, |point| point.snapshot_version);
+            let branch = node.select_namespace("branch");
+            let replace = async |source: &TestNode, destination: &TestNode, mode| {
+                let (source, options) = (&source.name, node.create_options());
+                node.engine.replace_namespace(source, &destination.name, mode, options).await
+            };
+            // An operation on an absent namespace or an expired restore point is refused.
+            let result = match random.random_range(0..100) {
+                0..10 => node.restore_version(version).await,
+                10..14 => {
+                    let mode = CloneMode::BranchAsOf(SnapshotSelector::Version(version));
+                    drop(replace(&node, &branch, mode).await);
+                    continue;
+                }
+                14..16 => replace(&branch, &node, CloneMode::Branch).await,
+                16 => {
+                    drop(branch.delete_namespace().await);
+                    drop(branch.engine.purge_namespace(&branch.name).await);
+                    continue;
+                }
+                17 => {
+                    sleep(HOUR * random.random_range(0..6)).await;
+                    node.revoke_lease();
+                    node = node.start_peer(create_retaining_config()).activate().await;
+                    node.collect_all_garbage().await;
+                    continue;
+                }
+                18..24 => {
+                    drop(node.delete_namespace().await);
+                    continue;
+                }
+                24..60 => {
+                    let ids = node.query_ids(Consistency::default()).await.unwrap_or_default();
+                    let first_id = ids.first().copied().unwrap_or(0);
+                    node.write_rows(create_delete(first_id..first_id + 110)).await
+                }
+                _ => node.write_rows(create_upsert(step..step + 200)).await,
+            };
+            match result {
+                Ok(WriteOutcome { snapshot_version, .. }) => {
+                    let ids = node.query_ids(Consistency::default()).await.unwrap();
+                    ids_by_version.insert(snapshot_version, ids);
+                }
+                Err(EngineError::NoRestorePoint(_) | EngineError::NamespaceNotFound(_)) => {}
+                Err(error) => panic!("seed {seed}, step {step}: {error}"),
+            }
+        }
+        node.collect_all_garbage().await;
+        assert!(!node.list_page_keys().is_empty(), "seed {seed}");
+        for RestorePointMetadata { snapshot_version, .. } in node.list_points().await {
+            let ids = node.query_earlier_ids(SnapshotSelector::Version(snapshot_version)).await;
+            // A merge raises the version too.
+            let expected = ids_by_version.range(..=snapshot_version).next_back().unwrap().1;
+            assert_eq!(&ids.unwrap(), expected, "seed {seed}");
+        }
+    }
 }

@@ -231,3 +231,31 @@ async fn write_between_two_queued_deletions_is_in_a_restore_point() {
     futures::future::join_all((0..).zip(requests).map(send_write)).await;
     assert_last_write_is_undone(node, 1000..3012).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn overwrites_that_alternate_with_small_writes_keep_up_with_20_writes_a_second() {
+    let node = &start_node(create_retaining_config()).await;
+    node.write_rows(create_upsert(0..40)).await.unwrap();
+    let send_write = async |index: u64| {
+        sleep(Duration::from_millis(50 * index)).await;
+        let started_at = Instant::now();
+        node.write_rows(create_upsert(0..1 + index % 2 * 19)).await.unwrap();
+        started_at.elapsed()
+    };
+    let latencies = futures::future::join_all((0..600).map(send_write)).await;
+    let latency_max = latencies.into_iter().max().unwrap();
+    assert!(latency_max < Duration::from_millis(500), "{latency_max:?}");
+}
+
+/// A known issue: a head of format version 4 has no pages.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "NoRestorePoint")]
+async fn each_of_more_than_256_deletions_is_undone_in_format_version_4() {
+    let node = start_node(create_retaining_config()).await;
+    node.set_write_version(FormatVersion::V4);
+    for id in 0..300 {
+        node.write_rows(create_upsert(id..id + 1)).await.unwrap();
+        node.delete_namespace().await.unwrap();
+    }
+    node.restore_version(301).await.unwrap();
+}

@@ -217,6 +217,25 @@ async fn response_to_a_key_without_read_does_not_depend_on_its_filters() {
     assert_eq!(send_write("acme-writer", &deletion).await.1["deleted_ids"], json!([1]));
 }
 
+/// A known issue: a write by id shows whether its row exists.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the count shows the value")]
+async fn key_without_read_learns_nothing_from_the_rows_that_its_filter_deletes() {
+    const ROUTE: &str = "POST /v2/namespaces/acme-2";
+    let fixture = Fixture::start().await;
+    fixture.send_request("acme", ROUTE, json!({"upsert_rows": [{"id": 1, "salary": 5}]})).await;
+    let mut counts = Vec::new();
+    for salary in [6, 5] {
+        let deletion = json!({"delete_by_filter": ["salary", "Eq", salary]});
+        fixture.send_request("acme-writer", ROUTE, deletion).await;
+        let patch = json!({"patch_rows": [{"id": 1, "is_seen": true}]});
+        counts.push(
+            fixture.send_request("acme-writer", ROUTE, patch).await.1["rows_affected"].take(),
+        );
+    }
+    assert_eq!(counts[0], counts[1], "the count shows the value");
+}
+
 /// A known issue: only eviction removes decrypted blocks.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the rows were still in memory")]

@@ -156,3 +156,17 @@ async fn backup_node_that_has_missed_the_result_of_a_busy_namespace_gets_it_from
     let ((), result) = tokio::join!(break_links(1..3, 0..1), fixture.poll_result(1, &path));
     assert_eq!(result.unwrap()["rows_deleted"], 1, "the result is that of a second attempt");
 }
+
+/// A known issue: only the commit of a write checks the age of a proof.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deletion never finishes")]
+async fn client_that_polls_only_its_first_location_finishes_a_deletion() {
+    let fixture = Fixture::start().await;
+    let path = fixture.start_operation(1, "DELETE", "/v2/namespaces/{}", json!({})).await;
+    let mut statuses = Vec::new();
+    for _ in 0..6 {
+        sleep(Duration::from_secs(15)).await;
+        statuses.push(fixture.send_poll(2, &path).await.unwrap().status());
+    }
+    assert!(statuses.contains(&StatusCode::OK), "the deletion never finishes");
+}
