@@ -41,6 +41,8 @@ pub struct EngineConfig {
     pub inline_root_bytes_max: u64,
     /// The text that one task of a divided scan reads, up to twice this much.
     pub scan_part_bytes: u64,
+    /// The queries of a hot namespace cannot wait for a longer load, which takes over 3 s.
+    pub awaited_load_bytes_max: u64,
     /// The size at which the tail is flushed to an object. A head holds at most twice as much.
     pub tail_bytes: u64,
     /// Spreads new large segments over throttle partitions and buckets, in stripes of this length: a
@@ -159,6 +161,7 @@ impl Default for EngineConfig {
             scattered_row_count_min: 1_500_000,
             inline_root_bytes_max: 32 * KIB,
             scan_part_bytes: 16 * MIB,
+            awaited_load_bytes_max: 384 * MIB,
             tail_bytes: 512 * KIB,
             stripe_bytes: None,
             striped_segment_bytes_min: 64 * MIB,

@@ -93,6 +93,11 @@ impl WorkingSet<'_> {
         self.namespace.count_invalidations() != self.invalidation_count
     }
 
+    /// Returns whether a head is cached. Without one, no object is missing.
+    pub fn has_head(&self) -> bool {
+        self.namespace.get_cached_head().stored.head.contents.is_some()
+    }
+
     /// Starts loading the objects of the cached head, and evicts those that it has replaced. Returns
     /// the bytes that are still missing. The objects `received_names` are in memory already.
     pub fn load_head_objects(&mut self, received_names: &[SegmentName]) -> u64 {
@@ -129,6 +134,11 @@ impl WorkingSet<'_> {
             is_retained
         });
         missing_bytes
+    }
+
+    /// Returns whether queries can wait for a load of `missing_bytes`.
+    pub fn is_load_short(&self, missing_bytes: u64) -> bool {
+        missing_bytes <= self.replicator.config.awaited_load_bytes_max
     }
 
     /// Returns the replicas that the cached head requires without any load.

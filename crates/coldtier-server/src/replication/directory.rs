@@ -31,6 +31,12 @@ impl ServerList {
         self.has_server(node) && load <= self.load_max
     }
 
+    /// Returns whether all servers are in a long load, and answer from storage. An entry node has too
+    /// few queries in flight to see which of them is behind, so each server relays its queries.
+    pub(crate) fn is_cold(&self) -> bool {
+        self.load_max == 0.0
+    }
+
     pub(crate) fn has_server(&self, node: Incarnation) -> bool {
         self.servers.contains(&node)
     }

@@ -42,10 +42,6 @@ const DETACHED_DURATION_MAX: Duration = Duration::from_secs(15);
 /// whole load. See `journal/failover.md`.
 pub(super) const MISSING_BYTES_MAX: u64 = 32 << 20;
 
-/// The replicas that stay after a cache loss. They divide the cold queries, which cost several times
-/// as much as warm ones. Further loads from the same bucket would only slow theirs.
-const RELOADING_COUNT_MAX: usize = 2;
-
 /// What a check means for the queries that waited for it.
 #[derive(Clone, Copy)]
 pub(crate) enum CheckOutcome {
@@ -82,7 +78,7 @@ struct FollowerState<'a> {
     staged_objects: Vec<SegmentObject>,
     check_duration: Duration,
     is_loaded: bool,
-    /// The replica takes queries although its cache was lost.
+    /// The replica takes queries although it is loading, since the other servers are too.
     is_reloading: bool,
     is_removed: bool,
 }
@@ -223,10 +219,10 @@ impl Replicator {
 
         let received_names = reply.update.list_object_names();
         let sequence = request.apply_update(reply.update).await.ok()?;
-        let mut reloading_servers =
-            reply.servers.iter().flat_map(|list| &list.servers).take(RELOADING_COUNT_MAX);
-        if state.working_set.is_invalidated() && reloading_servers.any(|&server| server == replica)
-        {
+        let list = reply.servers.as_ref().filter(|list| list.has_server(replica));
+        if list.is_some_and(|list| {
+            state.working_set.is_invalidated() || list.is_cold() && !state.is_loaded
+        }) {
             state.working_set = self.engine.create_working_set(name);
             state.is_reloading = true;
         }

@@ -140,19 +140,24 @@ impl Replicator {
 
     async fn run_leader(&self, name: &NamespaceName) {
         let mut working_set = self.engine.create_working_set(name);
-        let mut refusal_count = 0;
+        let (mut refusal_count, mut was_cache_lost) = (0, false);
         while self.is_owner(name) {
             if working_set.is_invalidated() {
-                working_set = self.engine.create_working_set(name);
+                (working_set, was_cache_lost) = (self.engine.create_working_set(name), true);
                 self.replicas.update_set(name, |set| set.is_owner_loaded = false);
             }
-            let is_loaded = working_set.load_head_objects(&[]) == 0;
+            let has_head = working_set.has_head();
+            let missing_bytes = working_set.load_head_objects(&[]);
             let (load, now) = (self.get_read_load(name), self.runtime.now());
             let process_load = self.get_process_load();
             let pinned_count = working_set.get_pinned_replica_count().into();
             let has_backlog = self.has_read_backlog(name);
             let decision = self.replicas.update_set(name, |set| {
-                set.is_owner_loaded |= is_loaded;
+                if has_head {
+                    set.is_owner_loaded |= missing_bytes == 0;
+                    let is_load_long = !working_set.is_load_short(missing_bytes);
+                    set.update_owner_cache(is_load_long, std::mem::take(&mut was_cache_lost));
+                }
                 set.has_owner_backlog = has_backlog;
                 set.pinned_count = pinned_count;
                 let is_needed = set.update_load(load, process_load, now);
@@ -163,16 +168,17 @@ impl Replicator {
                 if list.is_some() {
                     self.cluster.pin_slot(name.compute_slot(), set.sum_loads());
                 }
-                is_needed.then(|| (list, set.should_grow(now)))
+                is_needed.then(|| (list, set.should_grow(now), set.is_cold()))
             });
-            let Some((list, should_grow)) = decision.flatten() else { return };
+            let Some((list, should_grow, is_cold)) = decision.flatten() else { return };
             self.replicas.directory.set_list(name, list, now);
             // A staged object may have waited only for a replica that has now expired.
             self.replicas.report_signal.notify_waiters();
-            if should_grow && self.add_replica(name, refusal_count).await.is_none() {
-                refusal_count += 1;
+            let has_grown = should_grow && self.add_replica(name, refusal_count).await.is_some();
+            refusal_count += usize::from(should_grow && !has_grown);
+            if !(has_grown && is_cold) {
+                self.runtime.sleep_until(now + DECISION_INTERVAL).await;
             }
-            self.runtime.sleep_until(now + DECISION_INTERVAL).await;
         }
     }
 

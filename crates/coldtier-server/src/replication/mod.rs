@@ -13,9 +13,11 @@
 //!
 //! - A replica takes queries once it has loaded the namespace, and keeps them while it lacks at
 //!   most 32 MiB of newer objects.
-//! - At most two nodes load a namespace at once. Meanwhile its queries wait up to 3 s for a thread
-//!   of the owner, so only a namespace that takes longer to load gets 429s for a sudden load.
-//! - After a cache loss, two replicas keep their queries and load the namespace again.
+//! - Otherwise at most two nodes load a namespace at once. Meanwhile its queries wait up to 3 s for a
+//!   thread.
+//! - After a cache loss, the replicas keep their queries and load the namespace again.
+//! - While no server has a namespace of over 384 MiB, it gets three times as many replicas at once.
+//!   They and the owner answer from storage, and relay each query to the least busy of them.
 //! - A query that waits 150 ms for the owner to confirm a replica's head also reads it from
 //!   storage.
 //! - A query goes to the replica with the fewest unanswered ones.

@@ -16,11 +16,12 @@ use crate::rpc::ReplicaReport;
 /// Bounds the copies of a namespace, and the updates that its owner sends for each commit.
 pub(crate) const REPLICA_COUNT_MAX: usize = 32;
 
-/// The nodes that may load a namespace at once, the owner included. They all read one bucket.
+/// The nodes that may load a namespace at once without serving it, the owner included.
 const LOADING_COUNT_MAX: usize = 2;
 
-/// An owner that is still loading adds a replica only above this multiple of the target load.
-const OVERLOAD_RATIO: f64 = 2.0;
+/// A cold server gets this share of the target load. The load omits the CPU time of its storage
+/// requests, and it must also load the namespace.
+const COLD_LOAD_RATIO: f64 = 1.0 / 3.0;
 
 /// The set shrinks only if the remaining servers stay below this multiple of the target load.
 const SHRINK_RATIO: f64 = 0.7;
@@ -58,6 +59,8 @@ pub(super) struct ReplicaSet {
     other_load: f64,
     /// The owner has loaded the namespace. It caches the objects of its own commits.
     pub(super) is_owner_loaded: bool,
+    /// No server has the namespace, and its queries cannot wait for the load.
+    is_load_long: bool,
     /// The namespace's reads wait long for a core on the owner.
     pub(super) has_owner_backlog: bool,
     /// The replicas that the namespace has without any load.
@@ -70,6 +73,9 @@ pub(super) struct ReplicaSet {
     owner_busy_until: Instant,
     may_grow_at: Instant,
     may_shrink_at: Instant,
+    /// The replicas that leave at their next report. They are counted once for each shrink, since
+    /// the load of one that has left takes seconds to appear in the reports of the others.
+    excess_count: usize,
     /// The objects whose commit waits for the replicas.
     pub(super) staged_objects: Vec<SegmentObject>,
 }
@@ -81,6 +87,7 @@ impl ReplicaSet {
             other_load: 0.0,
             owner_load: 0.0,
             is_owner_loaded: false,
+            is_load_long: false,
             has_owner_backlog: false,
             pinned_count: 0,
             reports: BTreeMap::new(),
@@ -89,6 +96,7 @@ impl ReplicaSet {
             backlog_expires_at: now,
             may_grow_at: now + GROWTH_DELAY,
             may_shrink_at: now + SHRINK_DELAY,
+            excess_count: 0,
             staged_objects: Vec::new(),
         }
     }
@@ -101,6 +109,22 @@ impl ReplicaSet {
             let report = ReplicaReport { is_loaded: true, ..ReplicaReport::default() };
             self.reports.insert(server, (report, now + 2 * REPORT_LIFETIME));
         }
+    }
+
+    /// Records whether the owner lacks much of the namespace. The replicas are taken to lack it too
+    /// if `was_cache_lost`, and not after a failover.
+    pub(super) fn update_owner_cache(&mut self, is_load_long: bool, was_cache_lost: bool) {
+        self.is_load_long = is_load_long
+            && (self.is_load_long || was_cache_lost || self.iter_loaded().next().is_none());
+    }
+
+    /// Returns whether the namespace needs more servers than the owner during a long load. Then all
+    /// replicas start at once, and take queries before they are loaded.
+    pub(super) fn is_cold(&self) -> bool {
+        self.is_load_long
+            && (self.has_owner_backlog
+                || self.sum_loads() > self.config.get_heavy_load()
+                || self.iter_loaded().next().is_some())
     }
 
     /// Records the owner's load and removes silent replicas. Returns whether the set is still needed.
@@ -116,8 +140,9 @@ impl ReplicaSet {
         if self.count_required(1.0) <= self.reports.len() {
             self.may_grow_at = now + GROWTH_DELAY;
         }
-        if self.count_required(SHRINK_RATIO) >= self.reports.len() {
-            self.may_shrink_at = now + SHRINK_DELAY;
+        let excess_count = self.reports.len().saturating_sub(self.count_required(SHRINK_RATIO));
+        if excess_count == 0 || now >= self.may_shrink_at {
+            (self.excess_count, self.may_shrink_at) = (excess_count, now + SHRINK_DELAY);
         }
         !self.reports.is_empty()
             || self.pinned_count > 0
@@ -141,13 +166,12 @@ impl ReplicaSet {
         if report.has_backlog && (is_sustained || now >= self.owner_busy_until) {
             self.backlog_expires_at = now + BACKLOG_LIFETIME;
         }
-        self.reports.insert(replica, (report, now + REPORT_LIFETIME));
-        let is_needed =
-            now < self.may_shrink_at || self.count_required(SHRINK_RATIO) >= self.reports.len();
-        if !is_needed {
-            self.reports.remove(&replica);
+        if self.excess_count > 0 {
+            self.excess_count -= usize::from(self.reports.remove(&replica).is_some());
+            return false;
         }
-        is_needed
+        self.reports.insert(replica, (report, now + REPORT_LIFETIME));
+        true
     }
 
     pub(super) fn has_replica(&self, replica: Incarnation) -> bool {
@@ -165,10 +189,10 @@ impl ReplicaSet {
     }
 
     pub(super) fn should_grow(&self, now: Instant) -> bool {
-        now >= self.may_grow_at
-            && self.count_required(1.0) > self.reports.len()
+        let may_start_load = now >= self.may_grow_at
             && self.count_loading() < LOADING_COUNT_MAX
-            && (self.is_owner_loaded || self.owner_load > OVERLOAD_RATIO * self.config.target_load)
+            && (self.is_owner_loaded || self.has_backlog());
+        self.count_required(1.0) > self.reports.len() && (self.is_cold() || may_start_load)
     }
 
     /// Returns whether every replica that takes queries has cached the staged object `name`.
@@ -180,6 +204,10 @@ impl ReplicaSet {
     /// not busy also if the load is light, or if they are too few and would be busier than it.
     /// Otherwise the owner keeps its cores for writes, compaction and head checks.
     pub(super) fn list_servers(&self, owner: Incarnation, now: Instant) -> Option<ServerList> {
+        if self.is_cold() && !self.reports.is_empty() {
+            let servers = self.reports.keys().copied().chain([owner]).collect();
+            return Some(ServerList { servers, load_max: 0.0 });
+        }
         let mut servers: Vec<_> = self.iter_loaded().map(|(replica, _)| replica).collect();
         let has_too_few = servers.len() < self.count_for_load(1.0).min(REPLICA_COUNT_MAX)
             && self.other_load * servers.len() as f64 <= self.sum_loads();
@@ -214,13 +242,19 @@ impl ReplicaSet {
         self.owner_load + self.reports.values().map(|(report, _)| report.load).sum::<f64>()
     }
 
+    fn has_backlog(&self) -> bool {
+        self.has_owner_backlog || self.iter_loaded().any(|(_, report)| report.has_backlog)
+    }
+
     /// A backlog requires one more replica than are loaded, since the load counts only the reads
     /// that got a core. A heavy load requires a spare replica: a failure takes one, or makes it
     /// the owner, and a replacement takes seconds to load.
     fn count_required(&self, ratio: f64) -> usize {
-        let has_backlog =
-            self.has_owner_backlog || self.iter_loaded().any(|(_, report)| report.has_backlog);
-        let count_for_backlog = if has_backlog { self.iter_loaded().count() + 1 } else { 0 };
+        if self.is_cold() {
+            let count = self.count_for_load(ratio * COLD_LOAD_RATIO);
+            return count.max(self.pinned_count).min(REPLICA_COUNT_MAX);
+        }
+        let count_for_backlog = if self.has_backlog() { self.iter_loaded().count() + 1 } else { 0 };
         let count_for_load = self.count_for_load(ratio);
         let is_heavy = self.sum_loads() / ratio > self.config.get_heavy_load();
         let spare_count = usize::from(count_for_load > 0 && is_heavy);
@@ -291,6 +325,58 @@ mod tests {
             );
             set.update_load(0.0, 1.0, now);
             assert_eq!(set.list_servers(owner, now).unwrap().servers, expected);
+        }
+    }
+
+    /// Returns a set whose `replica_count` loaded replicas have 0.1 cores of reads each.
+    fn create_loaded_set(replica_count: usize, now: Instant) -> (ReplicaSet, Vec<Incarnation>) {
+        let parse = |index: usize| serde_json::from_str(&index.to_string()).unwrap();
+        let replicas = Vec::from_iter((2..2 + replica_count).map(parse));
+        let mut set = ReplicaSet::new(LoadConfig::new(3), now);
+        send_reports(&mut set, &replicas, now);
+        (set, replicas)
+    }
+
+    /// Returns the `replicas` that stay.
+    fn send_reports(
+        set: &mut ReplicaSet,
+        replicas: &[Incarnation],
+        now: Instant,
+    ) -> Vec<Incarnation> {
+        let create_report =
+            || ReplicaReport { load: 0.1, is_loaded: true, ..ReplicaReport::default() };
+        let is_needed = |&replica: &Incarnation| set.accept_report(replica, create_report(), now);
+        replicas.iter().copied().filter(is_needed).collect()
+    }
+
+    #[test]
+    fn shrinking_set_keeps_the_replicas_that_its_whole_load_requires() {
+        let mut now = Instant::default();
+        let (mut set, mut replicas) = create_loaded_set(15, now);
+        set.is_owner_loaded = true;
+        for _ in 0..140 {
+            now = now + Duration::from_millis(250);
+            set.update_load(0.0, 0.0, now);
+            replicas = send_reports(&mut set, &replicas, now);
+        }
+        // Three take 1.5 cores at 70% of the target, and one is the spare.
+        assert_eq!(replicas.len(), 4);
+    }
+
+    #[test]
+    fn long_load_lists_unloaded_replicas_after_a_cache_loss_but_not_after_a_failover() {
+        let [owner, new_replica] = ["1", "99"].map(|json| serde_json::from_str(json).unwrap());
+        for was_cache_lost in [false, true] {
+            let now = Instant::default();
+            let (mut set, _) = create_loaded_set(3, now);
+            set.update_owner_cache(true, was_cache_lost);
+            set.update_load(1.0, 1.0, now);
+            assert_eq!(set.should_grow(now), was_cache_lost);
+            set.add_replica(new_replica, now);
+            let list = set.list_servers(owner, now).unwrap();
+            assert_eq!([list.is_cold(), list.has_server(new_replica)], [was_cache_lost; 2]);
+            set.update_owner_cache(false, false);
+            assert!(!set.list_servers(owner, now).unwrap().is_cold());
         }
     }
 

@@ -272,6 +272,9 @@ impl<'a> Read<'a> {
             (true, true) if !self.is_owner() => None,
             (_, false) if header.is_fallback && uses_pin(self.request) => Some(&[Owner]),
             (false, _) if header.is_relayed || header.is_fallback => Some(&[LocalReplica]),
+            _ if self.get_server_list().is_some_and(|list| list.is_cold()) => {
+                Some(&[ListedServer, LocalReplica, Owner, Successor])
+            }
             _ => Some(&[LocalReplica, Owner, Successor]),
         }
     }

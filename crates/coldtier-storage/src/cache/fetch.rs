@@ -265,6 +265,7 @@ impl CachedObject {
             is_object_reused: self.is_reused(),
         });
         let mut pending = self.object.pending_reads.lock();
+        pending.record_round(self.tiers.storage.get_runtime().now());
         let grid = UnitGrid::select(
             &self.object,
             &mut pending,

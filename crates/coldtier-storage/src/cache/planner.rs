@@ -11,9 +11,9 @@
 //! need. That falls to 40 KB until the query's bytes and the link's backlog are within 4 MB, so only the
 //! queries that would set the tail latency pay for it in requests. See `journal/request-price.md`.
 //!
-//! At about 300 queries a second, a cold segment of up to 345 MB is cheaper to read whole. Its
-//! queries then read and share aligned units of 1.35 MB, and any part of its load that is in
-//! flight. Otherwise a query waits for a load only under throttling.
+//! At about 300 queries a second, or 120 while it is loading, a cold segment of up to 345 MB is cheaper
+//! to read whole. Its queries then read and share aligned units of 1.35 MB, and any part of its load
+//! that is in flight. Otherwise a query waits for a load only under throttling.
 //!
 //! A slow link or store never raises the bytes of a query. It lengthens the queue of a segment's
 //! GETs, but while bodies are slow, that selects units only within the ranges that stay cached.
@@ -246,7 +246,9 @@ impl UnitGrid {
         let is_popular = match is_request_limited {
             // The pending GETs are of one round, and as many follow.
             true => is_retained || 2 * pending_count >= unit_count,
-            false if is_retained => has_unit_reads || pending_count >= UNIT_COUNT_MAX,
+            false if is_retained => {
+                has_unit_reads || pending.has_frequent_rounds() || pending_count >= UNIT_COUNT_MAX
+            }
             false => !has_slow_bodies && pending_count >= UNIT_COUNT_MAX,
         };
         (object_length <= FOREGROUND_READ_LENGTH || (is_popular && unit_count <= UNIT_COUNT_MAX))

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
+use std::time::Duration;
 
-use coldtier_runtime::TaskClass;
+use coldtier_runtime::{Instant, TaskClass};
 use futures::future::{FutureExt, RemoteHandle, Shared, WeakShared, try_join_all};
 
 use super::CachedObject;
@@ -15,6 +16,10 @@ use crate::object::ranges::overlaps_any;
 use crate::object::read::read_extents;
 use crate::object::stripes::Extent;
 use crate::{RequestContext, StorageError};
+
+/// This many rounds within the interval are 120 queries a second, or 200 MB/s at 50,000 rows.
+const FREQUENT_ROUND_COUNT_MIN: u32 = 24;
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
 type ReadHandle = RemoteHandle<Result<Vec<Block>, StorageError>>;
 /// A GET in a task of its own, which is cancelled when its last waiter is.
@@ -49,11 +54,28 @@ struct PendingRead {
 
 /// The GETs of one object that have a waiter.
 #[derive(Default)]
-pub(super) struct PendingReads(Vec<PendingRead>);
+pub(super) struct PendingReads {
+    reads: Vec<PendingRead>,
+    /// The rounds that have missed the cache in the interval that ends at `interval_end`.
+    round_count: u32,
+    interval_end: Instant,
+}
 
 impl PendingReads {
+    pub(super) fn record_round(&mut self, now: Instant) {
+        if now >= self.interval_end {
+            (self.round_count, self.interval_end) = (0, now + ROUND_INTERVAL);
+        }
+        self.round_count += 1;
+    }
+
+    /// Returns whether the ranges of the object's queries would fill a link.
+    pub(super) fn has_frequent_rounds(&self) -> bool {
+        self.round_count >= FREQUENT_ROUND_COUNT_MIN
+    }
+
     pub(super) fn register_read(&mut self, ranges: ReadRanges, kind: ReadKind, read: &SharedRead) {
-        self.0.extend(read.downgrade().map(|read| PendingRead { ranges, kind, read }));
+        self.reads.extend(read.downgrade().map(|read| PendingRead { ranges, kind, read }));
     }
 
     /// Returns the parts of the sorted and disjoint `ranges` that no read of one of `kinds`
@@ -64,7 +86,7 @@ impl PendingReads {
         kinds: impl RangeBounds<ReadKind>,
     ) -> (Vec<Range<u64>>, Vec<SharedRead>) {
         let mut reads = ExtentMap::default();
-        for (index, pending) in self.0.iter().enumerate() {
+        for (index, pending) in self.reads.iter().enumerate() {
             if kinds.contains(&pending.kind)
                 && pending.ranges.iter().any(|range| overlaps_any(ranges, range))
                 && let Some(read) = pending.read.upgrade()
@@ -83,13 +105,13 @@ impl PendingReads {
 
     pub(super) fn count_reads(&mut self, kinds: impl RangeBounds<ReadKind>) -> usize {
         self.remove_finished();
-        self.0.iter().filter(|pending| kinds.contains(&pending.kind)).count()
+        self.reads.iter().filter(|pending| kinds.contains(&pending.kind)).count()
     }
 
     pub(super) fn remove_finished(&mut self) {
-        self.0.retain(|pending| pending.read.upgrade().is_some());
-        if self.0.is_empty() {
-            self.0.shrink_to_fit();
+        self.reads.retain(|pending| pending.read.upgrade().is_some());
+        if self.reads.is_empty() {
+            self.reads.shrink_to_fit();
         }
     }
 }

@@ -39,6 +39,19 @@ async fn queries_of_a_popular_object_share_their_requests() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn frequent_queries_of_a_loading_object_share_their_requests_at_once() {
+    let fixture = Fixture::new(LENGTH).await;
+    fixture.client.start_foreground_traffic().await;
+    let object = fixture.open_uncached();
+    object.prefetch(&[0..LENGTH]);
+    send_queries(&fixture, &object, 300).await;
+    let requests = fixture.store.take_requests();
+    let request_count = requests.iter().filter(|read| read.key.ends_with("object")).count();
+    // The object has 75 units. Ranges until the load's end would take 1,500 GETs.
+    assert!(request_count <= 300, "{request_count} GETs");
+}
+
+#[tokio::test(start_paused = true)]
 async fn queries_read_their_own_ranges_while_a_load_is_stalled() {
     let fixture = Fixture::new(LENGTH).await;
     fixture.store.set_script(|request| match request.class {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::extract::Request;
 use axum::middleware::Next;
+use coldtier_server::NodeConfig;
 use coldtier_storage::keys::compute_slot;
 use futures::future::join_all;
 use serde_json::json;
@@ -162,7 +163,7 @@ async fn small_commit_does_not_wait_for_replicas_that_reload_after_a_cache_loss(
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_two_replicas_reload_after_a_cache_loss_until_the_load_requires_more() {
+async fn all_replicas_reload_after_a_cache_loss() {
     let (cluster, clients) = start_cluster().await;
     make_hot(&clients).await;
     cluster.run_for(Duration::from_secs(3)).await;
@@ -170,9 +171,41 @@ async fn only_two_replicas_reload_after_a_cache_loss_until_the_load_requires_mor
         cluster.get_node(index).get_engine().drop_caches().await;
     }
     cluster.run_for(Duration::from_secs(3)).await;
-    assert_eq!(count_replicas(&cluster, &clients).await, 2);
-    make_hot(&clients).await;
     assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn further_replicas_take_queries_during_a_long_load_after_a_cache_loss() {
+    const LARGE_NODE_COUNT: usize = 16;
+    let configure_node = |config: &mut NodeConfig| config.engine.awaited_load_bytes_max = 1 << 20;
+    let cluster = TestCluster::start_configured(LARGE_NODE_COUNT, configure_node).await;
+    let namespace = cluster.find_namespace(0);
+    let create_client = |index| cluster.create_client(index, &namespace);
+    let clients = Vec::from_iter((0..LARGE_NODE_COUNT).map(create_client));
+    clients[0].write_value(0).await.unwrap();
+    write_large_object(&clients[0]).await;
+    let list_read_counts =
+        || join_all((1..LARGE_NODE_COUNT).map(|index| cluster.get_counter(index, "replica_reads")));
+    let count_servers =
+        async || list_read_counts().await.iter().filter(|&&count| count > 0).count();
+    make_hot(&clients).await;
+    let warm_count = count_servers().await;
+
+    for index in 0..LARGE_NODE_COUNT {
+        cluster.get_node(index).get_engine().drop_caches().await;
+    }
+    clients[0].send_query(json!({"aggregate_by": {"count": ["Count"]}})).await.unwrap();
+    let fault = StorageFault::DelayData(Duration::from_secs(5));
+    cluster.set_storage_fault(0..LARGE_NODE_COUNT, Some(fault));
+    sleep(Duration::from_millis(400)).await;
+    // No load can end meanwhile. The entry node has the list from before the loss.
+    let reads = join_all((0..200).map(|_| clients[LARGE_NODE_COUNT - 1].read_value()));
+    let (values, cold_count) = tokio::join!(reads, async {
+        sleep(Duration::from_secs(1)).await;
+        count_servers().await
+    });
+    assert!(values.iter().all(|value| *value == Ok(0)), "{values:?}");
+    assert!(cold_count >= warm_count + 2, "{cold_count} replicas after {warm_count}");
 }
 
 #[tokio::test(start_paused = true)]
