@@ -70,7 +70,7 @@ pub use cluster::builders::{
 };
 pub use cluster::ownership::{CommitPermit, Ownership, WriteGuard};
 pub use cluster::peers::{CheckpointReply, CheckpointRequest, ReplicaClient, RetentionClient};
-pub use cluster::units::UnitClient;
+pub use cluster::units::{Delegation, UnitClient};
 pub use cluster::{ClusterFormat, ClusterServices};
 pub use config::{BackupStore, EngineConfig};
 pub use engine::Engine;
@@ -92,6 +92,7 @@ pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use retention::audit::skip_audit_of_new_store;
 pub use types::*;
+pub use unit::cold_search::ColdSearch;
 pub use unit::scan::ScanPart;
 pub use unit::{ScatteredHead, Unit, UnitObject, UnitReference, UnitSet, UnknownUnit};
 pub use write::delegation::DelegatedWrite;

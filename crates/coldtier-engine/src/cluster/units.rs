@@ -7,8 +7,17 @@ use coldtier_index::query::{BoundRequest, QueryResponse};
 use coldtier_runtime::Instant;
 
 use crate::{
-    ClusterFormat, EngineConfig, ReadMode, ReadStatistics, Result, ScatteredHead, UnitObject,
+    ClusterFormat, ColdSearch, EngineConfig, ReadMode, ReadStatistics, Result, ScatteredHead,
+    UnitObject,
 };
+
+/// The result of [`UnitClient::delegate_query`].
+pub enum Delegation {
+    /// Another node has answered.
+    Answered(QueryResponse),
+    /// The caller runs the query, and holds this guard meanwhile.
+    Local(Box<dyn Send + Sync>),
+}
 
 /// Chooses the workers of units, and sends them tasks.
 #[async_trait]
@@ -23,6 +32,17 @@ pub trait UnitClient: Send + Sync {
         deadline: Instant,
         statistics: &mut ReadStatistics,
     ) -> Result<QueryResponse>;
+
+    /// Runs `request`, which makes `search`, on all segments of `head` on another node, if the link of
+    /// this one already carries such searches. It adds what that node has read to `statistics`.
+    async fn delegate_query(
+        &self,
+        head: ScatteredHead,
+        request: BoundRequest,
+        search: ColdSearch,
+        deadline: Instant,
+        statistics: &mut ReadStatistics,
+    ) -> Delegation;
 
     /// Makes the workers of `head` start loading its units.
     async fn prefetch_units(&self, head: ScatteredHead);

@@ -2,6 +2,7 @@
 
 mod audit;
 pub(crate) mod cost;
+mod delegation;
 mod explain;
 pub(crate) mod held_snapshot;
 mod hidden_rows;
@@ -38,8 +39,8 @@ use crate::snapshot::HeadCache;
 use crate::snapshot::segment_reader::SegmentReader;
 use crate::snapshot::visibility::VisibleHead;
 use crate::{
-    ClusterFormat, Consistency, EngineConfig, EngineError, NamespaceName, Ownership, QueryOutcome,
-    ReadMode, ReadStatistics, Result, ScatteredHead,
+    ClusterFormat, Consistency, Delegation, EngineConfig, EngineError, NamespaceName, Ownership,
+    QueryOutcome, ReadMode, ReadStatistics, Result, ScatteredHead,
 };
 
 /// One execution of a query on one head.
@@ -276,6 +277,18 @@ impl QueryService {
         if mode == ReadMode::Foreground {
             let is_owner = self.ownership.get_confirmed_period(name.compute_slot()).is_some();
             self.segment_reader.record_segment_use(&contents.segments, &executor, is_owner);
+        }
+        let mut _link_guard = None;
+        if mode == ReadMode::Foreground
+            && let Some(search) = self.find_cold_search(name, contents, request)
+        {
+            let query = (request, &hidden_rows);
+            let delegation =
+                self.delegate_query((name, stored), query, search, context.deadline, statistics);
+            match Box::pin(delegation).await? {
+                Some(Delegation::Answered(response)) => return Ok(response),
+                guard => _link_guard = guard,
+            }
         }
         let mut visible_snapshot = None;
         if let Some(hidden) = &hidden_rows {

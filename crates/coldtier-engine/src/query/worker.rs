@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use coldtier_index::plan::Plan;
 use coldtier_index::query::{BoundRequest, Task, TaskOutput, UnitSession};
-use coldtier_runtime::{BlockingClass, ExpiringMap, Ticket};
+use coldtier_runtime::{BlockingClass, ExpiringMap, Overloaded, Ticket};
 use coldtier_storage::{BlockCache, LoadPolicy, RequestContext};
 
 use super::cost::is_expensive;
@@ -132,6 +132,9 @@ impl UnitWorker {
         UnitTask { unit, part, query_id, request, request_bytes, task, mode, role }: UnitTask,
         context: &RequestContext,
     ) -> (Result<TaskOutput>, u64) {
+        if matches!(task, Task::Query) && self.is_link_busy() {
+            return (Err(Overloaded::WORKER.into()), 0);
+        }
         let segment_id = unit.segments.first().map_or(0, |segment| segment.id);
         let key = task.get_session_index().map(|index| (query_id, segment_id, part, index));
         let session = key.and_then(|key| self.sessions.remove_value(&key));
@@ -145,6 +148,7 @@ impl UnitWorker {
         let mut executor = self.segment_reader.create_unit_executor(&unit, context, pool);
         if request.has_approximate_search() {
             executor = executor.with_directory_prefetch();
+            executor.early_ranges = unit.list_early_ranges(request.get_request());
         }
         executor.set_mode(mode);
         executor.is_cache_only |= role == WorkerRole::OptionalHelper;
@@ -202,6 +206,11 @@ impl UnitWorker {
             cached.record_use(&ranges, policy);
         }
         (cached.count_missing_bytes(&ranges), cached.is_prefetching())
+    }
+
+    /// Reports whether many namespaces wait for this node's reads, as after the loss of all caches.
+    pub fn is_link_busy(&self) -> bool {
+        self.block_cache.is_busy()
     }
 
     /// Lets other objects take the space of `object`, which a commit has replaced.

@@ -1,12 +1,15 @@
 //! Runs read plans: the only code that fetches segment bytes, and so the one that counts rounds.
 
+use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
 use coldtier_index::model::IndexError;
 use coldtier_index::plan::{
-    CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round, SegmentCache, SegmentName,
+    BlockSelection, CancellationGuard, Plan, Progress, RETAINED_BYTES_MAX, Reader, Round,
+    SegmentCache, SegmentName, Selections,
 };
 use coldtier_index::segment::{RootLocation, Segment};
 use coldtier_runtime::{BlockingClass, Instant, Runtime, Ticket};
@@ -54,6 +57,8 @@ pub(crate) struct Executor {
     pub(crate) read_window: Option<ReadWindow>,
     /// Reads the vector directories of a segment in the round of its root.
     prefetches_directories: bool,
+    /// Further ranges that the round of the roots reads into the cache.
+    pub(crate) early_ranges: Round,
     /// The rounds that waited for object storage.
     pub(crate) round_trip_count: u64,
 }
@@ -74,6 +79,7 @@ impl Executor {
             is_cache_only: false,
             read_window: None,
             prefetches_directories: false,
+            early_ranges: Round::new(),
             round_trip_count: 0,
         }
     }
@@ -174,6 +180,10 @@ impl Executor {
 
     /// Reads the roots that are not in the head, in one round.
     async fn load_roots(&mut self) -> Result<()> {
+        if !self.early_ranges.is_empty() {
+            let reservation = self.reserve_memory(count_round_bytes(&self.early_ranges));
+            self.wait_for_reservation(reservation).await?;
+        }
         let start = self.start_round();
         let loads = self.objects.1.iter().map(|(name, segment)| self.load_root(*name, segment));
         try_join_all(Vec::from_iter(loads)).await?;
@@ -210,6 +220,7 @@ impl Executor {
             if self.prefetches_directories {
                 ranges.extend_from_slice(directories);
             }
+            ranges.extend(self.early_ranges.get(&name).into_iter().flatten().cloned());
             let object = &self.objects.0[&name];
             if self.is_cache_only && object.count_missing_bytes(&ranges) > 0 {
                 return Err(EngineError::NotCached);
@@ -346,6 +357,31 @@ impl Executor {
         }
     }
 
+    /// Supplies the rows of `selections` that the disk has, and removes their blocks from `round`.
+    async fn extract_rows<T: Send + 'static>(
+        &self,
+        selections: Selections,
+        round: &mut Round,
+        mut plan: Plan<'static, T>,
+    ) -> Plan<'static, T> {
+        for (name, selections) in selections {
+            let ranges = Vec::from_iter(selections.iter().map(|s| s.range.clone()));
+            let selections = Arc::<[BlockSelection]>::from(selections);
+            let shared = selections.clone();
+            let compact = move |index: usize, block: &[u8]| shared[index].compact_block(block);
+            let blocks = self.objects.0[&name].extract_from_disk(&ranges, compact, &self.context);
+            let mut supplied_ranges = BTreeSet::new();
+            for (index, bytes) in blocks.await {
+                supplied_ranges.insert((ranges[index].start, ranges[index].end));
+                plan.supply_compacted_block(name, &selections[index], bytes);
+            }
+            if let Some(ranges) = round.get_mut(&name) {
+                ranges.retain(|range| !supplied_ranges.contains(&(range.start, range.end)));
+            }
+        }
+        plan
+    }
+
     /// Supplies `round` to `plan`, whose deferred computations run meanwhile.
     async fn fetch_round<T: Send + 'static>(
         &mut self,
@@ -353,6 +389,10 @@ impl Executor {
         mut plan: Plan<'static, T>,
     ) -> Result<Plan<'static, T>> {
         let start = self.start_round();
+        let (selections, mut round) = (plan.take_selections(), Cow::Borrowed(round));
+        if !selections.is_empty() {
+            plan = Box::pin(self.extract_rows(selections, round.to_mut(), plan)).await;
+        }
         let fetches = round
             .iter()
             .map(|(name, ranges)| self.objects.0[name].fetch_ranges(ranges, &self.context));

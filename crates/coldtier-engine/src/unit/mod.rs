@@ -4,13 +4,16 @@
 //! with every few writes, so they form one unit that stays on the coordinator. Units derive from the
 //! head alone, so a result does not depend on the cluster's size or on the node that ran a task.
 
+pub(crate) mod cold_search;
 mod reference;
 pub(crate) mod scan;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
-use coldtier_index::model::Schema;
+use coldtier_index::model::{QueryRequest, Schema};
+use coldtier_index::plan::Round;
+use coldtier_index::query::list_early_ranges;
 use coldtier_index::segment::SegmentId;
 use coldtier_index::segment::Snapshot;
 
@@ -30,11 +33,16 @@ const ROW_BYTES_MAX: u64 = 4 << 10;
 #[derive(Clone, Copy)]
 pub(crate) struct UnitRule {
     unit_size_min: u64,
+    /// A search of fewer uncached codes gains nothing from the link of another node.
+    cold_code_bytes_min: u64,
 }
 
 impl UnitRule {
     pub(crate) fn new(config: &EngineConfig) -> Self {
-        Self { unit_size_min: config.scattered_row_count_min / UNIT_SIZE_DIVISOR }
+        Self {
+            unit_size_min: config.scattered_row_count_min / UNIT_SIZE_DIVISOR,
+            cold_code_bytes_min: config.scan_part_bytes,
+        }
     }
 
     /// Returns `None` if a namespace with `segments` is too small to be scattered.
@@ -129,6 +137,16 @@ impl Unit {
             deletion_digest,
             ..Self::new(name, schema, vec![segment])
         }
+    }
+
+    /// Returns the ranges that `request` reads beside the roots that are not loaded.
+    pub(crate) fn list_early_ranges(&self, request: &QueryRequest) -> Round {
+        let stubs = self.segments.iter().filter(|segment| !segment.live.segment.is_root_loaded());
+        let list_ranges = |segment: &HeadSegment| {
+            let ranges = list_early_ranges(&self.snapshot.schema, &segment.live.segment, request);
+            segment.get_name().filter(|_| !ranges.is_empty()).map(|name| (name, ranges))
+        };
+        stubs.filter_map(list_ranges).collect()
     }
 
     /// Returns the name of the namespace.

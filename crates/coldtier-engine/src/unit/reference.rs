@@ -73,6 +73,8 @@ impl std::fmt::Debug for Description {
 enum SegmentDescription {
     Deletions(bytes::Bytes),
     Whole(SegmentDescriptor),
+    /// All segments of a snapshot, for one task. Since format version 5.
+    Snapshot(Vec<SegmentDescriptor>),
 }
 
 /// What a worker lacks to open a unit.
@@ -126,6 +128,24 @@ impl Unit {
             description,
         }
     }
+
+    /// Returns a reference that describes all segments of this unit. Its receiver keeps nothing of it.
+    pub fn describe_segments(&self) -> UnitReference {
+        let descriptors = self.segments.iter().map(|s| s.create_descriptor(&self.name));
+        let schema = &self.snapshot.schema;
+        let description = Description {
+            schema: schema.clone(),
+            inference: schema.inference.clone(),
+            segment: SegmentDescription::Snapshot(descriptors.collect()),
+        };
+        UnitReference {
+            name: self.name.clone(),
+            segment_id: 0,
+            digest: 0,
+            predecessor: None,
+            description: Some(Box::new(description)),
+        }
+    }
 }
 
 /// The units that coordinators have described to this node. The newest version comes first.
@@ -171,6 +191,9 @@ impl KnownUnits {
             let message = format!("segment {segment_id:x} of a task does not match its digest");
             return Err(IndexError::Corrupt(message).into());
         }
+        if unit.object.is_none() {
+            return Ok(Ok(Arc::new(unit)));
+        }
         let (size, unit) = (estimate_memory(&unit.segments[0]), Arc::new(unit));
         Ok(Ok(self.0.visit_or_insert(&key, size, VecDeque::new, |versions| {
             // A concurrent task may have opened the same unit.
@@ -194,7 +217,12 @@ fn open_description(
     Description { schema, inference, segment }: Description,
     versions: &VecDeque<Arc<Unit>>,
 ) -> Result<Option<Unit>> {
+    let schema = Arc::new(Schema { inference, ..Arc::unwrap_or_clone(schema) });
     let segment = match segment {
+        SegmentDescription::Snapshot(descriptors) => {
+            let segments = descriptors.into_iter().map(|descriptor| descriptor.open_segment(name));
+            return Ok(Some(Unit::new(name, &schema, segments.collect::<Result<_, _>>()?)));
+        }
         SegmentDescription::Whole(descriptor) => descriptor.open_segment(name)?,
         SegmentDescription::Deletions(encoded) => {
             let deleted =
@@ -210,7 +238,6 @@ fn open_description(
             segment
         }
     };
-    let schema = Arc::new(Schema { inference, ..Arc::unwrap_or_clone(schema) });
     Ok(Some(Unit::from_segment(
         name,
         (&schema, compute_schema_digest(&schema)),

@@ -25,13 +25,17 @@ pub struct ScanPart {
     pub count: u32,
 }
 
-/// Reports whether `request` may be divided. Each part would repeat an approximate search.
+/// Reports whether `request` may be divided. Each part repeats the planning of an approximate search,
+/// which only the scan of a regular expression is worth.
 pub(crate) fn is_divisible(request: &QueryRequest) -> bool {
     let mut has_scan = false;
     for query in &request.queries {
         let filter = match query {
             Query::Rows(query) if matches!(query.ranking, Ranking::ApproximateNearest(_)) => {
-                return false;
+                if !query.filter.as_ref().is_some_and(has_regex) {
+                    return false;
+                }
+                &query.filter
             }
             Query::Rows(query) => &query.filter,
             Query::Aggregate(query) => &query.filter,
@@ -43,12 +47,20 @@ pub(crate) fn is_divisible(request: &QueryRequest) -> bool {
 
 fn may_scan(filter: &Filter) -> bool {
     use Predicate::{ContainsTokenSequence, Glob, Regex};
+    has_predicate(filter, |p| matches!(p, Regex(_) | Glob { .. } | ContainsTokenSequence(_)))
+}
+
+fn has_regex(filter: &Filter) -> bool {
+    has_predicate(filter, |predicate| matches!(predicate, Predicate::Regex(_)))
+}
+
+fn has_predicate(filter: &Filter, is_match: fn(&Predicate) -> bool) -> bool {
     match filter {
-        Filter::And(filters) | Filter::Or(filters) => filters.iter().any(may_scan),
-        Filter::Not(filter) => may_scan(filter),
-        Filter::Attribute(_, predicate) => {
-            matches!(predicate, Regex(_) | Glob { .. } | ContainsTokenSequence(_))
+        Filter::And(filters) | Filter::Or(filters) => {
+            filters.iter().any(|filter| has_predicate(filter, is_match))
         }
+        Filter::Not(filter) => has_predicate(filter, is_match),
+        Filter::Attribute(_, predicate) => is_match(predicate),
     }
 }
 

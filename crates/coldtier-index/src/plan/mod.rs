@@ -6,12 +6,14 @@
 //! A branch with time to spare defers its computation to [`Plan::run_deferred`], beside the round.
 //! A plan that turns out to need much time or memory pauses, so that its driver can provide them.
 
+mod block_selection;
 mod name;
 mod reader;
 mod scheduler;
 #[cfg(test)]
 mod tests;
 
+pub use block_selection::{BlockSelection, Selections};
 pub use futures::future::try_join_all;
 pub use name::{DataLocation, SegmentName};
 pub use reader::{

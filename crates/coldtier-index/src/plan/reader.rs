@@ -10,6 +10,7 @@ use std::task::{Poll, Waker};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::block_selection::{BlockSelection, Selections};
 use super::name::{DataLocation, SegmentName};
 use crate::model::{IndexError, PatternPermit, Result};
 
@@ -127,6 +128,9 @@ pub(super) struct ReaderState {
     /// The starts of the ranges of [`SegmentReader::request_range`], which no branch holds.
     requested_starts: BTreeSet<(SegmentName, u64)>,
     pub(super) next_round: Round,
+    pub(super) next_selections: Selections,
+    /// The results of the latest round's selections, by their segment, start and rows.
+    pub(super) compacted_blocks: BTreeMap<(SegmentName, u64, u32), Bytes>,
     /// The bytes of the large reads in `next_round`.
     pub(super) next_round_bytes: u64,
     pub(super) small_reads: SmallReads,
@@ -440,6 +444,41 @@ impl SegmentReader<'_> {
         self.reader.charge_work(byte_count / READ_BYTES_PER_NANOSECOND).await;
         self.check_cancellation()?;
         Ok(results.into_iter().flatten().collect())
+    }
+
+    /// Like [`Self::read_ranges`], for the blocks of `selections`. Their other rows may be empty.
+    pub(crate) async fn read_selections(
+        &self,
+        selections: &[BlockSelection],
+    ) -> Result<Vec<Bytes>> {
+        let ranges = Vec::from_iter(selections.iter().map(|selection| selection.range.clone()));
+        let mut results = self.get_cached_ranges(&ranges);
+        let list_missing = |results: &[Option<Bytes>]| {
+            let missing = selections.iter().zip(results).filter(|(_, result)| result.is_none());
+            Vec::from_iter(missing.map(|(selection, _)| selection.clone()))
+        };
+        let list_ranges = |some: &[BlockSelection]| some.iter().map(|s| s.range.clone()).collect();
+        let missing = list_missing(&results);
+        if let DataLocation::Object(name) = *self.location
+            && !missing.is_empty()
+            && let (round_index, true) = self.add_to_round(name, list_ranges(&missing))
+        {
+            self.reader.state.lock().next_selections.entry(name).or_default().extend(missing);
+            self.reader.wait_until(|state| state.supplied_round_count > round_index).await;
+            let compacted_blocks = &mut self.reader.state.lock().compacted_blocks;
+            for (selection, result) in selections.iter().zip(&mut results) {
+                let key = (name, selection.range.start, selection.row_bits);
+                *result = result.take().or_else(|| compacted_blocks.remove(&key));
+            }
+        }
+        let byte_count: usize = results.iter().flatten().map(Bytes::len).sum();
+        self.reader.charge_work(byte_count / READ_BYTES_PER_NANOSECOND).await;
+        let ranges: Vec<_> = list_ranges(&list_missing(&results));
+        let mut whole_blocks = self.read_ranges(&ranges).await?.into_iter();
+        Ok(results
+            .into_iter()
+            .filter_map(|result| result.or_else(|| whole_blocks.next()))
+            .collect())
     }
 
     /// Like [`Self::read_ranges`], for bytes that determine a further read of the caller.

@@ -9,6 +9,7 @@ use std::task::{Context, Wake, Waker};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 
+use super::block_selection::{BlockSelection, Selections};
 use super::name::SegmentName;
 use super::reader::{CancellationGuard, RETAINED_BYTES_MAX, Reader, Round, SegmentCache};
 
@@ -39,6 +40,8 @@ pub struct Plan<'a, T> {
     wake_flag: Arc<WakeFlag>,
     /// Whether [`Self::advance_to_round`] last returned [`Progress::Paused`].
     is_resuming: bool,
+    /// Those of the round that it last returned.
+    selections: Selections,
 }
 
 impl<'a, T> Plan<'a, T> {
@@ -49,14 +52,26 @@ impl<'a, T> Plan<'a, T> {
     ) -> Self {
         let reader = Reader::new(cache);
         let future = maybe_done(create_future(reader.clone()).boxed());
-        Self { reader, future, wake_flag: Arc::default(), is_resuming: false }
+        Self {
+            reader,
+            future,
+            wake_flag: Arc::default(),
+            is_resuming: false,
+            selections: Selections::new(),
+        }
     }
 
     /// Creates a plan that keeps the supplied bytes of `reader`, whose previous plan has completed.
     pub fn resume(reader: Reader, future: impl Future<Output = T> + Send + 'a) -> Self {
         reader.prepare_next_plan();
         let future = maybe_done(future.boxed());
-        Self { reader, future, wake_flag: Arc::default(), is_resuming: false }
+        Self {
+            reader,
+            future,
+            wake_flag: Arc::default(),
+            is_resuming: false,
+            selections: Selections::new(),
+        }
     }
 
     /// Returns the guard that the task which waits for this plan holds.
@@ -104,6 +119,8 @@ impl<'a, T> Plan<'a, T> {
             ranges.sort_unstable_by_key(|range| (range.start, range.end));
             ranges.dedup();
         }
+        state.compacted_blocks.clear();
+        self.selections = std::mem::take(&mut state.next_selections);
         Progress::NeedsRound(std::mem::take(&mut state.next_round))
     }
 
@@ -133,6 +150,23 @@ impl<'a, T> Plan<'a, T> {
         let mut state = self.reader.state.lock();
         state.supplied_bytes += bytes.len();
         state.supplied.entry(name).or_default().insert(start, bytes);
+    }
+
+    /// Returns the ranges of the current round of which the plan needs only some rows.
+    pub fn take_selections(&mut self) -> Selections {
+        std::mem::take(&mut self.selections)
+    }
+
+    /// Provides the result of [`BlockSelection::compact_block`] instead of the range of `selection`. A
+    /// branch that needs the whole block then takes a further round.
+    pub fn supply_compacted_block(
+        &mut self,
+        name: SegmentName,
+        selection: &BlockSelection,
+        bytes: Bytes,
+    ) {
+        let key = (name, selection.range.start, selection.row_bits);
+        self.reader.state.lock().compacted_blocks.insert(key, bytes);
     }
 
     /// Runs the plan with a synchronous `read_range`. Returns the output and the rounds it needed.

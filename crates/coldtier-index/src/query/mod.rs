@@ -51,7 +51,7 @@ pub use self::compatibility::MergedAttributes;
 use self::context::Context;
 pub use self::fetch::FetchedRows;
 use self::filter::CompiledFilter;
-pub use self::filter::estimate_scan_size;
+pub use self::filter::{estimate_scan_size, list_early_ranges};
 use self::memory::RequestMemory;
 use self::merge::{Coordinator, Schedule};
 pub use self::packed_values::{PackedArray, PackedValues};
@@ -81,7 +81,14 @@ pub async fn execute_query(
     let check_cancellation = || reader.check_cancellation();
     let bind =
         |permit: &_| BoundRequest::bind(&snapshot.schema, request, permit, check_cancellation);
-    let bound = &reader.run_parser(bind).await?;
+    execute_bound_query(snapshot, reader, &reader.run_parser(bind).await?).await
+}
+
+async fn execute_bound_query(
+    snapshot: &Snapshot,
+    reader: &Reader,
+    bound: &BoundRequest,
+) -> Result<QueryResponse> {
     let request = &bound.request;
     {
         let memory = UnitMemory::default();

@@ -6,7 +6,7 @@ use super::packed_values::{PackedArray, PackedValues};
 use crate::model::{Fragment, Id, NamedValues};
 
 /// One result for each subquery, or a single one after fusion.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct QueryResponse {
     /// The results.
     pub results: Vec<QueryResult>,
@@ -15,7 +15,7 @@ pub struct QueryResponse {
 }
 
 /// The result of a subquery.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum QueryResult {
     /// Ranked rows.
     Rows(Vec<ResultRow>),

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fetch::FetchedRows;
 use super::rank::{PartialGroups, PartialRanking};
+use super::response::QueryResponse;
 use super::statistics::Statistics;
 use super::values::{KeyTuple, LongKeyForm};
 use super::vector_search::{SearchBounds, SearchReport, SearchStep};
@@ -76,6 +77,8 @@ pub enum Task {
     /// Reads `rows` with the attributes of some subqueries. Each has its index, and the statistics of
     /// all units for its computed attributes.
     Fetch { subqueries: Vec<(usize, Statistics)>, rows: Vec<RowAddress> },
+    /// Answers the whole request from a unit that has all segments. Since format version 5.
+    Query,
 }
 
 impl Task {
@@ -98,6 +101,7 @@ impl Task {
             Self::Search { bounds, .. } => {
                 !has_session || bounds.get_step() != Some(SearchStep::Estimates)
             }
+            Self::ReadStatistics { .. } => true,
             _ => self.starts_search(),
         }
     }
@@ -112,7 +116,7 @@ impl Task {
     pub fn starts_search(&self) -> bool {
         match self {
             Self::Search { bounds, .. } => bounds.get_step().is_none(),
-            _ => matches!(self, Self::Rank { .. } | Self::Aggregate { .. }),
+            _ => matches!(self, Self::Rank { .. } | Self::Aggregate { .. } | Self::Query),
         }
     }
 }
@@ -128,6 +132,7 @@ pub enum TaskOutput {
     Ids(Vec<Id>),
     Keys(Vec<KeyTuple>),
     Rows(FetchedRows),
+    Response(QueryResponse),
 }
 
 impl TaskOutput {

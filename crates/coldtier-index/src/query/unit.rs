@@ -88,6 +88,7 @@ pub(super) struct UnitMemory {
 pub(super) struct LocalUnit<'a> {
     pub(super) context: Context<'a>,
     result_context: Context<'a>,
+    bound: &'a BoundRequest,
     request: &'a QueryRequest,
     /// Whether other units may have rows of the result.
     is_partial: bool,
@@ -149,6 +150,11 @@ impl QueryUnit for LocalUnit<'_> {
                 async move { self.fetch_rows(subqueries, &rows).await.map(TaskOutput::Rows) }
                     .boxed()
             }
+            Task::Query => {
+                let Context { snapshot, reader, .. } = self.context;
+                let response = super::execute_bound_query(snapshot, reader, self.bound);
+                response.map(|response| response.map(TaskOutput::Response)).boxed()
+            }
         }
     }
 }
@@ -157,7 +163,7 @@ impl<'a> LocalUnit<'a> {
     pub(super) fn new(
         snapshot: &'a Snapshot,
         reader: &'a Reader,
-        BoundRequest { request, sizes, .. }: &'a BoundRequest,
+        bound @ BoundRequest { request, sizes, .. }: &'a BoundRequest,
         memory: &'a UnitMemory,
         is_partial: bool,
     ) -> Self {
@@ -168,7 +174,7 @@ impl<'a> LocalUnit<'a> {
         };
         let subqueries =
             sizes.iter().map(|&size| Subquery { size, ..Subquery::default() }).collect();
-        Self { context, result_context, request, is_partial, subqueries }
+        Self { context, result_context, bound, request, is_partial, subqueries }
     }
 
     async fn read_statistics(&self, query_index: usize, scope: ScoreScope) -> Result<Statistics> {

@@ -146,6 +146,17 @@ impl Segment {
         vec![rows_end..self.get_data_length(), 0..rows_end]
     }
 
+    /// Returns about the range of the codes of a vector column. It needs only the stub of a root.
+    pub fn estimate_code_range(
+        &self,
+        attribute_id: AttributeId,
+        dimension_count: usize,
+    ) -> Option<Range<u64>> {
+        let start = self.root.attributes.get(&attribute_id)?.vector.as_ref()?.start;
+        let length = u64::from(self.get_row_count()) * dimension_count as u64 / 8;
+        Some(start..self.get_data_length().min(start.saturating_add(length)))
+    }
+
     /// Returns the ranges of the id field, and of the value fields of `attribute_ids`.
     pub fn list_lookup_ranges(&self, attribute_ids: &BTreeSet<AttributeId>) -> Vec<Range<u64>> {
         let fields =

@@ -13,18 +13,23 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::Segment;
 use super::column::StoredArray;
 use super::compression::SymbolTable;
 use super::encoding::create_corruption_error;
+use super::field::FieldLayout;
 use super::root::Root;
 use super::row_block::{BlockOffsets, RowLayout};
 use super::term_block::BlockIndex;
 use super::token_pairs::CommonTokens;
-use crate::model::Result;
+use crate::model::{AttributeId, Result};
 use crate::vector::VectorIndex;
 
 /// No root has this format version.
 const STUB_TAG: u8 = 0x84;
+
+/// The term blocks of a value field seldom exceed this multiple of its column, unless its keys are unique.
+const BLOCKS_PER_COLUMN_BYTE: u64 = 2;
 
 /// The ranges of a segment's data that every vector query reads first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +94,25 @@ pub(crate) fn create_stub(mut root: Root, root_length: u64) -> Result<Bytes> {
         attribute.extensions.common_tokens = CommonTokens::default();
     }
     Ok(location.encode_stub(&root))
+}
+
+impl Segment {
+    /// Returns about the ranges of the term blocks and of the column of a value field, from the stub.
+    pub(crate) fn estimate_value_ranges(&self, id: AttributeId) -> Option<[Range<u64>; 2]> {
+        let column = self.root.attributes.get(&id)?.values.as_ref()?.column.get_byte_range();
+        let value_fields = self.root.attributes.values().filter_map(|a| a.values.as_ref());
+        let text_fields = self.root.attributes.values().filter_map(|a| Some(&a.text.as_ref()?.1));
+        let find_previous_end = |fields: &mut dyn Iterator<Item = &FieldLayout>| {
+            let ends = fields.map(|field| field.column.get_byte_range().end);
+            ends.filter(|&end| end <= column.start).max()
+        };
+        let previous_end = find_previous_end(&mut value_fields.chain([&self.root.ids]));
+        // The blocks of a text field follow its column, and the stub lacks their end.
+        let is_start_known = previous_end > find_previous_end(&mut { text_fields });
+        let estimate =
+            column.start.saturating_sub(BLOCKS_PER_COLUMN_BYTE * (column.end - column.start));
+        Some([previous_end.filter(|_| is_start_known).unwrap_or(estimate)..column.start, column])
+    }
 }
 
 fn clear_rows(rows: &mut RowLayout) {

@@ -44,11 +44,15 @@ use super::interpolated_array::InterpolatedArray;
 use super::prefetch::request_uncached_range;
 use super::row::Row;
 use crate::model::Result;
-use crate::plan::{DataLocation, Reader, SegmentReader};
+use crate::plan::{BlockSelection, DataLocation, Reader, SegmentReader};
 use crate::simd::prefetch_bytes;
 
 /// The most row bytes that a scan reads from a segment in one round.
 pub(crate) const SCAN_BATCH_SIZE: u64 = 32 << 20;
+
+/// A read of this many blocks, for at most one of this many of their rows, keeps only those rows.
+const SPARSE_BLOCK_COUNT_MIN: usize = 128;
+const SPARSE_ROW_SPACING_MIN: usize = 2;
 
 /// The start of a row has its id and the length of its first vector.
 const PREFETCHED_ROW_BYTES: usize = 128;
@@ -196,8 +200,17 @@ impl RowLayout {
         let get_block = |ordinal: u32| ordinal / self.rows_per_block;
         let runs: Vec<_> = ordinals.chunk_by(|&a, &b| get_block(a) == get_block(b)).collect();
         let blocks: Vec<_> = runs.iter().map(|run| get_block(run[0])).collect();
-        let contents =
-            data.read_ranges(&self.locate_blocks(data, section_start, &blocks).await?).await?;
+        let ranges = self.locate_blocks(data, section_start, &blocks).await?;
+        let is_sparse = runs.len() >= SPARSE_BLOCK_COUNT_MIN
+            && ordinals.len() * SPARSE_ROW_SPACING_MIN <= runs.len() * self.rows_per_block as usize
+            && self.rows_per_block <= BlockSelection::ROW_COUNT_MAX;
+        let contents = if is_sparse {
+            let select_rows = |(range, run): (_, &&[u32])| self.select_rows(range, run);
+            let selections = Vec::from_iter(ranges.into_iter().zip(&runs).map(select_rows));
+            Box::pin(data.read_selections(&selections)).await?
+        } else {
+            data.read_ranges(&ranges).await?
+        };
         contents.iter().for_each(|block| prefetch_bytes(&block[..1]));
         // Slicing updates a reference count atomically, which would serialize the cache misses on
         // the blocks' offsets if both were in one loop.
@@ -244,10 +257,20 @@ impl RowLayout {
         offsets.as_chunks().0.iter().map(check_range).collect()
     }
 
+    /// `ordinals` are in the block at `range`.
+    fn select_rows(&self, range: Range<u64>, ordinals: &[u32]) -> BlockSelection {
+        let row_bits = ordinals.iter().fold(0, |bits, o| bits | 1 << (o % self.rows_per_block));
+        BlockSelection { range, row_count: self.count_block_rows(ordinals[0]), row_bits }
+    }
+
+    /// Returns the number of rows in the block of `ordinal`.
+    fn count_block_rows(&self, ordinal: u32) -> u32 {
+        self.rows_per_block.min(self.row_count - (ordinal - ordinal % self.rows_per_block))
+    }
+
     fn locate_row(&self, block: &[u8], ordinal: u32) -> Result<Range<usize>> {
         let index = ordinal % self.rows_per_block;
-        let block_row_count = self.rows_per_block.min(self.row_count - (ordinal - index));
-        let rows_start = block_row_count as usize * size_of::<u32>();
+        let rows_start = self.count_block_rows(ordinal) as usize * size_of::<u32>();
         let start = if index == 0 { 0 } else { read_offset(block, index as usize - 1)? };
         let range = rows_start + start..rows_start + read_offset(block, index as usize)?;
         if block.get(range.clone()).is_none() {

@@ -13,6 +13,7 @@
 //! | [`long_tasks`] | when a worker runs the whole scan of a hard query |
 //! | [`query`] | what follows a late, refused or failed task |
 //! | [`scan`] | which further nodes help with a scan |
+//! | [`cold_searches`] | which further nodes take the vector searches of uncached codes |
 //! | [`drain`] | where the objects of a node go before it leaves |
 //!
 //! A worker's tasks count as another tenant than their namespace's own requests. So a namespace gets
@@ -20,10 +21,12 @@
 
 mod accounting;
 mod assignment;
+mod cold_searches;
 mod descriptions;
 mod drain;
 mod health;
 mod hedging;
+mod link_loads;
 mod long_tasks;
 mod placement;
 mod query;
@@ -37,7 +40,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use async_trait::async_trait;
 use coldtier_cluster::Cluster;
 use coldtier_engine::{
-    ReadMode, ReadStatistics, Result, ScatteredHead, UnitClient, UnitObject, UnitWorker,
+    ColdSearch, Delegation, ReadMode, ReadStatistics, Result, ScatteredHead, UnitClient,
+    UnitObject, UnitWorker,
 };
 use coldtier_index::query::{BoundRequest, QueryResponse};
 use coldtier_runtime::{Admission, Instant, Runtime};
@@ -46,6 +50,7 @@ pub(crate) use self::accounting::{ChainPosition, OutputMemory, TaskReads, get_un
 use self::descriptions::Descriptions;
 use self::health::WorkerHealth;
 use self::hedging::HedgeBudget;
+use self::link_loads::LinkLoads;
 use self::placement::{Placements, UnitRoute};
 use self::query::ScatteredQuery;
 pub(crate) use self::unit_group::UnitGroup;
@@ -76,6 +81,7 @@ pub(crate) struct Scatter {
     placements: Arc<Placements>,
     descriptions: Descriptions,
     hedge_budget: HedgeBudget,
+    link_loads: LinkLoads,
     pub(crate) metrics: Arc<ScatterMetrics>,
 }
 
@@ -101,6 +107,7 @@ impl Scatter {
             health,
             descriptions: Descriptions::new(runtime),
             hedge_budget: HedgeBudget::default(),
+            link_loads: LinkLoads::default(),
             metrics: metrics.clone(),
         })
     }
@@ -121,11 +128,24 @@ impl UnitClient for Scatter {
         deadline: Instant,
         statistics: &mut ReadStatistics,
     ) -> Result<QueryResponse> {
-        let routes = self.route_units(&head, mode).await;
+        let mut routes = self.route_units(&head, mode).await;
+        let _link_guards = (mode == ReadMode::Foreground)
+            .then(|| self.spread_cold_searches(&head, &request, &mut routes));
         let query = ScatteredQuery::new(self, request, mode, deadline);
         let result = query.execute_query(&routes).await;
         statistics.add_statistics(query.get_statistics());
         result
+    }
+
+    async fn delegate_query(
+        &self,
+        head: ScatteredHead,
+        request: BoundRequest,
+        search: ColdSearch,
+        deadline: Instant,
+        statistics: &mut ReadStatistics,
+    ) -> Delegation {
+        self.run_on_helper(&head, &request, search, deadline, statistics).await
     }
 
     async fn prefetch_units(&self, head: ScatteredHead) {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | is late, and answers no other task | another warm one. The first output counts |
 //! | answers no probe, or fails | the next candidate, and at last this node, whose error is the query's |
-//! | is overloaded | another warm one, or else a 429: a cold node would add to the load |
+//! | is overloaded | another warm one, or else a 429: a cold node would add to the load. A helper leaves its task to the holder |
 //! | refuses the request, or lacks an object | nothing, since every node would |
 
 use std::sync::Arc;
@@ -279,6 +279,9 @@ impl RoutedUnit<'_> {
                     }
                     self.set_worker_index(index);
                     return Ok((result?, round_count));
+                }
+                Attempt::Declined if index == 0 && candidates[0].role == WorkerRole::Helper => {
+                    next_index = find_untried(&|_| true);
                 }
                 Attempt::Declined => next_index = find_untried(&Candidate::is_warm),
                 Attempt::Failed(local_error) => {

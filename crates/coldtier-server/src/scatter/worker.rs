@@ -107,6 +107,10 @@ impl Worker {
         worker.ok_or(IndexError::Cancelled.into())
     }
 
+    pub(super) fn is_link_busy(&self) -> bool {
+        self.get_engine_worker().is_ok_and(|worker| worker.is_link_busy())
+    }
+
     /// Implements [`PeerMessage::DescribeUnit`](crate::rpc::PeerMessage).
     pub(crate) async fn open_unit(&self, unit: UnitReference) -> Result<()> {
         let engine_worker = self.get_engine_worker()?;

@@ -235,3 +235,20 @@ async fn failing_writes_do_not_repeat_the_load_of_an_object() {
     let loaded_bytes = cache.get_metrics().prefetch_bytes;
     assert!(loaded_bytes <= 100 * MIB, "{loaded_bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn extraction_reads_the_disk_only_if_memory_is_full_and_caches_nothing() {
+    let (fixture, directory) = (Fixture::new(LENGTH).await, tempfile::tempdir().unwrap());
+    assert_eq!(read_after_restart(&fixture, directory.path(), 64 * MIB, 1).await, 1);
+    let cache = fixture.client.create_cache(2 * MIB, Some((directory.path(), 64 * MIB)));
+    let object = fixture.open_object(&cache);
+    let context = fixture.client.create_context(coldtier_storage::RequestClass::Foreground);
+    // The first range spans two blocks of the cache, and the disk lacks a part of the last.
+    let ranges = [MIB + 9..MIB + 300_000, 2 * MIB - 99..2 * MIB, 2 * MIB - 99..2 * MIB + 1];
+    let copy_bytes = |_, bytes: &[u8]| Some(bytes.to_vec().into());
+    assert_eq!(object.extract_from_disk(&ranges, copy_bytes, &context).await, []);
+    cache.set_memory_limit(100_000);
+    let expected = [0, 1].map(|index| (index, fixture.slice_contents(&ranges[index])));
+    assert_eq!(object.extract_from_disk(&ranges, copy_bytes, &context).await, expected);
+    assert_eq!((context.counters.get_request_count(), cache.get_metrics().memory_bytes), (0, 0));
+}

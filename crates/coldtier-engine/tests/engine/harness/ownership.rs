@@ -110,6 +110,17 @@ impl UnitClient for TestOwnership {
         Err(OwnershipError::Unavailable("the test has no worker".into()).into())
     }
 
+    async fn delegate_query(
+        &self,
+        _: ScatteredHead,
+        _: BoundRequest,
+        _: coldtier_engine::ColdSearch,
+        _: Instant,
+        _: &mut ReadStatistics,
+    ) -> coldtier_engine::Delegation {
+        coldtier_engine::Delegation::Local(Box::new(()))
+    }
+
     async fn prefetch_units(&self, _: ScatteredHead) {}
 
     async fn stage_units(&self, _: ScatteredHead, _: Vec<UnitObject>) {}

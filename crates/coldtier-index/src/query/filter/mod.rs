@@ -2,6 +2,7 @@
 
 mod bounds;
 mod candidates;
+mod early_ranges;
 mod key_filter;
 mod omitted_words;
 mod pattern;
@@ -19,6 +20,7 @@ use futures::{FutureExt, TryStreamExt};
 
 use self::bounds::{Check, IndexResult};
 pub(super) use self::candidates::Candidates;
+pub use self::early_ranges::list_early_ranges;
 use self::pattern::Pattern;
 use self::prefix::PrefixCondition;
 pub(super) use self::prefix::read_prefix_rows;

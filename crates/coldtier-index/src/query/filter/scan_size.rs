@@ -21,7 +21,7 @@ pub fn estimate_scan_size(
     let estimate_query = |query: &Query| {
         let (filter, stops_early) = match query {
             Query::Rows(query) => {
-                (&query.filter, matches!(query.ranking, Ranking::Attributes(_) | Ranking::Score(_)))
+                (&query.filter, !matches!(query.ranking, Ranking::ExactNearest(_)))
             }
             Query::Aggregate(query) => (&query.filter, false),
         };

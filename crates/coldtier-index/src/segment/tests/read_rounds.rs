@@ -80,3 +80,66 @@ fn large_segment_reads_no_whole_column() {
     });
     assert_eq!(rounds.len(), 2);
 }
+
+#[test]
+fn stub_locates_all_that_the_filter_of_an_approximate_search_reads() {
+    let int_type = ValueType::Scalar(ScalarType::Int);
+    let text_type = ValueType::Scalar(ScalarType::String);
+    let schema = Arc::new(create_schema_with(&[
+        ("first", int_type),
+        ("text", text_type),
+        ("last", int_type),
+    ]));
+    let mut builder = SegmentBuilder::new(schema.clone(), FormatVersion::LATEST, None);
+    builder.limit_root_size(0);
+    let mut rng = StdRng::seed_from_u64(0);
+    for id in 0..60_000 {
+        let mut document = Document { id: Id::Uint(id), attributes: Vec::new() };
+        document.set_value(AttributeId(0), Value::Int(rng.random_range(0..12)));
+        document.set_value(AttributeId(1), generate_value(&mut rng, "text"));
+        document.set_value(AttributeId(2), Value::Int(rng.random_range(0..500)));
+        builder.add_document(&document).unwrap();
+    }
+    let mut data = Vec::new();
+    let root = builder.write_segment(&mut data).unwrap().root;
+    let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
+    for (name, comparison) in [("first", Comparison::Eq), ("last", Comparison::Gte)] {
+        let segment = Arc::new(Segment::open(root.clone(), location.clone()).unwrap());
+        let filter = Filter::Attribute(name.into(), Predicate::Compare(comparison, Value::Int(0)));
+        let query = RowQuery {
+            ranking: Ranking::ApproximateNearest(VectorQuery::new("vector".into(), Vec::new())),
+            filter: Some(filter.clone()),
+            limit: 10,
+            offset: 0,
+            limit_per_key: None,
+            projection: Projection::Include(Vec::new()),
+            computed_attributes: Vec::new(),
+        };
+        let request = QueryRequest { queries: vec![Query::Rows(query)], fusion: None };
+        let ranges = crate::query::list_early_ranges(&schema, &segment, &request);
+        let root_range = segment.get_root_location().unwrap().root.clone();
+        segment.load_root(&data[root_range.start as usize..root_range.end as usize]).unwrap();
+
+        let live = crate::segment::LiveSegment::new(
+            crate::segment::SegmentId(0),
+            segment.clone(),
+            Arc::default(),
+        );
+        let snapshot = crate::segment::Snapshot { schema: schema.clone(), segments: vec![live] };
+        let fixture = Fixture {
+            schema: schema.clone(),
+            segment,
+            data: data.clone().into(),
+            documents: Vec::new(),
+        };
+        let (_, rounds) = fixture.run_plan(|reader| async move {
+            crate::query::find_matches(&snapshot, &reader, &filter).await
+        });
+        let reads = Vec::from_iter(rounds.iter().flat_map(|round| round.values()).flatten());
+        let is_early = |read: &&std::ops::Range<u64>| {
+            ranges.iter().any(|range| range.start <= read.start && read.end <= range.end)
+        };
+        assert!(!reads.is_empty() && reads.iter().all(is_early), "{reads:?} in {ranges:?}");
+        assert!(ranges.iter().map(|range| range.end - range.start).sum::<u64>() < 240_000);
+    }
+}

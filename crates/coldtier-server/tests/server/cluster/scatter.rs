@@ -1,5 +1,7 @@
 //! One query runs on many nodes, and gives the answer of one node. All durations are virtual.
 
+mod cold_searches;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;

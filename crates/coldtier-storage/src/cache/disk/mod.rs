@@ -8,6 +8,7 @@
 //! restarts without that call starts with an empty cache. See `journal/cache-after-power-loss.md`.
 
 mod erasure;
+mod extraction;
 mod files;
 mod index;
 
@@ -297,17 +298,22 @@ impl DiskCache {
 
     fn read_batch(&self, reads: &[DiskRead]) -> Vec<Block> {
         let Some(files) = self.files.get() else { return Vec::new() };
-        // The device then serves the reads concurrently, although this thread waits for each in turn.
-        #[cfg(target_os = "linux")]
         if reads.len() > 1 {
-            for read in reads {
-                let (offset, length) = self.locate_pages(read);
-                let advice = rustix::fs::Advice::WillNeed;
-                rustix::fs::fadvise(&files.data, offset, length.try_into().ok(), advice).ok();
-            }
+            self.announce_reads(files, reads.iter());
         }
         let mut buffer = Vec::new();
         reads.iter().flat_map(|read| self.read_pages(files, read, &mut buffer)).collect()
+    }
+
+    /// Lets the device serve `reads` concurrently, although this thread waits for each in turn.
+    fn announce_reads<'a>(&self, files: &CacheFiles, reads: impl Iterator<Item = &'a DiskRead>) {
+        #[cfg(target_os = "linux")]
+        for (offset, length) in reads.map(|read| self.locate_pages(read)) {
+            let advice = rustix::fs::Advice::WillNeed;
+            rustix::fs::fadvise(&files.data, offset, length.try_into().ok(), advice).ok();
+        }
+        #[cfg(not(target_os = "linux"))]
+        let _ = (files, reads);
     }
 
     /// Returns the offset and the length of `read` in the data file.
