@@ -60,6 +60,9 @@ const REACHABLE_DISTANCE_SHARE: f32 = 0.95;
 /// The share of a cluster's neighbors that its short codes are expected to miss.
 const SHORT_MISSED_SHARE: f32 = 0.1;
 
+/// Behind a mask with a greater opposition, a second probe would replace the short codes by the full ones.
+const SHORT_OPPOSITION_MAX: f32 = 1.5;
+
 /// The goal of a search.
 #[derive(Clone, Copy)]
 pub(super) struct Goal {
@@ -145,6 +148,9 @@ pub(super) fn select_planned_clusters(
         select_by_mass(columns, &masses, &factors, plan.price, missed_mass_max);
     let inputs = selections.drain(..).zip(columns).zip(masses.iter().zip(factors));
     Vec::from_iter(inputs.map(|((mut selection, column), (masses, factors))| {
+        if masses.compute_opposition() > SHORT_OPPOSITION_MAX {
+            return (selection, None);
+        }
         let (masses, price) = (&masses.clusters, factors.value * price);
         let short =
             split_selection(column.column, column.query, masses, &mut selection, price, goal.depth);
@@ -268,9 +274,13 @@ impl ColumnMasses {
             let isotropy = ((error_factor - low) / (high - low)).clamp(0.0, 1.0);
             factors.miss_ratio *= 1.0 + (ISOTROPIC_MARGIN - 1.0) * isotropy * isotropy;
         }
-        let opposition = self.match_share * self.all_rows / self.matches.max(f32::MIN_POSITIVE);
-        factors.miss_ratio *= opposition.clamp(1.0, OPPOSITION_MAX);
+        factors.miss_ratio *= self.compute_opposition().clamp(1.0, OPPOSITION_MAX);
         factors
+    }
+
+    /// Returns how many times less often near rows match than others.
+    fn compute_opposition(&self) -> f32 {
+        self.match_share * self.all_rows / self.matches.max(f32::MIN_POSITIVE)
     }
 }
 

@@ -217,3 +217,14 @@ fn excessive_short_candidates_are_replaced_by_full_codes() {
     assert!(reads.short_code_bytes > 0.0 && reads.row_blocks < 200.0, "{reads:?}");
     assert_recall("group", &fixture, (&queries, 10), |_| true);
 }
+
+#[test]
+fn search_among_the_farther_rows_reads_no_short_codes() {
+    let mut fixture = build_large(CosineDistance, generate_embeddings(1, 30_000), &[30_000]);
+    let queries = generate_concentrated(3, 1);
+    assert!(measure_reads(&fixture, &queries).short_code_bytes > 0.0);
+    let ranked = fixture.rank_rows(&fixture.create_search(&queries[0], 10), |_| true);
+    let nearer = RoaringBitmap::from_iter(ranked[..15_000].iter().map(|&row| row as u32));
+    fixture.delete_rows(|row| nearer.contains(row as u32));
+    assert_eq!(measure_reads(&fixture, &queries).short_code_bytes, 0.0);
+}
