@@ -145,3 +145,19 @@ That supports the guess of instruction misses.
 
 `experiments/build_with_profile.sh` is a complete pipeline for profile-guided optimization, with the same Cargo profile in both builds. In its one full run, rustc 1.95 ended with SIGSEGV in a build with thin LTO, probably the
 optimized one. A build without LTO, or with a larger `RUST_MIN_STACK`, is the next thing to try. Profiles need LLVM 22's `llvm-profdata`, and a node that exits by itself: the continuous mode wrote truncated files.
+
+## A profile of vector queries
+
+`bda1437c` with the paced reads, on one saturated EPYC core of a loaded machine, without link-time optimization: 2,383 queries a second, or 420 microseconds.
+
+| Part | Microseconds |
+|---|--:|
+| Scanning the codes | 85 |
+| Preparing the query, and choosing clusters and residual lists | 50 |
+| Exact distances; result rows | 17; 21 |
+| The rest of the plan | 70 |
+| Writing the response to the socket | 43 |
+| Parsing and encoding JSON | 35 |
+| HTTP, routing, admission and reading the socket | 99 |
+
+What is outside the plan takes 177 of the target's 200 microseconds, and no function but the scan has over 6%. Nothing was changed.

@@ -65,3 +65,38 @@ It must also be forgotten when the store splits its partitions, within the 5 s t
 
 - A node still answered 429 a second after the throttling, because a window that yields to the lease grew by a third in each round trip. After 400 ms without a 503 it now triples.
 - An idle bucket that began to answer in 1.15 s counted as an outage: the first attempt timed out at 1.09 s, while its hedges lasted until 1.39 s. An attempt now lasts as long as its hedges, which delays no retry.
+
+## The limit after a long burst, and after a restart
+
+[The replay of traced queries](request-price.md#method) with 200 namespaces, unlimited links and `throttled` shows what knowing the limit is worth. Cells are the p99 of first queries in the first 5 s, in ms.
+
+| Variant | 3 nodes | 30 nodes |
+|---|--:|--:|
+| The limit is unknown | 1,409 | 1,165 |
+| It was met 14 s earlier | 1,283 | |
+| **The same, and each burst starts at the first threshold,** which is 15% of the limit | 836 | 509 |
+| The same with a threshold of 30%, and without the reset at any 503 | 953 | 524 |
+| Requests always cost 8 MB, which bounds any memory | 598 | 487 |
+| Always 4 MB; 16 MB | 887; 608 | |
+| Always whole units of 16 MiB | 1,814 | |
+
+**The remembered limit hardly helped,** since the burst that taught it also erased it: after three seconds without a 503 the threshold grew for good. That a node stayed below a limit is no evidence against it.
+The growth now ends with its burst, or at any 503. The limit is forgotten once the bucket answers 1.5 times as many reads, or after a day.
+
+A node also writes a changed limit to `store/request-limits`, at most once a minute, and reads that key when it starts.
+
+On three real nodes, 200 namespaces of the fleet had these p99 for 8 s after a loss, in alternating release builds. Each has 170 first queries, so it is the second slowest. No query failed.
+
+| ms | `20447ea2` | `5620b04a` |
+|---|---|---|
+| Dropped caches after 40 s of traffic: first; later queries | 1,319, 1,154, 1,410; 1,145, 1,172, 1,213 | 788, 678, 750; 689, 660, 572 |
+| A restart after 5 s: first; later queries | 1,710, 1,630, 1,794; 2,030, 1,540, 1,909 | 1,006, 1,268, 1,321; 768, 889, 895 |
+| 503s in those two | 778, 615, 486; 1,397, 1,409, 1,473 | 106, 121, 75; 269, 535, 468 |
+
+**The target of 600 ms is still missed.** Why a restart is slower than dropped caches was not traced. Its record is the first of the warm-up, and the warm-up's last second has used part of the limit.
+
+- **Three nodes are the hardest size:** a partition admits 55 reads a second, and even a price of 8 MB leaves the replay at 598 ms.
+- **The first loss on a store that has never throttled** is unchanged. Assuming a limit would cost every other store: that price takes the replay on `brief` from 275 to 510 ms, and five times the bytes.
+- **The cost:** for a day after a bucket has throttled, the first three seconds of each surge pay that price.
+- **`cache_loss_exceeds_limits.py --throttled` stays broken,** with a p99 of 2.5 s at `bda1437c`. Its partition admits 18 reads a second, and has never throttled. The store's log shows five reads of the head and three of the codes before the first rows, which take the other ten.
+  The segment's load would take seven, and would have to start within 100 ms of the head, which delays a burst of queries on a limited link. It was not built.
