@@ -61,6 +61,8 @@ Cells are recall@10, mean MB, p99 MB and GETs.
 | Filtered prose | 0.989, 26, 151, 59 | 0.988, 21, 96, 83 |
 | 1M rows at the threshold of a unit: prose | 0.982, 27, 69, 43 | 0.981, 19, 40, 102 |
 | The mix | 16.3, 54, 39 | 12.5, 39, 69 |
+| **1M rows in one unit,** with a new seed and 1,000 queries: prose | 0.982, 27.9, 59, 45 | 0.982, 27.4, **50**, 48 |
+| Code | 0.987, 18.4, 44, 26 | 0.987, 18.2, 42, 27 |
 
 One thread's plan over both segments of 3M rows took 10.3, 10.9 and 10.1 ms for prose, and then 7.6, 8.2 and 8.1, in alternating runs on a busy machine. Code took 6.2, 6.9 and 6.5, and then 5.1, 5.0 and 5.0.
 Just over 1% of the prose queries on 3M rows took a fifth round, instead of at most 1%. The codes add 1.9% to the stored bytes, and their axes 150 KB to the directory. The build takes one more pass over the vectors, which was not timed alone.
@@ -73,6 +75,20 @@ Real embeddings of 768 dimensions reached only 72,500 rows: Linux with all-mpnet
 | With short codes | 0.958, 3.2 | 0.963, 2.1 | 0.983, 3.4 | 0.957, 3.4 | 0.969, 7.5 | 0.990, 12.2 | 0.975, 6.8 | 0.975, 4.6 |
 
 Behind eight filters, no kind lost over 0.006. With short codes forced at an error of up to 45%, none of the library's recall assertions failed; eight tests failed on other assertions, such as their rounds.
+
+### Through a node
+
+1M rows with a new seed, on a link of 200 MB/s. Release 0.4.0 and a development build with these changes ran side by side, each on its own load, at a load average above 100. Each line is one run.
+Cells are the median and the slowest query in ms, MB and recall@10. No checked answer was wrong.
+
+| Cold queries | 0.4.0 | Now |
+|---|---|---|
+| 100 vector queries | 461, 832, 25.4, 0.982 | 465, **1,022**, 26.2, 0.982 |
+| 100 others, and 100 for rare topics | 467, 690, 25.6, 0.971 | 476, **1,081**, 27.4, 0.978 |
+| 256 of the mix, in bursts of 8 | 470, 975, 9.5, 0.993 | 443, 927, 9.9, 0.994 |
+| 12 [unrelated vectors](denoised-estimates.md) | 2,883, 4,067, 413, 0.950 | 1,846, 2,757, 222, 1.000 |
+
+**Ordinary queries of one unit gain nothing here, and the slowest one is worse in two runs.** Those two were not traced. The recall fix's margin is a suspect: in process it raised the p99 of prose from 57 to 69 MB.
 
 ## What failed
 
