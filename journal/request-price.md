@@ -43,7 +43,7 @@ Reads are sent at least 1 MB ahead, so that two bodies overlap and can show a fa
 
 The backlog matters only under heavier load. With uniform popularity, the p99 is 402 ms at the fixed price, 374 with the query's own bytes, and 345 with the backlog too.
 
-## What gained nothing
+## What gained too little
 
 | Option | Result |
 |---|---|
@@ -52,6 +52,7 @@ The backlog matters only under heavier load. With uniform popularity, the p99 is
 | GETs that get shorter toward the end of a round, or with the price | 1 to 4 ms, for 0.1 more GETs |
 | The first use does not count for a load's priority; the bytes count with the power 0.7 | Under 1 ms |
 | Chunks of 3 or 4 MiB | 0.15 to 0.25 fewer GETs, for 3 to 5 ms |
+| [Loads and queries together have 60% of the link](../experiments/request-price/load-share.patch); a reuse justifies 12 MB of a load instead of 24 | 3; 2 ms and 0.1 MB a query, but 1.5; 0.8 points fewer later queries are warm. Little over half are, and below half their median is 85 ms. Not measured on real nodes |
 | A price of 50 KB for every query | 316 ms and 1.77 MB for a first query, but 8.3 GETs |
 
 ## On real nodes
