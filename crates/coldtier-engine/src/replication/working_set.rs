@@ -10,6 +10,7 @@ use std::time::Duration;
 use coldtier_index::plan::SegmentName;
 use coldtier_runtime::Instant;
 use coldtier_storage::CachedObject;
+use coldtier_storage::keys::MEMBER_COUNT;
 
 use super::Replicator;
 use crate::head::ObjectName;
@@ -27,6 +28,9 @@ const MEMORY_RETENTION_DURATION: Duration = Duration::from_secs(1);
 /// A staged object is loaded in steps of this size, which is about 50 MB/s. At full speed, loading
 /// takes the replica's cores and link from its queries.
 const STAGING_STEP_BYTES: u64 = 8 << 20;
+
+/// The nodes whose links one partition of the store is assumed to fill.
+const PARTITION_LINK_COUNT: u64 = 2;
 
 /// The objects of one namespace that this node has loaded or is loading.
 pub struct WorkingSet<'a> {
@@ -139,6 +143,23 @@ impl WorkingSet<'_> {
     /// Returns whether queries can wait for a load of `missing_bytes`.
     pub fn is_load_short(&self, missing_bytes: u64) -> bool {
         missing_bytes <= self.replicator.config.awaited_load_bytes_max
+    }
+
+    /// Returns how many nodes can load the cached head's objects at once without starving each other:
+    /// two for each partition over which their bytes are spread, or more if they are small.
+    pub fn count_parallel_loads(&self) -> usize {
+        let stored = self.namespace.get_cached_head().stored;
+        let segments =
+            self.replicator.segment_reader.list_local_segments(stored.head.get_segments());
+        let (mut total_bytes, mut partition_bytes) = (0, 1);
+        for object in segments.filter_map(SegmentObject::from_segment) {
+            let member_count = object.name.get_stripe_length().map_or(1, |_| MEMBER_COUNT as u64);
+            total_bytes += object.length;
+            partition_bytes += object.length / member_count;
+        }
+        let awaited_bytes = PARTITION_LINK_COUNT * self.replicator.config.awaited_load_bytes_max;
+        let byte_count = awaited_bytes.max(PARTITION_LINK_COUNT * total_bytes);
+        (byte_count / partition_bytes).max(PARTITION_LINK_COUNT) as usize
     }
 
     /// Returns the replicas that the cached head requires without any load.

@@ -219,10 +219,12 @@ impl Replicator {
 
         let received_names = reply.update.list_object_names();
         let sequence = request.apply_update(reply.update).await.ok()?;
-        let list = reply.servers.as_ref().filter(|list| list.has_server(replica));
-        if list.is_some_and(|list| {
-            state.working_set.is_invalidated() || list.is_cold() && !state.is_loaded
-        }) {
+        let should_reload = |list: &ServerList| {
+            (state.working_set.is_invalidated() || list.is_cold() && !state.is_loaded)
+                && (list.servers.iter().take(state.working_set.count_parallel_loads()))
+                    .any(|&server| server == replica)
+        };
+        if reply.servers.as_ref().is_some_and(should_reload) {
             state.working_set = self.engine.create_working_set(name);
             state.is_reloading = true;
         }

@@ -146,7 +146,8 @@ impl Replicator {
                 (working_set, was_cache_lost) = (self.engine.create_working_set(name), true);
                 self.replicas.update_set(name, |set| set.is_owner_loaded = false);
             }
-            let has_head = working_set.has_head();
+            let (has_head, parallel_load_count) =
+                (working_set.has_head(), working_set.count_parallel_loads());
             let missing_bytes = working_set.load_head_objects(&[]);
             let (load, now) = (self.get_read_load(name), self.runtime.now());
             let process_load = self.get_process_load();
@@ -155,6 +156,7 @@ impl Replicator {
             let decision = self.replicas.update_set(name, |set| {
                 if has_head {
                     set.is_owner_loaded |= missing_bytes == 0;
+                    set.parallel_load_count = parallel_load_count;
                     let is_load_long = !working_set.is_load_short(missing_bytes);
                     set.update_owner_cache(is_load_long, std::mem::take(&mut was_cache_lost));
                 }

@@ -15,9 +15,11 @@
 //!   most 32 MiB of newer objects.
 //! - Otherwise at most two nodes load a namespace at once. Meanwhile its queries wait up to 3 s for a
 //!   thread.
-//! - After a cache loss, the replicas keep their queries and load the namespace again.
-//! - While no server has a namespace of over 384 MiB, it gets three times as many replicas at once.
-//!   They and the owner answer from storage, and relay each query to the least busy of them.
+//! - After a cache loss, replicas keep their queries and load the namespace again: two for each
+//!   partition that holds its bytes, or as many as load 768 MiB together.
+//! - While no server has a striped namespace of over 384 MiB, it gets three times as many replicas at
+//!   once, within that limit. They and the owner answer from storage, and relay each query to the
+//!   least busy of them.
 //! - A query that waits 150 ms for the owner to confirm a replica's head also reads it from
 //!   storage.
 //! - A query goes to the replica with the fewest unanswered ones.

@@ -61,6 +61,8 @@ pub(super) struct ReplicaSet {
     pub(super) is_owner_loaded: bool,
     /// No server has the namespace, and its queries cannot wait for the load.
     is_load_long: bool,
+    /// The nodes that can load the namespace at once.
+    pub(super) parallel_load_count: usize,
     /// The namespace's reads wait long for a core on the owner.
     pub(super) has_owner_backlog: bool,
     /// The replicas that the namespace has without any load.
@@ -88,6 +90,7 @@ impl ReplicaSet {
             owner_load: 0.0,
             is_owner_loaded: false,
             is_load_long: false,
+            parallel_load_count: 0,
             has_owner_backlog: false,
             pinned_count: 0,
             reports: BTreeMap::new(),
@@ -118,10 +121,11 @@ impl ReplicaSet {
             && (self.is_load_long || was_cache_lost || self.iter_loaded().next().is_none());
     }
 
-    /// Returns whether the namespace needs more servers than the owner during a long load. Then all
-    /// replicas start at once, and take queries before they are loaded.
+    /// Returns whether the namespace needs more servers than the owner during a long load, and the
+    /// store can supply them. Then all replicas start at once, and take queries before they are loaded.
     pub(super) fn is_cold(&self) -> bool {
         self.is_load_long
+            && self.parallel_load_count > 2 * LOADING_COUNT_MAX
             && (self.has_owner_backlog
                 || self.sum_loads() > self.config.get_heavy_load()
                 || self.iter_loaded().next().is_some())
@@ -251,7 +255,8 @@ impl ReplicaSet {
     /// the owner, and a replacement takes seconds to load.
     fn count_required(&self, ratio: f64) -> usize {
         if self.is_cold() {
-            let count = self.count_for_load(ratio * COLD_LOAD_RATIO);
+            let count =
+                self.count_for_load(ratio * COLD_LOAD_RATIO).min(self.parallel_load_count - 1);
             return count.max(self.pinned_count).min(REPLICA_COUNT_MAX);
         }
         let count_for_backlog = if self.has_backlog() { self.iter_loaded().count() + 1 } else { 0 };
@@ -369,6 +374,7 @@ mod tests {
         for was_cache_lost in [false, true] {
             let now = Instant::default();
             let (mut set, _) = create_loaded_set(3, now);
+            set.parallel_load_count = 16;
             set.update_owner_cache(true, was_cache_lost);
             set.update_load(1.0, 1.0, now);
             assert_eq!(set.should_grow(now), was_cache_lost);
@@ -377,6 +383,18 @@ mod tests {
             assert_eq!([list.is_cold(), list.has_server(new_replica)], [was_cache_lost; 2]);
             set.update_owner_cache(false, false);
             assert!(!set.list_servers(owner, now).unwrap().is_cold());
+        }
+    }
+
+    #[test]
+    fn long_load_has_no_more_servers_than_the_store_can_supply() {
+        for (parallel_load_count, expected_count) in [(2, None), (16, Some(15))] {
+            let now = Instant::default();
+            let mut set = ReplicaSet::new(LoadConfig::new(3), now);
+            set.parallel_load_count = parallel_load_count;
+            set.update_owner_cache(true, true);
+            set.update_load(10.0, 10.0, now);
+            assert_eq!(set.is_cold().then(|| set.count_required(1.0)), expected_count);
         }
     }
 

@@ -175,9 +175,32 @@ async fn all_replicas_reload_after_a_cache_loss() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_two_replicas_reload_a_large_namespace_from_one_partition() {
+    let configure_node = |config: &mut NodeConfig| config.engine.awaited_load_bytes_max = 1 << 20;
+    let cluster = TestCluster::start_configured(NODE_COUNT, configure_node).await;
+    let namespace = cluster.find_namespace(0);
+    let clients = Vec::from_iter((0..NODE_COUNT).map(|i| cluster.create_client(i, &namespace)));
+    clients[0].write_value(0).await.unwrap();
+    write_large_object(&clients[0]).await;
+    make_hot(&clients).await;
+    cluster.run_for(Duration::from_secs(3)).await;
+    for index in 0..NODE_COUNT {
+        cluster.get_node(index).get_engine().drop_caches().await;
+    }
+    cluster.run_for(Duration::from_secs(3)).await;
+    assert_eq!(count_replicas(&cluster, &clients).await, 2);
+    make_hot(&clients).await;
+    assert_eq!(count_replicas(&cluster, &clients).await, NODE_COUNT - 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn further_replicas_take_queries_during_a_long_load_after_a_cache_loss() {
     const LARGE_NODE_COUNT: usize = 16;
-    let configure_node = |config: &mut NodeConfig| config.engine.awaited_load_bytes_max = 1 << 20;
+    let configure_node = |config: &mut NodeConfig| {
+        config.engine.awaited_load_bytes_max = 1 << 20;
+        config.engine.stripe_bytes = Some(64 << 10);
+        config.engine.striped_segment_bytes_min = 1 << 20;
+    };
     let cluster = TestCluster::start_configured(LARGE_NODE_COUNT, configure_node).await;
     let namespace = cluster.find_namespace(0);
     let create_client = |index| cluster.create_client(index, &namespace);
