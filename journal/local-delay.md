@@ -33,9 +33,6 @@ Membership messages of 12 nodes in 10 s of virtual time, which are normally 1,92
 With one binary and `short_pause_of_many_nodes_blocks_writes_indefinitely.py`, none of the writes succeeded from 30 s after the pause if the delay was forced to zero. With the delay, all did from 7 s after it.
 The final code held in one run each with 48 and 54 nodes. In the first, the pause demoted two nodes for about 20 s.
 
-## Next steps
+## What followed
 
-- The test writes to all buckets after one failed request, the polls of all mirrors and the probes of idle buckets have no budget yet. Each grows with the number of buckets.
-- Evictions of members that answer, takeovers and exchanges of slots have no rate limit. Only demotions do.
-- Each fallback still renews the failover mode of admission.
-- 1,000 processes have not been run again.
+Bucket tests, mirror polls and probes had no budget, only demotions had a rate limit, and each fallback renewed the failover mode. [congested-membership.md](congested-membership.md) changes that.

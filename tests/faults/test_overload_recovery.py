@@ -29,7 +29,6 @@ CORE_COUNTS = {
     "cold_scans_block_reads_of_other_tenants.py": 2,
 }
 KNOWN_ISSUE_SCRIPTS = [
-    "cold_node_with_slow_link_is_not_demoted.py",
     "cold_scans_block_reads_of_other_tenants.py",
 ]
 

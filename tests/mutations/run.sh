@@ -19,6 +19,11 @@ git fetch --quiet "$root" HEAD
 for patch in "${patches[@]}"; do
   git reset --quiet --hard FETCH_HEAD
   git apply "$patch"
+  if [[ $(basename "$patch") == overload-* ]]; then
+    cargo test --package coldtier-server --test server shared_machines >run.log 2>&1 || true
+    echo "$(basename "$patch" .patch): $(grep '^test result' run.log || tail -n 1 run.log)"
+    continue
+  fi
   cargo build --quiet --package coldtier-simulation 2>build.log || { cat build.log; exit 1; }
   options=()
   [[ $(basename "$patch") != lifecycle-* ]] || options=(--lifecycle)

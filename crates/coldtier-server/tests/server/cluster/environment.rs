@@ -1,5 +1,7 @@
 //! The simulated processes, network and store of the nodes.
 
+pub(crate) mod machine;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +21,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tower::ServiceExt;
+
+use self::machine::{ANSWER_DURATION, Machine, PART_BYTES, SEND_DURATION, Threads, run_on_thread};
 
 pub(crate) const NETWORK_DELAY: Duration = Duration::from_millis(1);
 /// The mean of half a storage round trip.
@@ -88,6 +92,8 @@ pub(crate) struct Process {
     pub(crate) query_delay: Mutex<Duration>,
     /// The cores that the process seems to have kept busy since the origin of time.
     pub(crate) busy_core_count: Mutex<f64>,
+    /// Its threads on a machine whose link and cores it shares, if any.
+    pub(crate) threads: std::sync::OnceLock<Threads>,
 }
 
 impl Process {
@@ -100,8 +106,21 @@ impl Process {
         self.state_changed.notify_waiters();
     }
 
+    fn add_work(&self, class: TaskClass, cpu_time: Duration) {
+        self.threads.get().map(|threads| threads.add_work(class, cpu_time));
+    }
+
+    fn get_machine(&self) -> Option<Arc<Machine>> {
+        Some(self.threads.get()?.machine.clone())
+    }
+
     /// Polls `task` only while the process runs. Returns `None` if the process is killed.
-    async fn run_task<T>(self: Arc<Self>, task: impl Future<Output = T>) -> Option<T> {
+    async fn run_task<T>(
+        self: Arc<Self>,
+        class: TaskClass,
+        task: impl Future<Output = T>,
+    ) -> Option<T> {
+        let task = run_on_thread(|| self.threads.get(), class, task);
         tokio::pin!(task);
         loop {
             let state_changed = self.state_changed.notified();
@@ -138,7 +157,7 @@ impl Platform for ProcessPlatform {
     }
 
     fn spawn(&self, class: TaskClass, task: BoxFuture<'static, ()>) {
-        self.0.spawn(class, self.1.clone().run_task(task).map(drop).boxed());
+        self.0.spawn(class, self.1.clone().run_task(class, task).map(drop).boxed());
     }
 
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
@@ -155,6 +174,7 @@ impl Platform for ProcessPlatform {
 
     fn get_process_cpu_time(&self) -> Duration {
         (self.now() - Instant::default()).mul_f64(*self.1.busy_core_count.lock())
+            + self.1.threads.get().map_or(Duration::ZERO, |threads| *threads.cpu_time.lock())
     }
 }
 
@@ -165,6 +185,8 @@ pub(crate) struct ControlTraffic {
     pub(crate) message_counts: BTreeMap<String, BTreeMap<String, u64>>,
     /// The downloaded bytes of the routing map.
     pub(crate) map_bytes: usize,
+    /// The requests for mirrors of the map, test objects and probes of buckets.
+    pub(crate) bucket_check_count: usize,
 }
 
 /// What all nodes share.
@@ -173,6 +195,8 @@ pub(crate) struct Environment {
     pub(crate) store: MemoryBackend,
     /// Whether nodes that start see two buckets, both of which `store` holds.
     pub(crate) has_other_bucket: Mutex<bool>,
+    /// The number of their buckets, if it is higher.
+    pub(crate) bucket_count: Mutex<usize>,
     /// The instant at which the store's clock was 0, if it tells its time.
     pub(crate) store_clock_origin: std::sync::OnceLock<tokio::time::Instant>,
     /// The age that listings report for every object, if any.
@@ -228,16 +252,46 @@ impl Environment {
         sleep(NETWORK_DELAY).await;
         let listener = self.listeners.lock().get(address).cloned();
         let (router, process) = listener.ok_or(TransportError::NotSent("refused".into()))?;
+        let (class, machine) = (select_task_class(&request), process.get_machine());
+        if let Some(machine) = machine {
+            machine.receive_bytes(HEADER_BYTES + request.body().len()).await;
+        }
+        let is_client_request =
+            !request.headers().keys().any(|name| name.as_str().starts_with("x-coldtier"));
         let connection = Arc::new(());
         let weak_connection = Arc::downgrade(&connection);
         let mut request = request.map(Body::from);
         let is_open = move || weak_connection.strong_count() > 0;
         request.extensions_mut().insert(ClientConnection::new(is_open));
-        let response = tokio::spawn(process.run_task(router.oneshot(request))).await.unwrap();
+        let response =
+            tokio::spawn(process.clone().run_task(class, router.oneshot(request))).await.unwrap();
         let Ok(response) = response.ok_or(TransportError::OutcomeUnknown("reset".into()))?;
         let (parts, body) = response.into_parts();
+        if is_client_request && parts.status.is_success() {
+            process.add_work(class, ANSWER_DURATION);
+        }
         sleep(NETWORK_DELAY).await;
         Ok(Response::from_parts(parts, to_bytes(body, usize::MAX).await.unwrap()))
+    }
+}
+
+fn select_task_class(request: &Request<Bytes>) -> TaskClass {
+    if request.uri().path() == CONTROL_PATH { TaskClass::Control } else { TaskClass::Normal }
+}
+
+/// Passes the body of `response` through the link of `machine`, and into `sink` if there is one.
+async fn receive_response(
+    machine: &Machine,
+    response: &mut backend::Response,
+    sink: Option<Arc<dyn backend::BodySink>>,
+) {
+    machine.receive_bytes(HEADER_BYTES).await;
+    let backend::Response::Object { bytes, object_length, .. } = response else { return };
+    let Some(sink) = sink else { return machine.receive_bytes(bytes.len()).await };
+    sink.start_body(bytes.len() as u64, *object_length);
+    for part in std::mem::take(bytes).chunks(PART_BYTES) {
+        machine.receive_bytes(part.len()).await;
+        sink.write_part(part);
     }
 }
 
@@ -289,7 +343,12 @@ impl PeerTransport for Endpoint {
         if !delay.is_zero() && request.uri().path() != CONTROL_PATH {
             sleep(delay).await;
         }
-        self.environment.send_request(address, request).await
+        self.process.add_work(select_task_class(&request), SEND_DURATION);
+        let response = self.environment.send_request(address, request).await?;
+        if let Some(machine) = self.process.get_machine() {
+            machine.receive_bytes(HEADER_BYTES + response.body().len()).await;
+        }
+        Ok(response)
     }
 
     fn close_control_connections(&self, address: &str) {
@@ -306,7 +365,8 @@ impl Backend for Endpoint {
     }
 
     fn count_buckets(&self) -> usize {
-        1 + usize::from(*self.environment.has_other_bucket.lock())
+        (1 + usize::from(*self.environment.has_other_bucket.lock()))
+            .max(*self.environment.bucket_count.lock())
     }
 
     /// The other bucket has the odd slots, and the other keys whose first component has an odd hash,
@@ -317,12 +377,19 @@ impl Backend for Endpoint {
             _ if let Some(bucket_index) = parse_marker_bucket(key) => bucket_index,
             component => {
                 let slot = u16::from_str_radix(component, 16).map(u16::swap_bytes);
-                usize::from(slot.unwrap_or(compute_slot(component))) % self.count_buckets()
+                // Each of the map's 256 slots has one bucket.
+                usize::from(slot.unwrap_or(compute_slot(component)) as u8) % self.count_buckets()
             }
         }
     }
 
     async fn execute(&self, request: backend::Request) -> Result<backend::Response, BackendError> {
+        let is_lease = request.class == RequestClass::Lease;
+        self.process
+            .add_work(if is_lease { TaskClass::Control } else { TaskClass::Normal }, SEND_DURATION);
+        if ["map-mirror-", "write-test-", "/probe"].iter().any(|part| request.key.contains(part)) {
+            self.environment.control_traffic.lock().bucket_check_count += 1;
+        }
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
         if request.class != RequestClass::Lease {
             self.environment.requested_keys.lock().push(request.key.clone());
@@ -405,7 +472,7 @@ impl Backend for Endpoint {
             _ => {}
         }
         let is_map = request.key == MAP_KEY;
-        let is_head = request.key.ends_with("/head");
+        let (is_head, sink) = (request.key.ends_with("/head"), request.sink.clone());
         let mut response = self.environment.store.apply_request(request);
         if let Some(StorageFault::DelayHeadResponse(delay)) = fault.filter(|_| is_head) {
             sleep(delay).await;
@@ -425,6 +492,9 @@ impl Backend for Endpoint {
             self.environment.transmit_map_response(body_bytes).await;
         }
         sleep(self.runtime.add_jitter(STORAGE_DELAY)).await;
+        if let (Some(machine), Ok(response)) = (self.process.get_machine(), &mut response) {
+            receive_response(&machine, response, sink).await;
+        }
         response
     }
 }

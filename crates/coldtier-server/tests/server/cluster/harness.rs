@@ -115,6 +115,10 @@ impl TestCluster {
         &self.nodes[&index].0
     }
 
+    pub(crate) fn get_process(&self, index: usize) -> &Process {
+        &self.nodes[&index].1
+    }
+
     pub(crate) fn kill_node(&mut self, index: usize) {
         self.set_state(index, ProcessState::Killed);
         self.environment.listeners.lock().remove(&format_address(index));

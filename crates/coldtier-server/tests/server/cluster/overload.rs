@@ -1,5 +1,7 @@
 //! Bursts and overloads of cold queries. All durations are virtual.
 
+mod shared_machines;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
