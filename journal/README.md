@@ -28,15 +28,19 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Fewer bytes in a cold vector query](cluster-refinement.md)
 - [The second revision of the code tokenizer](code-tokenizer.md)
 - [Code width and noise shaping](code-width.md)
+- [Where the time of large namespaces goes](cold-bursts.md)
 - [Cold queries in large and edited namespaces](cold-queries.md)
 - [The CPU time of a cache loss](cold-read-cpu.md)
+- [Replicas that answer before they are loaded](cold-replicas.md)
 - [The heaviest cold queries, and large namespaces](cold-tail.md)
 - [The commit log is one swapped object](commit-log.md)
 - [Confirmation of every route and SDK](confirmation-of-every-route.md)
+- [What a congested node may attempt and move](congested-membership.md)
 - [Congestion control](congestion-control.md)
 - [Verifying copies without reading each one back](copy-verification.md)
 - [Cosine bounds](cosine-bounds.md)
 - [Aggregates, asynchronous copies and pinning](current-sdk.md)
+- [Denoised estimates for isotropic queries](denoised-estimates.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
 - [Refusing before the HTTP library](early-refusals.md)
 - [Encryption with a key for each tenant](encryption.md)
@@ -111,6 +115,8 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Replicas, shorter codes and better clusters](replicated-codes.md)
 - [Throttling: stripes in one bucket, a remembered limit and a price by bandwidth](request-limit.md)
 - [The cost of a request outside its plan](request-overhead.md)
+- [The price of a request on a busy node, and a pacer that stays on](request-price.md)
+- [Pages of restore points](restore-point-pages.md)
 - [Restore points](restore-points.md)
 - [When a checkpoint goes](retention-rule.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
@@ -122,6 +128,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Segment layout](segment-layout.md)
 - [Reading clusters and rows by their worth](selection-by-value.md)
 - [Bounds that the units of a query share](shared-bounds.md)
+- [Short codes for the unlikely clusters of a large column](short-codes.md)
 - [The simulated store](simulated-store.md)
 - [Deterministic simulation](simulation.md)
 - [Slow nodes](slow-nodes.md)
@@ -134,6 +141,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Striping large segments](striping.md)
 - [The outcome of a swap](swap-outcomes.md)
 - [The synthetic corpus](synthetic-corpus.md)
+- [A query is admitted once on each node](task-groups.md)
 - [Namespaces of 10M and 20M rows](ten-million-rows.md)
 - [Tokens, usage and cluster-wide limits](tenant-control.md)
 - [Invisible and equivalent characters](text-normalization.md)

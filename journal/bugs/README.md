@@ -15,6 +15,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A backlog refuses some overlapping writes](backlog-refuses-overlapping-writes.md)
 - [A write waited for compaction on its former owner](backpressure-on-former-owner.md)
 - [The backup kept a corrupt head of an idle namespace](backup-keeps-corrupt-head.md)
+- [Purged and orphaned segments stayed in the backup after a restart](backup-keeps-segments-after-restart.md)
 - [After a backward clock step, a deploy refused disjoint writes](backward-clock-step-fails-writes-in-deploy.md)
 - [The benchmark sent queries after its window](benchmark-queries-after-its-window.md)
 - [In format version 3, a branch with `as_of` was a retryable 503](branch-as-of-in-format-version-3.md)
@@ -22,6 +23,8 @@ Each entry has a bug's trigger, cause and fix.
 - [The scan after a lost index took 240 ms for each branch](branch-scan-follows-references-serially.md)
 - [A branch shows a write before its source does](branch-shows-write-before-its-source.md)
 - [During an upgrade, a node that could not write to one bucket stayed a member](bucket-fault-during-an-upgrade.md)
+- [The rollback of one bucket destroyed a branch in another](bucket-rollback-loses-branch.md)
+- [The busiest namespaces failed queries after a cache loss](busiest-namespaces-fail-after-cache-loss.md)
 - [The head of a busy source did not record its branch index](busy-source-unrecorded-index.md)
 - [The challenge of older members delayed joins](challenge-delays-joins.md)
 - [`NoReplay` exempted writes whose close was delayed](check-1-no-replay-exemption.md)
@@ -73,10 +76,12 @@ Each entry has a bug's trigger, cause and fix.
 - [Write faults of two nodes in different buckets left no ready node](crossed-bucket-faults-leave-no-ready-node.md)
 - [Two nodes waited for each other's cancellation](crossed-cancellations-of-remote-builds.md)
 - [One damaged segment stalled the sweep, and made a purge a 429](damaged-segment-stalls-sweep.md)
+- [Damage in either store stopped a backup until an operator acted](damaged-segment-stops-backup.md)
 - [A delayed challenge backdated the newer write](delayed-challenge-backdates-newer-write.md)
 - [An abandoned write recreated a deleted namespace](delayed-write-recreates-namespace.md)
 - [Deleting thousands of branches made purges of other namespaces fail](deleted-branches-saturate-storage.md)
 - [`DELETE` ignored its body and parameters](deletion-ignores-its-body.md)
+- [Demotions followed the load](demotions-follow-the-load.md)
 - [A search in a dense group blocked the async threads](dense-vector-search-on-async-thread.md)
 - [A member's departure expired the receipts of a node with a wrong clock](departure-expires-receipts.md)
 - [A deploy failed a slow commit](deploy-during-slow-commit.md)
@@ -174,13 +179,18 @@ Each entry has a bug's trigger, cause and fix.
 - [Keyword queries that return fewer rows than in 0.2.0](keyword-rows-that-only-0.2.0-returned.md)
 - [The writes of the Go and Java SDKs were not confirmed](known-1-2-go-and-java-writes-were-unconfirmed.md)
 - [A late repeat of a poll reported a second attempt](known-18-late-poll-reports-second-attempt.md)
+- [Hundreds of nodes on few cores did not recover](known-22-starved-nodes-do-not-recover.md)
 - [A wrong wall clock expired a key, or a new restore point](known-3-wrong-clock-expires-keys-and-restore-points.md)
 - [What a reader or a writer of the bucket, and a token, can still do](known-42-43-46-limits-of-isolation.md)
 - [`read_only` committed but returned a 503 while the key was revoked](known-44-revocation.md)
 - [A tenant could name any encryption key](known-45-tenant-names-any-encryption-key.md)
 - [A write condition's automaton was built again for each row](known-47-condition-pattern-for-each-row.md)
 - [known-5, known-6: one lost or rolled-back record destroyed a branch](known-5-6-single-record-of-a-branch.md)
+- [A cold burst on a large namespace waited for one link](known-69-72-cold-burst-waits-for-one-link.md)
+- [Vector queries of large namespaces exceed the latency limits](known-69-vector-queries-of-large-namespaces.md)
 - [A namespace's backup stopped until an operator acted](known-7-backup-stops-after-lost-commits.md)
+- [A hard query allocated the whole block of each row](known-70-hard-query-allocates-whole-blocks.md)
+- [The scan of a regular expression behind `ANN` used one node](known-74-scan-behind-ann-uses-one-node.md)
 - [Large requests failed indefinitely if every link lost large packets](large-packets-lost-on-every-link.md)
 - [Large patch loses extended deadline](large-patch-loses-extended-deadline.md)
 - [A large patch got a 429 after it had read or built rows](large-patch-refused-after-its-start.md)
@@ -321,6 +331,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A hanging bucket stopped the sweep of the others](promise-sweep-of-hanging-bucket.md)
 - [One overtaken write made a namespace refuse small writes](protection-blocks-disjoint-writes.md)
 - [The audit log called a failed purge successful](purge-audit-outcome.md)
+- [The repeat of a keyed purge removed newer restore points](purge-ignores-idempotency-key.md)
 - [Purge ignores running large patch](purge-ignores-running-large-patch.md)
 - [A purge missed the pages under an unfinished cache record](purge-misses-pages-under-unfinished-record.md)
 - [A purge reported no branch while a copy renewed the shared segment](purge-omits-renewed-shared-segment.md)
@@ -353,6 +364,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A growing response buffer exceeded the memory bound](response-buffer-growth.md)
 - [A restore on a node with the lost head dropped the writes after a rollback](restore-on-former-owner-drops-later-writes.md)
 - [A restore point kept a deleted row past the erasure deadline](restore-point-outlasts-erasure-deadline.md)
+- [Frequent destructive writes lost restore points](restore-points-in-the-middle-are-lost.md)
 - [Restored namespace retains itself](restored-namespace-retains-itself.md)
 - [The reservation of results made cold queries queue on an idle node](result-reservation-delays-cold-queries.md)
 - [Results of up to 1,000 rows exceeded the memory bound](results-of-few-large-rows.md)
@@ -385,6 +397,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A token sequence matched across an overlong token](sequence-across-overlong-token.md)
 - [Another node's refusal answered an attempt that had applied](shared-refusal-answers-applied-attempt.md)
 - [A chain of short-lived branches restored no lost reference](short-lived-branches-after-lost-index.md)
+- [A shrinking set of replicas lost all of them](shrinking-replica-set-loses-all-replicas.md)
 - [A slow condition on few rows refused all writes](slow-condition-on-few-rows.md)
 - [Slow connections shrink the window on an idle link](slow-connections-shrink-window.md)
 - [Slow downloads blocked other namespaces' queries](slow-downloads-block-queries.md)
@@ -433,6 +446,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The first write of a connection could be late without a probe](write-after-late-handshake.md)
 - [The first write after a SYN cookie could be late without a probe](write-after-syn-cookie.md)
 - [A delete by an unknown attribute removed every row](write-filter-on-unrecorded-name.md)
+- [A key with only `write` read values through its filters](write-key-reads-through-filters.md)
 - [A write overtook a queued copy after 2 s](write-overtakes-queued-copy.md)
 - [Recall collapsed for vectors of unequal norms](wrong-1-unequal-norms.md)
 - [The owner served the head from before an unknown outcome](wrong-10-stale-head-after-unknown-outcome.md)
