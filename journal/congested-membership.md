@@ -64,14 +64,14 @@ The gains of the takeover's wait, the rejoin's wait, the spacing of edits and th
 
 231 nodes on six cores have the ratio of 1,000 on 26. They ran the command of [full-scale-version-4.md](full-scale-version-4.md) at one query a second each, on a busy machine. Each column is one run.
 
-| | Before | After |
-|---|---|---|
-| Steady: CPU time for each query; p99, ms | 18.5; 345 | 14.9; 114 |
-| A third is killed: failed saves | 39% | 1 of 164 |
-| It returns, first 30 s: failed queries; saves | 5%; 100% | 0; 2% |
-| The next 15 s: failed queries; saves; p99 | 19%; 100% | 0; 0; 90 ms |
+| | Before | After | Again |
+|---|---|---|---|
+| Steady: CPU time for each query; p99, ms | 18.5; 345 | 14.9; 114 | 14.0; 117 |
+| A third is killed: failed saves | 39% | 1% | 4% |
+| It returns, first 30 s: failed queries; saves | 5%; 100% | 0; 2% | 1.5%; 23% |
+| The next 15 s: failed queries; saves; p99 | 19%; 100% | 0; 0; 90 ms | 0; 0; 424 ms |
 
-No running node was evicted after the change, and six were demoted. Not all returning nodes were ready within the 30 s.
+The versions did not alternate. After the change, no and one running node were evicted, and six and nine demoted. Not all returning nodes were ready within the 30 s.
 Unoptimized builds of the steps in between recovered only partly, and one that was saturated before any fault did not. **1,000 processes were not run:** the quiet machine did not permit their threads.
 
 The two scripts of paused nodes and their controls held in three runs of three. With `--node-count 54`, the code before collapsed in both runs; the new code held in one.
@@ -99,3 +99,6 @@ That variant's failures "before the pause" mean that its core was already satura
 
 At twice the capacity, the index had 28% of the core, against 27% while the capacity was measured, and answered a fifth fewer queries with it. Refusals took about 5%.
 So the miss is mostly the cost of the segments and deletions that the run's edits add, and shedding cannot close it. Nothing was changed for it.
+
+Three runs of [its command](early-refusals.md#results) on a busy machine kept 75%, 92% and 80% at twice the capacity, and 42%, 66% and 40% at eight times. That is 103% to 129% of the final capacity at twice.
+One run before these changes kept 79% and 39%, so they show no gain.
