@@ -1,68 +1,63 @@
-//! Token buckets that keep hedges and retries from multiplying the load on a degraded store.
+//! Keeps hedges and retries from multiplying the load on a degraded store or a full link.
+//!
+//! Only successes refill a budget. A class has one for the node, and one of half the capacity for each
+//! bucket, so that a failing bucket leaves the rest to the others.
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::AttemptBudget;
 
 /// Covers the 13% of reads that a store with a long latency tail has hedged.
 const HEDGES_PER_SUCCESS: f64 = 0.15;
-/// Lets requests succeed while up to a third of the attempts fail.
+/// Lets requests succeed while up to a third of the attempts fail for good.
 const RETRIES_PER_SUCCESS: f64 = 0.5;
-/// A full budget covers a stall of three cold queries, and a failure of all reads of a busy node.
+/// A bucket's budget covers a stall of three cold queries, and a failure of all reads of a busy node.
 const BURST_HEDGE_COUNT: f64 = 40.0;
 const BURST_RETRY_COUNT: f64 = 200.0;
-/// A second counts as this many successes in all buckets together, so that a budget refills while
-/// everything fails.
-const SUCCESSES_PER_SECOND: f64 = 20.0;
 
-/// The budgets of one class in one bucket.
+/// The budgets of one class.
 pub(super) struct AttemptBudgets {
-    hedges: Budget,
-    retries: Budget,
+    pub(super) hedges: Budget,
+    pub(super) retries: Budget,
 }
 
-struct Budget {
-    successes_per_second: f64,
-    /// The successes that would fill the budget.
-    deficit: f64,
-    refilled_at: Instant,
+pub(super) struct Budget {
+    node: AttemptBudget,
+    buckets: Vec<AttemptBudget>,
 }
 
 impl AttemptBudgets {
-    /// Creates the budgets of one of `bucket_count` buckets.
-    pub(super) fn new(bucket_count: usize) -> Self {
-        let create_budget = || Budget {
-            successes_per_second: SUCCESSES_PER_SECOND / bucket_count as f64,
-            deficit: 0.0,
-            refilled_at: Instant::default(),
+    /// The node has `node_factor` times the capacity of a bucket.
+    pub(super) fn new(bucket_count: usize, node_factor: usize) -> Self {
+        let create_budget = |capacity: f64, rate: f64| Budget {
+            node: AttemptBudget::new(node_factor as f64 * capacity, rate),
+            buckets: (0..bucket_count).map(|_| AttemptBudget::new(capacity, rate)).collect(),
         };
-        Self { hedges: create_budget(), retries: create_budget() }
+        Self {
+            hedges: create_budget(BURST_HEDGE_COUNT, HEDGES_PER_SUCCESS),
+            retries: create_budget(BURST_RETRY_COUNT, RETRIES_PER_SUCCESS),
+        }
     }
 
-    pub(super) fn record_success(&mut self) {
-        self.hedges.add_successes(1.0);
-        self.retries.add_successes(1.0);
-    }
-
-    pub(super) fn try_spend_hedge(&mut self, now: Instant) -> bool {
-        self.hedges.try_spend_successes(1.0 / HEDGES_PER_SUCCESS, BURST_HEDGE_COUNT, now)
-    }
-
-    pub(super) fn try_spend_retry(&mut self, now: Instant) -> bool {
-        self.retries.try_spend_successes(1.0 / RETRIES_PER_SUCCESS, BURST_RETRY_COUNT, now)
+    pub(super) fn record_success(&self, bucket_index: usize) {
+        for budget in [&self.hedges, &self.retries] {
+            budget.buckets[bucket_index].record_success();
+            budget.node.record_success();
+        }
     }
 }
 
 impl Budget {
-    fn add_successes(&mut self, success_count: f64) {
-        self.deficit = (self.deficit - success_count).max(0.0);
+    pub(super) fn try_spend(&self, bucket_index: usize) -> bool {
+        let bucket = &self.buckets[bucket_index];
+        bucket.try_spend()
+            && (self.node.try_spend() || {
+                bucket.refund();
+                false
+            })
     }
 
-    fn try_spend_successes(&mut self, success_count: f64, burst_count: f64, now: Instant) -> bool {
-        self.add_successes((now - self.refilled_at).as_secs_f64() * self.successes_per_second);
-        self.refilled_at = now;
-        let is_available = self.deficit + success_count <= burst_count * success_count;
-        if is_available {
-            self.deficit += success_count;
-        }
-        is_available
+    /// Returns the cost of an attempt that has proved useful.
+    pub(super) fn refund(&self, bucket_index: usize) {
+        self.buckets[bucket_index].refund();
+        self.node.refund();
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use futures::future::{FutureExt, select_all};
 
+use super::budget::AttemptBudgets;
 use super::congestion::INTERVAL;
 use super::fair_queue::Caller;
 use super::limiter::{Permits, RequestLimiter};
@@ -19,6 +20,8 @@ use crate::{BackendError, RequestClass, RequestContext};
 
 /// A second hedge covers a stall of the first, at twice the delay.
 const HEDGE_COUNT_MAX: u32 = 2;
+/// A later timer shows that the node's own executor delays the read. A hedge would only add to its work.
+const HEDGE_LATENESS_MAX: Duration = Duration::from_millis(10);
 /// A throttled lease read makes about 70 attempts in the 1.5 s before the lease expires.
 const LEASE_CONCURRENCY_MAX: u32 = 8;
 const LEASE_ESCALATION_INTERVAL: Duration = Duration::from_millis(170);
@@ -95,7 +98,7 @@ impl<'a> Call<'a> {
                 let (lane, permits) = self.acquire_window_permits().await?;
                 // A scan's first reads are as slow as its others, and must not block their lane.
                 let release_permits = async {
-                    while lane == Lane::Scan || !Lane::is_scan(self.context) {
+                    while Lane::select_lane(self.context) == lane {
                         self.runtime.sleep(INTERVAL).await;
                     }
                     drop(permits);
@@ -123,7 +126,7 @@ impl<'a> Call<'a> {
         let byte_count = match &self.operation {
             Operation::Get { range: Some(range), .. } => range.end - range.start,
             Operation::Get { if_none_match: None, .. } => scheduler.pacer.get_whole_object_bytes(),
-            _ => return Ok((Lane::Query, Vec::new())),
+            _ => return Ok((Lane::select_lane(context), Vec::new())),
         };
         let iter_windows = || scheduler.congestion.iter_windows(self.bucket_index);
         let refuse_read = || {
@@ -214,7 +217,7 @@ impl<'a> Call<'a> {
         let is_lease_read =
             self.context.class == RequestClass::Lease && policy::is_read(&self.operation);
         let mut unanswered_count = u32::from(is_lease_read);
-        let (mut failure_count, mut kept_permit) = (0, None);
+        let (mut failure_count, mut kept_permit, mut is_paid) = (0, None, false);
         loop {
             let permits = self.acquire_permits(kept_permit).await?;
             let idle_timeout = policy::compute_timeout(&self.operation, unanswered_count);
@@ -222,7 +225,11 @@ impl<'a> Call<'a> {
                 Operation::Get { .. } => self.send_read(idle_timeout).await,
                 _ => self.send_attempt(idle_timeout).await,
             };
+            if is_paid && matches!(outcome, Ok(_) | Err(BackendError::NotFound)) {
+                self.get_budgets().retries.refund(self.bucket_index);
+            }
             let Err(error) = outcome else { return outcome };
+            is_paid = error != BackendError::Throttled;
             failure_count += 1;
             unanswered_count += u32::from(!policy::is_response(&error));
             // A throttled request occupies its partition's window during the backoff, which paces
@@ -263,6 +270,10 @@ impl<'a> Call<'a> {
         Err(BackendError::Throttled)
     }
 
+    fn get_budgets(&self) -> &AttemptBudgets {
+        &self.scheduler.budgets[self.context.class as usize]
+    }
+
     /// Returns the delay before the next attempt, or `None` if `error` is final.
     fn plan_retry(&self, error: &BackendError, failure_count: u32) -> Option<Duration> {
         let backoff =
@@ -272,7 +283,7 @@ impl<'a> Call<'a> {
         // The budget protects a failing store. The limiter paces the retries of a throttling one.
         let is_allowed = now + delay < self.context.deadline
             && (*error == BackendError::Throttled
-                || self.bucket.budgets[class as usize].lock().try_spend_retry(now));
+                || self.get_budgets().retries.try_spend(self.bucket_index));
         self.scheduler.metrics.lock().classes[class as usize].retry_count += u64::from(is_allowed);
         is_allowed.then_some(delay)
     }
@@ -293,8 +304,10 @@ impl<'a> Call<'a> {
                 let earlier_bytes = self.bucket.bandwidth.count_received_bytes();
                 let (interval_start, now) = (self.wait_until_late().await, self.runtime.now());
                 self.bucket.bandwidth.record_late_read(earlier_bytes, interval_start, now);
-                // Behind a queue, the loads keep their share. Only they end an overload.
-                if !iter_windows().any(|window| window.has_queue(now)) {
+                // The loads keep their share, since only they end an overload.
+                if self.scheduler.congestion.has_bulk_share(now)
+                    && !iter_windows().any(|window| window.has_queue(now))
+                {
                     let mut controller = self.scheduler.bulk_controller.lock();
                     controller.record_late_read(self.bucket_index, interval_start, now);
                 }
@@ -345,8 +358,8 @@ impl<'a> Call<'a> {
                         return outcome;
                     }
                 }
-                () = self.progress.wait_for_stall(get_delay), if hedge_count < HEDGE_COUNT_MAX => {
-                    if self.try_spend_hedge() {
+                lateness = self.progress.wait_for_stall(get_delay), if hedge_count < HEDGE_COUNT_MAX => {
+                    if lateness <= HEDGE_LATENESS_MAX && self.try_spend_hedge() {
                         hedge_count += 1;
                         attempts.push(Box::pin(self.send_attempt(idle_timeout)));
                     }
@@ -357,11 +370,16 @@ impl<'a> Call<'a> {
 
     fn try_spend_hedge(&self) -> bool {
         let class = self.context.class;
-        let is_overloaded =
-            self.limiter.is_saturated(self.key) || self.scheduler.is_congested(self.key);
+        let (lane, now) = (Lane::select_lane(self.context), self.runtime.now());
+        let congestion = &self.scheduler.congestion;
+        congestion.update_windows(now);
+        let is_overloaded = self.limiter.is_saturated(self.key)
+            || congestion
+                .iter_windows(self.bucket_index)
+                .any(|window| window.is_hedge_harmful(lane, now));
         let is_allowed = self.context.is_hedged
             && (class == RequestClass::Lease || !is_overloaded)
-            && self.bucket.budgets[class as usize].lock().try_spend_hedge(self.runtime.now());
+            && self.get_budgets().hedges.try_spend(self.bucket_index);
         self.scheduler.metrics.lock().classes[class as usize].hedge_count += u64::from(is_allowed);
         is_allowed
     }
@@ -418,16 +436,20 @@ impl<'a> Call<'a> {
         } else if !is_failure {
             self.context.counters.exempt_from_refusal();
             self.limiter.widen_windows(self.key);
-            self.bucket.budgets[class].lock().record_success();
+            self.get_budgets().record_success(self.bucket_index);
             if matches!(self.operation, Operation::Get { .. }) {
                 let is_unloaded = self.scheduler.bulk_controller.lock().is_usage_minimal();
                 self.bucket.latency.lock().record_sample(transfer.get_latency(), is_unloaded);
+                let (congestion, now) = (&self.scheduler.congestion, self.runtime.now());
+                congestion.record_latency(self.bucket_index, transfer.get_latency(), now);
             }
         }
         let sent_bytes =
             if outcome.is_ok() { policy::count_sent_bytes(&self.operation) } else { 0 };
         let byte_count = sent_bytes + transfer.count_received_bytes();
         self.context.counters.record_storage_bytes(byte_count);
+        let (read_bytes, now) = (transfer.count_received_bytes(), self.runtime.now());
+        self.scheduler.congestion.record_read_bytes(self.context.class, read_bytes, now);
         let mut metrics = self.scheduler.metrics.lock();
         metrics.classes[class].byte_count += byte_count;
         let totals = metrics.select_operation(&self.operation);

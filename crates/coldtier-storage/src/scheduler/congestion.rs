@@ -7,10 +7,11 @@
 
 use std::time::Duration;
 
-use coldtier_runtime::Instant;
+use coldtier_runtime::{Instant, MovingRate};
 use parking_lot::Mutex;
 
-use super::window::Window;
+use super::window::{SHARE_DIVISOR, Window};
+use crate::RequestClass;
 
 /// The windows are adjusted at this interval, which is about one read under a limit.
 pub(super) const INTERVAL: Duration = Duration::from_millis(200);
@@ -45,6 +46,10 @@ pub(super) struct Sample {
     /// The seconds that a body takes for each byte after its first part. Unlike the slowness, it does
     /// not depend on the lengths of the bodies.
     pub(super) pace: Option<f64>,
+    /// The mean duration of a body, at most the tolerated one.
+    pub(super) body_seconds: f64,
+    /// The median seconds to the first byte. Only the node's window follows it.
+    pub(super) latency: Option<f64>,
 }
 
 /// The sums behind a [`Sample`], weighted by bytes.
@@ -55,6 +60,8 @@ struct Sums {
     target_seconds: f64,
     paced_bytes: f64,
     paced_seconds: f64,
+    body_seconds: f64,
+    latencies: Vec<f64>,
 }
 
 pub(super) struct CongestionController {
@@ -63,6 +70,8 @@ pub(super) struct CongestionController {
     buckets: Vec<Window>,
     /// The start of the interval, and each bucket's sums in it.
     interval: Mutex<(Instant, Vec<Sums>)>,
+    /// The bytes that all reads have received, and those of bulk reads.
+    read_rates: Mutex<[MovingRate<1>; 2]>,
 }
 
 impl CongestionController {
@@ -72,6 +81,7 @@ impl CongestionController {
             node: Window::new(),
             buckets: (0..window_count).map(|_| Window::new()).collect(),
             interval: Mutex::new((now, vec![Sums::default(); bucket_count])),
+            read_rates: Mutex::default(),
         }
     }
 
@@ -95,10 +105,32 @@ impl CongestionController {
         sums.byte_count += weight;
         sums.slowness += weight * age.as_secs_f64() / compute_age_max(offset);
         sums.target_seconds += weight * (latency.as_secs_f64() + body_seconds);
+        sums.body_seconds += weight * body_seconds.min(2.0 * age.as_secs_f64());
         if offset > byte_count {
             sums.paced_bytes += weight;
             sums.paced_seconds += interval.as_secs_f64();
         }
+    }
+
+    pub(super) fn record_read_bytes(&self, class: RequestClass, byte_count: u64, now: Instant) {
+        let rate_count = 1 + usize::from(class == RequestClass::Bulk);
+        for rate in &mut self.read_rates.lock()[..rate_count] {
+            rate.add_amount(byte_count as f64, now);
+        }
+    }
+
+    /// Returns whether bulk reads have had their share of the recent bytes. Otherwise it is the
+    /// foreground reads that make reads late, whether they fill a link, the store or the executor.
+    pub(super) fn has_bulk_share(&self, now: Instant) -> bool {
+        let [total_rate, bulk_rate] =
+            self.read_rates.lock().each_ref().map(|rate| rate.get_rate(now));
+        SHARE_DIVISOR as f64 * bulk_rate >= total_rate
+    }
+
+    /// Records the time to the first byte of a GET that has ended.
+    pub(super) fn record_latency(&self, bucket_index: usize, latency: Duration, now: Instant) {
+        self.update_windows(now);
+        self.interval.lock().1[bucket_index].latencies.push(latency.as_secs_f64());
     }
 
     /// Adjusts the windows if the interval has ended.
@@ -115,7 +147,7 @@ impl CongestionController {
         for (window, sample) in self.buckets.iter().zip(samples) {
             let slowness =
                 sample.slowness / (BUCKET_TOLERANCE_FACTOR * node_sample.slowness.max(1.0));
-            window.update_limit(Sample { slowness, ..sample }, duration, now);
+            window.update_limit(Sample { slowness, latency: None, ..sample }, duration, now);
         }
         self.node.update_limit(node_sample, duration, now);
     }
@@ -129,6 +161,8 @@ impl Sums {
             slowness: self.slowness / weight,
             target_seconds: self.target_seconds / weight,
             pace: (self.paced_seconds > 0.0).then(|| self.paced_seconds / self.paced_bytes),
+            body_seconds: self.body_seconds / weight,
+            latency: find_lower_median(self.latencies),
         }
     }
 }
@@ -137,20 +171,26 @@ impl Sums {
 /// is not slow if only one of several has.
 fn combine_samples(mut samples: Vec<Sample>) -> Sample {
     let required_count = samples.len().min(2);
+    let latency = find_lower_median(samples.iter().filter_map(|sample| sample.latency).collect());
     samples.retain(|sample| sample.byte_count > 0.0);
     let byte_count = samples.iter().map(|sample| sample.byte_count).sum();
     if samples.len() < required_count {
-        return Sample { byte_count, ..Sample::default() };
+        return Sample { byte_count, latency, ..Sample::default() };
     }
     let find_median = |get_value: fn(&Sample) -> Option<f64>| {
-        let mut values = Vec::from_iter(samples.iter().filter_map(get_value));
-        values.sort_by(f64::total_cmp);
-        values.get(values.len().saturating_sub(1) / 2).copied()
+        find_lower_median(samples.iter().filter_map(get_value).collect())
     };
     Sample {
         byte_count,
         slowness: find_median(|sample| Some(sample.slowness)).unwrap_or_default(),
         target_seconds: find_median(|sample| Some(sample.target_seconds)).unwrap_or_default(),
         pace: find_median(|sample| sample.pace),
+        body_seconds: find_median(|sample| Some(sample.body_seconds)).unwrap_or_default(),
+        latency,
     }
+}
+
+fn find_lower_median(mut values: Vec<f64>) -> Option<f64> {
+    values.sort_by(f64::total_cmp);
+    values.get(values.len().saturating_sub(1) / 2).copied()
 }

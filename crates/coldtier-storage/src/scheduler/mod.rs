@@ -9,8 +9,8 @@
 //! | Foreground | Whatever a query or a write waits for | 512 reads and 256 MiB in flight, and as much for writes |
 //! | Bulk | Cache loads, compaction, garbage collection | 32 reads and 32 writes, and the bulk window |
 //!
-//! Each class has its own budgets for retries and hedges in each bucket, so a slow bucket takes
-//! nothing from the others. Queues serve the oldest query first, but the backlog of one namespace
+//! Each class has its own [budgets](budget) for retries and hedges, which only successes
+//! refill. Queues serve the oldest query first, but the backlog of one namespace
 //! yields to the others. A busy node also [paces](pacer) its reads to a limited link. While its link or a
 //! bucket is [congested](congestion), a [window] bounds the reads and refuses the excess queries.
 //!
@@ -38,6 +38,7 @@ mod limiter;
 mod outage;
 mod pacer;
 mod policy;
+mod queue_delay;
 mod request_limit;
 mod semaphore;
 mod transfer;
@@ -103,6 +104,8 @@ pub(crate) struct Scheduler {
     pub(crate) backend: Arc<dyn Backend>,
     pub(crate) runtime: Runtime,
     buckets: Vec<Arc<BucketClient>>,
+    /// Indexed by [`RequestClass`].
+    budgets: [AttemptBudgets; RequestClass::ALL.len()],
     bulk_controller: Mutex<BulkController>,
     /// Counts the bytes of the foreground reads that are queued or in flight. It has no limit.
     pending_bytes: FairSemaphore,
@@ -117,8 +120,6 @@ struct BucketClient {
     index: usize,
     reads: RequestLimiter,
     writes: RequestLimiter,
-    /// Indexed by [`RequestClass`].
-    budgets: [Mutex<AttemptBudgets>; RequestClass::ALL.len()],
     latency: Mutex<LatencyBaseline>,
     contention: Mutex<ContentionDetector>,
     outage_detector: Arc<OutageDetector>,
@@ -136,11 +137,6 @@ impl Scheduler {
             index,
             reads: RequestLimiter::new(&config, READS_PER_QUERY, runtime.clone()),
             writes: RequestLimiter::new(&config, 1, runtime.clone()),
-            // The lease must be renewed through any one bucket.
-            budgets: RequestClass::ALL.map(|class| match class {
-                RequestClass::Lease => AttemptBudgets::new(1).into(),
-                _ => AttemptBudgets::new(backend.count_buckets()).into(),
-            }),
             latency: Mutex::default(),
             contention: Mutex::default(),
             congestion: congestion.clone(),
@@ -149,6 +145,12 @@ impl Scheduler {
         };
         Self {
             buckets: (0..backend.count_buckets()).map(create_client).map(Arc::new).collect(),
+            // The lease must be renewed through any one bucket.
+            budgets: RequestClass::ALL.map(|class| {
+                let bucket_count = backend.count_buckets();
+                let node_factor = if class == RequestClass::Lease { bucket_count } else { 2 };
+                AttemptBudgets::new(bucket_count, node_factor)
+            }),
             bulk_controller: BulkController::new(backend.count_buckets(), bandwidth.clone()).into(),
             pending_bytes: FairSemaphore::new(u64::MAX),
             pacer: Pacer::new(runtime.clone()),

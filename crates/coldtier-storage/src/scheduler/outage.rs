@@ -135,7 +135,13 @@ impl OutageDetector {
     /// Sends a minimal read to the bucket of `key`. It bypasses the queues, which may be stalled.
     fn start_probe(self: &Arc<Self>, key: &str) {
         let prefix = key.split_once('/').map_or(key, |(prefix, _)| prefix);
-        let (detector, key) = (self.clone(), format!("{prefix}/{PROBE_OBJECT_NAME}"));
+        // The first component of a member's key does not select the member's bucket.
+        let (detector, bucket_index) = (self.clone(), self.backend.select_bucket(key));
+        let key = std::iter::once(prefix.to_owned())
+            .chain((0..).map(|number: u32| format!("probe-{number}")))
+            .map(|prefix| format!("{prefix}/{PROBE_OBJECT_NAME}"))
+            .find(|key| self.backend.select_bucket(key) == bucket_index)
+            .expect("the range is endless");
         let operation = Operation::Get { range: None, if_none_match: None };
         let request = Request { key, operation, class: RequestClass::Foreground, sink: None };
         let sent_at = self.runtime.now();

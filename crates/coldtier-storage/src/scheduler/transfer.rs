@@ -79,10 +79,12 @@ impl Progress {
     }
 
     /// Completes when no attempt has received anything for `get_duration()`, from the first poll on.
-    pub(super) async fn wait_for_stall(&self, get_duration: impl Fn() -> Duration) {
+    /// Returns how much later than that it was polled.
+    pub(super) async fn wait_for_stall(&self, get_duration: impl Fn() -> Duration) -> Duration {
         let start = self.runtime.now();
-        wait_for_expiry(&self.runtime, || start.max(*self.received_at.lock()) + get_duration())
-            .await;
+        let compute_expiry = || start.max(*self.received_at.lock()) + get_duration();
+        wait_for_expiry(&self.runtime, &compute_expiry).await;
+        self.runtime.now() - compute_expiry()
     }
 }
 

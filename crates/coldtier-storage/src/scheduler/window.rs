@@ -26,15 +26,18 @@ const BULK_READ_DIVISOR: u64 = 32;
 const BULK_READ_LENGTH_MIN: u64 = 256 << 10;
 /// A shorter read still takes a connection.
 const WEIGHT_MIN: u64 = 16 << 10;
-const SHARE_DIVISOR: u64 = 3;
+pub(super) const SHARE_DIVISOR: u64 = 3;
 /// A cold query of 250,000 rows.
 const QUERY_BYTES_MAX: u64 = 4 << 20;
 /// One read of a scan, which may exceed the whole limit.
 const SCAN_READ_BYTES: u64 = 8 << 20;
-/// Leaves half of 2 s to the rounds of the query.
-const QUEUE_DURATION_MAX: Duration = Duration::from_millis(600);
-/// A preferred query is admitted behind this many further ones.
-const PREFERRED_QUERY_COUNT: f64 = 32.0;
+/// Leaves most of 2 s to the rounds of the query.
+const QUEUE_DURATION_MAX: Duration = Duration::from_millis(400);
+/// A queue is standing once a query has waited this long.
+const STANDING_DURATION: Duration = Duration::from_millis(300);
+/// A preferred query is admitted behind this many further ones of its own tenant, and of others.
+const PREFERRED_OWN_COUNT: u64 = 32;
+const PREFERRED_OTHER_COUNT: u64 = 4;
 /// For this long after a refusal, a new queue is part of the same overload.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 
@@ -75,6 +78,8 @@ struct Backlog {
     new_queries: FairQueue<Instant>,
     start_rate: MovingRate<1>,
     refused_at: Instant,
+    /// When a read last waited in the lane.
+    queued_at: Instant,
 }
 
 /// Counts a new query as waiting until it is dropped.
@@ -89,19 +94,19 @@ impl Drop for WaitingQuery<'_> {
 impl Lane {
     /// Counts a read of `byte_count` bytes for `context`, and returns its lane.
     pub(super) fn assign_read(context: &RequestContext, byte_count: u64) -> Self {
-        let earlier_bytes =
-            context.counters.requested_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        context.counters.requested_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        Self::select_lane(context)
+    }
+
+    /// Returns the lane of the latest read of `context`.
+    pub(super) fn select_lane(context: &RequestContext) -> Self {
+        let byte_count = context.counters.requested_bytes.load(Ordering::Relaxed);
         match context.class {
             RequestClass::Bulk => Self::Bulk,
-            _ if earlier_bytes + byte_count > QUERY_BYTES_MAX => Self::Scan,
+            _ if byte_count > QUERY_BYTES_MAX => Self::Scan,
             _ if context.is_sheddable => Self::Query,
             _ => Self::Write,
         }
-    }
-
-    /// Returns whether the further reads of `context` belong to [`Self::Scan`].
-    pub(super) fn is_scan(context: &RequestContext) -> bool {
-        context.counters.requested_bytes.load(Ordering::Relaxed) > QUERY_BYTES_MAX
     }
 }
 
@@ -126,6 +131,14 @@ impl Window {
     /// Returns whether foreground reads have waited within [`LIMIT_DURATION`].
     pub(super) fn has_queue(&self, now: Instant) -> bool {
         self.is_limited() && now - self.state.lock().queued_at < LIMIT_DURATION
+    }
+
+    /// Returns whether a hedge in `lane` would add to the queue that stalls its read. The few reads of a
+    /// lane without a queue suffer from the packet loss of the others.
+    pub(super) fn is_hedge_harmful(&self, lane: Lane, now: Instant) -> bool {
+        self.is_limited()
+            && (matches!(lane, Lane::Scan | Lane::Bulk)
+                || now - self.state.lock().backlogs[lane as usize].queued_at < LIMIT_DURATION)
     }
 
     /// Returns the length of a load's reads while foreground reads wait.
@@ -156,11 +169,12 @@ impl Window {
         let backlog = &mut self.state.lock().backlogs[lane as usize];
         let queries = &backlog.new_queries;
         let mut count_max = backlog.start_rate.get_rate(now) * QUEUE_DURATION_MAX.as_secs_f64();
+        let (own_count, _) = queries.count_items(context.tenant);
         if context.counters.is_preferred.load(Ordering::Relaxed) {
-            count_max += PREFERRED_QUERY_COUNT;
+            count_max += (own_count.min(PREFERRED_OWN_COUNT) + PREFERRED_OTHER_COUNT) as f64;
         }
         let has_backlog = queries.len() as f64 > count_max
-            && (is_busy || queries.count_items(context.tenant).0 > 0)
+            && (is_busy || own_count > 0)
             && backlog.is_queue_standing(now);
         if has_backlog {
             backlog.refused_at = now;
@@ -191,6 +205,7 @@ impl Window {
             if lane != Lane::Bulk {
                 state.queued_at = now;
             }
+            state.backlogs[lane as usize].queued_at = now;
             let queries = &mut state.backlogs[lane as usize].new_queries;
             is_new.then(|| WaitingQuery(self, lane, queries.push(caller, now)))
         };
@@ -242,8 +257,8 @@ impl Window {
 
 impl Default for Backlog {
     fn default() -> Self {
-        let (start_rate, refused_at) = Default::default();
-        Self { new_queries: FairQueue::new(), start_rate, refused_at }
+        let (start_rate, refused_at, queued_at) = Default::default();
+        Self { new_queries: FairQueue::new(), start_rate, refused_at, queued_at }
     }
 }
 
@@ -251,9 +266,6 @@ impl Backlog {
     /// A burst that drains sooner is delayed, and not refused.
     fn is_queue_standing(&self, now: Instant) -> bool {
         now - self.refused_at < OVERLOAD_DURATION
-            || self
-                .new_queries
-                .peek()
-                .is_some_and(|&arrival| now - arrival >= QUEUE_DURATION_MAX / 2)
+            || self.new_queries.peek().is_some_and(|&arrival| now - arrival >= STANDING_DURATION)
     }
 }

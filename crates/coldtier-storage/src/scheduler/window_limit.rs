@@ -13,9 +13,10 @@ use std::time::Duration;
 use coldtier_runtime::Instant;
 
 use super::congestion::{BYTES_PER_SECOND_MIN, INTERVAL, Sample};
+use super::queue_delay::{QueueDelay, WindowState};
 
-/// One round of a cold query.
-const LIMIT_MIN: u64 = 1 << 20;
+/// What a link of 5 MB/s delivers in one round trip.
+const LIMIT_MIN: u64 = 512 << 10;
 /// One slow interval may be a burst, or a pause of the process.
 const ONSET_COUNT: u32 = 2;
 /// The limit ends this long after the last slow interval or waiting read.
@@ -38,9 +39,11 @@ pub(super) struct WindowLimit {
     slow_interval_count: u32,
     limited_interval_count: u32,
     previous_rate: f64,
+    previous_latency: Option<f64>,
     run: Option<SteadyRun>,
     baseline: Option<Baseline>,
     refutation: Option<Refutation>,
+    queue_delay: QueueDelay,
 }
 
 /// The latest intervals whose paces are equal.
@@ -101,14 +104,15 @@ impl WindowLimit {
         if duration >= 4 * INTERVAL {
             (self.slow_interval_count, self.run) = (0, None);
         }
+        let (delay, target_seconds) = self.measure_queue(sample, demand);
         let (mut slowness, mut is_slow) = (sample.slowness, sample.slowness > 1.0);
         if let Some(pace) = sample.pace {
             let run = SteadyRun::extend_run(self.run, pace, rate, demand);
             self.run = Some(run);
             self.limited_interval_count =
                 self.limit.map_or(0, |_| self.limited_interval_count.saturating_add(1));
-            if is_slow {
-                self.try_adopt_baseline(run, peak_rate, now);
+            if is_slow && delay <= 1.0 {
+                self.try_adopt_baseline(run, peak_rate, demand, now);
             }
             if let Some(baseline) = &mut self.baseline {
                 // It follows connections that become faster.
@@ -118,6 +122,11 @@ impl WindowLimit {
             }
             self.baseline.take_if(|baseline| baseline.pace * BYTES_PER_SECOND_MIN < 1.0);
         }
+        // Unlike a slow store, a queue also makes the longer bodies wait for their next round trip.
+        let has_pauses = sample.pace.is_some_and(|pace| pace * BYTES_PER_SECOND_MIN > 1.0);
+        if self.limit.is_some() || has_pauses && self.baseline.is_none() {
+            (slowness, is_slow) = (slowness.max(delay), is_slow || delay > 1.0);
+        }
         self.slow_interval_count = if is_slow { self.slow_interval_count + 1 } else { 0 };
         let has_onset = self.slow_interval_count >= ONSET_COUNT;
         if let Some(baseline) = self.baseline.take_if(|_| has_onset) {
@@ -126,7 +135,7 @@ impl WindowLimit {
         if demand.has_waited || is_slow && duration < LIMIT_DURATION {
             self.needed_at = now;
         }
-        let target = LIMIT_MIN.max((peak_rate * sample.target_seconds) as u64);
+        let target = LIMIT_MIN.max((peak_rate * target_seconds) as u64);
         // The reads from before a decrease can be so slow that an interval shows few of them.
         let is_sample_valid = |limit: u64| {
             demand.in_flight_bytes <= 2 * limit || sample.byte_count >= limit as f64 / 4.0
@@ -144,8 +153,24 @@ impl WindowLimit {
         };
     }
 
+    /// Returns the delay of first bytes relative to the tolerated one, and the seconds of the
+    /// bottleneck's bytes that a decreased limit holds.
+    fn measure_queue(&mut self, sample: Sample, demand: Demand) -> (f64, f64) {
+        let state = match self.limit {
+            None => WindowState::Unlimited,
+            Some(LIMIT_MIN) if demand.is_drained => WindowState::Minimal,
+            Some(_) => WindowState::Limited,
+        };
+        // An interval may end no read. That shows no shorter queue.
+        self.previous_latency = sample.latency.or(self.limit.and(self.previous_latency));
+        match self.previous_latency.map(|latency| self.queue_delay.record_latency(latency, state)) {
+            Some((delay, latency)) if delay > 1.0 => (delay, latency + sample.body_seconds),
+            result => (result.map_or(0.0, |(delay, _)| delay), sample.target_seconds),
+        }
+    }
+
     /// Takes the pace of `run` for that of an idle link, and reverts the decreases during it.
-    fn try_adopt_baseline(&mut self, run: SteadyRun, rate: f64, now: Instant) {
+    fn try_adopt_baseline(&mut self, run: SteadyRun, rate: f64, demand: Demand, now: Instant) {
         let is_allowed = self.refutation.is_none_or(|refutation| {
             now - refutation.refuted_at >= refutation.backoff
                 || refutation
@@ -162,7 +187,8 @@ impl WindowLimit {
             }
         };
         if is_useless && is_allowed && self.baseline.is_none() {
-            *limit = (*limit as f64 * (run.peak_rate / rate).max(1.0)) as u64;
+            let earlier_limit = *limit as f64 * (run.peak_rate / rate).max(1.0);
+            *limit = demand.in_flight_bytes.max(earlier_limit as u64);
             let pace = (run.pace_min + run.pace_max) / 2.0;
             self.baseline = Some(Baseline { pace, earlier_rate: rate });
         }

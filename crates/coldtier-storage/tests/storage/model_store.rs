@@ -42,6 +42,7 @@ pub(crate) struct ModelStore {
     requests: Mutex<Vec<Request>>,
     link: Mutex<Option<Arc<SharedLink>>>,
     connection_rate: Mutex<f64>,
+    has_deep_queue: Mutex<bool>,
 }
 
 impl ModelStore {
@@ -52,6 +53,7 @@ impl ModelStore {
             script,
             requests: Mutex::default(),
             link: Mutex::default(),
+            has_deep_queue: false.into(),
             connection_rate: BYTES_PER_SECOND.into(),
         })
     }
@@ -89,7 +91,19 @@ impl ModelStore {
         *self.connection_rate.lock() = megabytes_per_second * 1e6;
     }
 
+    /// Makes the link send whole responses in order, so that they wait before their first byte.
+    pub(crate) fn set_deep_queue(&self, has_deep_queue: bool) {
+        *self.has_deep_queue.lock() = has_deep_queue;
+    }
+
     async fn transfer_body(&self, body: &[u8], object_length: u64, sink: &dyn BodySink) {
+        let link = self.link.lock().clone().filter(|_| *self.has_deep_queue.lock());
+        if let Some(link) = link {
+            tokio::time::sleep_until(link.reserve_transfer(body.len() as u64, Instant::now()))
+                .await;
+            sink.start_body(body.len() as u64, object_length);
+            return sink.write_part(body);
+        }
         sink.start_body(body.len() as u64, object_length);
         let mut time = Instant::now();
         for part in body.chunks(PART_LENGTH) {

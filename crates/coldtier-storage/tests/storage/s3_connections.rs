@@ -57,6 +57,48 @@ async fn request_succeeds_after_all_pooled_connections_have_died() {
 }
 
 #[tokio::test]
+async fn unanswered_request_closes_no_connection_while_old_ones_respond() {
+    const CONNECTION_COUNT: usize = 8;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let (closed_sender, closed_count) = watch::channel(0);
+    let (barrier, closed_sender) =
+        (Arc::new(Barrier::new(CONNECTION_COUNT)), Arc::new(closed_sender));
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let (barrier, closed_sender) = (barrier.clone(), closed_sender.clone());
+            tokio::spawn(async move {
+                let (mut buffer, mut is_used) = ([0; 4096], false);
+                while let Ok(length @ 1..) = stream.read(&mut buffer).await {
+                    let request = String::from_utf8_lossy(&buffer[..length]).into_owned();
+                    is_used = true;
+                    if request.contains("/parallel") {
+                        barrier.wait().await;
+                    }
+                    if !request.contains("/unanswered") {
+                        stream.write_all(b"HTTP/1.1 304 Not Modified\r\n\r\n").await.ok();
+                    }
+                }
+                closed_sender.send_modify(|count| *count += u32::from(is_used));
+            });
+        }
+    });
+    let backend = create_s3_backend(&endpoint, "bucket", "secret");
+    let send_request = |name: &str| {
+        let operation = Operation::Get { range: None, if_none_match: None };
+        let key = format!("0000/{name}");
+        backend.execute(Request { key, operation, class: RequestClass::Bulk, sink: None })
+    };
+    join_all(["parallel"; CONNECTION_COUNT].map(send_request)).await;
+    let mut unanswered = send_request("unanswered");
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut unanswered).await.is_err());
+    send_request("answered").await.ok();
+    drop(unanswered);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(*closed_count.borrow() <= 1, "{} connections were closed", *closed_count.borrow());
+}
+
+#[tokio::test]
 async fn abandoned_upload_stops_sending() {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(64 << 10).unwrap();

@@ -4,11 +4,14 @@ use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_storage::{Backend, BucketRouter, RequestClass, RequestContext, StorageError};
+use coldtier_storage::{
+    Backend, BackendError, BucketRouter, RequestClass, RequestContext, StorageError,
+};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::congestion::{QUERY_ROUNDS, send_cold_queries, time_rounds};
+use crate::model_store::{Behavior, ModelStore};
 use crate::support::{Client, Fixture, KEY, MIB};
 
 type QueryResult = (Result<(), StorageError>, Duration);
@@ -121,4 +124,113 @@ async fn write_does_not_wait_for_the_queries_that_precede_the_limit() {
         send_cold_queries(slice::from_ref(&fixture.client), 67, 10)
     );
     assert_eq!(compute_timely_share(&results, Duration::from_secs(2)), 1.0, "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_that_delays_only_first_bytes_keeps_the_limit() {
+    for link_rate in [5, 20] {
+        let fixture = Fixture::new(MIB).await;
+        fixture.store.limit_bandwidth(link_rate);
+        let deepen_queue = async {
+            sleep(Duration::from_secs(3)).await;
+            fixture.store.set_deep_queue(true);
+        };
+        let (clients, rate) = (slice::from_ref(&fixture.client), 3 * link_rate);
+        let (results, ()) = tokio::join!(send_cold_queries(clients, rate, 30), deepen_queue);
+        let share =
+            3.0 * compute_timely_share(&results[10 * rate as usize..], Duration::from_secs(2));
+        assert!(share >= 0.85, "timely queries used {share} of {link_rate} MB/s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_becomes_slow_during_a_congestion_is_not_limited_afterwards() {
+    let fixture = Fixture::new(MIB).await;
+    fixture.store.limit_bandwidth(10);
+    let slow_down = async {
+        sleep(Duration::from_secs(3)).await;
+        fixture.store.limit_bandwidth(1000);
+        fixture.store.set_script(|_| Behavior::Answer(Duration::from_millis(500)));
+    };
+    let clients = slice::from_ref(&fixture.client);
+    let (results, ()) = tokio::join!(send_cold_queries(clients, 30, 20), slow_down);
+    assert_eq!(compute_timely_share(&results[10 * 30..], Duration::from_secs(2)), 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_and_retries_of_all_buckets_end_without_successes() {
+    let fixture = Fixture::new(MIB).await;
+    let buckets = vec![fixture.store.clone() as Arc<dyn Backend>; 40];
+    let client = Client::new(Arc::new(BucketRouter::new(buckets)));
+    let send_read = async |index: u32| {
+        sleep(Duration::from_millis(10) * index).await;
+        let key = format!("{:04x}/namespace/object", index * 977 % 0x4000);
+        let context = client.create_context(RequestClass::Foreground);
+        client.storage.get_object(&key, None, &context).await.unwrap_err();
+    };
+    fixture.store.set_script(|_| Behavior::HANG);
+    join_all((0..2000).map(send_read)).await;
+    fixture.store.set_script(|_| Behavior::Fail(BackendError::Unknown("status 500".into())));
+    join_all((0..2000).map(send_read)).await;
+    let metrics = client.storage.get_metrics();
+    assert_eq!((metrics.count_hedges(), metrics.count_retries()), (80, 400));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_read_beside_a_scan_is_hedged() {
+    let fixture = Fixture::new(8 * MIB).await;
+    fixture.store.limit_bandwidth(15);
+    let read_later = async {
+        sleep(Duration::from_millis(1500)).await;
+        fixture.store.set_behaviors([Behavior::HANG]);
+        time_rounds(&fixture.client, 2, &[(1, 10_000)]).await
+    };
+    let (_, (result, duration)) =
+        tokio::join!(time_rounds(&fixture.client, 1, &[(20, 4 * MIB)]), read_later);
+    assert!(result.is_ok() && duration < Duration::from_millis(900), "{result:?} in {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_of_a_member_fails_early_in_an_outage_of_its_bucket() {
+    for failed_index in 0..2 {
+        let stores = [ModelStore::new(), ModelStore::new()];
+        stores[failed_index].set_script(|_| Behavior::HANG);
+        let router = BucketRouter::new(stores.map(|store| store as Arc<dyn Backend>).into());
+        let mut keys = (0..).map(|slot| format!("06m1/{slot:04x}/namespace/object"));
+        let key = keys.find(|key| router.select_bucket(key) == failed_index).unwrap();
+        let client = Client::new(Arc::new(router));
+        let (context, start) = (client.create_context(RequestClass::Foreground), Instant::now());
+        client.storage.get_object(&key, None, &context).await.unwrap_err();
+        assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_executor_sends_no_hedge() {
+    let fixture = Fixture::new(MIB).await;
+    fixture.store.set_script(|_| Behavior::Answer(Duration::from_millis(600)));
+    let delay_executor = async {
+        for _ in 0..4 {
+            tokio::time::advance(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::join!(time_rounds(&fixture.client, 0, &[(10, 10_000)]), delay_executor).0.0.unwrap();
+    assert_eq!(fixture.client.storage.get_metrics().count_hedges(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loads_keep_a_share_while_foreground_reads_are_late_without_them() {
+    let fixture = Fixture::new(128 * MIB).await;
+    let cache = fixture.client.create_cache(2048 * MIB, None);
+    send_cold_queries(slice::from_ref(&fixture.client), 80, 1).await;
+    // As on a busy executor, every third read waits for its first byte.
+    let mut latencies = [80, 80, 400].map(Duration::from_millis).into_iter().cycle();
+    fixture.store.set_script(move |_| Behavior::Answer(latencies.next().unwrap()));
+    (0..8).for_each(|index| fixture.open_copy(&cache, index).prefetch(&[0..128 * MIB]));
+    send_cold_queries(slice::from_ref(&fixture.client), 80, 10).await;
+    let loaded_bytes = cache.get_metrics().prefetch_bytes;
+    assert!(
+        loaded_bytes > 330_000_000,
+        "{loaded_bytes} bytes were loaded beside 800 MB of queries"
+    );
 }

@@ -41,6 +41,9 @@ const CONGESTED_DURATION: Duration = Duration::from_millis(100);
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
 
+/// The repeated connects of the node, to all buckets.
+static CONNECT_BUDGET: AttemptBudget = AttemptBudget::new(64.0, 0.1);
+
 pub(super) type Connection = MaybeHttpsStream<TokioIo<TcpStream>>;
 pub(super) type Connector<C = Connection> = BoxCloneSyncService<Uri, C, BoxError>;
 
@@ -82,17 +85,15 @@ pub(super) fn create_connector(
 fn add_hedging<C: Send + 'static>(connector: Connector<C>) -> Connector<C> {
     let permits = Arc::new(Semaphore::new(PENDING_CONNECT_COUNT_MAX));
     let is_congested = Arc::new(AtomicBool::new(false));
-    let budget = Arc::new(AttemptBudget::new(64.0, 0.5));
     Connector::new(service_fn(move |uri: Uri| {
         let (connector, permits, is_congested) =
             (connector.clone(), permits.clone(), is_congested.clone());
-        let budget = budget.clone();
         let connect = move || connector.clone().oneshot(uri.clone()).boxed();
         async move {
             let (_permit, started_at) = (permits.acquire().await, Instant::now());
             let attempts = match is_congested.load(Ordering::Relaxed) {
                 true => connect(),
-                false => hedge_connect(&budget, connect).boxed(),
+                false => hedge_connect(&CONNECT_BUDGET, connect).boxed(),
             };
             let result = timeout(CONNECT_TIMEOUT, attempts).await;
             is_congested.store(started_at.elapsed() > CONGESTED_DURATION, Ordering::Relaxed);

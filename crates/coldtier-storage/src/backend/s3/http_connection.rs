@@ -11,6 +11,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures::FutureExt;
 use futures::task::AtomicWaker;
 use hyper::client::conn::http1;
+use tokio::time::Instant;
 
 use super::connector::Connection;
 use super::request_body::ProgressBody;
@@ -26,6 +27,7 @@ const WOKEN: u8 = 2;
 
 pub(super) struct HttpConnection {
     pub(super) sender: http1::SendRequest<ProgressBody>,
+    pub(super) opened_at: Instant,
     /// Reads and writes the socket, until the connection ends.
     driver: Option<Pin<Box<http1::Connection<Connection, ProgressBody>>>>,
     filter: Arc<WakeFilter>,
@@ -52,7 +54,8 @@ impl HttpConnection {
     pub(super) async fn open(stream: Connection) -> hyper::Result<Self> {
         let (sender, driver) =
             http1::Builder::new().max_buf_size(BUFFER_LENGTH).handshake(stream).await?;
-        Ok(Self { sender, driver: Some(Box::pin(driver)), filter: Arc::default() })
+        let (driver, opened_at) = (Some(Box::pin(driver)), Instant::now());
+        Ok(Self { sender, opened_at, driver, filter: Arc::default() })
     }
 
     /// Polls a response or its body, and does the I/O for it. Errors arrive through `poll_result`.

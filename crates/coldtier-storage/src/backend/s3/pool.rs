@@ -1,6 +1,8 @@
-//! Pooled connections, which are all discarded when one of them appears dead.
+//! Pooled connections, which are discarded when one of them appears dead.
 //!
 //! A firewall that loses its state resets no connection. Each retry would take the next dead one.
+//! On a full link requests time out too, and new connections would add to its load. So the pool keeps
+//! those that have been alive since the opening of one that still responds.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -32,6 +34,8 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(10);
 /// A request that is abandoned after this time without a response discards the pool. It is just
 /// below the shortest timeout.
 const UNANSWERED_DURATION_MIN: Duration = Duration::from_millis(900);
+/// A response shows a connection to be alive only if it came well after the unanswered request.
+const RESPONSE_AGE_MAX: Duration = Duration::from_millis(800);
 /// Bounds the handshakes with a store that is merely slow.
 const DISCARD_INTERVAL_MIN: Duration = Duration::from_secs(5);
 /// The connects of a pool, with their TLS handshakes. The connector has a lower limit for TCP.
@@ -63,7 +67,11 @@ struct State {
     /// The requests without a connection, with the time of their arrival.
     waiters: VecDeque<(oneshot::Sender<Acquisition>, Instant)>,
     connect_count: usize,
+    checked_at: Option<Instant>,
     discarded_at: Option<Instant>,
+    /// For the oldest connections: when each was opened, and when it last had a response. Both ascend,
+    /// since a later response on an older connection replaces an entry.
+    responses: VecDeque<(Instant, Instant)>,
 }
 
 /// The body of a response. Its connection returns to the pool at its end, and closes otherwise.
@@ -120,6 +128,7 @@ impl ConnectionPool {
             let mut error = match result.await {
                 Ok(response) => {
                     ScopeGuard::into_inner(guard);
+                    self.state.lock().record_response(connection.opened_at, Instant::now());
                     return Ok(
                         response.map(|body| PooledBody::new(body, connection, self, sent_at))
                     );
@@ -201,10 +210,26 @@ impl ConnectionPool {
     /// Requests in flight keep their connections.
     fn discard_connections(&self) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.discarded_at.is_none_or(|time| now - time >= DISCARD_INTERVAL_MIN) {
-            self.spares.discard_connections();
-            (state.idle, state.discarded_at) = (VecDeque::new(), Some(now));
+        if state.checked_at.is_some_and(|time| now - time < DISCARD_INTERVAL_MIN) {
+            return;
         }
+        let survivor = state.responses.iter().find(|&&(_, time)| now - time < RESPONSE_AGE_MAX);
+        let alive_since = survivor.map(|&(opened_at, _)| opened_at);
+        self.spares.discard_connections(alive_since.unwrap_or(now));
+        state.idle.retain(|&(_, released_at)| alive_since.is_some_and(|time| released_at >= time));
+        state.checked_at = Some(now);
+        if alive_since.is_none() {
+            state.discarded_at = Some(now);
+        }
+    }
+}
+
+impl State {
+    fn record_response(&mut self, opened_at: Instant, now: Instant) {
+        let responses = &mut self.responses;
+        while responses.pop_back_if(|&mut (other, _)| other >= opened_at).is_some() {}
+        while responses.pop_front_if(|&mut (_, time)| now - time >= RESPONSE_AGE_MAX).is_some() {}
+        responses.push_back((opened_at, now));
     }
 }
 

@@ -27,6 +27,7 @@ type Slot = Mutex<Option<Spare>>;
 
 struct Spare {
     connection: Connection,
+    opened_at: Instant,
     /// The task of [`refill_slot`].
     waker: Waker,
 }
@@ -36,9 +37,10 @@ struct Spare {
 pub(super) struct SpareSlots(Arc<[Arc<Slot>]>);
 
 impl SpareSlots {
-    /// Closes the connections, which are then replaced.
-    pub(super) fn discard_connections(&self) {
-        self.0.iter().filter_map(|slot| slot.lock().take()).for_each(|spare| spare.waker.wake());
+    /// Closes the connections that were opened before `time`, which are then replaced.
+    pub(super) fn discard_connections(&self, time: Instant) {
+        let take_spare = |slot: &Arc<Slot>| slot.lock().take_if(|spare| spare.opened_at <= time);
+        self.0.iter().filter_map(take_spare).for_each(|spare| spare.waker.wake());
     }
 }
 
@@ -104,7 +106,9 @@ fn poll_slot(
 ) -> Poll<bool> {
     let Some(slot) = slot.upgrade() else { return Poll::Ready(false) };
     let mut slot = slot.lock();
-    let Some(mut connection) = new_connection.or(slot.take().map(|spare| spare.connection)) else {
+    let earlier = slot.take().map(|spare| (spare.connection, spare.opened_at));
+    let new = new_connection.map(|connection| (connection, Instant::now()));
+    let Some((mut connection, opened_at)) = new.or(earlier) else {
         return Poll::Ready(true);
     };
     // Before the first request, a connection becomes readable only when it ends.
@@ -112,7 +116,7 @@ fn poll_slot(
     if Pin::new(&mut reader).poll_read(context, &mut ReadBuf::new(&mut [0])).is_ready() {
         return Poll::Ready(false);
     }
-    *slot = Some(Spare { connection, waker: context.waker().clone() });
+    *slot = Some(Spare { connection, opened_at, waker: context.waker().clone() });
     Poll::Pending
 }
 
