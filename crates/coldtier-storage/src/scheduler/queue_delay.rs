@@ -9,7 +9,7 @@ const TOLERATED_SECONDS: f64 = 0.06;
 /// The latency of a slower store varies more.
 const TOLERATED_SHARE: f64 = 0.25;
 /// The idle latency follows an interval's by these shares. It hardly follows the onset of a queue.
-const DECREASE_WEIGHT: f64 = 0.3;
+const PROMPT_WEIGHT: f64 = 0.3;
 const INCREASE_WEIGHT: f64 = 0.1;
 const LARGE_INCREASE_WEIGHT: f64 = 0.005;
 /// The delay that outlasts this many intervals at the least limit is the store's own.
@@ -42,8 +42,9 @@ impl QueueDelay {
         let (count, delay_min) = self.unexplained.unwrap_or((0, delay));
         self.unexplained = is_unexplained.then_some((count + 1, delay_min.min(delay)));
         *idle_seconds += match state {
-            _ if delay < 0.0 => DECREASE_WEIGHT * delay,
+            _ if delay < 0.0 => PROMPT_WEIGHT * delay,
             WindowState::Unlimited if delay < 1.5 * tolerated_seconds => INCREASE_WEIGHT * delay,
+            WindowState::Minimal if delay < 1.5 * tolerated_seconds => PROMPT_WEIGHT * delay,
             WindowState::Unlimited => LARGE_INCREASE_WEIGHT * delay,
             _ => (self.unexplained.take_if(|(count, _)| *count >= MINIMAL_INTERVAL_COUNT))
                 .map_or(0.0, |(_, delay_min)| delay_min),

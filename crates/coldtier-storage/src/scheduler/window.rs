@@ -29,7 +29,8 @@ const WEIGHT_MIN: u64 = 16 << 10;
 pub(super) const SHARE_DIVISOR: u64 = 3;
 /// A cold query of 250,000 rows.
 const QUERY_BYTES_MAX: u64 = 4 << 20;
-/// One read of a scan, which may exceed the whole limit.
+/// One read of a query, and one of a scan, which may exceed the whole limit.
+const LONG_READ_BYTES: u64 = 1 << 20;
 const SCAN_READ_BYTES: u64 = 8 << 20;
 /// Leaves most of 2 s to the rounds of the query.
 const QUEUE_DURATION_MAX: Duration = Duration::from_millis(400);
@@ -69,6 +70,8 @@ struct State {
     queued_at: Instant,
     /// Whether a read has waited in this interval.
     has_waited: bool,
+    /// The latest limit that the reads in flight have come down to.
+    drained_limit: Option<u64>,
     /// Indexed by [`Lane`].
     backlogs: [Backlog; 4],
 }
@@ -228,9 +231,7 @@ impl Window {
         let foreground_bytes = query_bytes + scan_bytes + write_bytes;
         let has_waited =
             std::mem::take(&mut state.has_waited) || self.is_limited() && self.count_queued() > 0;
-        let drained_bytes = state.limit.get_limit().unwrap_or(0).saturating_mul(2);
-        let is_drained =
-            query_bytes.max(scan_bytes.saturating_sub(SCAN_READ_BYTES)) <= drained_bytes;
+        let is_drained = state.check_drained(query_bytes, scan_bytes);
         let demand =
             Demand { in_flight_bytes: foreground_bytes + bulk_bytes, is_drained, has_waited };
         state.limit.record_sample(sample, demand, duration, now);
@@ -252,6 +253,24 @@ impl Window {
             foreground_limit.saturating_sub(query_bytes + write_bytes).max(share)
         });
         queries.update_limit(|_| foreground_limit - (scan_bytes + write_bytes).min(share));
+    }
+}
+
+impl State {
+    /// Returns whether the reads from before the last large decrease have mostly ended. From then on,
+    /// a lane exceeds its limit by only one read, however long that is.
+    fn check_drained(&mut self, query_bytes: u64, scan_bytes: u64) -> bool {
+        let Some(limit) = self.limit.get_limit() else {
+            self.drained_limit = None;
+            return false;
+        };
+        let drained_bytes = limit.saturating_mul(2);
+        if query_bytes.max(scan_bytes.saturating_sub(SCAN_READ_BYTES))
+            <= drained_bytes + LONG_READ_BYTES
+        {
+            self.drained_limit = Some(limit);
+        }
+        self.drained_limit.is_some_and(|earlier_limit| earlier_limit <= drained_bytes)
     }
 }
 

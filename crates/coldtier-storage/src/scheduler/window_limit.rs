@@ -128,8 +128,9 @@ impl WindowLimit {
             (slowness, is_slow) = (slowness.max(delay), is_slow || delay > 1.0);
         }
         self.slow_interval_count = if is_slow { self.slow_interval_count + 1 } else { 0 };
-        let has_onset = self.slow_interval_count >= ONSET_COUNT;
-        if let Some(baseline) = self.baseline.take_if(|_| has_onset) {
+        // One stall of the store spans two intervals.
+        let is_refuted = self.slow_interval_count > ONSET_COUNT;
+        if let Some(baseline) = self.baseline.take_if(|_| is_refuted) {
             self.record_refutation(baseline, peak_rate, now);
         }
         if demand.has_waited || is_slow && duration < LIMIT_DURATION {
@@ -142,7 +143,8 @@ impl WindowLimit {
         };
         self.limit = match self.limit {
             _ if now - self.needed_at >= LIMIT_DURATION => None,
-            None => has_onset.then_some(target),
+            None => (self.slow_interval_count >= ONSET_COUNT && self.baseline.is_none())
+                .then_some(target),
             Some(limit) if is_slow && self.baseline.is_none() => Some(limit.min(target)),
             Some(limit) if !is_slow && demand.has_waited && is_sample_valid(limit) => {
                 // This constant lets the nodes of a shared bottleneck converge on equal shares.

@@ -234,3 +234,34 @@ async fn loads_keep_a_share_while_foreground_reads_are_late_without_them() {
         "{loaded_bytes} bytes were loaded beside 800 MB of queries"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_connections_are_not_limited_despite_long_reads_and_stalls() {
+    for stall_period_ms in [100_000, 2900] {
+        let fixture = Fixture::new(2 * MIB).await;
+        let client = &fixture.client;
+        fixture.store.set_script(|_| Behavior::Answer(Duration::from_millis(2)));
+        time_rounds(client, 0, &[(1, 1000); 200]).await.0.unwrap();
+        fixture.store.set_behaviors([]);
+        let stall_connections = async {
+            loop {
+                fixture.store.limit_connections(1.0);
+                sleep(Duration::from_millis(stall_period_ms - 200)).await;
+                fixture.store.limit_connections(0.5);
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        let send_query = async |index: u32| {
+            sleep(Duration::from_secs(index.into()) / 3).await;
+            let length = if index.is_multiple_of(3) { 1_300_000 } else { 400_000 };
+            time_rounds(client, index.into(), &[(1, 300_000), (1, length), (10, 10_000)]).await
+        };
+        let results = tokio::select! {
+            biased;
+            never = stall_connections => never,
+            results = join_all((0..60).map(send_query)) => results,
+        };
+        let share = compute_timely_share(&results, Duration::from_secs(3));
+        assert!(share >= 0.95, "{share} with stalls every {stall_period_ms} ms: {results:?}");
+    }
+}
