@@ -56,6 +56,8 @@ The machine was loaded, and the new builds had other changes too. So these two p
 
 ## Next steps
 
+[Lanes and first bytes](link-lanes.md) took these up, and changed the least limit, the queue and the budgets above.
+
 1. Repeat the run with retries, with several generators. Two causes are suspected. The window sees only bodies, so a deep queue that delays first bytes escapes it; the peers' round trip could be a second signal. And a connect to a peer is still repeated after 20, 60 and 140 ms at any round trip.
 2. Give the head reads of writes a reserve. They wait behind the backlog of the onset, which at 5 MB/s outlasts their deadline.
 3. Measure the main job without the pacer and the bulk window, and delete them if the window suffices.
