@@ -19,6 +19,9 @@ import pytest
 DIRECTORY = Path(__file__).parent
 BINARY = Path(os.environ.get("COLDTIER_BINARY", DIRECTORY / "../../target/debug/coldtier"))
 TIMEOUT_SECONDS, IDLE_SHARE_MIN = 220, 0.8
+DEEP_QUEUE_SCRIPT = (
+    "link_overload_meets_targets.py --link-rate=5 --bucket-count=40 --congestion-control=bbr --queue-ms=300 --retry-count=4"
+)
 CORE_COUNTS = {
     "short_store_slowdown_saturates_link_indefinitely.py": 2,
     "short_pause_saturates_shared_core_indefinitely.py": 2,
@@ -27,9 +30,10 @@ CORE_COUNTS = {
     "cold_node_with_slow_link_is_not_demoted.py": 4,
     "slow_connections_shrink_window_on_idle_link.py": 2,
     "cold_scans_block_reads_of_other_tenants.py": 2,
+    DEEP_QUEUE_SCRIPT: 8,
 }
 KNOWN_ISSUE_SCRIPTS = [
-    "cold_scans_block_reads_of_other_tenants.py",
+    DEEP_QUEUE_SCRIPT,
 ]
 
 Result = subprocess.CompletedProcess[str]
@@ -54,7 +58,8 @@ def list_usable_cores() -> list[int]:
 
 def run_script(script: str, cores: list[int]) -> Result:
     command = ["taskset", "--cpu-list", ",".join(map(str, cores)), "timeout", str(TIMEOUT_SECONDS), sys.executable]
-    return subprocess.run([*command, DIRECTORY / script, BINARY], capture_output=True, text=True)
+    name, *arguments = script.split()
+    return subprocess.run([*command, DIRECTORY / name, BINARY, *arguments], capture_output=True, text=True)
 
 
 @pytest.fixture(scope="module")
