@@ -20,6 +20,8 @@ Above about two writes a second, some receipts still lasted 10 s. Keeping all of
 A second attempt needs a holder that has missed the result, and there are two ways to that:
 
 - The owner has failed before it told anyone. Its successor now keeps the receipts that it inherits for 120 s.
+  A tombstone is exempt: after a rollback to it, that receipt passed for a new deletion, and a purge erased the lost commits. The receipt of a confirmed deletion always has its full window instead.
+  `purge_takes_no_rolled_back_tombstone_for_a_new_deletion` shows it.
 - The owner is alive, but its message was lost. It now answers a forwarded attempt with the result in its memory.
 
 **Tests.** `late_repeat_of_a_poll_to_a_busy_namespace_gets_the_first_result`, `backup_node_that_has_missed_the_result_of_a_busy_namespace_gets_it_from_the_owner`.

@@ -14,14 +14,15 @@ use super::{CommitScope, Committer, Mutation};
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, Log, Receipt, RequestHistory, SUPERSESSION_STEP};
 use crate::{
-    EngineError, Idempotency, RequestAttempt, Result, RowCounts, WriteOptions, WriteOutcome,
+    EngineError, Idempotency, RequestAttempt, RestorePointReason, Result, RowCounts, WriteOptions,
+    WriteOutcome,
 };
 
 /// A commit id recurs within its write's deadline. A later attempt has only its fingerprint.
 const COMMIT_ID_WINDOW_MS: i64 = 10 * 1000;
 
 /// That of an operation also recurs while a node holds its body. Its receipt lasts that long in a
-/// head with fewer than this many receipts, which bounds the cost at 10 KB.
+/// head with fewer than this many receipts, which bounds the cost at 10 KB, and after a deletion.
 const OPERATION_RECEIPT_COUNT_MAX: usize = 256;
 
 /// An owner keeps the result of an operation in memory. So only the receipts of an earlier owner, which
@@ -54,11 +55,15 @@ impl ReceiptTime {
     /// Returns the time until `receipt` expires, which is negative afterwards. The wall clock of an
     /// earlier owner cannot shorten the window of a commit id.
     fn get_remaining_ms(self, receipt: &Receipt) -> i64 {
+        self.compute_remaining_ms(receipt, INHERITED_WINDOW_MS)
+    }
+
+    fn compute_remaining_ms(self, receipt: &Receipt, inherited_window_ms: i64) -> i64 {
         let remaining_ms = receipt.expires_at_ms - self.expiry_ms;
         let term_ms = self.logical_ms - self.activated_ms;
         let is_inherited = receipt.expires_at_ms - COMMIT_ID_WINDOW_MS < self.expiry_ms - term_ms;
         match receipt.request_hash {
-            0 if is_inherited => remaining_ms.max(INHERITED_WINDOW_MS - term_ms),
+            0 if is_inherited => remaining_ms.max(inherited_window_ms - term_ms),
             0 => remaining_ms.max(COMMIT_ID_WINDOW_MS - term_ms),
             _ => remaining_ms,
         }
@@ -92,8 +97,10 @@ pub(super) fn find_receipt(
 
 /// Converts the fingerprints of `head` to this node's logical time, and removes what has expired.
 pub(super) fn remove_expired_writes(head: &mut Head, time: ReceiptTime) {
+    // A receipt that outlasts its copy would make a rolled-back tombstone look like a new deletion.
+    let window_ms = if head.contents.is_some() { INHERITED_WINDOW_MS } else { COMMIT_ID_WINDOW_MS };
     let log = &mut head.log;
-    log.retain_receipts(|receipt| time.get_remaining_ms(receipt) >= 0);
+    log.retain_receipts(|receipt| time.compute_remaining_ms(receipt, window_ms) >= 0);
     // A head from before format version 3 has no history, and a tombstone has no time.
     let may_be_recent = (head.contents.as_ref())
         .is_none_or(|contents| contents.updated_at_ms >= time.expiry_ms - IDEMPOTENCY_WINDOW_MS);
@@ -214,8 +221,10 @@ impl Committer {
         }
         let Idempotency { key_hash, request_hash } = identify_write(options);
         let operation = options.attempt.filter(|attempt| attempt.operation_started_at.is_some());
+        let has_room = log.count_receipts() < OPERATION_RECEIPT_COUNT_MAX
+            || outcome.destruction == Some(RestorePointReason::NamespaceDeletion);
         let window_ms = match (request_hash, operation) {
-            (0, Some(attempt)) if log.count_receipts() < OPERATION_RECEIPT_COUNT_MAX => {
+            (0, Some(attempt)) if has_room => {
                 COMMIT_ID_WINDOW_MS.max(attempt.poll_window.as_millis() as i64)
             }
             (0, _) => COMMIT_ID_WINDOW_MS,
