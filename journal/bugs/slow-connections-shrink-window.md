@@ -14,6 +14,6 @@
   | After four if the pace is that of the onset, and otherwise after eight at the least limit or at half the rate | 1.0; under 3 s |
 
   Two intervals at the onset were too few: the queue of a shared link has a plateau just after all nodes have set their limits.
-- **A later change broke it again,** in two of three runs. With a least limit of 512 KiB, one read of 1.3 MB looked like the backlog of an onset, and blocked every baseline. `slow_connections_are_not_limited_despite_long_reads_and_stalls` shows that. Frequent stalls of slow connections can still delay a baseline.
+- **A later change broke it again,** in two of three runs. With a least limit of 512 KiB, one read of 1.3 MB looked like the backlog of an onset, and blocked every baseline. `slow_connections_are_not_limited_despite_long_reads_and_stalls` shows that. The script was not run again after that correction. Frequent stalls of slow connections can still delay a baseline.
 - **Cost.** Slow connections are limited for about a second, in which up to 6% of 20 s of queries were refused or late. Slow connections on a full link use about three quarters of it.
 - **Tests.** `slow_connections_on_an_idle_link_are_not_limited`, `queue_of_a_full_link_does_not_become_the_baseline`, and `tests/faults/slow_connections_shrink_window_on_idle_link.py`.
