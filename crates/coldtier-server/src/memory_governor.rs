@@ -20,7 +20,7 @@ const HIGH_WATERMARK_BYTES: u64 = 320 << 20;
 /// Reclaiming stops, and the caches grow, at this overhead.
 const LOW_WATERMARK_BYTES: u64 = 256 << 20;
 /// A request reclaims memory if its reservation would exceed this overhead.
-const DIRECT_RECLAIM_BYTES: u64 = 416 << 20;
+const DIRECT_RECLAIM_BYTES: u64 = 384 << 20;
 /// The next poll precedes the time at which this rate of allocation would reach the bound.
 const BYTES_PER_MILLISECOND_MAX: u64 = 8 << 20;
 /// The resident memory of one more thread in each concurrent build.
@@ -183,7 +183,7 @@ mod tests {
     fn request_reclaims_only_if_its_reservation_approaches_the_bound() {
         let limit = CacheLimit { configured_bytes: 256 * MIB, current_bytes: 256 * MIB };
         for (resident_mib, requested_mib, expected) in
-            [(500, 400, false), (590, 64, false), (590, 128, true), (680, 8, true)]
+            [(500, 400, false), (590, 32, false), (590, 128, true), (680, 8, true)]
         {
             assert_eq!(
                 limit.needs_direct_reclaim(resident_mib * MIB, requested_mib * MIB),

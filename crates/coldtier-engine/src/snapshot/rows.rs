@@ -71,14 +71,11 @@ pub(crate) async fn locate_ids(
     reader: &Reader,
     ids: &[Id],
 ) -> Result<Vec<Option<RowAddress>>> {
-    let lookups = snapshot.segments.iter().map(|live| live.segment.find_ids(reader, ids));
     let mut addresses = vec![None; ids.len()];
-    for (index, ordinals) in try_join_all(lookups).await?.into_iter().enumerate() {
+    for (index, rows) in snapshot.find_id_rows(reader, ids).await?.into_iter().enumerate() {
         let deleted = &snapshot.segments[index].deleted;
-        for (address, ordinal) in addresses.iter_mut().zip(ordinals) {
-            if let Some(ordinal) = ordinal.filter(|&ordinal| !deleted.contains(ordinal)) {
-                *address = Some((index, ordinal));
-            }
+        for (id_index, ordinal) in rows.into_iter().filter(|row| !deleted.contains(row.1)) {
+            addresses[id_index] = Some((index, ordinal));
         }
     }
     Ok(addresses)

@@ -40,12 +40,26 @@ pub(super) struct RequestMemory {
     layout_bytes: AtomicUsize,
     /// The subqueries that share rounds; 0 counts as 1.
     joined_query_count: AtomicUsize,
+    /// The part of [`UNPACKED_OVERHEAD_BYTES_MAX`] that belongs to the rows of other units.
+    remote_overhead_bytes: AtomicUsize,
     pub(super) columns: SharedColumns,
 }
 
 impl RequestMemory {
     pub(super) fn set_joined_query_count(&self, query_count: usize) {
         self.joined_query_count.store(query_count, Ordering::Relaxed);
+    }
+
+    /// Leaves this unit's `row_count` rows their part of what a result of `total_count` keeps decoded.
+    pub(super) fn set_result_share(&self, row_count: usize, total_count: usize) {
+        let own_bytes = UNPACKED_OVERHEAD_BYTES_MAX / total_count.max(row_count).max(1) * row_count;
+        self.remote_overhead_bytes
+            .store(UNPACKED_OVERHEAD_BYTES_MAX - own_bytes, Ordering::Relaxed);
+    }
+
+    fn sum_result_overhead(&self) -> usize {
+        self.result_overhead_bytes.load(Ordering::Relaxed)
+            + self.remote_overhead_bytes.load(Ordering::Relaxed)
     }
 
     /// Follows the end of all running subqueries.
@@ -74,7 +88,7 @@ impl Context<'_> {
     }
 
     pub(super) fn is_result_large(self) -> bool {
-        self.memory.result_overhead_bytes.load(Ordering::Relaxed) > UNPACKED_OVERHEAD_BYTES_MAX
+        self.memory.sum_result_overhead() > UNPACKED_OVERHEAD_BYTES_MAX
     }
 
     /// Packs the attributes of a complete `row`, which then count less.
@@ -97,7 +111,7 @@ impl Context<'_> {
         row: &Row<'_>,
         attribute: AttributeRef<'_>,
     ) -> Result<Option<PackedArray>> {
-        let overhead = self.memory.result_overhead_bytes.load(Ordering::Relaxed);
+        let overhead = self.memory.sum_result_overhead();
         let free_length = UNPACKED_OVERHEAD_BYTES_MAX.saturating_sub(overhead) / size_of::<Value>();
         PackedArray::pack_attribute(
             row,
@@ -211,7 +225,7 @@ pub(super) fn check_result_bytes(size: usize) -> Result<()> {
     check_result_size(size, RESULT_BYTES_MAX, "")
 }
 
-fn check_result_overhead(size: usize) -> Result<()> {
+pub(super) fn check_result_overhead(size: usize) -> Result<()> {
     check_result_size(size, RESULT_OVERHEAD_BYTES_MAX, " of names and structure")
 }
 

@@ -60,7 +60,7 @@ pub use self::response::{QueryResponse, QueryResult, ResultRow};
 use self::row_set::RowSet;
 pub use self::session::UnitSession;
 pub use self::statistics::Statistics;
-pub use self::task::{QueryUnit, RowAddress, ScoreScope, Task, TaskOutput};
+pub use self::task::{MergeHost, QueryUnit, RowAddress, ScoreScope, Task, TaskOutput};
 pub use self::unit::{BoundRequest, HiddenRows};
 use self::unit::{LocalUnit, UnitMemory};
 pub use self::values::{KeyTuple, LongKeyForm};

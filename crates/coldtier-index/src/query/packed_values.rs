@@ -34,6 +34,11 @@ impl PackedValues {
         self.size
     }
 
+    /// Returns about the bytes of the encoding that are not values.
+    pub(crate) fn count_header_bytes(&self) -> usize {
+        self.row.len().saturating_sub(self.size) + self.names.len() * size_of::<String>()
+    }
+
     /// Decodes the values.
     pub fn unpack_values(&self) -> NamedValues {
         let document = Row::from_uncompressed(self.row.clone()).decode_document(|_| true);
@@ -83,6 +88,11 @@ impl PackedArray {
     /// Returns the result of [`measure_named_values`] for the array.
     pub fn get_size(&self) -> usize {
         self.name.len() + self.logical_size + self.element_count
+    }
+
+    /// Like [`PackedValues::count_header_bytes`].
+    pub(crate) fn count_header_bytes(&self) -> usize {
+        self.elements.len().saturating_sub(self.logical_size)
     }
 
     /// Decodes the elements.

@@ -43,6 +43,17 @@ pub struct ResultRow {
     pub highlights: Vec<(String, Vec<Fragment>)>,
 }
 
+impl ResultRow {
+    /// Returns the memory of the row beyond the logical size of its values.
+    pub(super) fn estimate_overhead(&self) -> usize {
+        let attributes = self.attributes.iter().map(|(name, value)| value.get_overhead_size(name));
+        size_of::<Self>()
+            + attributes.sum::<usize>()
+            + self.packed_attributes.as_ref().map_or(0, PackedValues::count_header_bytes)
+            + self.packed_arrays.iter().map(PackedArray::count_header_bytes).sum::<usize>()
+    }
+}
+
 /// The JSON form of a [`Fragment`] omits fields, which a positional encoding cannot represent.
 mod positional_highlights {
     use serde::{Deserializer, Serializer};

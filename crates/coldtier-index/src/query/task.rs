@@ -35,6 +35,25 @@ pub trait QueryUnit: Sync {
     fn has_missed_cache(&self) -> bool {
         false
     }
+
+    /// Returns the host of the query's merges, which is the same for all of its units.
+    fn get_host(&self) -> Option<&dyn MergeHost> {
+        None
+    }
+}
+
+/// The node that coordinates a query outside a plan.
+pub trait MergeHost: Sync {
+    /// Waits until the node has granted the `byte_count` that all merges of the query now hold.
+    fn reserve_memory(&self, byte_count: usize) -> BoxFuture<'_, Result<()>>;
+
+    /// Runs `function` on a thread pool.
+    fn run_function(&self, function: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
+
+    /// Returns the memory in which the rankings of all subqueries are merged.
+    fn get_merge_bytes(&self) -> usize {
+        96 << 20
+    }
 }
 
 /// The location of a row in a snapshot.

@@ -350,6 +350,14 @@ impl<'a> LocalUnit<'a> {
         subqueries: Vec<(usize, Statistics)>,
         rows: &[RowAddress],
     ) -> Result<FetchedRows> {
+        if self.is_partial {
+            let queries = Vec::from_iter(self.request.queries.iter().filter_map(Query::as_rows));
+            let total_count = match &self.request.fusion {
+                Some(fusion) => fusion.get_page_end(&queries).saturating_sub(fusion.offset),
+                None => queries.iter().map(|query| query.limit).sum(),
+            };
+            self.result_context.memory.set_result_share(rows.len(), total_count);
+        }
         let (mut id_source, mut projectors) = (IdSource::Index, Vec::new());
         for (query_index, statistics) in subqueries {
             let query = self.get_row_query(query_index)?;

@@ -314,6 +314,7 @@ impl<'a> Field<'a> {
         let mut distinct_indexes = indexes.clone();
         distinct_indexes.sort_unstable();
         distinct_indexes.dedup();
+        distinct_indexes.shrink_to_fit();
         let index = &self.layout.blocks;
         let ranges: Vec<_> =
             distinct_indexes.iter().map(|&block| index.get_byte_range(block..block + 1)).collect();

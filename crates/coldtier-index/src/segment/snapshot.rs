@@ -9,9 +9,10 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::deleted_postings::{DeletedPostingCache, count_by_seeking};
+use super::key::encode_id_key;
 use super::{FieldTotals, Segment, Term};
-use crate::model::{Attribute, AttributeId, Result, Schema};
-use crate::plan::Reader;
+use crate::model::{Attribute, AttributeId, Id, Result, Schema};
+use crate::plan::{Reader, try_join_all};
 
 /// With more hidden rows, counting the visible ones is faster than a seek for each row and term.
 const SUBTRACTED_ROW_COUNT_MAX: u64 = 8192;
@@ -19,6 +20,10 @@ const SUBTRACTED_ROW_COUNT_MAX: u64 = 8192;
 /// Segments with at most this many bytes in total are read whole. Beside a larger one, that would
 /// save no round, and on a busy network more bytes take longer than the round that they save.
 const SMALL_SNAPSHOT_SIZE: u64 = 4_000_000;
+
+/// The memory of an id's key during a lookup, and that of the index of its block in each segment.
+const ID_KEY_BYTES: usize = 64;
+const BLOCK_INDEX_BYTES: usize = 4;
 
 /// The state of a namespace at one version, or some of its segments. An id is live in at most one segment.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +35,29 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Returns for each segment the index in `ids` and the ordinal of each id that it has, deleted or
+    /// not. It takes at most one round, during which all segments share the keys.
+    pub async fn find_id_rows(
+        &self,
+        reader: &Reader,
+        ids: &[Id],
+    ) -> Result<Vec<Vec<(usize, u32)>>> {
+        if self.segments.is_empty() {
+            return Ok(Vec::new());
+        }
+        let keys = &Vec::from_iter(ids.iter().map(encode_id_key));
+        let id_bytes = ID_KEY_BYTES + BLOCK_INDEX_BYTES * self.segments.len();
+        reader.reserve_memory(keys.len() * id_bytes).await;
+        let find_rows = async |live: &LiveSegment| {
+            let terms = live.segment.open_id_field(reader).find_terms(keys).await?;
+            let found = (0..).zip(terms).filter_map(|(index, term)| Some((index, term?)));
+            found
+                .map(|(index, term)| Ok((index, term.postings.open_cursor()?.get_ordinal())))
+                .collect()
+        };
+        try_join_all(Vec::from_iter(self.segments.iter().map(find_rows))).await
+    }
+
     /// Reports whether a query reads all data in its first round.
     pub(crate) fn is_read_whole(&self) -> bool {
         let lengths = self.segments.iter().map(|live| live.segment.get_data_length());

@@ -28,6 +28,7 @@ mod health;
 mod hedging;
 mod link_loads;
 mod long_tasks;
+mod outputs;
 mod placement;
 mod query;
 mod scan;
@@ -46,15 +47,16 @@ use coldtier_engine::{
 use coldtier_index::query::{BoundRequest, QueryResponse};
 use coldtier_runtime::{Admission, Instant, Runtime};
 
-pub(crate) use self::accounting::{ChainPosition, OutputMemory, TaskReads, get_unreserved_bytes};
+pub(crate) use self::accounting::{ChainPosition, TaskReads};
 use self::descriptions::Descriptions;
 use self::health::WorkerHealth;
 use self::hedging::HedgeBudget;
 use self::link_loads::LinkLoads;
+pub(crate) use self::outputs::{OutputMemory, estimate_output_memory, get_unreserved_bytes};
 use self::placement::{Placements, UnitRoute};
 use self::query::ScatteredQuery;
 pub(crate) use self::unit_group::UnitGroup;
-pub(crate) use self::worker::{Worker, decode_session_request, measure_output};
+pub(crate) use self::worker::{Worker, decode_session_request};
 use crate::rpc::PeerClient;
 
 /// The counters of scattered queries.

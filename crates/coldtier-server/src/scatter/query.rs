@@ -8,14 +8,14 @@
 //! | refuses the request, or lacks an object | nothing, since every node would |
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use coldtier_cluster::{Member, encode_message};
 use coldtier_engine::{EngineError, ReadMode, ReadStatistics, Result, UnitTask, WorkerRole};
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{
-    BoundRequest, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
+    BoundRequest, MergeHost, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
 };
 use coldtier_runtime::{Instant, Overloaded, TaskClass, TaskGroup, Ticket};
 use coldtier_storage::StorageError;
@@ -25,12 +25,13 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::Scatter;
-use super::accounting::{OutputMemory, TaskReads, get_unreserved_bytes};
+use super::accounting::TaskReads;
 use super::assignment::Candidate;
 use super::health::AssignedUnit;
 use super::hedging::{HEDGE_DELAY_MIN, Phase, PhaseTimes, SILENCE_DURATION_MAX};
+use super::outputs::{OutputMemory, OutputReservation, get_unreserved_bytes};
 use super::placement::UnitRoute;
-use super::worker::{create_reply, estimate_request_bytes, get_worker_tenant};
+use super::worker::{create_reply, estimate_request_bytes, get_worker_tenant, measure_output};
 use crate::rpc::{
     PeerMessage, QueryHeader, STALL_CHECK_INTERVAL, TaskFailure, TaskLimits, TaskMessage, TaskReply,
 };
@@ -41,6 +42,9 @@ const MESSAGE_BYTES_MAX: usize = 48 << 20;
 
 /// The copies of a request in the messages of one phase need a reservation beyond this size.
 const UNRESERVED_MESSAGE_BYTES_MAX: usize = 1 << 20;
+
+/// The outputs of one phase in all units need no reservation up to this size, unless they are rows.
+const UNRESERVED_PHASE_BYTES_MAX: u64 = 32 << 20;
 
 /// A worker that keeps evicting a unit has failed.
 const DESCRIPTION_COUNT_MAX: usize = 3;
@@ -53,6 +57,8 @@ pub(super) struct ScatteredQuery<'a> {
     encoded_request: Bytes,
     state: Mutex<QueryState>,
     output_memory: OutputMemory,
+    /// In a session, the encoded outputs for which its coordinator has memory.
+    session_bytes_max: Option<u64>,
     /// The tenant of the tasks that run on this node, unless that is their namespace's.
     local_tenant: Option<u64>,
 }
@@ -63,6 +69,8 @@ struct QueryState {
     error: Option<EngineError>,
     phase_times: PhaseTimes,
     reads: TaskReads,
+    /// In a session, the encoded size of the outputs.
+    output_bytes: u64,
 }
 
 pub(super) struct RoutedUnit<'a> {
@@ -70,12 +78,16 @@ pub(super) struct RoutedUnit<'a> {
     route: &'a UnitRoute,
     /// Other nodes may run the unit's tasks.
     is_sent: bool,
+    /// Its share of [`UNRESERVED_PHASE_BYTES_MAX`] for each subquery.
+    unreserved_bytes_max: u64,
     _assignment: AssignedUnit<'a>,
     /// The candidate that has answered last, and so has the session and the bytes of the rows.
     worker_index: AtomicUsize,
     has_answered: AtomicBool,
     has_missed_cache: AtomicBool,
 }
+
+type SharedReservation<'a> = tokio::sync::Mutex<Option<OutputReservation<'a>>>;
 
 /// The end of one attempt at a task.
 enum Attempt {
@@ -110,7 +122,7 @@ impl<'a> ScatteredQuery<'a> {
         (request, encoded_request): (Arc<BoundRequest>, Bytes),
         local_tenant: Option<u64>,
     ) -> Self {
-        let (state, output_memory) = Default::default();
+        let (state, output_memory) = (Mutex::default(), OutputMemory::new(&scatter.runtime));
         Self {
             scatter,
             group,
@@ -119,8 +131,26 @@ impl<'a> ScatteredQuery<'a> {
             encoded_request,
             state,
             output_memory,
+            session_bytes_max: None,
             local_tenant,
         }
+    }
+
+    /// Makes the tasks return empty outputs once all of them together exceed `size`.
+    pub(super) fn with_output_limit(self, size: u64) -> Self {
+        Self { session_bytes_max: Some(size), ..self }
+    }
+
+    /// Returns the size of the outputs under [`Self::with_output_limit`], including discarded ones.
+    pub(super) fn get_output_bytes(&self) -> u64 {
+        self.state.lock().output_bytes
+    }
+
+    /// Counts an output of `size` toward `size_max`. It is `None` if its worker has discarded it.
+    fn limit_output(&self, output: Option<TaskOutput>, size: u64, size_max: u64) -> TaskOutput {
+        let mut state = self.state.lock();
+        state.output_bytes = state.output_bytes.saturating_add(size);
+        output.filter(|_| state.output_bytes <= size_max).unwrap_or(TaskOutput::Ids(Vec::new()))
     }
 
     pub(super) async fn execute_query(&self, routes: &[UnitRoute]) -> Result<QueryResponse> {
@@ -136,7 +166,9 @@ impl<'a> ScatteredQuery<'a> {
     ) -> Result<T> {
         let result = self.scatter.runtime.run_until(self.group.get_deadline(), coordinator).await;
         let result = result.map_err(|_| EngineError::QueryTimedOut)?;
-        result.map_err(|error| self.state.lock().error.take().unwrap_or(error.into()))
+        let unit_error = self.state.lock().error.take();
+        result
+            .map_err(|error| unit_error.unwrap_or_else(|| self.output_memory.convert_error(error)))
     }
 
     pub(super) async fn create_units<'b>(
@@ -161,6 +193,8 @@ impl<'a> ScatteredQuery<'a> {
                 query: self,
                 route,
                 is_sent: is_sent && route.unit.get_object().is_some(),
+                unreserved_bytes_max: UNRESERVED_PHASE_BYTES_MAX
+                    / (routes.len() * subquery_count.max(1)) as u64,
                 worker_index: assignment.index.into(),
                 _assignment: assignment,
                 has_answered: false.into(),
@@ -206,9 +240,13 @@ impl QueryUnit for RoutedUnit<'_> {
     fn has_missed_cache(&self) -> bool {
         self.has_missed_cache.load(Ordering::Relaxed)
     }
+
+    fn get_host(&self) -> Option<&dyn MergeHost> {
+        Some(&self.query.output_memory)
+    }
 }
 
-impl RoutedUnit<'_> {
+impl<'a> RoutedUnit<'a> {
     /// Returns the index of the candidate that has answered last, if one has.
     pub(super) fn get_worker_index(&self) -> Option<usize> {
         self.has_answered.load(Ordering::Relaxed).then(|| self.worker_index.load(Ordering::Relaxed))
@@ -229,7 +267,7 @@ impl RoutedUnit<'_> {
     ) -> Result<(TaskOutput, u64)> {
         let Scatter { runtime, health, hedge_budget, metrics, .. } = self.query.scatter;
         let candidates = &*self.route.candidates;
-        let reserved_bytes = &AtomicU64::new(0);
+        let reservation = &SharedReservation::default();
         let (mut tried_indexes, mut attempts) = (Vec::new(), FuturesUnordered::new());
         let (mut next_index, mut error) = (Some(self.worker_index.load(Ordering::Relaxed)), None);
         let mut has_hedged = false;
@@ -237,7 +275,7 @@ impl RoutedUnit<'_> {
         loop {
             if let Some(index) = next_index.take() {
                 tried_indexes.push(index);
-                let attempt = self.run_attempt(&candidates[index], task, reserved_bytes);
+                let attempt = self.run_attempt(&candidates[index], task, reservation);
                 attempts.push(attempt.map(move |attempt| (index, attempt)));
             }
             let find_untried = |is_allowed: &dyn Fn(&Candidate) -> bool| {
@@ -336,21 +374,28 @@ impl RoutedUnit<'_> {
     }
 
     /// Repeats `task` while `candidate` only lacks its unit, or this node memory for its output. All
-    /// attempts share `reserved_bytes`.
+    /// attempts share `reservation`.
     async fn run_attempt(
         &self,
         candidate: &Candidate,
         task: &Task,
-        reserved_bytes: &AtomicU64,
+        reservation: &SharedReservation<'a>,
     ) -> Attempt {
         let (query, worker) = (self.query, &candidate.member);
         let stands_in = !self.is_sent && self.route.unit.get_object().is_some();
         let role = if stands_in { WorkerRole::Helper } else { candidate.role };
         let Scatter { runtime, health, .. } = query.scatter;
-        let mut output_bytes_max = get_unreserved_bytes(task);
+        let mut output_bytes_max = match (query.session_bytes_max, task) {
+            (Some(size), _) => size,
+            (None, Task::Rank { .. } | Task::Aggregate { .. }) => {
+                get_unreserved_bytes(task).min(self.unreserved_bytes_max)
+            }
+            (None, _) => get_unreserved_bytes(task),
+        };
+        let mut is_repeated = false;
         let (mut description_count, mut round_count) = (0, 0);
         loop {
-            let is_continued = self.has_answered.load(Ordering::Relaxed);
+            let is_continued = is_repeated || self.has_answered.load(Ordering::Relaxed);
             let sent_at = runtime.now();
             let timeout = query.group.get_deadline() - sent_at;
             let limits =
@@ -366,6 +411,17 @@ impl RoutedUnit<'_> {
             query.state.lock().reads.add_reads(statistics);
             health.record_reply(worker.incarnation, runtime.now());
             round_count += statistics.storage_round_trips;
+            if let Some(size_max) = query.session_bytes_max {
+                let size = match &result {
+                    Ok(output) => Some(measure_output(output)),
+                    Err(TaskFailure::LargeOutput(size)) => Some(*size),
+                    Err(_) => None,
+                };
+                if let Some(size) = size {
+                    let output = query.limit_output(result.ok(), size, size_max);
+                    return Attempt::Finished(Ok(output), round_count);
+                }
+            }
             let error = match result {
                 Ok(output) => return Attempt::Finished(Ok(output), round_count),
                 Err(TaskFailure::UnknownUnit(unknown)) => {
@@ -381,16 +437,9 @@ impl RoutedUnit<'_> {
                     continue;
                 }
                 Err(TaskFailure::LargeOutput(size)) => {
-                    match query
-                        .output_memory
-                        .reserve_output(
-                            size.saturating_sub(reserved_bytes.fetch_max(size, Ordering::Relaxed)),
-                        )
-                        .boxed()
-                        .await
-                    {
+                    match self.reserve_output(task, size, reservation).boxed().await {
                         Ok(()) => {
-                            output_bytes_max = size;
+                            (output_bytes_max, is_repeated) = (size, true);
                             continue;
                         }
                         Err(error) => error,
@@ -409,6 +458,20 @@ impl RoutedUnit<'_> {
             };
             return Attempt::Finished(Err(error), round_count);
         }
+    }
+
+    async fn reserve_output(
+        &self,
+        task: &Task,
+        size: u64,
+        reservation: &SharedReservation<'a>,
+    ) -> Result<()> {
+        let mut reservation = reservation.lock().await;
+        reservation.take_if(|reservation| reservation.size < size);
+        if reservation.is_none() {
+            *reservation = Some(self.query.output_memory.reserve_output(task, size).await?);
+        }
+        Ok(())
     }
 
     async fn send_task(

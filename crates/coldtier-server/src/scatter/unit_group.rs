@@ -86,11 +86,13 @@ impl UnitGroup {
     }
 
     /// Runs each of `tasks` in the unit with its index, and returns what they have read together.
+    /// Outputs beyond `output_bytes_max` are replaced by their size.
     pub(crate) async fn run_tasks(
         &self,
         scatter: &Scatter,
         tasks: Vec<(usize, Task)>,
-    ) -> Result<(Vec<TaskOutput>, ReadStatistics)> {
+        output_bytes_max: u64,
+    ) -> Result<(Result<Vec<TaskOutput>, u64>, ReadStatistics)> {
         let request = (decode_session_request(&self.request).await?, self.request.clone());
         let query = ScatteredQuery::resume(
             scatter,
@@ -99,6 +101,7 @@ impl UnitGroup {
             request,
             self.local_tenant,
         );
+        let query = query.with_output_limit(output_bytes_max);
         let units = query.create_units(&self.routes).await?;
         for (unit, index) in units.iter().zip(&*self.worker_indexes.lock()) {
             index.iter().for_each(|&index| unit.set_worker_index(index));
@@ -112,6 +115,7 @@ impl UnitGroup {
         for (unit, index) in units.iter().zip(&mut *self.worker_indexes.lock()) {
             *index = unit.get_worker_index().or(*index);
         }
-        Ok((outputs, query.get_statistics()))
+        let size = query.get_output_bytes();
+        Ok((if size <= output_bytes_max { Ok(outputs) } else { Err(size) }, query.get_statistics()))
     }
 }

@@ -272,7 +272,7 @@ fn create_failure(failure: TaskFailure) -> TaskReply {
 }
 
 /// Returns the length of `output` in a message.
-pub(crate) fn measure_output(output: &impl serde::Serialize) -> u64 {
+pub(super) fn measure_output(output: &impl serde::Serialize) -> u64 {
     let size = postcard::serialize_with_flavor(output, postcard::ser_flavors::Size::default());
     size.map_or(u64::MAX, |size: usize| size as u64)
 }

@@ -1,7 +1,8 @@
 //! Presents the units of sessions to the query's phases, and sends their tasks.
 //!
 //! A phase creates the tasks of all units before it polls one. They form a batch, which the first
-//! poll sends as one message to each server.
+//! poll sends as one message to each server. A task with a large output is then repeated by itself,
+//! once the coordinator has room for that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use coldtier_cluster::{Incarnation, Member};
 use coldtier_engine::{NamespaceName, ReadStatistics};
 use coldtier_index::model::{IndexError, Value};
-use coldtier_index::query::{QueryUnit, Task, TaskOutput};
-use coldtier_runtime::Instant;
+use coldtier_index::query::{MergeHost, QueryUnit, Task, TaskOutput};
+use coldtier_runtime::{Instant, TaskClass};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
@@ -80,7 +81,7 @@ impl Participant {
 
 /// Sends the tasks of one pass through the phases.
 pub(super) struct Dispatcher<'a> {
-    sessions: &'a Sessions,
+    sessions: &'a Arc<Sessions>,
     participants: &'a [Participant],
     deadline: Instant,
     output_memory: OutputMemory,
@@ -102,8 +103,17 @@ struct PendingTasks {
     position: ChainPosition,
 }
 
-/// The outputs by the index of their participant, in the order of its tasks. Empty after a failure.
-type Batch = OnceCell<Mutex<BTreeMap<usize, Vec<Option<TaskOutput>>>>>;
+enum TaskResult {
+    Output(TaskOutput),
+    /// The task with the index of its unit, and the expected size of its output.
+    LargeOutput((usize, Task), ChainPosition, u64),
+}
+
+/// The results by the index of their participant, in the order of its tasks.
+type TaskResults = BTreeMap<usize, Vec<Option<TaskResult>>>;
+
+/// Empty after a failure.
+type Batch = OnceCell<Mutex<TaskResults>>;
 
 /// One unit of a session.
 pub(super) struct SessionUnit<'a> {
@@ -114,11 +124,12 @@ pub(super) struct SessionUnit<'a> {
 
 impl<'a> Dispatcher<'a> {
     pub(super) fn new(
-        sessions: &'a Sessions,
+        sessions: &'a Arc<Sessions>,
         participants: &'a [Participant],
         deadline: Instant,
     ) -> Self {
-        let (output_memory, state, has_missed_cache) = Default::default();
+        let (state, has_missed_cache) = Default::default();
+        let output_memory = OutputMemory::new(&sessions.peers.runtime);
         Self { sessions, participants, deadline, output_memory, state, has_missed_cache }
     }
 
@@ -140,11 +151,11 @@ impl<'a> Dispatcher<'a> {
 
     /// Returns the cause of `error`, with which the phases have ended.
     pub(super) fn take_failure(&self, error: IndexError) -> Failure {
-        let create_failure = || coldtier_engine::EngineError::from(error).into();
+        let create_failure = || self.output_memory.convert_error(error).into();
         self.state.lock().failure.take().unwrap_or_else(create_failure)
     }
 
-    async fn send_batch(&self, batch: &Arc<Batch>) -> BTreeMap<usize, Vec<Option<TaskOutput>>> {
+    async fn send_batch(&self, batch: &Arc<Batch>) -> TaskResults {
         let open_batch = self.state.lock().open_batch.take_if(|open| Arc::ptr_eq(&open.0, batch));
         let Some((_, pending)) = open_batch else { return BTreeMap::new() };
         let share_bytes = UNRESERVED_PHASE_BYTES_MAX / pending.len() as u64;
@@ -168,53 +179,91 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Runs `pending`, whose participants have one server. It repeats those with a large output.
+    /// Runs `pending`, whose participants have one server.
     async fn run_on_server(
         &self,
-        mut pending: Vec<((usize, ChainPosition), SessionTasks)>,
-    ) -> Result<Vec<(usize, Vec<Option<TaskOutput>>)>, Failure> {
-        let mut outputs = Vec::with_capacity(pending.len());
-        while let Some(&((first_index, _), _)) = pending.first() {
-            let first = &self.participants[first_index];
-            let tasks = Vec::from_iter(pending.iter().map(|(_, tasks)| tasks.clone()));
-            let replies = self.send_tasks(&first.session.server, tasks).await;
-            let replies = replies.filter(|replies| replies.len() == pending.len());
-            let replies = replies.ok_or_else(|| first.describe_missing_reply())?;
-            for ((key, tasks), reply) in std::mem::take(&mut pending).into_iter().zip(replies) {
-                let (index, position) = key;
-                match reply {
-                    Ok((task_outputs, statistics)) => {
-                        let (reads, round_count) =
-                            (&mut self.state.lock().reads, statistics.storage_round_trips);
-                        reads.add_reads(statistics);
-                        reads.finish_task(position, round_count);
-                        self.has_missed_cache.fetch_or(round_count > 0, Ordering::Relaxed);
-                        outputs.push((index, task_outputs.into_iter().map(Some).collect()));
-                    }
-                    Err(SessionFailure::LargeOutput(size, statistics)) => {
-                        self.state.lock().reads.add_reads(statistics);
-                        self.output_memory.reserve_output(size).await?;
-                        pending.push((key, SessionTasks { output_bytes_max: size, ..tasks }));
-                    }
-                    Err(failure) => return Err(self.participants[index].describe_failure(failure)),
-                }
-            }
-        }
-        Ok(outputs)
+        pending: Vec<((usize, ChainPosition), SessionTasks)>,
+    ) -> Result<TaskResults, Failure> {
+        let server = &self.participants[pending[0].0.0].session.server;
+        let tasks = Vec::from_iter(pending.iter().map(|(_, tasks)| tasks.clone()));
+        self.process_replies(pending, send_tasks(self.sessions, server, tasks, self.deadline).await)
     }
 
-    async fn send_tasks(
+    fn process_replies(
         &self,
-        server: &Member,
-        tasks: Vec<SessionTasks>,
-    ) -> Option<Vec<SessionReply>> {
-        let peers = &self.sessions.peers;
-        if server.incarnation == peers.cluster.get_incarnation() {
-            return Some(self.sessions.run_tasks(tasks).await);
-        }
-        let message = PeerMessage::Session(SessionMessage::RunTasks(tasks));
-        peers.send_message(server, &message, self.deadline).await
+        pending: Vec<((usize, ChainPosition), SessionTasks)>,
+        replies: Option<Vec<SessionReply>>,
+    ) -> Result<TaskResults, Failure> {
+        let replies = replies.filter(|replies| replies.len() == pending.len());
+        let replies =
+            replies.ok_or_else(|| self.participants[pending[0].0.0].describe_missing_reply())?;
+        let process_reply = |(((index, position), SessionTasks { tasks, .. }), reply): (
+            ((usize, _), _),
+            SessionReply,
+        )| {
+            let reads = &mut self.state.lock().reads;
+            let results = match reply {
+                Ok((outputs, statistics)) => {
+                    let round_count = statistics.storage_round_trips;
+                    reads.add_reads(statistics);
+                    reads.finish_task(position, round_count);
+                    self.has_missed_cache.fetch_or(round_count > 0, Ordering::Relaxed);
+                    Vec::from_iter(outputs.into_iter().map(TaskResult::Output).map(Some))
+                }
+                Err(SessionFailure::LargeOutput(total_size, statistics)) => {
+                    reads.add_reads(statistics);
+                    // The margin spares most of several tasks a third run.
+                    let size =
+                        total_size.min((total_size / tasks.len() as u64).saturating_mul(3) / 2);
+                    let create_result = |task| Some(TaskResult::LargeOutput(task, position, size));
+                    tasks.into_iter().map(create_result).collect()
+                }
+                Err(failure) => return Err(self.participants[index].describe_failure(failure)),
+            };
+            Ok((index, results))
+        };
+        pending.into_iter().zip(replies).map(process_reply).collect()
     }
+
+    /// Repeats the task of `result` in participant `index` until its output fits its reservation.
+    async fn complete_result(
+        &self,
+        index: usize,
+        mut result: TaskResult,
+    ) -> Result<TaskOutput, Failure> {
+        let participant = &self.participants[index];
+        loop {
+            let (task, position, size) = match result {
+                TaskResult::Output(output) => return Ok(output),
+                TaskResult::LargeOutput(task, position, size) => (task, position, size),
+            };
+            let _reservation = self.output_memory.reserve_output(&task.1, size).await?;
+            let OpenedSession { id, ref server, .. } = participant.session;
+            let tasks = SessionTasks { id, tasks: vec![task], output_bytes_max: size };
+            let (sessions, server, deadline) =
+                (self.sessions.clone(), server.clone(), self.deadline);
+            let message = vec![tasks.clone()];
+            // It continues while a merge polls no task, so that it releases what the merge's tasks need.
+            let send = async move { send_tasks(&sessions, &server, message, deadline).await };
+            let replies = self.sessions.peers.runtime.spawn_scoped(TaskClass::Normal, send).await;
+            let results = self.process_replies(vec![((index, position), tasks)], replies)?;
+            let next_result = results.into_values().flatten().flatten().next();
+            result = next_result.ok_or_else(|| participant.describe_missing_reply())?;
+        }
+    }
+}
+
+async fn send_tasks(
+    sessions: &Sessions,
+    server: &Member,
+    tasks: Vec<SessionTasks>,
+    deadline: Instant,
+) -> Option<Vec<SessionReply>> {
+    if server.incarnation == sessions.peers.cluster.get_incarnation() {
+        return Some(sessions.run_tasks(tasks).await);
+    }
+    let message = PeerMessage::Session(SessionMessage::RunTasks(tasks));
+    sessions.peers.send_message(server, &message, deadline).await
 }
 
 impl QueryUnit for SessionUnit<'_> {
@@ -231,9 +280,19 @@ impl QueryUnit for SessionUnit<'_> {
         };
         async move {
             let send = || dispatcher.send_batch(&batch).map(Mutex::new).boxed();
-            let mut outputs = batch.get_or_init(send).await.lock();
-            let output = outputs.get_mut(&participant_index).and_then(|o| o.get_mut(task_index));
-            let mut output = output.and_then(Option::take).ok_or(IndexError::Cancelled)?;
+            let result = (batch.get_or_init(send).await.lock().get_mut(&participant_index))
+                .and_then(|results| results.get_mut(task_index)?.take());
+            let mut output = match result.ok_or(IndexError::Cancelled)? {
+                TaskResult::Output(output) => output,
+                result => {
+                    let result =
+                        dispatcher.complete_result(participant_index, result).boxed().await;
+                    result.map_err(|failure| {
+                        dispatcher.state.lock().failure.get_or_insert(failure);
+                        IndexError::Cancelled
+                    })?
+                }
+            };
             if let TaskOutput::Rows(fetched) = &mut output {
                 let name = dispatcher.participants[participant_index].name.as_str();
                 for row in &mut fetched.rows {
@@ -255,5 +314,9 @@ impl QueryUnit for SessionUnit<'_> {
 
     fn has_missed_cache(&self) -> bool {
         self.dispatcher.has_missed_cache.load(Ordering::Relaxed)
+    }
+
+    fn get_host(&self) -> Option<&dyn MergeHost> {
+        Some(&self.dispatcher.output_memory)
     }
 }

@@ -22,7 +22,7 @@ use crate::rpc::{
     OpenedSession, PeerClient, SessionFailure, SessionMessage, SessionReply, SessionRequest,
     SessionTasks, ShadowValueReply, SnapshotAges, add_invisible_rows,
 };
-use crate::scatter::{Scatter, UnitGroup, decode_session_request, measure_output};
+use crate::scatter::{Scatter, UnitGroup, decode_session_request, estimate_output_memory};
 
 /// Exceeds the time of a query. Only the sessions of a lost coordinator expire.
 const SESSION_LIFETIME: Duration = Duration::from_secs(60);
@@ -34,6 +34,9 @@ pub(super) const REQUEST_COPY_BYTES_MAX: u64 = 16 << 20;
 const CAPACITY_BYTES: u64 = 48 << 20;
 const TENANT_SHARE_BYTES: u64 = 32 << 20;
 const SESSION_OVERHEAD_BYTES: u64 = 8 << 10;
+
+/// A session reserves the memory of larger outputs.
+const UNRESERVED_OUTPUT_BYTES_MAX: u64 = 8 << 20;
 
 struct Session {
     snapshot: Arc<HeldSnapshot>,
@@ -221,14 +224,17 @@ impl Sessions {
         let SessionTasks { id, tasks, output_bytes_max } = tasks;
         let session = self.find_session(id)?;
         let (Session { snapshot, units, .. }, ticket) = (&*session, session.issue_ticket());
-        let run = units.run_tasks(&self.scatter, tasks);
+        let sizes = tasks.iter().map(|(_, task)| estimate_output_memory(task, output_bytes_max));
+        let byte_count = sizes.max().unwrap_or(0);
+        let run = async {
+            if byte_count > UNRESERVED_OUTPUT_BYTES_MAX {
+                ticket.reserve_miss_memory(byte_count).await?;
+            }
+            units.run_tasks(&self.scatter, tasks, output_bytes_max).await
+        };
         match ticket.run_delegated_work(Box::pin(run)).await {
-            Ok((outputs, statistics)) => match measure_output(&outputs) {
-                size if size > output_bytes_max => {
-                    Err(SessionFailure::LargeOutput(size, statistics))
-                }
-                _ => Ok((outputs, statistics)),
-            },
+            Ok((Ok(outputs), statistics)) => Ok((outputs, statistics)),
+            Ok((Err(size), statistics)) => Err(SessionFailure::LargeOutput(size, statistics)),
             Err(error) => match Box::pin(self.engine.recover_held_query(snapshot, &error)).await? {
                 true => Err(SessionFailure::Lost),
                 false => Err(error.into()),

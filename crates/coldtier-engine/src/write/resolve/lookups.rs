@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use coldtier_index::model::{Id, Result};
-use coldtier_index::plan::{Reader, try_join_all};
-use coldtier_index::segment::{LiveSegment, SegmentId, Snapshot};
+use coldtier_index::plan::Reader;
+use coldtier_index::segment::{SegmentId, Snapshot};
 use futures::future::try_join3;
 use roaring::RoaringBitmap;
 
@@ -43,14 +43,10 @@ impl Lookups {
         operations: &RowOperations,
     ) -> Result<Self> {
         let ids: &Vec<Id> = &operations.list_ids().map(|(id, _)| id.clone()).collect();
-        let find_ids = async |live: &LiveSegment| -> Result<Vec<(usize, u32)>> {
-            let ordinals = live.segment.find_ids(reader, ids).await?.into_iter().enumerate();
-            Ok(ordinals.filter_map(|(index, ordinal)| Some((index, ordinal?))).collect())
-        };
         let (deleted_rows, patched_rows, id_rows) = try_join3(
             find_rows(snapshot, reader, operations.bound.delete_by_filter.as_ref()),
             find_rows(snapshot, reader, operations.get_patch_filter()),
-            try_join_all(Vec::from_iter(snapshot.segments.iter().map(find_ids))),
+            snapshot.find_id_rows(reader, ids),
         )
         .await?;
         let lookups = deleted_rows.into_iter().zip(patched_rows).zip(id_rows).map(

@@ -2,19 +2,26 @@
 //!
 //! It reads no segment, so it can run outside a plan. Each subquery passes through its phases by
 //! itself: a vector search does not wait for the statistics of a keyword search.
+//!
+//! Rankings and groups are merged as they arrive, so their memory does not grow with the number of
+//! units. See `journal/incremental-merges.md`.
 
 mod fusion;
 mod groups;
 mod neighbors;
 mod rankings;
+mod resources;
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use futures::future::BoxFuture;
+use futures::lock::Mutex;
 use futures::stream::FuturesUnordered;
-use futures::{TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 
-use super::memory::check_result_bytes;
+use self::resources::MergeResources;
+use super::fetch::FetchedRows;
+use super::memory::{check_result_bytes, check_result_overhead};
 use super::rank::RankedRow;
 use super::response::{QueryResponse, QueryResult, ResultRow};
 use super::statistics::Statistics;
@@ -42,7 +49,13 @@ pub(super) struct Coordinator<'a> {
     request: &'a QueryRequest,
     units: &'a [&'a dyn QueryUnit],
     schedule: Schedule<'a>,
+    resources: MergeResources<'a>,
+    /// Held by the subquery that merges more rows than its share.
+    large_ranking_turn: Mutex<()>,
+    /// The same for groups.
+    large_aggregate_turn: Mutex<()>,
     result_bytes: AtomicUsize,
+    result_overhead_bytes: AtomicUsize,
     scanned_code_count: AtomicU64,
 }
 
@@ -52,8 +65,17 @@ impl<'a> Coordinator<'a> {
         units: &'a [&'a dyn QueryUnit],
         schedule: Schedule<'a>,
     ) -> Self {
-        let (result_bytes, scanned_code_count) = Default::default();
-        Self { request, units, schedule, result_bytes, scanned_code_count }
+        Self {
+            request,
+            units,
+            schedule,
+            resources: MergeResources::new(units.first().and_then(|unit| unit.get_host())),
+            large_ranking_turn: Mutex::default(),
+            large_aggregate_turn: Mutex::default(),
+            result_bytes: AtomicUsize::new(0),
+            result_overhead_bytes: AtomicUsize::new(0),
+            scanned_code_count: AtomicU64::new(0),
+        }
     }
 
     pub(super) async fn execute_request(self) -> Result<QueryResponse> {
@@ -109,7 +131,8 @@ impl<'a> Coordinator<'a> {
             return Ok(Statistics::default());
         }
         let mut total: Option<Statistics> = None;
-        for output in self.broadcast_task(Task::ReadStatistics { query_index, scope }).await? {
+        let task = Task::ReadStatistics { query_index, scope };
+        for output in join_tasks(self.start_tasks(task)).await? {
             let TaskOutput::Statistics(statistics) = output else { return reject_output() };
             total = Some(match total {
                 Some(total) => total.merge_counts(statistics)?,
@@ -129,9 +152,7 @@ impl<'a> Coordinator<'a> {
             (!rows.is_empty()).then(|| Task::Fetch { subqueries: subqueries.clone(), rows })
         };
         let extract_rows = |output| match output {
-            TaskOutput::Rows(fetched) => {
-                self.count_result_bytes(fetched.value_bytes).map(|()| fetched.rows)
-            }
+            TaskOutput::Rows(fetched) => Ok(fetched.rows),
             _ => reject_output(),
         };
         let mut rows = self.gather_by_unit(page, create_task, extract_rows).await?;
@@ -141,10 +162,13 @@ impl<'a> Coordinator<'a> {
         Ok(rows)
     }
 
-    /// Returns the output of each unit.
-    async fn broadcast_task(&self, task: Task) -> Result<Vec<TaskOutput>> {
+    fn start_tasks(&self, task: Task) -> Vec<BoxFuture<'a, Result<TaskOutput>>> {
         let tasks = self.units.iter().zip(std::iter::repeat_n(task, self.units.len()));
-        join_tasks(Vec::from_iter(tasks.map(|(unit, task)| unit.run_task(task)))).await
+        tasks.map(|(unit, task)| unit.run_task(task)).collect()
+    }
+
+    fn broadcast_task(&self, task: Task) -> PendingOutputs<'a> {
+        PendingOutputs::new(Vec::from_iter(self.start_tasks(task).into_iter().enumerate()))
     }
 
     /// Runs the task, if any, that `create_task` returns for each unit's index and its part of `rows`.
@@ -155,16 +179,22 @@ impl<'a> Coordinator<'a> {
         create_task: impl Fn(usize, Vec<RowAddress>) -> Option<Task>,
         extract_elements: impl Fn(TaskOutput) -> Result<Vec<T>>,
     ) -> Result<Vec<T>> {
-        let (mut unit_indexes, mut outputs) = (Vec::new(), Vec::new());
+        let mut tasks = Vec::new();
         for (unit_index, addresses) in self.split_by_unit(rows).into_iter().enumerate() {
-            if let Some(task) = create_task(unit_index, addresses) {
-                unit_indexes.push(unit_index);
-                outputs.push(self.units[unit_index].run_task(task));
-            }
+            let task = create_task(unit_index, addresses);
+            tasks.extend(task.map(|task| (unit_index, self.units[unit_index].run_task(task))));
         }
-        let outputs = join_tasks(outputs).await?;
+        let (mut outputs, mut memory) = (PendingOutputs::new(tasks), self.resources.hold_memory());
         let mut elements = Vec::from_iter(self.units.iter().map(|_| Vec::new().into_iter()));
-        for (unit_index, output) in unit_indexes.into_iter().zip(outputs) {
+        while let Some((unit_index, output)) = outputs.receive_output().await? {
+            match &output {
+                TaskOutput::Rows(fetched) => self.count_fetched_rows(fetched).await?,
+                TaskOutput::Keys(tuples) if self.resources.host.is_some() => {
+                    let keys = tuples.iter().flatten().flatten();
+                    memory.add_bytes(keys.map(|key| key.len()).sum()).await?;
+                }
+                _ => {}
+            }
             elements[unit_index] = extract_elements(output)?.into_iter();
         }
         let mut gathered = Vec::with_capacity(rows.len());
@@ -182,21 +212,69 @@ impl<'a> Coordinator<'a> {
         addresses
     }
 
+    async fn count_fetched_rows(&self, fetched: &FetchedRows) -> Result<()> {
+        self.count_result_bytes(fetched.value_bytes)?;
+        if self.resources.host.is_none() {
+            return Ok(());
+        }
+        let size = fetched.rows.iter().map(ResultRow::estimate_overhead).sum();
+        check_result_overhead(
+            self.result_overhead_bytes.fetch_add(size, Ordering::Relaxed) + size,
+        )?;
+        self.resources.add_memory(fetched.value_bytes + size).await
+    }
+
     /// Each unit limits only its own part of the result.
     fn count_result_bytes(&self, size: usize) -> Result<()> {
         check_result_bytes(self.result_bytes.fetch_add(size, Ordering::Relaxed) + size)
     }
 }
 
-/// Polls a task only when it is woken, and fails with the first error. `try_join_all` would poll every
-/// task for each reply.
-async fn join_tasks(tasks: Vec<BoxFuture<'_, Result<TaskOutput>>>) -> Result<Vec<TaskOutput>> {
-    if tasks.len() <= 2 {
-        return try_join_all(tasks).await;
+type IndexedTask<'a> = (usize, BoxFuture<'a, Result<TaskOutput>>);
+
+/// Running tasks, each with an index. An output stays with its unit until it is received.
+enum PendingOutputs<'a> {
+    Single(Option<IndexedTask<'a>>),
+    /// A task is polled only when it is woken.
+    Several(FuturesUnordered<BoxFuture<'a, (usize, Result<TaskOutput>)>>),
+}
+
+impl<'a> PendingOutputs<'a> {
+    fn new(mut tasks: Vec<IndexedTask<'a>>) -> Self {
+        let add_index = |(index, task): IndexedTask<'a>| task.map(move |r| (index, r)).boxed();
+        match tasks.len() {
+            0 | 1 => Self::Single(tasks.pop()),
+            _ => Self::Several(tasks.into_iter().map(add_index).collect()),
+        }
     }
-    let tasks = (0..).zip(tasks).map(|(index, task)| task.map_ok(move |output| (index, output)));
-    let tasks = FuturesUnordered::from_iter(tasks);
-    let mut outputs: Vec<(usize, _)> = tasks.try_collect().await?;
+
+    fn is_empty(&self) -> bool {
+        match self {
+            Self::Single(task) => task.is_none(),
+            Self::Several(tasks) => tasks.is_empty(),
+        }
+    }
+
+    /// Returns the next output in the order of completion, with the index of its task.
+    async fn receive_output(&mut self) -> Result<Option<(usize, TaskOutput)>> {
+        let next = match self {
+            Self::Single(task) => match task.take() {
+                Some((index, task)) => Some((index, task.await)),
+                None => None,
+            },
+            Self::Several(tasks) => tasks.next().await,
+        };
+        next.map(|(index, result)| Ok((index, result?))).transpose()
+    }
+}
+
+/// Returns the outputs in the order of `tasks`, or the first error.
+async fn join_tasks(tasks: Vec<BoxFuture<'_, Result<TaskOutput>>>) -> Result<Vec<TaskOutput>> {
+    let mut outputs = Vec::with_capacity(tasks.len());
+    let mut pending = PendingOutputs::new(tasks.into_iter().enumerate().collect());
+    while let Some(output) = pending.receive_output().await? {
+        outputs.push(output);
+    }
     outputs.sort_unstable_by_key(|&(index, _)| index);
     Ok(outputs.into_iter().map(|(_, output)| output).collect())
 }

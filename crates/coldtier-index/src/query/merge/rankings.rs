@@ -6,22 +6,35 @@
 //!
 //! Each unit applies `limit.per` to its own rows, and the merge applies it again. No row of the
 //! result is lost: under any key, the cap leaves no more rows before it in its unit than in all units.
+//!
+//! The same holds for any subset of the units. So once the rows that have arrived fill the memory of
+//! a merge, they are merged, and only those up to the end of the page are kept.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use futures::lock::MutexGuard;
 use rustc_hash::FxHashMap;
 
+use super::resources::HeldMemory;
 use super::{Coordinator, UnitRow, reject_output};
 use crate::model::{Id, LimitPerKey, Ranking, Result, RowQuery, SortKey};
 use crate::query::score::derive_min_score;
 use crate::query::task::{ScoreScope, Task, TaskOutput};
 use crate::query::values::{KeyTuple, LongKeyForm, find_truncated_ties, sort_by_keys};
 
-/// The score and its remainder, as integers that ascend in the order of the ranking.
-type OrderKey = [i64; 2];
+/// The memory of a row during a merge, with its id, and the further memory for each of its keys.
+const MERGED_ROW_BYTES: usize = 320;
+const MERGED_KEY_BYTES: usize = 256;
+
+/// A sort of more keys takes over a millisecond, and runs on the pool.
+const INLINE_ROW_COUNT_MAX: usize = 4096;
+
+/// The score and its remainder, as integers that ascend in the order of the ranking, and the index of
+/// the namespace.
+type OrderKey = [i64; 3];
 
 /// Orders tied rows: the index of the namespace, and the id.
 type TieKey = (usize, Id);
@@ -55,19 +68,28 @@ impl Coordinator<'_> {
         let page_end = query.offset + query.limit;
         let mut statistics = self.read_statistics(query_index, query, ScoreScope::Ranking).await?;
         derive_min_score(&mut statistics, page_end);
-        let outputs = self.broadcast_task(Task::Rank { query_index, statistics }).await?;
-        let (mut rows, mut has_unordered_ties) = (Vec::new(), false);
-        for (unit_index, output) in outputs.into_iter().enumerate() {
+        let mut outputs = self.broadcast_task(Task::Rank { query_index, statistics });
+        let (mut rows, mut memory) = (Vec::new(), self.resources.hold_memory());
+        let (mut has_unordered_ties, mut is_reduced) = (false, false);
+        let row_count_max = self.compute_row_count_max(query);
+        while let Some((unit_index, output)) = outputs.receive_output().await? {
             let TaskOutput::Ranking(ranking) = output else { return reject_output() };
             self.scanned_code_count.fetch_add(ranking.scanned_code_count, Ordering::Relaxed);
+            if rows.len() > page_end && rows.len() + ranking.rows.len() > row_count_max {
+                let reduce = self.reduce_rankings(query_index, query, (rows, has_unordered_ties));
+                (rows, is_reduced) = (Box::pin(reduce).await?, true);
+            }
             has_unordered_ties |= ranking.has_unordered_ties;
             rows.extend(ranking.rows.into_iter().map(|row| UnitRow { unit_index, row }));
+            memory.set_size(rows.len() * size_of::<UnitRow>()).await?;
         }
         if !has_unordered_ties
+            && !is_reduced
             && rows.first().map(|row| row.unit_index) == rows.last().map(|row| row.unit_index)
         {
             return Ok(rows);
         }
+        rows.sort_by_key(|row| row.unit_index);
         let count = if query.limit_per_key.is_some() { rows.len() } else { page_end };
         Box::pin(self.merge_rankings(
             query_index,
@@ -79,9 +101,88 @@ impl Coordinator<'_> {
         .await
     }
 
+    /// Returns the rows that one merge of `query` may have, and that all subqueries may collect together.
+    fn compute_row_count_max(&self, query: &RowQuery) -> usize {
+        let row_bytes =
+            estimate_row_bytes(query).max(self.request.queries.len() * size_of::<UnitRow>());
+        self.resources.host.map_or(usize::MAX, |host| host.get_merge_bytes() / row_bytes)
+    }
+
+    /// Reserves the memory of a merge of `row_count` rows. Merges beyond their share take turns.
+    async fn start_merge(
+        &self,
+        query: &RowQuery,
+        row_count: usize,
+    ) -> Result<(HeldMemory<'_>, Option<MutexGuard<'_, ()>>)> {
+        let mut memory = self.resources.hold_memory();
+        let Some(host) = self.resources.host else { return Ok((memory, None)) };
+        let (byte_count, merge_bytes) =
+            (row_count * estimate_row_bytes(query), host.get_merge_bytes());
+        let turn = match byte_count * self.request.queries.len() > merge_bytes {
+            true => Some(self.large_ranking_turn.lock().await),
+            false => None,
+        };
+        // The estimate must not decide whether a query is valid.
+        memory.set_size(byte_count.min(2 * merge_bytes)).await?;
+        Ok((memory, turn))
+    }
+
+    /// Removes the `rows` that cannot reach the page, whatever the other units have.
+    async fn reduce_rankings(
+        &self,
+        query_index: usize,
+        query: &RowQuery,
+        (mut rows, has_unordered_ties): (Vec<UnitRow>, bool),
+    ) -> Result<Vec<UnitRow>> {
+        let (_merge, page_end) =
+            (self.start_merge(query, rows.len()).await?, query.offset + query.limit);
+        let count = if query.limit_per_key.is_some() { rows.len() } else { page_end };
+        rows.sort_by_key(|row| row.unit_index);
+        let rows =
+            self.order_rows(query_index, query, (rows, has_unordered_ties), count, 0..0).await?;
+        let Some(limit_per_key) = &query.limit_per_key else { return Ok(rows) };
+        // In an approximate ranking, a capped row may delay nearer rows of its unit. It then stays.
+        let is_approximate = matches!(query.ranking, Ranking::ApproximateNearest(_));
+        let mut farthest_rows = FxHashMap::<usize, UnitRow>::default();
+        let (mut kept_rows, mut uncapped_count) = (Vec::new(), 0);
+        for (row, is_capped) in rows.iter().zip(self.find_capped_rows(limit_per_key, &rows).await?)
+        {
+            let farthest =
+                farthest_rows.remove(&row.unit_index).filter(|f| f.row.score > row.row.score);
+            if !is_capped {
+                kept_rows.extend(farthest.into_iter().chain([*row]));
+                uncapped_count += 1;
+            } else if is_approximate {
+                farthest_rows.insert(row.unit_index, farthest.unwrap_or(*row));
+            }
+            if uncapped_count == page_end {
+                break;
+            }
+        }
+        Ok(kept_rows)
+    }
+
     /// Merges `count` of `rows`, which has the ranking of one unit after another. A round for the ids of
     /// ties also reads the merged rows in `page`.
     pub(super) async fn merge_rankings(
+        &self,
+        query_index: usize,
+        query: &RowQuery,
+        rankings: (Vec<UnitRow>, bool),
+        count: usize,
+        page: Range<usize>,
+    ) -> Result<Vec<UnitRow>> {
+        let _merge = self.start_merge(query, rankings.0.len()).await?;
+        let mut rows = self.order_rows(query_index, query, rankings, count, page).await?;
+        if let Some(limit_per_key) = &query.limit_per_key {
+            let mut capped_flags = self.find_capped_rows(limit_per_key, &rows).await?.into_iter();
+            rows.retain(|_| capped_flags.next() == Some(false));
+        }
+        Ok(rows)
+    }
+
+    /// Like [`Self::merge_rankings`], without `limit.per`.
+    async fn order_rows(
         &self,
         query_index: usize,
         query: &RowQuery,
@@ -89,7 +190,10 @@ impl Coordinator<'_> {
         count: usize,
         page: Range<usize>,
     ) -> Result<Vec<UnitRow>> {
-        let keys = self.read_order_keys(&query.ranking, &rows).await?;
+        let mut keys = self.read_order_keys(&query.ranking, &rows).await?;
+        for (key, row) in keys.iter_mut().zip(&rows) {
+            key[2] = self.units[row.unit_index].get_namespace_index() as i64;
+        }
         let select_rows =
             |rows: &[UnitRow], indexes: &[usize]| Vec::from_iter(indexes.iter().map(|&i| rows[i]));
         let mut order = merge_sequences(&rows, count, |index| keys[index]);
@@ -124,10 +228,7 @@ impl Coordinator<'_> {
             }
             order = merge_sequences(&rows, count, |index| (keys[index], tie_keys.get(&index)));
         }
-        match &query.limit_per_key {
-            Some(limit_per_key) => self.cap_rows(limit_per_key, select_rows(&rows, &order)).await,
-            None => Ok(select_rows(&rows, &order)),
-        }
+        Ok(select_rows(&rows, &order))
     }
 
     async fn read_order_keys(&self, ranking: &Ranking, rows: &[UnitRow]) -> Result<Vec<OrderKey>> {
@@ -140,7 +241,10 @@ impl Coordinator<'_> {
             let magnitude = number.abs().to_bits().cast_signed();
             if sign * number < 0.0 { -magnitude } else { magnitude }
         };
-        Ok(rows.iter().map(|r| [r.row.score, r.row.score_remainder].map(convert_number)).collect())
+        Ok(rows
+            .iter()
+            .map(|r| [r.row.score, r.row.score_remainder, 0.0].map(convert_number))
+            .collect())
     }
 
     /// Returns the dense rank of each row's attributes.
@@ -151,24 +255,29 @@ impl Coordinator<'_> {
         let tied_rows = Vec::from_iter(tied_indexes.iter().map(|&index| rows[index]));
         let whole = self.read_keys(&attributes, LongKeyForm::Whole, &tied_rows).await?;
         tied_indexes.into_iter().zip(whole).for_each(|(index, tuple)| tuples[index] = tuple);
-        let mut ranks = vec![OrderKey::default(); rows.len()];
-        sort_by_keys(&tuples, keys).for_each(|(index, rank)| ranks[index][0] = rank as i64);
-        Ok(ranks)
+        let keys = keys.to_vec();
+        let compute_ranks = move |_: &_| {
+            let mut ranks = vec![OrderKey::default(); tuples.len()];
+            sort_by_keys(&tuples, &keys).for_each(|(index, rank)| ranks[index][0] = rank as i64);
+            Ok(ranks)
+        };
+        self.resources.run_function(rows.len() > INLINE_ROW_COUNT_MAX, compute_ranks).await
     }
 
-    async fn cap_rows(
+    /// Returns for each of the merged `rows` whether earlier ones have reached the limit of its key.
+    async fn find_capped_rows(
         &self,
         limit_per_key: &LimitPerKey,
-        rows: Vec<UnitRow>,
-    ) -> Result<Vec<UnitRow>> {
-        let keys = self.read_keys(&limit_per_key.attributes, LongKeyForm::Digest, &rows).await?;
+        rows: &[UnitRow],
+    ) -> Result<Vec<bool>> {
+        let keys = self.read_keys(&limit_per_key.attributes, LongKeyForm::Digest, rows).await?;
         let mut counts_by_key = FxHashMap::default();
-        let capped = rows.into_iter().zip(keys).filter_map(|(row, key)| {
+        let is_capped = |key| {
             let key_count = counts_by_key.entry(key).or_insert(0);
             *key_count += 1;
-            (*key_count <= limit_per_key.limit).then_some(row)
-        });
-        Ok(capped.collect())
+            *key_count > limit_per_key.limit
+        };
+        Ok(keys.into_iter().map(is_capped).collect())
     }
 
     /// Sorts each run of `rows` with equal scores. A round for that also reads `prefetch_range`.
@@ -241,6 +350,13 @@ impl Coordinator<'_> {
         };
         self.gather_by_unit(rows, create_task, extract_keys).await
     }
+}
+
+fn estimate_row_bytes(query: &RowQuery) -> usize {
+    let sort_key_count =
+        if let Ranking::Attributes(keys) = &query.ranking { keys.len() } else { 0 };
+    let cap_key_count = query.limit_per_key.as_ref().map_or(0, |cap| cap.attributes.len());
+    MERGED_ROW_BYTES + MERGED_KEY_BYTES * sort_key_count.max(cap_key_count)
 }
 
 /// Returns the indexes of the first `count` of the merged `rows`, in which each unit keeps its order.

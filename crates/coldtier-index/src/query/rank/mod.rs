@@ -18,7 +18,9 @@ use std::task::Poll;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::accumulator::AccumulatorMerger;
+pub(super) use self::accumulator::{
+    Accumulator, AggregateKind, MergedAccumulator, check_distinct_count,
+};
 pub use self::aggregate::PartialGroups;
 pub(super) use self::aggregate::find_groups;
 pub(super) use self::fusion_prefetch::RowPrefetch;

@@ -23,13 +23,72 @@ impl FloatSum {
         self.sum = sum;
     }
 
-    fn merge_sum(&mut self, other: Self) {
-        self.compensation += other.compensation;
-        self.add_float(other.sum);
-    }
-
     fn get_value(self) -> f64 {
         self.sum + self.compensation
+    }
+}
+
+/// A sum of floats without rounding, as ascending parts whose bits do not overlap (Shewchuk).
+#[derive(Default)]
+struct ExactSum(Vec<f64>);
+
+impl ExactSum {
+    fn add_float(&mut self, mut value: f64) {
+        if value == 0.0 {
+            return;
+        }
+        self.0.retain_mut(|part| {
+            let mut sum = FloatSum { sum: *part, compensation: 0.0 };
+            sum.add_float(value);
+            (value, *part) = (sum.sum, sum.compensation);
+            *part != 0.0 && part.is_finite()
+        });
+        self.0.push(value);
+    }
+
+    /// Rounds to the nearest float, as Python's `math.fsum` does.
+    fn round_sum(&self) -> FloatSum {
+        let (mut parts, mut total) = (self.0.iter().rev(), FloatSum::default());
+        while total.compensation == 0.0
+            && let Some(&part) = parts.next()
+        {
+            total.add_float(part);
+        }
+        // If the remainder is half of a unit, the next part decides the tie.
+        let (mut sum, step) = (total.sum, 2.0 * total.compensation);
+        if parts.next().is_some_and(|part| part.signum() == step.signum())
+            && (sum + step) - sum == step
+        {
+            sum += step;
+        }
+        FloatSum { sum, compensation: 0.0 }
+    }
+}
+
+/// The sum of any number of [`Total`]s, which does not depend on their order.
+#[derive(Default)]
+pub(super) struct MergedTotal {
+    summand_count: u64,
+    integer: i128,
+    float: ExactSum,
+    large_float: ExactSum,
+}
+
+impl MergedTotal {
+    pub(super) fn add_total(&mut self, total: Total) {
+        self.summand_count += total.summand_count;
+        self.integer += total.integer;
+        for (sum, part) in
+            [(&mut self.float, total.float), (&mut self.large_float, total.large_float)]
+        {
+            sum.add_float(part.sum);
+            sum.add_float(part.compensation);
+        }
+    }
+
+    pub(super) fn round_total(&self) -> Total {
+        let (float, large_float) = (self.float.round_sum(), self.large_float.round_sum());
+        Total { summand_count: self.summand_count, integer: self.integer, float, large_float }
     }
 }
 
@@ -70,23 +129,6 @@ impl Total {
         }
     }
 
-    /// The rounding of a float sum depends on its order, which therefore depends only on the summands.
-    pub(super) fn sum_totals(summands: &mut [Self]) -> Self {
-        summands.sort_unstable_by_key(|total| {
-            [total.float, total.large_float].map(|s| [s.sum.to_bits(), s.compensation.to_bits()])
-        });
-        let mut sum = Self::default();
-        summands.iter().for_each(|&total| sum.merge_total(total));
-        sum
-    }
-
-    fn merge_total(&mut self, other: Self) {
-        self.summand_count += other.summand_count;
-        self.integer += other.integer;
-        self.float.merge_sum(other.float);
-        self.large_float.merge_sum(other.large_float);
-    }
-
     /// Returns `None` if the sum is outside the range of `scalar_type`.
     pub(super) fn to_value(self, scalar_type: ScalarType) -> Option<Value> {
         match scalar_type {
@@ -96,6 +138,26 @@ impl Total {
                 let sum = self.large_float.get_value() * LARGE_FLOAT_UNIT + self.float.get_value();
                 sum.is_finite().then_some(Value::Float(sum))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn exact_sum_is_the_nearest_float_in_any_order() {
+        let mut random = StdRng::seed_from_u64(0);
+        for _ in 0..20_000 {
+            let generate =
+                |_| i128::from(random.random_range(-3..4)) << random.random_range(0..120);
+            let values = Vec::from_iter((0..6).map(generate));
+            let mut sum = ExactSum::default();
+            values.iter().for_each(|&value| sum.add_float(value as f64));
+            assert_eq!(sum.round_sum().sum, values.iter().sum::<i128>() as f64, "{values:?}");
         }
     }
 }

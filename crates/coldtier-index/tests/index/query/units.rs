@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use coldtier_index::model::*;
 use coldtier_index::plan::Reader;
 use coldtier_index::query::{
-    BoundRequest, QueryResult, QueryUnit, RowAddress, Task, TaskOutput, coordinate_query,
-    execute_task,
+    BoundRequest, MergeHost, QueryResult, QueryUnit, RowAddress, Task, TaskOutput,
+    coordinate_query, execute_task,
 };
 use coldtier_index::segment::{SegmentId, Snapshot};
 use futures::FutureExt;
@@ -27,6 +27,28 @@ struct RemoteUnit<'a> {
     request: &'a BoundRequest,
     /// The cache of all nodes. Without it, each task runs on a node that has read nothing.
     shared_reader: Option<&'a Reader>,
+    host: Option<&'a SmallHost>,
+}
+
+/// Has no memory for merges, so the coordinator reduces its rows whenever a ranking arrives.
+#[derive(Default)]
+struct SmallHost {
+    function_count: AtomicUsize,
+}
+
+impl MergeHost for SmallHost {
+    fn reserve_memory(&self, _: usize) -> BoxFuture<'_, Result<()>> {
+        std::future::ready(Ok(())).boxed()
+    }
+
+    fn run_function(&self, function: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+        self.function_count.fetch_add(1, Ordering::Relaxed);
+        async move { function() }.boxed()
+    }
+
+    fn get_merge_bytes(&self) -> usize {
+        0
+    }
 }
 
 fn transfer_message<T: Serialize + DeserializeOwned>(message: T) -> T {
@@ -49,6 +71,10 @@ impl QueryUnit for RemoteUnit<'_> {
     fn get_namespace_index(&self) -> usize {
         self.namespace_index
     }
+
+    fn get_host(&self) -> Option<&dyn MergeHost> {
+        self.host.map(|host| host as _)
+    }
 }
 
 /// The indexes of the segments of each unit.
@@ -63,7 +89,7 @@ fn create_units<'a>(
     let create_unit = |indexes: &Vec<usize>| {
         let segments = indexes.iter().map(|&i| namespace.snapshot.segments[i].clone()).collect();
         let snapshot = Snapshot { schema: namespace.snapshot.schema.clone(), segments };
-        RemoteUnit { namespace, namespace_index: 0, snapshot, request, shared_reader }
+        RemoteUnit { namespace, namespace_index: 0, snapshot, request, shared_reader, host: None }
     };
     partition.iter().map(create_unit).collect()
 }
@@ -97,6 +123,19 @@ pub(super) fn run_partitioned(
         coordinate_units(request, &create_units(namespace, request, partition, Some(&reader))).await
     });
     (results.unwrap(), rounds.len())
+}
+
+/// Like [`run_partitioned`], with incremental merges on `host`.
+fn run_on_host(
+    namespace: &Namespace,
+    request: &QueryRequest,
+    partition: &Partition,
+    host: &SmallHost,
+) -> Result<Vec<QueryResult>> {
+    let bound = bind_request(namespace, request);
+    let mut units = create_units(namespace, &bound, partition, None);
+    units.iter_mut().for_each(|unit| unit.host = Some(host));
+    coordinate_units(&bound, &units).now_or_never().unwrap()
 }
 
 /// Some units may be empty.
@@ -141,6 +180,8 @@ fn assert_partitions_agree(random: &mut impl Rng, namespace: &Namespace, request
     let units = create_units(namespace, &bound, &partition, None);
     let actual = coordinate_units(&bound, &units).now_or_never().unwrap();
     assert_eq!(actual, Ok(expected), "{partition:?}: {request:?}");
+    let incremental = run_on_host(namespace, request, &partition, &SmallHost::default());
+    assert_eq!(incremental, actual, "{partition:?}: {request:?}");
 }
 
 /// Gives some rows sums that round, integers that `f64` rounds, and keys with a long common start.
@@ -209,6 +250,29 @@ fn a_sum_that_depends_on_its_order_is_equal_in_every_partition() {
 }
 
 #[test]
+fn only_a_merge_of_many_histograms_runs_on_the_pool() {
+    let mut namespace = Namespace::new(create_schema(ScalarType::Uint));
+    for (start, weight) in [(0, 1e-300), (100, 1e300)] {
+        let documents = Vec::from_iter((0..100).map(|size| {
+            let values = vec![("weight", Value::Float(weight)), ("size", Value::Int(size))];
+            create_document(&namespace.snapshot.schema, Id::Uint(start + size as u64), values)
+        }));
+        namespace.add_segment(&documents, &[], true);
+    }
+    for (limit, expected_count) in [(1, 0), (100, 3)] {
+        let aggregates = vec![("p90".into(), Aggregate::Percentile("weight".into(), 0.9))];
+        let key =
+            GroupKey { label: "size".into(), expression: "size".into(), for_each_unique: false };
+        let query = AggregateQuery { aggregates, filter: None, group_by: vec![key], limit };
+        let request = QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None };
+        let host = SmallHost::default();
+        let results = run_on_host(&namespace, &request, &vec![vec![0], vec![1]], &host);
+        assert_eq!(results, namespace.run_request(&request).0);
+        assert_eq!(host.function_count.into_inner(), expected_count);
+    }
+}
+
+#[test]
 fn approximate_pages_of_several_units_repeat_no_row_and_have_the_nearest_ones() {
     let mut generator = Generator::new(0, create_schema(ScalarType::Uint), 30, 1);
     let mut namespace = Namespace::new(generator.schema.clone());
@@ -221,7 +285,10 @@ fn approximate_pages_of_several_units_repeat_no_row_and_have_the_nearest_ones() 
     }
     let partition = vec![vec![0], vec![1], vec![2]];
     let list_ids = |query: RowQuery| {
-        let (results, _) = run_partitioned(&namespace, &create_request(vec![query]), &partition);
+        let request = create_request(vec![query]);
+        let (results, _) = run_partitioned(&namespace, &request, &partition);
+        let incremental = run_on_host(&namespace, &request, &partition, &SmallHost::default());
+        assert_eq!(incremental.as_ref(), Ok(&results));
         let [QueryResult::Rows(rows)] = &results[..] else { panic!("expected rows: {results:?}") };
         assert!(rows.is_sorted_by_key(|row| (row.score, &row.id)));
         BTreeSet::from_iter(rows.iter().map(|row| row.id.clone()))

@@ -2,6 +2,7 @@
 //!
 //! `COLDTIER_FUZZ_CASES=START..END` selects other cases than the default ones.
 
+mod merge_memory;
 mod monitor;
 mod query_memory;
 mod requests;

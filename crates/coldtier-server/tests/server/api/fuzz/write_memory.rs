@@ -35,3 +35,21 @@ async fn patches_and_conditional_upserts_are_held_once() {
         assert!(peak_mib < peak_mib_max, "the write of {row_count} rows took {peak_mib} MiB");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn lookup_holds_its_ids_once_for_all_segments() {
+    let node = TestNode::start_on_store(Default::default(), |config, _| {
+        config.engine.segment_row_count_max = 20_000;
+        config.engine.tail_bytes = 8 << 10;
+    })
+    .await;
+    for start in (0..240_000).step_by(15_000) {
+        node.write(json!({"upsert_columns": {"id": Vec::from_iter(start..start + 15_000)}})).await;
+    }
+    node.send_unchecked_request("POST", "/admin/drop-caches", &[], "").await;
+    let body = json!({"deletes": Vec::from_iter(100_000..300_000)}).to_string();
+    let request = node.send_unchecked_request("POST", NAMESPACE_PATH, &[], body);
+    let (reply, peak_mib) = measure_peak_memory(request).await;
+    assert_eq!(reply.status, 200);
+    assert!(peak_mib < 80, "the write took {peak_mib} MiB");
+}
