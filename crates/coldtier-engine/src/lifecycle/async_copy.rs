@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lifecycle;
 use super::clone::DestinationRule;
+use super::copy_queue::get_current_api_key;
 use crate::commit::{COPY_WINDOW_MS, CommitScope, Mutation, PreparedMutation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
@@ -34,6 +35,8 @@ const LIFETIME_MS: i64 = COPY_WINDOW_MS;
 
 /// The running and failed copies of a node. The oldest failure is dropped for a new copy.
 const ENTRY_COUNT_MAX: usize = 4096;
+/// The further entries for keys that have few.
+const RESERVED_ENTRY_COUNT: usize = ENTRY_COUNT_MAX / 8;
 
 /// The engine extends this by the size of the source.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,6 +69,8 @@ pub enum CopyState {
 /// A copy that this node runs or has failed.
 pub(crate) struct CopyTask {
     operation: CopyOperation,
+    /// The key of the request that has started or resumed it.
+    pub(super) api_key: u64,
     version_floor: u64,
     copied_bytes: AtomicU64,
     total_bytes: AtomicU64,
@@ -76,14 +81,22 @@ pub(crate) struct CopyTask {
 type CopyTasks = BTreeMap<(NamespaceName, u128), Arc<CopyTask>>;
 pub(super) type CopyTable = Mutex<CopyTasks>;
 
-/// Drops the oldest failure from a full table.
-fn free_table_entry(tasks: &mut CopyTasks) -> Result<()> {
-    if tasks.len() == ENTRY_COUNT_MAX {
-        let failures = tasks.iter().filter_map(|(key, task)| Some((task.get_failure_time()?, key)));
-        let oldest = failures.min().map(|(_, key)| key.clone());
-        tasks.remove(&oldest.ok_or(EngineError::TooManyCopies(ENTRY_COUNT_MAX))?);
+/// Drops the oldest failure from a full table. Without one, `api_key` may have as many entries as
+/// stay free in the reserve.
+fn free_table_entry(tasks: &mut CopyTasks, api_key: u64) -> Result<()> {
+    if tasks.len() < ENTRY_COUNT_MAX {
+        return Ok(());
     }
-    Ok(())
+    let failures = tasks.iter().filter_map(|(key, task)| Some((task.get_failure_time()?, key)));
+    if let Some(oldest) = failures.min().map(|(_, key)| key.clone()) {
+        tasks.remove(&oldest);
+        return Ok(());
+    }
+    let own_count = tasks.values().filter(|task| task.api_key == api_key).count();
+    match tasks.len() + own_count < ENTRY_COUNT_MAX + RESERVED_ENTRY_COUNT {
+        true => Ok(()),
+        false => Err(EngineError::TooManyCopies(ENTRY_COUNT_MAX)),
+    }
 }
 
 impl CopyTask {
@@ -196,7 +209,7 @@ impl Lifecycle {
         let check_start = async || {
             refusal.clone().map_or(Ok(()), Err)?;
             self.head_cache.get_current_head(&source).await?.head.get_contents(&source)?;
-            free_table_entry(&mut self.copy_tasks.lock())
+            free_table_entry(&mut self.copy_tasks.lock(), get_current_api_key())
         };
         let prepare = |_| async {
             match check_start().await {
@@ -277,10 +290,12 @@ impl Lifecycle {
             return Ok(task.get_progress());
         }
         self.committer.require_version(FormatVersion::V4, "an asynchronous copy")?;
-        free_table_entry(&mut tasks)?;
+        let api_key = get_current_api_key();
+        free_table_entry(&mut tasks, api_key)?;
         let (copied_bytes, total_bytes, failure) = Default::default();
         let task = Arc::new(CopyTask {
             operation: operation.clone(),
+            api_key,
             version_floor: self.config.version_floor,
             copied_bytes,
             total_bytes,

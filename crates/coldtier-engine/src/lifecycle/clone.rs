@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::Lifecycle;
 use super::async_copy::CopyTask;
+use super::copy_queue::get_current_api_key;
 use super::restore::replace_contents;
 use crate::commit::{CommitScope, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
@@ -37,6 +38,7 @@ impl Lifecycle {
     ) -> Result<WriteOutcome> {
         let head_memory =
             self.committer.reserve_head_memory(&self.registry.open_namespace(source), None).await?;
+        let api_key = task.as_ref().map_or_else(get_current_api_key, |task| task.api_key);
         let (caller, (reply, receiver)) = (Arc::new(()), oneshot::channel());
         options.guard =
             Arc::new(CallerGuard { inner: options.guard, caller: Arc::downgrade(&caller) });
@@ -48,7 +50,7 @@ impl Lifecycle {
                 &destination,
                 (mode, rule),
                 options,
-                head_memory,
+                (head_memory, api_key),
                 task,
             );
             let _ = reply.send(clone.await);
@@ -62,7 +64,7 @@ impl Lifecycle {
         destination: &NamespaceName,
         (mode, rule): (CloneMode, DestinationRule),
         options: WriteOptions,
-        head_memory: Option<Permit>,
+        resources: (Option<Permit>, u64),
         task: Option<Arc<CopyTask>>,
     ) -> Result<WriteOutcome> {
         let destination = self.registry.open_namespace(destination);
@@ -79,8 +81,7 @@ impl Lifecycle {
             let source = self.registry.open_namespace(source);
             self.branch_namespace(&source, selector, &destination, rule, options).await
         } else {
-            self.copy_namespace(source, &destination, rule, options, head_memory, task.as_ref())
-                .await
+            self.copy_namespace(source, &destination, rule, options, resources, task.as_ref()).await
         };
         let Err(error) = result else { return result };
         // In these cases the write may still apply, here or on the next owner.

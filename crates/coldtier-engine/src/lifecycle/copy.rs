@@ -34,7 +34,7 @@ impl Lifecycle {
         destination: &Arc<Namespace>,
         rule: DestinationRule,
         mut options: WriteOptions,
-        head_memory: Option<Permit>,
+        (head_memory, api_key): (Option<Permit>, u64),
         task: Option<&Arc<CopyTask>>,
     ) -> Result<WriteOutcome> {
         let name = &destination.name;
@@ -48,7 +48,7 @@ impl Lifecycle {
             self.head_cache.load_current_head(destination, context),
         )
         .await?;
-        let mut queued = QueuedCopy::new(self, source_name, &source_head, destination);
+        let mut queued = QueuedCopy::new(self, source_name, &source_head, destination, api_key);
         let permit = &Mutex::new(None);
         if queued.has_objects() {
             // A write that overtakes a queued copy fails it, which matters unless it is refused anyway.

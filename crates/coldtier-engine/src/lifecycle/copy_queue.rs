@@ -59,6 +59,11 @@ pub(super) struct QueuedCopy<'a> {
     head_bytes: u64,
 }
 
+/// Returns the API key of the current request, which a spawned task no longer has.
+pub(super) fn get_current_api_key() -> u64 {
+    Ticket::get_current().map_or(0, |ticket| ticket.get_holder().api_key)
+}
+
 impl CopyQueue {
     pub(super) fn new(memory: &MemoryBudgets) -> Self {
         let create_queue = |slot_count| FairQueue::new("a copy", slot_count, slot_count);
@@ -95,6 +100,7 @@ impl<'a> QueuedCopy<'a> {
         source_name: &NamespaceName,
         source_head: &StoredHead,
         destination: &'a Namespace,
+        api_key: u64,
     ) -> Self {
         let objects = source_head.head.get_segments().iter().filter_map(|segment| {
             Some((
@@ -106,7 +112,7 @@ impl<'a> QueuedCopy<'a> {
         Self {
             lifecycle,
             destination,
-            holder: Ticket::get_current().map_or(tenant.into(), |ticket| ticket.get_holder()),
+            holder: Holder { tenant, api_key },
             position: None,
             objects: objects.collect(),
             head_bytes: source_head.encoded_length,

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use coldtier_runtime::{Permit, Ticket};
 use coldtier_storage::RequestClass;
 use futures::future::try_join;
 
 use super::Lifecycle;
-use crate::commit::{CommitScope, Mutation, PreparedMutation};
+use crate::commit::{CommitScope, Mutation, PreparedMutation, estimate_commit_memory};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Contents, Head, HeadSegment, RestorePoint, StoredHead};
@@ -30,6 +31,7 @@ impl Lifecycle {
         let namespace = self.registry.open_namespace(name);
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
         let prepare = |stored: Arc<StoredHead>| async move {
+            let _memory = self.reserve_record_memory(&stored).await?;
             let (mut snapshot, mut unstored) = (None, Vec::new());
             // Any refusal of the selection comes from the commit, which knows that its head is current.
             let head =
@@ -45,9 +47,17 @@ impl Lifecycle {
                 }
                 unstored = selection.unstored;
             }
-            Ok(Restore { selector, snapshot, unstored, incarnation: stored.head.log.incarnation })
+            let incarnation = stored.head.log.incarnation;
+            Ok(Restore { selector, snapshot, unstored, incarnation, _memory })
         };
         self.committer.commit_write(&namespace, &options, context, prepare).await
+    }
+
+    /// Charges the current request for a decoded record, whose size is unknown until it is read.
+    async fn reserve_record_memory(&self, stored: &StoredHead) -> Result<Option<Permit>> {
+        let Some(ticket) = Ticket::get_current() else { return Ok(None) };
+        let record_bytes = stored.encoded_length.max(self.config.tail_bytes);
+        Ok(Some(ticket.acquire_head_memory(2 * estimate_commit_memory(record_bytes), None).await?))
     }
 
     /// The deletions of a segment id only accumulate, and a running merge finds its inputs by id.
@@ -71,6 +81,7 @@ struct Restore {
     unstored: Vec<RestorePoint>,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
+    _memory: Option<Permit>,
 }
 
 impl PreparedMutation for Restore {}

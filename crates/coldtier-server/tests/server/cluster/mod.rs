@@ -12,6 +12,7 @@ mod handover;
 mod harness;
 mod hidden_rows;
 mod lifecycle;
+mod lifecycle_shares;
 mod lost_bodies;
 mod main_job_cost;
 mod membership;

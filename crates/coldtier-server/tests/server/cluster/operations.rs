@@ -3,6 +3,7 @@
 mod lifecycle;
 mod redirects;
 mod results;
+mod unpolled;
 
 use std::time::Duration;
 

@@ -7,7 +7,11 @@
 //! entry node, and the owner or else its successor. Any node relays a poll to the first of them that
 //! answers. A poll that finds no attempt running starts one under the same commit id, whose receipt
 //! prevents a second application. Each further challenge is another 202, or a redirect.
+//!
+//! Nothing obliges a client to poll, so operations have a limit with a share for each API key. So do the
+//! attempts that await a poll: beyond it, an attempt ends with its 202, and the poll starts another.
 
+mod key_limit;
 mod table;
 mod task;
 mod token;
@@ -107,7 +111,10 @@ impl Routing {
         format: ResponseFormat,
     ) -> Response {
         let key = (self.runtime.generate_u128(), request.name.clone());
-        OperationTask::start(self, key.0, &request, OperationHistory::New);
+        if !OperationTask::start(self, key.0, &request, OperationHistory::New) {
+            let message = "the node is overloaded: too many writes of the API key await their poll";
+            return ApiError::new(ErrorKind::Overloaded, message).into_response();
+        }
         let response = self.wait_for_operation(&key, &request, format, 0, 0).await;
         response.unwrap_or_else(|| create_refusal_error("its task has stopped"))
     }
@@ -214,7 +221,8 @@ impl Routing {
         }
     }
 
-    /// Keeps `request` for the polls that its entry node does not answer.
+    /// Keeps `request` for the polls that its entry node does not answer, unless its key
+    /// has too many operations.
     pub(super) fn hold_operation(self: &Arc<Self>, id: u128, request: &NamespaceRequest) {
         OperationTask::start(self, id, request, OperationHistory::Backup);
     }

@@ -10,12 +10,19 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::key_limit::KeyLimit;
 use crate::api::is_retry_forbidden;
 use crate::routing::forward::ResponseFormat;
 
 /// The oldest results are dropped above this size. A poll for one of them has an unknown outcome.
 const RESULT_BYTES_MAX: usize = 16 << 20;
 const RESULT_OVERHEAD_BYTES: usize = 512;
+
+/// An operation without an attempt takes about 3 KB beside its body.
+const OPERATION_COUNT_MAX: usize = 32_768;
+
+/// An attempt takes about 70 KB, and a connection if it is forwarded.
+const UNPOLLED_ATTEMPT_COUNT_MAX: usize = 1024;
 
 pub(super) type OperationKey = (u128, NamespaceName);
 
@@ -48,6 +55,11 @@ pub(super) enum OperationEvent {
 #[derive(Default)]
 pub(crate) struct OperationTable {
     state: Mutex<TableState>,
+    pub(super) operation_limit: KeyLimit<OPERATION_COUNT_MAX>,
+    /// The attempts that await a poll, and that a write has started.
+    pub(super) first_attempt_limit: KeyLimit<UNPOLLED_ATTEMPT_COUNT_MAX>,
+    /// Those that a poll has started. A client that never polls cannot take them.
+    pub(super) later_attempt_limit: KeyLimit<UNPOLLED_ATTEMPT_COUNT_MAX>,
     pub(super) running_attempt_count: watch::Sender<usize>,
     /// The node is about to close its port, which the polls need.
     pub(super) is_closing: AtomicBool,

@@ -100,6 +100,7 @@ pub(super) struct OperationTask {
     key: OperationKey,
     request: NamespaceRequest,
     events: mpsc::UnboundedReceiver<OperationEvent>,
+    api_key: u64,
     history: OperationHistory,
     /// No attempt on any node precedes this time.
     started_at: Instant,
@@ -145,15 +146,20 @@ impl AttemptClients {
 }
 
 impl OperationTask {
-    /// Starts the task, unless this node knows the operation already.
+    /// Starts the task, unless this node knows the operation already. Returns `false` if the API key
+    /// has too many operations.
     pub(super) fn start(
         routing: &Arc<Routing>,
         id: u128,
         request: &NamespaceRequest,
         history: OperationHistory,
-    ) {
+    ) -> bool {
+        let api_key = request.get_ticket().get_holder().api_key;
+        let Some(permit) = routing.operations.operation_limit.acquire_permit(api_key) else {
+            return false;
+        };
         let key = (id, request.name.clone());
-        let Some(events) = routing.operations.add_operation(&key) else { return };
+        let Some(events) = routing.operations.add_operation(&key) else { return true };
         let (routing, request) = (routing.clone(), copy_request(request));
         let (runtime, backup_nodes) = (routing.runtime.clone(), BTreeSet::new());
         let now = runtime.now();
@@ -164,12 +170,14 @@ impl OperationTask {
             key,
             request,
             events,
+            api_key,
             history,
             started_at,
             backup_nodes,
             outdated_poll,
         };
-        runtime.spawn(task.run());
+        runtime.spawn(task.run().map(move |()| drop(permit)));
+        true
     }
 
     async fn run(mut self) {
@@ -224,6 +232,7 @@ impl OperationTask {
         let mut clients =
             AttemptClients { waiter: None, challenge: None, connection: Arc::default() };
         let (sender, mut challenges) = mpsc::unbounded_channel();
+        let is_started_by_poll = waiter.depth > 0;
         let request = self.create_attempt_request(&waiter, &clients, ChallengeSender(sender));
         clients.replace_waiter(Some(waiter));
         let mut attempt = pin!(catch_panic(routing.route_write(request, self.key.0)));
@@ -231,6 +240,7 @@ impl OperationTask {
         let mut remote_owner = None;
         // They apply while the attempt has no waiter, which is from a 202 until its poll.
         let mut deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
+        let (mut poll_permit, mut has_answered_challenge) = (None, false);
         let response = loop {
             let is_idle = clients.waiter.is_none();
             tokio::select! {
@@ -268,7 +278,21 @@ impl OperationTask {
             if clients.waiter.is_some() {
                 deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
             }
+            let had_challenge = clients.challenge.is_some();
             self.relay_challenge(&mut clients);
+            has_answered_challenge |= had_challenge && clients.challenge.is_none();
+            if clients.waiter.is_some() {
+                poll_permit = None;
+            } else if poll_permit.is_none() && !has_answered_challenge {
+                poll_permit = match is_started_by_poll {
+                    true => routing.operations.later_attempt_limit.acquire_permit(self.api_key),
+                    false => routing.operations.first_attempt_limit.acquire_permit(self.api_key),
+                };
+                // Without an answer to its challenge, the attempt cannot apply.
+                if poll_permit.is_none() {
+                    return AttemptEnd::Interrupted(deadlines);
+                }
+            }
         };
         self.end_attempt(buffer_response(response).await, clients, remote_owner, deadlines)
     }

@@ -1,0 +1,30 @@
+//! Writes whose polls are late or never come.
+
+use futures::future::join_all;
+
+use super::*;
+
+/// An attempt holds memory and a connection, and a poll that finds it running is its last.
+#[tokio::test(start_paused = true)]
+async fn few_attempts_await_their_polls_and_every_polled_write_applies() {
+    const WRITE_COUNT: usize = 700;
+    for entry_index in [0, 1] {
+        let fixture = &Fixture::start().await;
+        let start_write =
+            |id| fixture.start_write(entry_index, json!({"upsert_rows": [{"id": 2 + id}]}));
+        let paths = join_all((0..WRITE_COUNT).map(start_write)).await;
+        let complete_write = async |path: &String| {
+            let response = fixture.send_poll(entry_index, path).await.unwrap();
+            if response.status() == StatusCode::OK {
+                return true;
+            }
+            fixture.poll_result(entry_index, &resolve_location(path, &response)).await.unwrap();
+            false
+        };
+        let running_flags = join_all(paths.iter().map(complete_write)).await;
+        assert_eq!(running_flags.iter().filter(|&&was_running| was_running).count(), 512);
+        let client = fixture.create_client(2);
+        let count = client.send_query(json!({"aggregate_by": {"n": ["Count"]}}));
+        assert_eq!(count.await.unwrap()["aggregations"]["n"], WRITE_COUNT + 1);
+    }
+}
