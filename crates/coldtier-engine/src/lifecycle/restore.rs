@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use coldtier_runtime::{Permit, Ticket};
 use coldtier_storage::RequestClass;
 use futures::future::try_join;
+use tokio::sync::OnceCell;
 
 use super::Lifecycle;
 use crate::commit::{CommitScope, Mutation, PreparedMutation, estimate_commit_memory};
@@ -30,8 +31,10 @@ impl Lifecycle {
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
+        // A repeated attempt keeps it, or it would wait behind later restores that wait for its commit.
+        let memory = &OnceCell::new();
         let prepare = |stored: Arc<StoredHead>| async move {
-            let _memory = self.reserve_record_memory(&stored).await?;
+            memory.get_or_try_init(|| self.reserve_record_memory(&stored)).await?;
             let (mut snapshot, mut unstored) = (None, Vec::new());
             // Any refusal of the selection comes from the commit, which knows that its head is current.
             let head =
@@ -47,8 +50,7 @@ impl Lifecycle {
                 }
                 unstored = selection.unstored;
             }
-            let incarnation = stored.head.log.incarnation;
-            Ok(Restore { selector, snapshot, unstored, incarnation, _memory })
+            Ok(Restore { selector, snapshot, unstored, incarnation: stored.head.log.incarnation })
         };
         self.committer.commit_write(&namespace, &options, context, prepare).await
     }
@@ -81,7 +83,6 @@ struct Restore {
     unstored: Vec<RestorePoint>,
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
-    _memory: Option<Permit>,
 }
 
 impl PreparedMutation for Restore {}

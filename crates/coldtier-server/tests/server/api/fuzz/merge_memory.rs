@@ -10,7 +10,7 @@ async fn query_branches(rows: Vec<Value>, count: usize, mut query: Value) -> (Va
     let node = TestNode::start().await;
     node.write(json!({"upsert_rows": rows})).await;
     let body = json!({"branch_from_namespace": NAMESPACE_PATH.rsplit('/').next()}).to_string();
-    let names = Vec::from_iter((0..count).map(|index| format!("branch-{index}")));
+    let names = Vec::from_iter((0..count).map(|index| format!("branch-{index:02}")));
     for path in names.iter().map(|name| format!("/v2/namespaces/{name}")) {
         assert_eq!(node.send_unchecked_request("POST", &path, &[], body.clone()).await.status, 200);
     }
