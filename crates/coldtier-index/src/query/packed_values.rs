@@ -36,7 +36,7 @@ impl PackedValues {
 
     /// Returns about the bytes of the encoding that are not values.
     pub(crate) fn count_header_bytes(&self) -> usize {
-        self.row.len().saturating_sub(self.size) + self.names.len() * size_of::<String>()
+        self.row.len().saturating_sub(self.size)
     }
 
     /// Decodes the values.

@@ -18,8 +18,8 @@ use crate::routing::forward::ResponseFormat;
 const RESULT_BYTES_MAX: usize = 16 << 20;
 const RESULT_OVERHEAD_BYTES: usize = 512;
 
-/// An operation without an attempt takes about 3 KB beside its body.
-const OPERATION_COUNT_MAX: usize = 32_768;
+/// An operation without an attempt takes about 14 KB beside its body.
+const OPERATION_COUNT_MAX: usize = 16_384;
 
 /// An attempt takes about 70 KB, and a connection if it is forwarded.
 const UNPOLLED_ATTEMPT_COUNT_MAX: usize = 1024;
