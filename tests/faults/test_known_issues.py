@@ -18,7 +18,6 @@ TIMEOUT_SECONDS = 240
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
     "restore_exceeds_storage_quota.py",
-    "short_page_of_many_namespaces_is_too_large.py",
     "sdk_write_with_per_call_key_is_refused.py",
     "overlay_with_schema_of_base_is_refused.py",
     "sdk_operations_route_is_missing.py",
@@ -26,21 +25,9 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
-    "mixed_overload_exceeds_memory_bound.py",
     "held_replica_misses_writes_after_rollback.py",
     "overlay_query_fails_while_both_are_written.py --profile=s3",
-    "id_lookups_exceed_memory_bound.py",
-    "scattered_distinct_exceeds_memory_bound.py",
-    "query_of_several_namespaces_exceeds_memory_bound.py",
-    "unpolled_writes_exceed_memory_bound.py",
-    "cold_encrypted_namespaces_exhaust_memory.py",
-    "concurrent_restores_exceed_memory_bound.py",
-    "percentile_merge_blocks_other_tenants.py",
-    "query_of_several_namespaces_refuses_itself.py",
-    "overlay_or_token_query_refuses_itself.py",
     "queued_polls_fail_sdk_bulk_writes.py",
-    "unpolled_writes_refuse_other_tenants.py",
-    "copies_of_one_key_block_other_keys.py",
     "prefix_restore_times_out_on_shared_link.py",
     "backup_restore_on_slow_link_never_ends.py",
     "sdk_retry_after_429_fails_for_repeated_body.py",
@@ -69,6 +56,19 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "id_lookups_exceed_memory_bound.py",
+    "scattered_distinct_exceeds_memory_bound.py",
+    "copies_of_one_key_block_other_keys.py",
+    "unpolled_writes_refuse_other_tenants.py",
+    "unpolled_writes_exceed_memory_bound.py",
+    "cold_encrypted_namespaces_exhaust_memory.py",
+    "concurrent_restores_exceed_memory_bound.py",
+    "short_page_of_many_namespaces_is_too_large.py",
+    "query_of_several_namespaces_exceeds_memory_bound.py",
+    "percentile_merge_blocks_other_tenants.py",
+    "overlay_or_token_query_refuses_itself.py",
+    "query_of_several_namespaces_refuses_itself.py",
+    "mixed_overload_exceeds_memory_bound.py",
     "write_key_reads_rows_through_filter.py",
     "sweep_restarts_copy_with_replace.py",
     "async_copy_polled_as_vendor_documents_never_finishes.py",
