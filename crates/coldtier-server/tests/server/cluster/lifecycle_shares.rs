@@ -75,7 +75,7 @@ async fn concurrent_restores_read_a_bounded_number_of_records() {
     };
     let (statuses, request_count) = futures::join!(join_all(restores), count_requests);
     assert!((1..100).contains(&request_count), "{request_count} requests");
-    // Those that got no memory in 3 s are refused.
-    assert!(statuses[..32].iter().all(|&status| status == 200), "{statuses:?}");
+    // Restores commit one at a time, so the queues refuse most of the later ones.
+    assert!(statuses[..16].iter().all(|&status| status == 200), "{statuses:?}");
     assert!(statuses.iter().all(|&status| status == 200 || status == 429), "{statuses:?}");
 }
