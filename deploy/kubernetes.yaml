@@ -63,7 +63,7 @@ spec:
             matchLabels: { app: coldtier }
       containers:
         - name: coldtier
-          image: coldtier:0.4.0
+          image: coldtier:0.5.0
           ports:
             - { name: api, containerPort: 8080 }
           envFrom:
