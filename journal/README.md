@@ -69,6 +69,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Hiding a token's rows](hidden-rows.md)
 - [The holder list](holder-list.md)
 - [How `import` chooses types](import-types.md)
+- [A coordinator merges outputs as they arrive](incremental-merges.md)
 - [Types that the first write cannot determine](inferred-types.md)
 - [Ingest with the routed vector index](ingest-with-routing.md)
 - [What delays a light tenant](isolation.md)
@@ -77,6 +78,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Keyword search](keyword-search.md)
 - [Leases: strong reads without a storage request](lease.md)
 - [The life cycle workload of the simulation](lifecycle-simulation.md)
+- [Lanes, first bytes and the node's budgets](link-lanes.md)
 - [Sending reads at the rate of the link](link-pacing.md)
 - [One window for a congested link](link-window.md)
 - [Placement by load](load-balancing.md)

@@ -65,7 +65,13 @@ Each entry has a bug's trigger, cause and fix.
 - [Small writes and copies reserved no memory](crash-13-small-writes-and-copies.md)
 - [crash-14: a long `midpoint` duration panicked](crash-14-duration-overflow.md)
 - [A file size limit killed the node](crash-15-file-size-limit.md)
+- [A coordinator held the outputs of all units](crash-16-crash-17-coordinator-holds-all-outputs.md)
+- [Each segment's lookup had its own copy of the ids](crash-18-id-lookups-copy-their-keys.md)
+- [Unpolled writes took memory and connections without a limit](crash-19-promise-23-unpolled-writes-have-no-limit.md)
 - [crash-2: parsing highlights exhausted the memory](crash-2-highlight-operands.md)
+- [Each use of a key parsed the whole key file](crash-20-key-file-is-parsed-by-each-caller.md)
+- [Each restore decoded its record without a reservation](crash-21-restores-decode-unreserved-records.md)
+- [Merges stopped the request threads, and opens outlived their client](crash-22-merges-and-opens-escape-their-request.md)
 - [crash-3: group keys exhausted the memory](crash-3-group-keys.md)
 - [crash-4: a pattern froze the node](crash-4-slow-patterns.md)
 - [A slow write filter blocked every write of a node](crash-5-slow-write-filter.md)
@@ -133,6 +139,8 @@ Each entry has a bug's trigger, cause and fix.
 - [An unreadable branch head stopped its source's maintenance](hang-14-unreadable-branch-head.md)
 - [Queued and forwarded writes outlived their deadline](hang-15-write-deadline.md)
 - [The simulated store refused writes after a full disk](hang-16-simulated-store-full-disk.md)
+- [A query timed out behind its own tasks](hang-17-query-refuses-itself.md)
+- [A session waited for the memory of its coordinator](hang-18-session-waits-for-its-coordinator.md)
 - [A partial patch never committed](hang-2-partial-patch.md)
 - [A client that polled only its first `Location` never got a result](hang-20-first-location-never-finishes.md)
 - [The sweep restarted a copy with `replace`](hang-21-sweep-restarts-replacement.md)
@@ -273,11 +281,12 @@ Each entry has a bug's trigger, cause and fix.
 - [Two reads of the map passed the download lock to each other forever](map-download-livelock.md)
 - [A short storage fault failed a first write](marker-retries-without-backoff.md)
 - [A patch of 1,000 rows waited for large patches](medium-write-behind-large-patches.md)
+- [The probe for a member's key reaches another bucket](member-probe-reaches-another-bucket.md)
 - [A large patch waited for memory inside its commit](memory-wait-of-patch-blocks-namespace.md)
 - [A merge of long filterable values held all of them in memory](merge-of-long-values.md)
 - [On MinIO, a node that pauses within a PUT blocks its key](minio-paused-upload.md)
 - [The head of another namespace was valid](misplaced-head.md)
-- [Mixed overload exceeds the memory bound again](mixed-overload-exceeds-memory-bound-again.md)
+- [Mixed overload exceeded the memory bound again](mixed-overload-exceeds-memory-bound-again.md)
 - [After the upgrade, a key with a narrower prefix could not name its tenant's encryption key](narrower-prefix-cannot-name-encryption-key.md)
 - [A negated glob from an empty list deleted every row](negated-glob-of-empty-list.md)
 - [`NotEq` counted as two operators](negated-operator-count.md)
@@ -318,6 +327,8 @@ Each entry has a bug's trigger, cause and fix.
 - [A purge succeeded while an old cache file held the rows](promise-2-purge-misses-cache-file.md)
 - [With `--validate-reads`, eventual queries failed early in an outage](promise-20-validated-reads-in-an-outage.md)
 - [A small write waited behind bulk writes](promise-21-small-write-behind-bulk.md)
+- [One key's copies delayed those of all others](promise-24-copies-lose-their-key.md)
+- [Intermediate outputs counted against the limit of the result](promise-25-intermediate-outputs-count-as-result.md)
 - [A restore from the backup ignored `--max-format-version` (promise-27)](promise-27-backup-restore-above-format-version.md)
 - [A branch's head kept a row that its source had purged](promise-3-deleted-row-in-branch-head.md)
 - [`replace` from an encrypted source added encryption, and could not be undone (promise-33)](promise-33-replacement-adds-encryption.md)
@@ -368,6 +379,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Restored namespace retains itself](restored-namespace-retains-itself.md)
 - [The reservation of results made cold queries queue on an idle node](result-reservation-delays-cold-queries.md)
 - [Results of up to 1,000 rows exceeded the memory bound](results-of-few-large-rows.md)
+- [Clients' retries keep a link with a deep queue collapsed](retries-collapse-link-with-deep-queue.md)
 - [A retry applied twice after an upgrade](retry-applies-twice-after-upgrade.md)
 - [A retry after a long timeout applied twice](retry-with-long-timeout-applies-twice.md)
 - [A returned write followed a newer one](returned-write-follows-newer-one.md)
