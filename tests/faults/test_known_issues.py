@@ -56,6 +56,7 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
+    "bucket_rollback_keeps_branch.py",
     "id_lookups_exceed_memory_bound.py",
     "scattered_distinct_exceeds_memory_bound.py",
     "copies_of_one_key_block_other_keys.py",
