@@ -124,6 +124,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
 - [Review of the tests that format version 4 changed](review-of-tests-for-format-version-4.md)
 - [Review of the tests that format version 5 changed](review-of-tests-for-format-version-5.md)
+- [Review of the tests that the speed work changed](review-of-tests-for-speed-work.md)
 - [One query on many nodes](scatter.md)
 - [The request scheduler](scheduler.md)
 - [TLS, tenant isolation, limits and fuzzing](security.md)

@@ -111,3 +111,27 @@ The second run began while the first still restored one namespace, and two of it
   100M rows would load for 90 minutes, and were not tried.
 
 **Wrong guess:** that the segments' separate probes caused the bytes. **Another:** that cold hybrid queries at 20M rows read four times their parts, which was an artifact of the stores' log.
+
+## 20M rows with format version 5
+
+Commit `837a4abc`, with [short codes](short-codes.md) and [cold bursts](cold-bursts.md). 16 machines of 4 cores were capped at 200 MB/s, and each of 16 stores had a machine of 3 cores. Each figure is one run.
+The load took 1,272 s, and gave 14 segments. The 40 cold answers were checked, with a recall of 0.997.
+
+| Cold query | Median ms | GETs; MB | Earlier, with six stores |
+|---|--:|---|---|
+| Vector, prose; code | 1,048; 878 | 822; 288 and 476; 232 | 1,353; 1,037 |
+| Keyword, prose; code | 772; 797 | 188; 37 and 627; 113 | 685; 857 |
+| Filtered, prose; code | 881; 1,019 | 611; 221 and 273; 90 | 1,335; 945 |
+| Hybrid, prose; code | 1,136; 962 | 1,356; 462 and 1,256; 315 | 1,502; 1,797 |
+| Slowest of 40 | **1,416** | Mix: 691; 228 | 1,834 |
+
+The limit is 600 ms. Four rounds and the mix's bytes on 14 links are 400 ms, so the median of 951 is 2.4 times that. **A keyword query of 37 MB takes 772 ms, so bytes are not the main cost,** nor were the six stores, as had been guessed.
+On one machine, such queries are within 13% of their rounds and bytes. What these machines add was not isolated; each round waits for the slowest of hundreds of GETs through their tunnels.
+
+| `monorepo`, 100 queries and 30 saves a second | 429s | Median; p99 ms | CPU ms for each query |
+|---|--:|---|--:|
+| 25 s after empty caches, with hard queries | 45% | 2,753; failed | 163 |
+| The same without hard queries | 15% | 889; failed | 161 |
+| After 120 s, without hard queries | 0 | **238; 834** | 121 |
+
+The nodes loaded 130 GB for this namespace of 46, which took 130 s: each segment gets its further copies while its first is still loading. The warm p99 of 50 ms holds at no measured rate.
