@@ -50,3 +50,7 @@ It did so by reading, and ran no test. No existing seed, fault script or cost bu
 | Tests of placement, transports, congestion and the abandoned purge | Adapted to new signatures or moved helpers, with the same values |
 
 Every new test asserts something.
+
+## Since the review
+
+The expected failure for the loss of both records is back, and `bucket_rollback_keeps_branch.py` is among the fixed scripts.

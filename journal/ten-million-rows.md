@@ -134,4 +134,4 @@ On one machine, such queries are within 13% of their rounds and bytes. What thes
 | The same without hard queries | 15% | 889; failed | 161 |
 | After 120 s, without hard queries | 0 | **238; 834** | 121 |
 
-The nodes loaded 130 GB for this namespace of 46, which took 130 s: each segment gets its further copies while its first is still loading. The warm p99 of 50 ms holds at no measured rate.
+The nodes loaded 130 GB for this namespace of 46, which took 130 s. 66 loads ran at once, so the further copies of a segment competed with its first. The warm p99 of 50 ms holds at no measured rate.

@@ -202,3 +202,17 @@ async fn failed_update_of_the_holder_list_leaves_no_surplus_checkpoint() {
     sweep_namespaces(&[&source; 3]).await;
     assert_eq!(count_checkpoints(&source), 1, "a surplus checkpoint remains");
 }
+
+/// A known issue: the store rolls back the source's head and also loses its holder list.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the shared segment is deleted")]
+async fn branch_keeps_its_segment_after_the_loss_of_both_its_records() {
+    let source = start_with_source().await;
+    let head = read_head(&source);
+    create_branch(&source, "fork").await;
+    lose_objects(&source, is_holder_list);
+    let source = roll_back_head(&source, head).await;
+    source.delete_namespace().await.unwrap();
+    sleep_seconds(200).await;
+    assert!(count_segments(&source) > 0, "the shared segment is deleted");
+}
