@@ -54,3 +54,4 @@ Every new test asserts something.
 ## Since the review
 
 The expected failure for the loss of both records is back, and `bucket_rollback_keeps_branch.py` is among the fixed scripts.
+The quick simulation runs 400 seeds instead of 300. With the changed schedules, the first 300 had no violation, but only 10 stability checks, and the test requires 11.

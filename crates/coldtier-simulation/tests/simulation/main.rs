@@ -9,7 +9,7 @@ use coldtier_simulation::{run_seed, run_seeds};
 #[test]
 fn quick_seeds_keep_every_guarantee() {
     let mut event_counts = BTreeMap::<_, u64>::new();
-    run_seeds(0..300, 2, |report| {
+    run_seeds(0..400, 2, |report| {
         let seed = report.seed;
         assert_eq!(report.violation, None, "cargo run -p coldtier-simulation -- --seed {seed}");
         for (name, count) in report.event_counts {
