@@ -8,3 +8,5 @@
 
 **Tests.** `further_replicas_take_queries_during_a_long_load_after_a_cache_loss` fails without the relay, and `frequent_queries_of_a_loading_object_share_their_requests_at_once` without the units.
 The test that only two replicas stay now applies to a large namespace in one partition, with the same assertions.
+
+**Open.** `cache_loss_exceeds_limits.py --busy` is the expected failure: on one node with a link of 70 MB/s, most of 200 queries get a 429 for query memory, as on 0.4.0. Its control holds.

@@ -44,6 +44,7 @@ TIMED_SCRIPTS = [
     "incomplete_listing_hides_objects.py --purge",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
+    "cache_loss_exceeds_limits.py --busy",
     "cold_scan_exceeds_latency_limit.py",
     "whole_scan_exceeds_latency_limits.py",
     "whole_scan_exceeds_latency_limits.py --subqueries",
