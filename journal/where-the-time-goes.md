@@ -116,3 +116,32 @@ The pacing was tuned on traffic seed 0, where first queries had a p99 of 352, 34
 | Later queries' p99, ms | 306, 307, 304 | 293, 291, 290 |
 | Node CPU time for each query, ms | 12.9, 6.6, 7.1 | 6.8, 7.2, 7.0 |
 | Requests; MB, for each query | 7.02, 6.93, 6.94; 1.91, 1.99, 1.99 | 7.20, 7.19, 7.21; 1.97 |
+
+## Against 0.4.0
+
+Release builds alternated on one quiet machine. Command 1 ran alone, with traffic seed 31, on which nothing was tuned, and a corpus that each version had loaded on `instant`.
+The last four rows ran side by side afterwards, on separate cores. No query failed, and no checked answer was wrong. [The replay](request-price.md) has each change's own gain.
+
+| | `e650dd83` | `92a7a718` | Target |
+|---|---|---|---|
+| First queries' p99, ms | 352, 351, 355 | **331, 329, 335** | 320 |
+| Their p99.9 | 409, 401, 402 | 379, 374, 379 | 450 |
+| Later queries' p99; p50 | 294, 293, 292; 4.7, 3.9, 4.2 | 283, 283, 284; 3.8, 4.1, 4.2 | 320; 5 |
+| A first query's GETs; MB | 11.9; 2.15 | 13.2; **1.99** | 1.6 MB |
+| Requests; MB, for each query | 7.12, 7.13, 7.12; 1.96, 1.95, 1.98 | **7.37, 7.40, 7.41; 1.93, 1.92, 1.93** | 7; 1.8 |
+| Node CPU time for each query, ms | 9.6, 6.3, 6.7 | **6.2, 6.4, 6.8** | 5 |
+| Typical first query, ms | 272, 269, 271 | 267, 267, 267 | Limit 250 |
+| ... head; two rounds; computing; outside the node | 87; 181; 0.7; 2 | 86; 179; 0.7; 2 | |
+| Slowest 1%, ms | 384, 370, 374 | 351, 350, 354 | Limit 278 |
+| ... head; two rounds; computing; outside the node | 91 to 94; 272 to 289; 1.7; 2 | 92 to 96; 250 to 254; 1.9; 2 | |
+| ... their MB; MB of other queries meanwhile; of loads | 6.2 to 6.9; 31 to 37; 19 | 7.2 to 7.8; 28 to 31; 16 | |
+| First queries with a fourth round, of 2,588 | 11 | 6 | |
+| Cold p99 of one query at a time, ms | 270.0, 270.4, 270.9 | 268.4, **270.2, 270.8** | 270 |
+| Warm p99 with writes, ms | 4.5, 4.6, 4.8 | 4.8, 5.8, 5.1 | 10 |
+| The mix with writes, queries a second and core | 809, 778, 720 | **688, 679, 670** | 2,000 |
+| Warm vector queries a second and core | 2,736, 2,789, 2,485 | **2,439, 2,279, 2,447** | 5,000 |
+
+The main number is 6% lower, for 4% more requests. On seeds 21 and 22 it was 319 to 326 ms at `5620b04a`; whether the seed or a later commit makes the difference was not tested.
+The slowest 1% need 38 ms of the link for their own bytes, and take about 70 ms more than their limit. A fifth of them have a fourth round, and the others wait for the link.
+
+**Warm throughput is about 12% below that of 0.4.0,** and lower in every pair of runs. The commit that costs it was not found. [A profile](query-cpu.md#a-profile-of-vector-queries) of vector queries is flat.
