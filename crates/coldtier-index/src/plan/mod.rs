@@ -9,6 +9,7 @@
 mod block_selection;
 mod name;
 mod reader;
+mod retention;
 mod scheduler;
 #[cfg(test)]
 mod tests;
@@ -19,4 +20,5 @@ pub use name::{DataLocation, SegmentName};
 pub use reader::{
     CancellationGuard, EmptyCache, RETAINED_BYTES_MAX, Reader, Round, SegmentCache, SegmentReader,
 };
+pub(crate) use retention::Retention;
 pub use scheduler::{Plan, Progress};

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::block_selection::{BlockSelection, Selections};
 use super::name::{DataLocation, SegmentName};
+use super::retention::{Retention, RetentionState};
 use crate::model::{IndexError, PatternPermit, Result};
 
 /// Segment bytes that are available without waiting.
@@ -145,6 +146,7 @@ pub(super) struct ReaderState {
     pub(super) has_paused: bool,
     /// The memory that the plan has asked for, besides the supplied bytes.
     pub(super) reserved_bytes: usize,
+    pub(super) retention: RetentionState,
     pub(super) waiting_branches: Vec<Waker>,
 }
 
@@ -418,7 +420,15 @@ impl SegmentReader<'_> {
 
     /// Reads all `ranges` in at most one round, unless other reads have filled it.
     pub async fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let mut results = self.get_cached_ranges(ranges);
+        self.complete_ranges(ranges, self.get_cached_ranges(ranges)).await
+    }
+
+    /// Reads the `ranges` that have no element in `results`.
+    async fn complete_ranges(
+        &self,
+        ranges: &[Range<u64>],
+        mut results: Vec<Option<Bytes>>,
+    ) -> Result<Vec<Bytes>> {
         while let Some(missing_index) = results.iter().position(Option::is_none) {
             let DataLocation::Object(name) = *self.location else {
                 let range = &ranges[missing_index];
@@ -481,13 +491,31 @@ impl SegmentReader<'_> {
             .collect())
     }
 
-    /// Like [`Self::read_ranges`], for bytes that determine a further read of the caller.
+    /// Like [`Self::read_ranges`], for bytes that determine a further read of the caller. With a
+    /// `retention`, the uncached ones may wait for another branch to end.
     pub(crate) async fn read_preliminary_ranges(
         &self,
         ranges: &[Range<u64>],
+        retention: Option<&Retention<'_>>,
     ) -> Result<Vec<Bytes>> {
+        let mut results = self.get_cached_ranges(ranges);
+        let sum_missing_bytes = |results: &[Option<Bytes>]| {
+            let missing = ranges.iter().zip(results).filter(|(_, result)| result.is_none());
+            missing.map(|(range, _)| range.end.saturating_sub(range.start)).sum()
+        };
+        while retention.is_some_and(|retention| !retention.admit_read(sum_missing_bytes(&results)))
+        {
+            results.clear();
+            // The other branch may read the same bytes.
+            let round_index = self.reader.state.lock().started_round_count;
+            let is_ready = |state: &ReaderState| {
+                !state.retention.is_turn_taken || state.supplied_round_count > round_index
+            };
+            self.reader.wait_until(is_ready).await;
+            results = self.get_cached_ranges(ranges);
+        }
         self.reader.state.lock().preliminary_read_count += 1;
-        let result = self.read_ranges(ranges).await;
+        let result = self.complete_ranges(ranges, results).await;
         self.reader.state.lock().preliminary_read_count -= 1;
         result
     }

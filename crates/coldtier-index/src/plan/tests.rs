@@ -64,7 +64,7 @@ fn computation_is_deferred_only_where_that_adds_no_round() {
             };
             let leading = async {
                 segment.read_range(10..10 + leading_count).await?;
-                segment.read_preliminary_ranges(&[20..21, 22..23]).await?;
+                segment.read_preliminary_ranges(&[20..21, 22..23], None).await?;
                 segment.read_range(30..31).await
             };
             futures::try_join!(deferring, leading)

@@ -10,7 +10,7 @@ use super::mask::BitMask;
 use super::{Neighbor, VectorSearch};
 use crate::format::FormatVersion;
 use crate::model::{DistanceMetric, IndexError, Result, VectorType};
-use crate::plan::{DataLocation, Reader, SegmentReader};
+use crate::plan::{DataLocation, Reader, Retention, SegmentReader};
 use crate::segment::{LiveSegment, Segment, Snapshot, is_probably_cached, request_uncached_range};
 use crate::simd::prefetch_far_bytes;
 use crate::vector::compute_digest;
@@ -58,16 +58,18 @@ pub(super) struct Column<'a> {
     pub(super) copy: Option<CopyPlan<'a>>,
     live: &'a LiveSegment,
     pub(super) reader: &'a Reader,
+    retention: Option<&'a Retention<'a>>,
 }
 
 impl<'a> Column<'a> {
-    /// Opens the column in each segment that has it.
+    /// Opens the column in each segment that has it. A search that other units share has no `retention`,
+    /// since it has a plan of its own.
     pub(super) fn open_all(
         snapshot: &'a Snapshot,
         reader: &'a Reader,
         search: &VectorSearch<'_>,
         filter: Option<&FilterSummary>,
-        is_shared: bool,
+        retention: Option<&'a Retention<'a>>,
     ) -> Result<Vec<Self>> {
         let is_read_whole = snapshot.is_read_whole();
         let is_selective = filter
@@ -100,11 +102,12 @@ impl<'a> Column<'a> {
                 is_speculative: false,
                 is_filtered: filter.is_some(),
                 is_selective,
-                is_shared,
+                is_shared: retention.is_none(),
                 are_rows_free: is_read_whole || is_inline,
                 copy: None,
                 live,
                 reader,
+                retention,
             };
             let request_cost = column.get_request_cost();
             column.copy = filter
@@ -137,6 +140,11 @@ impl<'a> Column<'a> {
 
     pub(super) fn open_data(&self) -> SegmentReader<'a> {
         self.live.segment.open_data(self.reader)
+    }
+
+    /// Reads `ranges` of codes, which the search holds while it reads rows.
+    pub(super) async fn read_codes(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        self.open_data().read_preliminary_ranges(ranges, self.retention).await
     }
 
     /// Reports whether the positions of the deleted rows need a read.

@@ -36,10 +36,11 @@ use futures::future::BoxFuture;
 
 use self::approximate::{ApproximateSearch, probe_by_bounds};
 use self::column::{Column, MatchingRows};
+use self::probe::get_batch_length_max;
 pub(super) use self::sharing::{Peers, Reduction, UnitProgress};
 pub use self::sharing::{SearchBounds, SearchReport, SearchStep};
 use crate::model::{AttributeId, DistanceMetric, Result, SearchDepth};
-use crate::plan::{Reader, try_join_all};
+use crate::plan::{Reader, Retention, try_join_all};
 use crate::segment::Snapshot;
 use crate::vector::distance::ZERO_VECTOR_DISTANCE;
 use crate::vector::key_filter::FilterSummary;
@@ -111,7 +112,8 @@ pub(super) async fn search_filtered_vectors(
     peers: Option<&Peers>,
 ) -> Result<Vec<Neighbor>> {
     let (summary, matches) = filter.unzip();
-    let columns = Column::open_all(snapshot, reader, search, summary, peers.is_some())?;
+    let retention = peers.is_none().then(|| Retention::new(reader, get_batch_length_max() / 2));
+    let columns = Column::open_all(snapshot, reader, search, summary, retention.as_ref())?;
     let mut query = search.vector.to_vec();
     let query_class = normalize_vector(search.metric, &mut query);
     let is_approximate = !search.is_exact

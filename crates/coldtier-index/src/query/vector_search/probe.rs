@@ -408,7 +408,7 @@ async fn read_copy(column: &Column<'_>, ranges: &[Range<u64>]) -> Result<Vec<Cop
     if ranges.is_empty() {
         return Ok(Vec::new());
     }
-    let contents = column.open_data().read_preliminary_ranges(ranges).await?;
+    let contents = column.read_codes(ranges).await?;
     Ok(contents.into_iter().map(|bytes| CopyExtent { bytes, rows: 0..usize::MAX }).collect())
 }
 
@@ -429,7 +429,7 @@ pub(super) async fn read_clusters(
     };
     let (positions, ranges): (Vec<_>, Vec<_>) =
         cluster_indexes.iter().map(locate_cluster).collect::<Result<_>>()?;
-    let contents = column.open_data().read_preliminary_ranges(&ranges).await?;
+    let contents = column.read_codes(&ranges).await?;
     let clusters = cluster_indexes.into_iter().zip(positions).zip(contents);
     Ok(clusters
         .map(|((cluster_index, positions), bytes)| ProbedCluster {

@@ -129,7 +129,7 @@ impl ShortSelection {
         };
         let (positions, ranges): (Vec<_>, Vec<_>) =
             self.cluster_indexes.iter().map(locate_cluster).collect::<Result<_>>()?;
-        let contents = column.open_data().read_preliminary_ranges(&ranges).await?;
+        let contents = column.read_codes(&ranges).await?;
         let clusters = positions.into_iter().zip(contents).collect();
         Ok(ShortProbe { query: self.query, cluster_indexes: self.cluster_indexes, clusters })
     }

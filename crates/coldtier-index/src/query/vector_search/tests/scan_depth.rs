@@ -118,9 +118,7 @@ fn two_uncached_searches_fit_in_the_memory_of_one_batch() {
     assert!(2 * length_max <= batch_length, "two searches exceed one batch: {lengths:?}");
 }
 
-/// A known issue: the subqueries of a request hold their codes at once, even after the cache evicts them.
 #[test]
-#[should_panic(expected = "16 joined searches exceed one batch")]
 fn joined_searches_hold_at_most_one_batch_of_codes() {
     let (vectors, queries) = generate_mixed_topics();
     let fixture = &Fixture::build(CosineDistance, widen_vectors(&vectors));

@@ -1,0 +1,16 @@
+# Joined vector searches held all their codes at once
+
+**Found by** the independent test of large namespaces.
+
+**Symptom.** 16 uncached full scans in one request exceeded the memory bound.
+
+**Cause.** A round is bounded, but each search kept the codes of its own round while it read rows. A plan's reservation counts only its latest rounds.
+
+**Fix.** The searches of a plan share a budget of 64 MB for the uncached codes that they hold. The search that exceeds it takes a turn, and the others read no further codes until it has ended.
+After each round they check whether it has read their bytes. The search of a scattered unit has a plan and a reservation of its own, and is unchanged.
+
+**Not chosen.** A turn only for `full_scan`. A long page or an unrelated vector reads as much.
+
+**Cost.** A cold request whose searches need over 64 MB of different codes takes further rounds. A cached search only sums the lengths of no missing ranges.
+
+**Test.** `joined_searches_hold_at_most_one_batch_of_codes`.
