@@ -71,10 +71,11 @@ impl PreparedWrite {
         let Some(Contents { schema, segments, .. }) = &head.contents else { return Ok(()) };
         for (name, scalar_type) in widen::list_widened_types(schema, &self.schema) {
             let snapshot = create_snapshot(schema, segments);
-            let operations = self.operations.clone();
+            let (operations, version) =
+                (self.operations.clone(), self.writer.format.get_write_version());
             let check = |reader| async move {
-                widen::check_stored_values(&snapshot, &reader, &operations, &name, scalar_type)
-                    .await
+                let target = (name.as_str(), scalar_type);
+                widen::check_stored_values(&snapshot, &reader, &operations, target, version).await
             };
             let pool = Some(BlockingClass::WriteScan);
             self.writer

@@ -29,7 +29,7 @@ use std::fmt::Display;
 pub(crate) use aggregate::find_expression_type;
 pub use expression::ExpressionSize;
 pub(crate) use expression::bind_comparison;
-pub use number::find_inexact_integer;
+pub use number::WideningCheck;
 pub use query::{bind_filter, bind_query};
 pub use vacuous_filter::check_token_filter;
 pub use value::{coerce_id, coerce_scalar};
