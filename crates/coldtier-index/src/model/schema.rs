@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use coldtier_crypto::TenantKey;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use crate::text::FullTextOptions;
 
@@ -17,6 +18,9 @@ pub const VECTOR_ATTRIBUTE: &str = "vector";
 
 /// Among the untyped names, this stands for all that exceed their limit.
 pub(super) const ANY_UNTYPED_NAME: &str = "*";
+
+/// Starts the entry that records an untyped name beyond that limit. No name of an attribute does.
+const NAME_DIGEST_PREFIX: char = '$';
 
 /// Identifies an attribute in stored data. A dropped attribute's id is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,7 +49,27 @@ pub struct InferenceState {
     /// The attributes with an undeclared integer type, which a later number can widen.
     pub integer_ids: BTreeSet<AttributeId>,
     /// The names that were written only with null or an empty array. They are not attributes yet.
+    /// Beyond their limit, it has `*` and the digests of further names.
     pub untyped_names: BTreeSet<String>,
+}
+
+impl InferenceState {
+    /// Yields the entries of `untyped_names` that are not digests.
+    pub fn iter_untyped_names(&self) -> impl Iterator<Item = &String> {
+        self.untyped_names.iter().filter(|name| !name.starts_with(NAME_DIGEST_PREFIX))
+    }
+
+    /// Reports whether `name` is known to have had only null or `[]`.
+    pub(super) fn has_untyped_name(&self, name: &str) -> bool {
+        let names = &self.untyped_names;
+        name != ANY_UNTYPED_NAME && names.contains(name)
+            || names.contains(ANY_UNTYPED_NAME) && names.contains(&compute_name_digest(name))
+    }
+}
+
+/// Returns 48 bits of a hash of `name`, as an entry of [`InferenceState::untyped_names`].
+pub(super) fn compute_name_digest(name: &str) -> String {
+    format!("{NAME_DIGEST_PREFIX}{:012x}", XxHash3_64::oneshot(name.as_bytes()) >> 16)
 }
 
 impl Schema {

@@ -9,7 +9,6 @@ use crate::model::limits::{
     OPERATOR_COUNT_MAX, SCORE_PARAMETER_MAX, TEXT_QUERY_LENGTH_MAX,
 };
 use crate::model::pattern::{PatternBudget, PatternPermit};
-use crate::model::schema::ANY_UNTYPED_NAME;
 use crate::model::{
     Attribute, Comparison, Curve, Filter, FragmentBoundary, FullTextOptions, Highlight,
     ID_ATTRIBUTE, Predicate, Result, RowQuery, ScalarType, Schema, Score, TextInput, TextQuery,
@@ -223,7 +222,10 @@ impl<'a> ExpressionBinder<'a> {
     fn is_untyped(&self, name: &str) -> bool {
         match self.usage {
             FilterUsage::Query => self.schema.is_untyped(name),
-            _ => name != ANY_UNTYPED_NAME && self.schema.inference.untyped_names.contains(name),
+            _ => {
+                self.schema.inference.has_untyped_name(name)
+                    && !self.schema.attributes.contains_key(name)
+            }
         }
     }
 

@@ -6,11 +6,14 @@ use super::value::coerce_attribute_value;
 use super::vector::read_vector_elements;
 use super::{add_context, check_name};
 use crate::model::limits::ATTRIBUTE_COUNT_MAX;
-use crate::model::schema::ANY_UNTYPED_NAME;
+use crate::model::schema::{ANY_UNTYPED_NAME, compute_name_digest};
 use crate::model::{
     Attribute, AttributeChange, DeclaredType, ElementType, ID_ATTRIBUTE, Result, ScalarType,
     Schema, VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
 };
+
+/// The most entries of the untyped names. The digests among them take 224 KiB of the head.
+const UNTYPED_ENTRY_COUNT_MAX: usize = ATTRIBUTE_COUNT_MAX + (16 << 10);
 
 pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
     match id {
@@ -67,9 +70,18 @@ pub(super) fn update_inference_state(
             || name == ID_ATTRIBUTE)
             && check_name(name).is_ok()
         {
-            names.insert(
-                if names.len() < ATTRIBUTE_COUNT_MAX { name } else { ANY_UNTYPED_NAME }.to_owned(),
-            );
+            if names.len() < ATTRIBUTE_COUNT_MAX {
+                names.insert(name.to_owned());
+            } else if names.len() < UNTYPED_ENTRY_COUNT_MAX {
+                names.extend([ANY_UNTYPED_NAME.to_owned(), compute_name_digest(name)]);
+            }
+        }
+    }
+    if names.contains(ANY_UNTYPED_NAME) {
+        let new_names = attributes.iter().filter(|(_, attribute)| attribute.id.0 >= first_new_id);
+        let declared_names = request.schema.iter().filter(|(_, change)| !change.is_inferred);
+        for name in new_names.map(|entry| entry.0).chain(declared_names.map(|entry| entry.0)) {
+            names.remove(&compute_name_digest(name));
         }
     }
     names.retain(|name| {

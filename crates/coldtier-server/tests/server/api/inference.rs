@@ -181,9 +181,7 @@ async fn a_write_refuses_unknown_attributes_beyond_the_limit_of_untyped_names() 
     node.assert_matches(json!([[["id", "Gt", 0], [1, 3]], [["size", "Eq", 1], [1]]])).await;
 }
 
-/// A known issue: the head cannot tell such a name from a misspelled one.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "not in the schema")]
 async fn a_write_filter_accepts_an_untyped_attribute_beyond_the_first_1024() {
     let node = TestNode::start().await;
     let mut row = Value::from_iter((0..1024).map(|index| (format!("name{index}"), Value::Null)));
@@ -193,6 +191,17 @@ async fn a_write_filter_accepts_an_untyped_attribute_beyond_the_first_1024() {
     }
     node.write(json!({"delete_by_filter": ["last", "Eq", null]})).await;
     assert_eq!(node.export_rows().await, json!([]));
+
+    // With a type, the name is an attribute like any other, also after it is dropped.
+    node.write(json!({"upsert_rows": [{"id": 3, "last": 1, "later": null}, {"id": 4}]})).await;
+    node.write(json!({"delete_by_filter": ["last", "Eq", null]})).await;
+    assert_eq!(node.export_rows().await, json!([{"id": 3, "last": 1}]));
+    node.write(json!({"schema": {"last": {"drop": true}}})).await;
+    let reply = node.post(NAMESPACE_PATH, json!({"delete_by_filter": ["last", "Eq", null]})).await;
+    reply.assert_error(400, "not in the schema");
+    let pin = node.post(&format!("{NAMESPACE_PATH}/pin_snapshot"), json!({})).await.expect_json();
+    let restoration = json!({"schema": pin["restore_schema"], "create_namespace": true});
+    node.post("/v2/namespaces/restored", restoration).await.expect_json();
 }
 
 #[tokio::test(start_paused = true)]
