@@ -9,6 +9,6 @@
 **Fix.** Further rounds open the overlay without its values, which one message then reads from the final snapshot. It needs format version 5.
 The script had no failure in 206 queries, in one run.
 
-**Limit.** A link that is slower than the commits of both namespaces still gives a 503.
+**Second fix.** A link that is slower than the commits of both namespaces still gave a 503. After four rounds, the overlay's owner now [pauses its commits](../overlay-snapshots.md#if-both-keep-committing).
 
-**Test.** `tests/faults/overlay_query_fails_while_both_are_written.py`.
+**Tests.** `tests/faults/overlay_query_fails_while_both_are_written.py`, `query_succeeds_although_both_namespaces_never_stop_committing`, `queries_over_slow_links_leave_the_writes_half_of_the_time`.

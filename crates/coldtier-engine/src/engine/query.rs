@@ -1,6 +1,7 @@
 //! Reads rows and metadata.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_index::model::{Filter, PatternPermit, QueryRequest, Schema, Value};
 use coldtier_index::query::{BoundRequest, HiddenRows};
@@ -130,6 +131,12 @@ impl Engine {
         statistics: &mut ReadStatistics,
     ) -> Result<Arc<[Value]>> {
         self.query_service.read_shadow_values(held, (attribute, filter), statistics).await
+    }
+
+    /// Waits until this node starts no commit of namespace `name` for about `duration`. Returns a snapshot
+    /// version that has been committed.
+    pub async fn pause_commits(&self, name: &NamespaceName, duration: Duration) -> u64 {
+        self.query_service.pause_commits(name, duration).await
     }
 
     /// Returns the component that runs the tasks of scattered queries.

@@ -1,6 +1,7 @@
 //! The query path: load a head, then run the query's plan on its snapshot.
 
 mod audit;
+mod commit_pause;
 pub(crate) mod cost;
 mod delegation;
 mod explain;
@@ -23,6 +24,7 @@ use coldtier_storage::{Activity, RequestContext, Storage};
 use parking_lot::Mutex;
 
 use self::audit::{AuditState, apply_depth_level};
+use self::commit_pause::CommitPauses;
 use self::cost::is_expensive;
 use self::held_snapshot::ShadowValueCache;
 use self::hidden_rows::{HiddenRowCache, bind_hidden_rows};
@@ -68,6 +70,7 @@ pub(crate) struct QueryService {
     memory: MemoryBudgets,
     audit_state: Mutex<AuditState>,
     shadow_values: ShadowValueCache,
+    commit_pauses: CommitPauses,
     hidden_rows: Arc<HiddenRowCache>,
 }
 
@@ -97,6 +100,7 @@ impl QueryService {
             memory: environment.memory.clone(),
             audit_state: Mutex::default(),
             shadow_values: ShadowValueCache::new(&environment.runtime),
+            commit_pauses: CommitPauses::new(&environment.runtime),
             hidden_rows: unit_worker.hidden_rows.clone(),
         })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_cluster::{Member, encode_message};
-use coldtier_engine::{ReadStatistics, SnapshotSummary};
+use coldtier_engine::{NamespaceName, ReadStatistics, SnapshotSummary};
 use coldtier_index::model::{Filter, Value};
 use coldtier_index::query::{Task, TaskOutput};
 use serde::{Deserialize, Serialize};
@@ -95,6 +95,9 @@ pub(crate) enum SessionMessage {
     Close(Vec<u128>),
     /// The reply is a [`ShadowValueReply`]. Since format version 5.
     ReadShadowValues { id: u128, attribute: String },
+    /// Asks the owner of an overlay to delay its commits. The reply is the `u64` of a snapshot version
+    /// that it has committed. Since format version 5.
+    PauseCommits { name: NamespaceName, duration: Duration },
 }
 
 /// The tasks of one phase in one session.

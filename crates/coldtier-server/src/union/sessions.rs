@@ -176,6 +176,9 @@ impl Sessions {
             SessionMessage::ReadShadowValues { id, attribute } => {
                 encode_message(&Box::pin(self.read_shadow_values(id, &attribute)).await)
             }
+            SessionMessage::PauseCommits { name, duration } => {
+                encode_message(&Box::pin(self.engine.pause_commits(&name, duration)).await)
+            }
         }
     }
 

@@ -130,11 +130,45 @@ async fn query_waits_while_both_namespaces_commit_in_each_round_trip() {
     assert_constant_view_during_moves(10).await;
 }
 
-/// A known issue: no two periods are ever known to overlap.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = r#"Err("unavailable")"#)]
 async fn query_succeeds_although_both_namespaces_never_stop_committing() {
     assert_constant_view_during_moves(60).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_over_slow_links_leave_the_writes_half_of_the_time() {
+    let fixture = &Fixture::start().await;
+    let [base, overlay] = &fixture.create_clients([BASE_OWNER, OVERLAY_OWNER]);
+    for (source, target) in [(0, 1), (1, 0), (2, 0), (2, 1)] {
+        fixture.delay_link(source, target, Duration::from_millis(200));
+    }
+    let ends_at = Instant::now() + Duration::from_secs(30);
+    let write_repeatedly = async |client: &Client| {
+        let mut durations = Vec::new();
+        while Instant::now() < ends_at {
+            let started_at = Instant::now();
+            write_text(client, "new").await;
+            durations.push(started_at.elapsed());
+        }
+        durations
+    };
+    let query_repeatedly = async |index: usize| {
+        while Instant::now() < ends_at {
+            let started_at = Instant::now();
+            assert_eq!(
+                fixture.read_text(index % NODE_COUNT, "strong", true).await,
+                Ok("new".into())
+            );
+            assert!(started_at.elapsed() < Duration::from_secs(6), "{:?}", started_at.elapsed());
+            sleep(Duration::from_millis(37) * index as u32).await;
+        }
+    };
+    let queries = join_all((0..12).map(query_repeatedly));
+    let (base_durations, overlay_durations, _) =
+        futures::join!(write_repeatedly(base), write_repeatedly(overlay), queries);
+    let (write_count, duration_max) = (overlay_durations.len(), overlay_durations.iter().max());
+    assert!(2 * write_count >= base_durations.len(), "{write_count} of {}", base_durations.len());
+    assert!(duration_max < Some(&Duration::from_secs(1)), "{duration_max:?}");
 }
 
 #[tokio::test(start_paused = true)]
