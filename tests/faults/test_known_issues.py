@@ -19,7 +19,6 @@ TIMEOUT_SECONDS = 240
 DETERMINISTIC_SCRIPTS: list[str] = [
     "restore_exceeds_storage_quota.py",
     "sdk_write_with_per_call_key_is_refused.py",
-    "overlay_with_schema_of_base_is_refused.py",
     "sdk_operations_route_is_missing.py",
     "incomplete_listing_hides_objects.py",
 ]
@@ -59,6 +58,7 @@ TIMED_SCRIPTS = [
 FIXED_SCRIPTS = [
     "bucket_rollback_keeps_branch.py",
     "id_lookups_exceed_memory_bound.py",
+    "overlay_with_schema_of_base_is_refused.py",
     "scattered_distinct_exceeds_memory_bound.py",
     "copies_of_one_key_block_other_keys.py",
     "unpolled_writes_refuse_other_tenants.py",

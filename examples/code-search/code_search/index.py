@@ -74,8 +74,11 @@ class Answer:
 
 def create_overlay(namespace: Namespace, base: Namespace) -> None:
     """Declares every attribute that a search names, since an overlay may have no row with it."""
-    types = {name: {"type": config.type} for name, config in base.schema().items()}
+    base_schema = base.schema()
+    types = {name: {"type": config.type} for name, config in base_schema.items()}
     schema = types | SCHEMA | {"is_deleted": {"type": "bool"}}
+    # A base of an earlier release has other full-text options, which BM25 needs in both.
+    schema["text"] = base_schema["text"].to_dict(exclude_none=True)
     schema["vector"]["ann"] = True
     extra_body = {"create_namespace": True}
     namespace.write(schema=schema, distance_metric="cosine_distance", extra_body=extra_body)

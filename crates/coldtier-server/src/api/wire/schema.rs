@@ -6,7 +6,7 @@ use coldtier_engine::NamespaceMetadata;
 use coldtier_index::model::limits::ATTRIBUTE_COUNT_MAX;
 use coldtier_index::model::{
     Attribute, AttributeChange, DeclaredType, DistanceMetric, FullTextChange, FullTextOptions,
-    ID_ATTRIBUTE, Schema, ValueType, format_datetime, quote_text,
+    ID_ATTRIBUTE, Language, Schema, TokenizerKind, ValueType, format_datetime, quote_text,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -147,9 +147,10 @@ fn describe_attribute(attribute: &Attribute) -> serde_json::Value {
     config
 }
 
-/// Omits `unicode_normalization` like the revisions, so that turbopuffer accepts the result.
+/// Returns settings that create an equal index. `unicode_normalization` and the revisions appear only
+/// where a new index would differ, so that turbopuffer accepts the usual result.
 fn describe_full_text(options: &FullTextOptions) -> serde_json::Value {
-    json!({
+    let mut description = json!({
         "k1": options.k1,
         "b": options.b,
         "k3": options.k3,
@@ -160,7 +161,17 @@ fn describe_full_text(options: &FullTextOptions) -> serde_json::Value {
         "ascii_folding": options.ascii_folding,
         "language": options.language,
         "max_token_length": options.max_token_length,
-    })
+    });
+    if !options.unicode_normalization && options.tokenizer != TokenizerKind::PreTokenizedArray {
+        description["unicode_normalization"] = false.into();
+    }
+    if matches!(options.tokenizer, TokenizerKind::CodeV1 | TokenizerKind::Code) {
+        description["tokenizer"] = options.tokenizer.get_revision_name().into();
+    }
+    if options.language == Language::TurkishV1 {
+        description["language"] = options.language.get_revision_name().into();
+    }
+    description
 }
 
 /// Returns the response of the metadata routes.
@@ -227,7 +238,7 @@ pub(in crate::api) fn describe_restore_schema(
             }
         }
     }
-    for name in &schema.inference.untyped_names {
+    for name in schema.inference.iter_untyped_names() {
         description[name]["inferred"] = true.into();
     }
     description

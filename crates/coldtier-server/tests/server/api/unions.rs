@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::authentication::{send_with_key, start_node};
-use super::client::TestNode;
+use super::client::{TestNode, collect_ids};
 
 /// Starts a node with a namespace for each of `bodies`, which are writes.
 async fn start_with_namespaces(bodies: Value) -> TestNode {
@@ -155,5 +155,47 @@ async fn each_namespace_is_authorized() {
                 send_with_key(&node, key, &format!("POST {path}"), create_listing(fields)).await;
             assert_eq!(reply.status, status, "{key}, {base}, {other}: {reply:?}");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn schema_of_an_earlier_index_recreates_it_for_an_overlay() {
+    for (option, value) in [
+        ("unicode_normalization", json!(false)),
+        ("tokenizer", json!("code_v1")),
+        ("tokenizer", json!("code_v2")),
+        ("language", json!("turkish_v1")),
+    ] {
+        let create_write = |schema: &Value, id| json!({"schema": schema, "upsert_rows": [{"id": id, "text": "getUser"}]});
+        let options = json!({"tokenizer": "code", "language": "turkish"});
+        let latest =
+            json!({"text": {"type": "string", "filterable": true, "full_text_search": options}});
+        let mut earlier = latest.clone();
+        earlier["text"]["full_text_search"][option] = value.clone();
+        let writes = json!({"main": create_write(&earlier, 1), "new": create_write(&latest, 2)});
+        let node = start_with_namespaces(writes).await;
+        let send_query = async |overlay: &str, rank_by: Value| {
+            let overlay = json!({"namespace": overlay, "shadow_by": "id"});
+            let query = create_listing(json!({"overlay": overlay, "rank_by": rank_by}));
+            node.post("/v2/namespaces/main/query", query).await
+        };
+        let bm25 = json!(["text", "BM25", "user"]);
+        for (name, schema) in [
+            ("schema", node.get("/v1/namespaces/main/schema").await.expect_json()),
+            (
+                "metadata",
+                node.get("/v2/namespaces/main/metadata").await.expect_json()["schema"].take(),
+            ),
+        ] {
+            node.post(&format!("/v2/namespaces/{name}"), create_write(&schema, 2))
+                .await
+                .expect_json();
+            let rows = send_query(name, bm25.clone()).await.expect_json()["rows"].take();
+            assert_eq!((collect_ids(&rows), &rows[0]["$dist"]), (json!([1, 2]), &rows[1]["$dist"]));
+        }
+        let reply = send_query("new", bm25).await;
+        reply.assert_error(400, &format!("options: {option} is"));
+        reply.assert_error(400, &format!("expected {value}"));
+        send_query("new", json!(["text", "asc"])).await.expect_json();
     }
 }

@@ -76,12 +76,7 @@ async fn every_fixture_can_be_queried_and_written() {
         }
         assert_eq!(collect_ids(&listing["namespaces"]), json!(expected));
         log::check_contents(&node, has_version_4).await;
-        let code_tokenizer = match release {
-            "0.1.0" => "code_v1",
-            "0.2.0" => "code_v2",
-            _ => "code_v3",
-        };
-        tokens::check_contents(&node, code_tokenizer).await;
+        tokens::check_contents(&node, release).await;
         values::check_contents(&node).await;
         vectors::check_contents(&node).await;
     }
@@ -90,7 +85,7 @@ async fn every_fixture_can_be_queried_and_written() {
 #[tokio::test(start_paused = true)]
 async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
     const SWEEP_INTERVAL: Duration = Duration::from_secs(128);
-    for (release, code_tokenizer) in [("0.1.0", "code_v1"), ("0.2.0", "code_v2")] {
+    for release in ["0.1.0", "0.2.0"] {
         let objects = Arc::<MemoryBackend>::default();
         load_objects(&get_fixtures_directory().join(release), "", &objects);
         let node =
@@ -117,7 +112,7 @@ async fn sweep_upgrades_the_stores_of_releases_0_1_and_0_2() {
         for key in objects.list_keys().iter().filter(|key| key.ends_with("/head")) {
             assert_eq!(objects.get_object(key).unwrap()[4], 5, "{release} {key}");
         }
-        tokens::check_contents(&node, code_tokenizer).await;
+        tokens::check_contents(&node, release).await;
         values::check_contents(&node).await;
         vectors::check_contents(&node).await;
     }

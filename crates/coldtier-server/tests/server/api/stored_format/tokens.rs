@@ -45,7 +45,8 @@ fn list_attributes() -> impl Iterator<Item = (&'static str, Value, &'static str)
     }))
 }
 
-async fn write_row(node: &TestNode, path: &str, code_tokenizer: &str) {
+/// Uses the revisions and the normalization that were the defaults of `release`.
+async fn write_row(node: &TestNode, path: &str, release: &str) {
     let mut schema = json!({
         "glob": {"type": "string", "glob": true, "full_text_search": {"stemming": true}},
         "regex": {"type": "string", "regex": true},
@@ -55,17 +56,28 @@ async fn write_row(node: &TestNode, path: &str, code_tokenizer: &str) {
         schema[name] = json!({"type": "[]string", "full_text_search": options});
         row[name] = json!([text]);
     }
-    schema["code"]["full_text_search"]["tokenizer"] = json!(code_tokenizer);
+    for (revised_release, code_tokenizer) in [("0.1.0", "code_v1"), ("0.2.0", "code_v2")] {
+        if release == revised_release {
+            schema["code"]["full_text_search"]["tokenizer"] = json!(code_tokenizer);
+            schema["turkish"]["full_text_search"]["language"] = json!("turkish_v1");
+        }
+    }
+    if ["0.1.0", "0.2.0", "0.3.0"].contains(&release) {
+        let configs = schema.as_object_mut().unwrap().values_mut();
+        for options in configs.filter_map(|config| config.get_mut("full_text_search")) {
+            options["unicode_normalization"] = json!(false);
+        }
+    }
     node.post(path, json!({"schema": schema, "upsert_rows": [row]})).await.expect_json();
 }
 
 pub(super) async fn write_contents(node: &TestNode) {
-    write_row(node, NAMESPACE_PATH, "code").await;
+    write_row(node, NAMESPACE_PATH, env!("CARGO_PKG_VERSION")).await;
 }
 
-/// `code_tokenizer` names the revision with which the fixture was written.
-pub(super) async fn check_contents(node: &TestNode, code_tokenizer: &str) {
-    write_row(node, "/v2/namespaces/expected", code_tokenizer).await;
+/// `release` has written the fixture.
+pub(super) async fn check_contents(node: &TestNode, release: &str) {
+    write_row(node, "/v2/namespaces/expected", release).await;
     let expected = node.get("/v1/namespaces/expected/schema").await.expect_json();
     assert_eq!(node.get("/v1/namespaces/tokens/schema").await.expect_json(), expected);
 
