@@ -1,7 +1,6 @@
 """Promise: a hanging cache disk fails no write.
 
 Trigger: the scratch files hang before a patch of 4 MB of rows, or with --partial before a partial patch of 16 MB.
-Cause: the timeout of a scratch file exceeds the deadline of a patch that builds inside its commit.
 """
 
 import sys

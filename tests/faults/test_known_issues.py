@@ -37,8 +37,6 @@ TIMED_SCRIPTS = [
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
     "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
-    "patch_survives_hanging_scratch_disk.py",
-    "patch_survives_hanging_scratch_disk.py --partial",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
     "cache_loss_exceeds_limits.py",
@@ -53,7 +51,6 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --schema-change",
     "memory_bound_has_exceptions.py --long-arrays",
     "memory_bound_has_exceptions.py --distinct-tokens",
-    "memory_bound_has_exceptions.py --failed-scratch-disk",
 ]
 FIXED_SCRIPTS = [
     "bucket_rollback_keeps_branch.py",
@@ -96,6 +93,9 @@ FIXED_SCRIPTS = [
     "large_upsert_survives_scratch_fault.py --late",
     "large_upsert_survives_scratch_fault.py --slow",
     "large_upsert_survives_scratch_fault.py --slow --late",
+    "patch_survives_hanging_scratch_disk.py",
+    "patch_survives_hanging_scratch_disk.py --partial",
+    "memory_bound_has_exceptions.py --failed-scratch-disk",
     "memory_bound_has_exceptions.py --large-body",
     "memory_bound_has_exceptions.py --conditional-body",
     "memory_bound_has_exceptions.py --small-cache",

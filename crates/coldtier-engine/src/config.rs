@@ -21,8 +21,8 @@ pub struct EngineConfig {
     pub key_service: Option<Arc<dyn coldtier_crypto::KeyService>>,
     /// The time for which an answer of `key_service` is used, which bounds the delay of a revocation.
     pub key_lifetime: Duration,
-    /// The largest segment that a merge builds if the scratch disk fails. It needs over twice as
-    /// much memory.
+    /// The largest segment that a merge builds if the scratch disk fails. It needs up to four
+    /// times as much memory.
     pub memory_merge_bytes_max: u64,
     /// Makes every strong query read the head, which costs one storage round trip and removes the
     /// assumption that clock rates differ by under 10%. See `journal/lease.md`.
@@ -111,6 +111,11 @@ impl fmt::Debug for BackupStore {
 }
 
 impl EngineConfig {
+    /// Lowers `memory_merge_bytes_max` to what fits the memory bound of a node with `cache_bytes`.
+    pub fn fit_memory_merges(&mut self, cache_bytes: u64) {
+        self.memory_merge_bytes_max = self.memory_merge_bytes_max.min(64 * MIB + cache_bytes / 5);
+    }
+
     /// Shortens the periods that delay erasure, so that their sum fits `erasure_deadline`.
     pub(crate) fn fit_erasure_deadline(mut self) -> Self {
         self.sweep_interval = self.sweep_interval.min(self.erasure_deadline / 16);

@@ -291,6 +291,7 @@ impl ServeArgs {
         config.handover_timeout = self.handover_timeout;
         config.engine.validate_reads = self.validate_reads;
         config.engine.head_cache_bytes = self.memory_cache_size.as_u64() / 4;
+        config.engine.fit_memory_merges(self.memory_cache_size.as_u64());
         config.cache = CacheConfig {
             memory_capacity: self.memory_cache_size.as_u64(),
             disk: Some(DiskCacheConfig {

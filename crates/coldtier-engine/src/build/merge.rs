@@ -11,16 +11,15 @@ use roaring::RoaringBitmap;
 use super::SegmentWriter;
 use super::job::{BuildInputs, BuildOccasion, BuildOptions};
 use super::local::output::MEMORY_OUTPUT_BYTES_MAX;
-use super::policy::count_live_bytes;
+use super::policy::{count_live_bytes, has_many_deleted_rows};
 use super::segment_writer::NewSegment;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
 use crate::{EngineError, Result};
 
-/// The most outputs of a merge without a scratch disk, unless it has more inputs. Further objects
-/// would leave writes no room for theirs.
-const OUTPUT_COUNT_MAX: u64 = 8;
+/// Rows are at most eight times their stored size, so parts fit in memory after this many halvings.
+const HALVING_COUNT_MAX: u32 = 3;
 
 /// The inputs of a merge, as they were when it began, and its outputs.
 pub(crate) struct Merge {
@@ -39,20 +38,13 @@ impl SegmentWriter {
         &self,
         namespace: &Namespace,
         schema: Arc<Schema>,
-        mut inputs: Vec<HeadSegment>,
+        inputs: Vec<HeadSegment>,
         occasion: BuildOccasion,
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<Merge> {
-        let live_bytes = count_live_bytes(&inputs);
-        let may_spill =
-            self.config.scratch_directory.is_some() && live_bytes > MEMORY_OUTPUT_BYTES_MAX;
-        let mut output_count = live_bytes.div_ceil(self.config.memory_merge_bytes_max);
-        // Several outputs do not reduce the object count, so they must serve another purpose.
-        let needs_rewrite = inputs.iter().any(|input| !input.live.segment.is_built_for(&schema))
-            || inputs.iter().all(|input| !input.live.deleted.is_empty());
-        let object_count = inputs.iter().filter(|input| !input.is_inline()).count() as u64;
-        let output_count_max = if needs_rewrite { OUTPUT_COUNT_MAX.max(object_count) } else { 1 };
+        let may_spill = self.config.scratch_directory.is_some()
+            && count_live_bytes(&inputs) > MEMORY_OUTPUT_BYTES_MAX;
         let run_merge = |inputs: &[HeadSegment], may_spill| {
             let descriptors = inputs.iter().map(|input| input.create_descriptor(&namespace.name));
             let (inputs, options) = (
@@ -61,32 +53,74 @@ impl SegmentWriter {
             );
             self.build_segment(namespace, inputs, schema.clone(), options, pool, context)
         };
-        let mut outputs = Vec::new();
-        match run_merge(&inputs, may_spill).await {
-            Err(error) if may_spill && is_scratch_failure(&error) => {
-                if output_count > output_count_max {
-                    inputs = select_smallest_inputs(inputs, self.config.memory_merge_bytes_max);
-                    output_count = 1;
-                    if inputs.len() < 2 || count_live_bytes(&inputs) == 0 {
-                        return Err(error);
-                    }
-                }
-                tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
-                for part in partition_rows(&inputs, output_count) {
+        let error = match run_merge(&inputs, may_spill).await {
+            Err(error) if may_spill && is_scratch_failure(&error) => error,
+            result => {
+                let outputs = vec![result?];
+                namespace.write_activity.lock().merge_bytes_max.take_if(|_| may_spill);
+                return Ok(Merge { inputs, outputs, is_partial: false });
+            }
+        };
+        tracing::warn!(namespace = %namespace.name, %error, "scratch file failed, merging in memory");
+        let known_bytes_max = namespace.write_activity.lock().merge_bytes_max;
+        let mut bytes_max = known_bytes_max.unwrap_or(self.config.memory_merge_bytes_max);
+        loop {
+            namespace.write_activity.lock().merge_bytes_max = Some(bytes_max);
+            // The writes that wait for room may have it now.
+            namespace.head_changed.notify_waiters();
+            let inputs = select_memory_inputs(inputs.clone(), &schema, bytes_max);
+            let live_bytes = count_live_bytes(&inputs);
+            if live_bytes == 0 {
+                return Err(error);
+            }
+            let mut outputs = scopeguard::guard(Vec::<NewSegment>::new(), |outputs| {
+                let segments = Vec::from_iter(outputs.into_iter().map(|output| output.segment));
+                self.discard_segments(&namespace.name, &segments);
+            });
+            let build_parts = async {
+                for part in partition_rows(&inputs, live_bytes.div_ceil(bytes_max)) {
+                    let _guard = self.memory_merge_lock.lock().await;
                     outputs.push(run_merge(&part, false).await?);
                 }
+                Ok(())
+            };
+            match build_parts.await {
+                Err(EngineError::Index(IndexError::Io(_)))
+                    if bytes_max > self.config.memory_merge_bytes_max >> HALVING_COUNT_MAX =>
+                {
+                    bytes_max /= 2;
+                }
+                result => {
+                    result?;
+                    let outputs = scopeguard::ScopeGuard::into_inner(outputs);
+                    return Ok(Merge { inputs, outputs, is_partial: false });
+                }
             }
-            result => outputs.push(result?),
         }
-        Ok(Merge { inputs, outputs, is_partial: false })
     }
 }
 
-/// Returns the most `inputs` whose live rows have at most `bytes_max` bytes.
-fn select_smallest_inputs(mut inputs: Vec<HeadSegment>, bytes_max: u64) -> Vec<HeadSegment> {
+/// Returns those `inputs` whose merge in parts of at most `bytes_max` bytes makes progress. Several
+/// parts do not reduce the object count, so they must build an index or remove deleted rows.
+fn select_memory_inputs(
+    mut inputs: Vec<HeadSegment>,
+    schema: &Schema,
+    bytes_max: u64,
+) -> Vec<HeadSegment> {
+    let is_outdated = |input: &HeadSegment| {
+        !input.live.segment.is_built_for(schema) || input.live.segment.is_provisional()
+    };
+    if count_live_bytes(&inputs) <= bytes_max
+        || inputs.len() == 1
+        || inputs.iter().all(|input| is_outdated(input) || !input.live.deleted.is_empty())
+    {
+        return inputs;
+    }
     inputs.sort_by_key(HeadSegment::estimate_live_bytes);
-    while count_live_bytes(&inputs) > bytes_max {
-        inputs.pop();
+    let fits = |&count: &usize| count_live_bytes(&inputs[..count]) <= bytes_max;
+    match (2..inputs.len()).rfind(fits) {
+        Some(count) if !inputs.iter().any(is_outdated) => inputs.truncate(count),
+        _ => inputs.retain(|input| is_outdated(input) || has_many_deleted_rows(input)),
     }
     inputs
 }

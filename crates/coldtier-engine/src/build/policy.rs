@@ -12,6 +12,7 @@
 //! | The object limit: 12 up to 50,000 rows, 20 at 1M, 31 at 10M; four times that with `disable_backpressure` | Writers that would add one wait, then get 429 |
 //! | 5 s without writes; after a bulk load without pauses, 1 s up to 2 GB | Settle: each object is ten times the smaller ones together, at most one but the largest is under 16 MiB, and at most 8% are deleted |
 //! | A [full](super::size_bound) segment | It is outside the tiers and the limit, and is rewritten alone for its deletions or indexes |
+//! | The scratch disk has failed | Objects above half of what merges in memory are outside the active tiers and the limit |
 //! | 120 s without writes, in a namespace under 32 MiB | Merge everything and drop expired receipts, if that saves 3% |
 
 use std::borrow::Borrow;
@@ -105,9 +106,25 @@ pub(crate) fn compute_object_limit(
 }
 
 /// Returns the number of objects that count against [`compute_object_limit`].
-pub(crate) fn count_limited_objects(contents: &Contents, config: &EngineConfig) -> usize {
+pub(crate) fn count_limited_objects(
+    contents: &Contents,
+    merge_bytes_max: Option<u64>,
+    config: &EngineConfig,
+) -> usize {
     let bound = SizeBound::new(config);
-    contents.segments.iter().filter(|s| !s.is_inline() && !bound.is_full(s)).count()
+    let objects = contents.segments.iter().filter(|s| !s.is_inline() && !bound.is_full(s));
+    objects.filter(|object| is_mergeable(object, merge_bytes_max)).count()
+}
+
+/// Reports whether `object` fits `merge_bytes_max` together with any other for which this holds.
+fn is_mergeable(object: &HeadSegment, merge_bytes_max: Option<u64>) -> bool {
+    merge_bytes_max.is_none_or(|bytes_max| object.estimate_live_bytes() <= bytes_max / 2)
+}
+
+/// Reports whether the deleted rows of `object` justify its rewrite, if it can be merged with no other.
+pub(crate) fn has_many_deleted_rows(object: &HeadSegment) -> bool {
+    object.estimate_deleted_bytes() as f64
+        > IDLE_DELETED_RATIO_MAX * object.get_stored_bytes() as f64
 }
 
 /// Returns the occasion of the merges that [`select_active_inputs`] selects. A small namespace keeps its
@@ -179,6 +196,10 @@ fn select_tier_inputs<'a>(
     config: &EngineConfig,
 ) -> Segments<'a> {
     let (mut tail, mut objects) = partition_available(contents, compacting_ids, config);
+    objects.retain(|object| {
+        is_mergeable(object, load.merge_bytes_max)
+            || needs_rewrite(&[object], &contents.schema, ACTIVE_DELETED_RATIO_MAX)
+    });
     let (write_kind, occasion) = (load.kind, select_occasion(contents, load, config));
     let tail_bytes_max = occasion.get_tail_bytes(config);
     let is_absorbed = |object: &HeadSegment| {
@@ -210,6 +231,7 @@ fn select_tier_inputs<'a>(
         let is_larger = |other: &&HeadSegment| {
             other.estimate_live_bytes() > 2 * input.estimate_live_bytes()
                 && !SizeBound::new(config).is_full(other)
+                && is_mergeable(other, load.merge_bytes_max)
         };
         let larger_count = contents.segments.iter().filter(is_larger).count();
         let room = object_limit.saturating_sub(larger_count) as u64;
@@ -220,7 +242,7 @@ fn select_tier_inputs<'a>(
     let count_long_inputs = |fan_in: f64| TIER_SEGMENT_COUNT_MIN.max(fan_in as usize);
     let is_blocked = has_long_merge
         && compacting_ids.len() <= count_long_inputs(LOADING_FAN_IN_SHARE * object_limit as f64)
-        && count_limited_objects(contents, config) >= object_limit;
+        && count_limited_objects(contents, load.merge_bytes_max, config) >= object_limit;
     let doubling_count = count_tier(&objects, |_| GROWTH_FACTOR_MIN);
     let (tier_count, uneven_count_max) = if write_kind == WriteKind::Edit {
         (doubling_count, config.segment_count_max / 2)
@@ -263,7 +285,7 @@ fn select_tier_inputs<'a>(
 /// Reports whether a branch keeps sharing its segments until its first write, which needs room.
 pub(crate) fn is_compaction_deferred(contents: &Contents, config: &EngineConfig) -> bool {
     contents.is_unchanged_branch()
-        && count_limited_objects(contents, config)
+        && count_limited_objects(contents, None, config)
             < compute_object_limit(contents, WriteKind::Edit, config)
 }
 

@@ -98,9 +98,12 @@ impl Compactor {
     }
 
     fn is_at_object_limit(&self, namespace: &Namespace, head: &Head) -> bool {
-        let write_kind = namespace.write_activity.lock().latest_kind;
+        let (write_kind, merge_bytes_max) = {
+            let activity = namespace.write_activity.lock();
+            (activity.latest_kind, activity.merge_bytes_max)
+        };
         head.contents.as_ref().is_some_and(|contents| {
-            policy::count_limited_objects(contents, &self.config)
+            policy::count_limited_objects(contents, merge_bytes_max, &self.config)
                 >= policy::compute_object_limit(contents, write_kind, &self.config)
         })
     }
@@ -158,6 +161,7 @@ impl Compactor {
             namespace: namespace.clone(),
             schema: schema.clone(),
             occasion,
+            is_fenced: false,
             is_partial: first_part.is_some(),
             inputs: first_part
                 .map_or_else(|| inputs.into_iter().cloned().collect(), |part| vec![part]),

@@ -51,6 +51,8 @@ pub(super) struct Compaction {
     /// See [`Merge::is_partial`].
     pub(super) is_partial: bool,
     pub(super) occasion: BuildOccasion,
+    /// Whether a new upload generation has made the output stale.
+    pub(super) is_fenced: bool,
 }
 
 /// Where a merge runs.
@@ -82,6 +84,8 @@ impl Compaction {
             .fetch_add(count_live_bytes(&outputs), Ordering::Relaxed);
         compactor.segment_writer.stage_segments(namespace, &outputs).await;
         let result = self.commit_merge(merge).await;
+        self.is_fenced = matches!(result, Err(CommitError::Stale))
+            && check_generation(&namespace.get_cached_head().stored.head, &outputs).is_err();
         if result.as_ref().is_err_and(CommitError::is_definite) {
             compactor.segment_writer.discard_segments(&namespace.name, &outputs);
         } else if result.is_err() {
@@ -229,6 +233,10 @@ impl Compaction {
     }
 
     fn release_inputs(&mut self) {
+        let mut fenced_ids = self.namespace.fenced_input_ids.lock();
+        fenced_ids.retain(|id| self.inputs.iter().all(|input| input.id != *id));
+        fenced_ids.extend(self.inputs.iter().filter(|_| self.is_fenced).map(|input| input.id));
+        drop(fenced_ids);
         let mut compacting_ids = self.namespace.compacting_ids.lock();
         for input in self.inputs.drain(..) {
             compacting_ids.remove(&input.id);

@@ -185,7 +185,10 @@ impl Collector {
             .is_some_and(|is_listed| is_listed || head.log.may_have_branches())
             .then(|| self.retention.reconcile_holders(name, &head.log));
         let holder_result = OptionFuture::from(reconcile).await.unwrap_or(Ok(()));
-        let delete_segments = (!is_copying && has_holder_list.is_some()).then(|| {
+        // A merge that outlasts the sweep interval would never commit if each sweep could fence it.
+        let is_building = is_copying
+            || self.registry.find_namespace(name).is_some_and(|state| state.has_restarted_merge());
+        let delete_segments = (!is_building && has_holder_list.is_some()).then(|| {
             self.delete_orphaned_segments(name, head, listed_keys, has_index, grace_period)
         });
         let segment_result = OptionFuture::from(delete_segments).await.transpose();

@@ -50,6 +50,8 @@ pub(crate) struct WriteLoad {
     pub(crate) concurrency: u64,
     /// Whether the next save of an editing session is expected.
     pub(crate) is_session: bool,
+    /// See [`WriteActivity::merge_bytes_max`].
+    pub(crate) merge_bytes_max: Option<u64>,
 }
 
 /// The writes to a namespace since it was last idle for the idle compaction delay.
@@ -60,6 +62,8 @@ pub(crate) struct WriteActivity {
     pub(crate) in_flight_count: u64,
     /// No write is delegated before this time.
     pub(crate) delegation_paused_until: Instant,
+    /// The largest merge that fits in memory, while the latest one that needed the scratch disk has failed.
+    pub(crate) merge_bytes_max: Option<u64>,
     in_flight_count_max: u64,
     has_paused: bool,
     last_ended_at: Option<Instant>,
@@ -82,7 +86,12 @@ impl WriteActivity {
 
     pub(crate) fn describe_load(&self, now: Instant) -> WriteLoad {
         let is_session = !self.predict_edit_delay(now).is_zero();
-        WriteLoad { kind: self.latest_kind, concurrency: self.in_flight_count_max, is_session }
+        WriteLoad {
+            kind: self.latest_kind,
+            concurrency: self.in_flight_count_max,
+            is_session,
+            merge_bytes_max: self.merge_bytes_max,
+        }
     }
 
     /// Returns the time for which the next write of an editing session is still expected. It is zero

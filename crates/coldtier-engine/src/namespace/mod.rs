@@ -69,6 +69,8 @@ pub(crate) struct Namespace {
     pub(crate) delegated_ids: Mutex<BTreeSet<u128>>,
     /// Those of them that are merged into full segments.
     pub(crate) full_merge_ids: Mutex<BTreeSet<u128>>,
+    /// The inputs of the merges that a new upload generation has made stale, until their next merge ends.
+    pub(crate) fenced_input_ids: Mutex<BTreeSet<u128>>,
     pub(crate) write_activity: Mutex<WriteActivity>,
     /// Held while the checkpoint pages are replaced.
     pub(crate) checkpoint_page_lock: Arc<tokio::sync::Mutex<()>>,
@@ -130,6 +132,12 @@ pub(crate) struct CachedHead {
 }
 
 impl Namespace {
+    /// Reports whether a merge runs whose previous attempt was made stale by a new upload generation.
+    pub(crate) fn has_restarted_merge(&self) -> bool {
+        let fenced_ids = self.fenced_input_ids.lock().clone();
+        !fenced_ids.is_disjoint(&self.compacting_ids.lock())
+    }
+
     /// Reports whether the namespace has had a query within about six minutes.
     pub(crate) fn is_queried(&self, now: Instant) -> bool {
         const UNQUERIED_RATE_MAX: f64 = 1e-3;
@@ -159,6 +167,7 @@ impl Namespace {
             compacting_ids: Mutex::default(),
             delegated_ids: Mutex::default(),
             full_merge_ids: Mutex::default(),
+            fenced_input_ids: Mutex::default(),
             write_activity: Mutex::default(),
             checkpoint_page_lock: Arc::default(),
             marker_progress: Mutex::default(),

@@ -171,7 +171,8 @@ impl Writer {
         let context = create_context(name, RequestClass::Foreground, options.deadline);
         let (namespace, context, input) = (&namespace, &context, WriteInput::new(request, options));
         if preparation == Preparation::Serial {
-            let prepare = |_| ready(Ok(SerialWrite::new(self.clone(), input)));
+            let prepare =
+                |_| ready(Ok(SerialWrite::new(self.clone(), input, Box::new(reservation))));
             return self.committer.attempt_mutation(namespace, options, context, prepare).await;
         }
         let input = WriteInput { may_spill: true, ..input };

@@ -231,8 +231,10 @@ impl PreparedWrite {
         .await?;
         Ticket::get_current().iter().for_each(|ticket| ticket.extend_memory_wait(context.deadline));
         let (version, targets) = (self.writer.format.get_write_version(), targets.clone());
+        let (directory, remaining_time) =
+            (scratch_directory.cloned(), context.deadline - self.writer.runtime.now());
         let mut staging =
-            PatchStaging::new(self.schema.clone(), version, scratch_directory.cloned(), 0);
+            PatchStaging::new(self.schema.clone(), version, directory, remaining_time, 0);
         let stage = |snapshot, reader, operations: Arc<RowOperations>| async move {
             let write = (&*operations, &*targets);
             stage_batches(&snapshot, &reader, write, &mut staging, first_index, bytes_max)

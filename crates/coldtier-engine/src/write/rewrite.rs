@@ -127,7 +127,11 @@ impl PreparedWrite {
             _ => Some(BlockingClass::WriteScan),
         };
         let pool = pool.and_then(|pool| self.adjust_pool(Some(pool)));
-        let mut cost_max = PARTIAL_COST_MAX;
+        let config = &self.writer.config;
+        let mut cost_max = match (&config.scratch_directory, scratch_directory) {
+            (Some(_), None) => PARTIAL_COST_MAX.min(config.memory_merge_bytes_max),
+            _ => PARTIAL_COST_MAX,
+        };
         let patched_bytes = if self.operations.has_patches() { targets.document_bytes } else { 0 };
         loop {
             let build_bytes =
@@ -140,6 +144,7 @@ impl PreparedWrite {
                 self.schema.clone(),
                 version,
                 scratch_directory.cloned(),
+                context.deadline - runtime.now(),
                 cost_max,
             );
             let targets = targets.clone();

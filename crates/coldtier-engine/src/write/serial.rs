@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 
 use super::prepare::WriteInput;
 use super::{PreparedWrite, Writer};
+use crate::build::job::MemoryReservation;
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, HeadSegment};
@@ -15,14 +16,19 @@ use crate::{Result, WriteOptions, WriteOutcome};
 
 pub(super) struct SerialWrite {
     writer: Arc<Writer>,
-    input: WriteInput,
+    /// Released before the write waits, since an earlier write may need that memory.
+    input: Mutex<Option<(WriteInput, MemoryReservation)>>,
     /// Kept for the next application, after a rejected swap or backpressure.
     prepared: Mutex<Option<Arc<PreparedWrite>>>,
 }
 
 impl SerialWrite {
-    pub(super) fn new(writer: Arc<Writer>, input: WriteInput) -> Self {
-        Self { writer, input, prepared: Mutex::default() }
+    pub(super) fn new(
+        writer: Arc<Writer>,
+        input: WriteInput,
+        reservation: MemoryReservation,
+    ) -> Self {
+        Self { writer, input: Mutex::new(Some((input, reservation))), prepared: Mutex::default() }
     }
 }
 
@@ -44,12 +50,25 @@ impl PreparedMutation for SerialWrite {
 
 #[async_trait]
 impl Mutation for SerialWrite {
-    /// An earlier write may need the memory of `input`, so only a write with prepared rows waits.
     fn may_wait_for_turn(&self) -> bool {
-        self.prepared.lock().is_some()
+        self.input.lock().is_none()
     }
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
+        let result = self.prepare_and_apply(scope, head).await;
+        if matches!(result, Err(CommitError::Backpressure | CommitError::Unprepared)) {
+            *self.input.lock() = None;
+        }
+        result
+    }
+}
+
+impl SerialWrite {
+    async fn prepare_and_apply(
+        &self,
+        scope: &CommitScope<'_>,
+        head: &mut Head,
+    ) -> CommitResult<WriteOutcome> {
         let CommitScope { namespace, context, .. } = *scope;
         if head.contents.is_none() {
             scope.check_change()?;
@@ -70,7 +89,9 @@ impl Mutation for SerialWrite {
         if head.log.incarnation != namespace.get_cached_head().stored.head.log.incarnation {
             return Err(CommitError::Stale);
         }
-        let prepare = self.writer.prepare_write(namespace, head, self.input.clone(), (), context);
+        let input = self.input.lock().as_ref().map(|(input, _)| input.clone());
+        let input = input.ok_or(CommitError::Stale)?;
+        let prepare = self.writer.prepare_write(namespace, head, input, (), context);
         let prepared = Arc::new(prepare.await?);
         *self.prepared.lock() = Some(prepared.clone());
         scope

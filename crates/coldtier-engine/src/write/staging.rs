@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use coldtier_index::build::SegmentBuilder;
 use coldtier_index::format::FormatVersion;
@@ -17,11 +18,15 @@ const TEXT_INDEX_COST: u64 = 6;
 /// The cost of a value or an array element, besides its bytes.
 const ELEMENT_COST: u64 = 16;
 
+/// The share of its remaining time for which a patch waits for the scratch disk, before it uses memory.
+const SCRATCH_TIME_SHARE: f64 = 0.2;
+
 /// The new versions of patched rows. The *optional* ones are those that a partial patch could leave.
 pub(super) struct PatchStaging {
     schema: Arc<Schema>,
     version: FormatVersion,
     scratch_directory: Option<PathBuf>,
+    remaining_time: Duration,
     /// `None` until the first row.
     pub(super) builder: Option<SegmentBuilder>,
     /// Empty until the first optional row.
@@ -36,12 +41,14 @@ impl PatchStaging {
         schema: Arc<Schema>,
         version: FormatVersion,
         scratch_directory: Option<PathBuf>,
+        remaining_time: Duration,
         optional_cost_max: u64,
     ) -> Self {
         Self {
             schema,
             version,
             scratch_directory,
+            remaining_time,
             builder: None,
             byte_costs: BTreeMap::new(),
             optional_cost_max,
@@ -53,7 +60,10 @@ impl PatchStaging {
     pub(super) fn add_document(&mut self, document: &Document) -> Result<()> {
         check_patched_document(document)?;
         let builder = self.builder.get_or_insert_with(|| {
-            SegmentBuilder::new(self.schema.clone(), self.version, self.scratch_directory.clone())
+            let directory = self.scratch_directory.clone();
+            let mut builder = SegmentBuilder::new(self.schema.clone(), self.version, directory);
+            builder.limit_scratch_wait(self.remaining_time.mul_f64(SCRATCH_TIME_SHARE));
+            builder
         });
         builder.add_document(document)?;
         if self.scratch_directory.is_some() {

@@ -104,8 +104,11 @@ impl SegmentBuilder {
         scratch_directory: Option<PathBuf>,
     ) -> Self {
         let is_encrypted = schema.encryption.is_some();
-        let scratch_directory =
-            scratch_directory.map(|path| spill::ScratchDirectory { path, is_encrypted });
+        let scratch_directory = scratch_directory.map(|path| spill::ScratchDirectory {
+            path,
+            is_encrypted,
+            wait_budget: Arc::default(),
+        });
         let create_column = |attribute: &Attribute| match attribute.value_type {
             ValueType::Vector(vector_type) => Some(VectorColumn::new(attribute.id, vector_type)),
             _ => None,

@@ -10,17 +10,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use super::scratch_throughput::ThroughputMonitor;
-use super::spill::MEMORY_LIMIT;
+use super::spill::{MEMORY_LIMIT, ScratchDirectory};
 use super::threads::run_on_private_pool;
 use super::{BuiltSegment, SegmentBuilder};
 use crate::model::Result;
 
-pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A working disk completes each operation within this time, even if a [`WaitBudget`] has less left.
+const OPERATION_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 /// A pause of the process uses up only one of these parts of a timeout.
 const WAIT_COUNT: u32 = 10;
@@ -28,9 +31,39 @@ const WAIT_COUNT: u32 = 10;
 /// The operations that have timed out, and their directories.
 static STALLED_OPERATIONS: Mutex<Vec<(PathBuf, JoinHandle<()>)>> = Mutex::new(Vec::new());
 
+/// The time for which one build may still wait for the writes of its scratch files, if that is limited.
+#[derive(Default)]
+pub(super) struct WaitBudget(Mutex<Option<Duration>>);
+
+impl WaitBudget {
+    fn get_operation_timeout(&self) -> Duration {
+        self.0.lock().unwrap_or(Duration::MAX).clamp(OPERATION_TIMEOUT_MIN, OPERATION_TIMEOUT)
+    }
+
+    /// Like [`run_with_timeout`], and also fails if `write` uses up the budget.
+    pub(super) fn run_write<T: Send + 'static>(
+        &self,
+        directory: &Path,
+        write: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        // The wait for a core, before the thread starts and after it ends, is no fault of the disk.
+        let (output, duration) = run_with_timeout(directory, self.get_operation_timeout(), || {
+            let started_at = Instant::now();
+            Ok((write()?, started_at.elapsed()))
+        })?;
+        if let Some(remaining) = &mut *self.0.lock() {
+            *remaining = remaining.checked_sub(duration).ok_or_else(|| {
+                let message = format!("{} is too slow for the deadline", directory.display());
+                io::Error::new(io::ErrorKind::TimedOut, message)
+            })?;
+        }
+        Ok(output)
+    }
+}
+
 /// Runs `operation`, which uses `directory`, on a thread of its own. Fails after `timeout`, and at
 /// once while an earlier operation in `directory` is stalled.
-pub(super) fn run_with_timeout<T: Send + 'static>(
+fn run_with_timeout<T: Send + 'static>(
     directory: &Path,
     timeout: Duration,
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -142,24 +175,35 @@ impl<W: Write> Write for RevocableWriter<W> {
 }
 
 impl SegmentBuilder {
+    /// Makes the build fail once it has waited `duration` for its scratch files, so that a write has
+    /// time to repeat it in memory.
+    pub fn limit_scratch_wait(&mut self, duration: Duration) {
+        if let Some(directory) = &self.scratch_directory {
+            *directory.wait_budget.0.lock() = Some(duration);
+        }
+    }
+
     /// Like [`Self::write_segment`], but fails if a read of a scratch file stalls. Also returns `output`.
-    /// With `requires_fast_disk`, it also fails if the disk is busy for 6 s with fewer bytes than are staged.
+    /// With `requires_fast_disk`, it also fails if the disk is too slow to transfer the staged bytes in 6 s.
     pub fn finish_with_timeout<W: Write + Send + 'static>(
         self,
         mut output: W,
         requires_fast_disk: bool,
     ) -> Result<(BuiltSegment, W)> {
         let has_spilled = self.get_staged_size() > MEMORY_LIMIT as u64;
-        let Some(directory) =
-            self.scratch_directory.clone().filter(|_| has_spilled).map(|d| d.path)
+        let Some(ScratchDirectory { path: directory, wait_budget, .. }) =
+            self.scratch_directory.clone().filter(|_| has_spilled)
         else {
             return Ok((self.write_segment(&mut output)?, output));
         };
         let shared_output = Arc::new(Mutex::new(Some(output)));
         let mut writer = RevocableWriter(shared_output.clone());
+        // The samples of the monitor are closer together with a shorter timeout.
+        let timeout = wait_budget.get_operation_timeout();
+        let bytes_min = self.get_staged_size() as f64 * timeout.div_duration_f64(OPERATION_TIMEOUT);
         let monitor =
-            requires_fast_disk.then(|| ThroughputMonitor::new(&directory, self.get_staged_size()));
-        let result = run_with_read_timeout(&directory, OPERATION_TIMEOUT, monitor, move || {
+            requires_fast_disk.then(|| ThroughputMonitor::new(&directory, bytes_min as u64));
+        let result = run_with_read_timeout(&directory, timeout, monitor, move || {
             self.write_segment(&mut writer)
         });
         let output = shared_output.lock().take().expect("only this function takes the output");
@@ -187,6 +231,18 @@ mod tests {
         assert!(matches!(error, crate::model::IndexError::Io(_)), "{error}");
         assert!(run_with_timeout(directory, Duration::from_secs(600), || Ok(())).is_err());
         drop(sender);
+    }
+
+    #[test]
+    fn writes_fail_once_they_have_used_up_the_budget() {
+        let (directory, duration) = (Path::new("slow-writes"), Duration::from_millis(20));
+        let write = move || {
+            thread::sleep(duration);
+            Ok(())
+        };
+        let (limited, unlimited) = (WaitBudget(Some(duration * 2).into()), WaitBudget::default());
+        assert!((0..3).any(|_| limited.run_write(directory, write).is_err()));
+        assert!((0..3).all(|_| unlimited.run_write(directory, write).is_ok()));
     }
 
     #[test]

@@ -3,12 +3,13 @@
 use std::io::{self, BufReader, Read, Write};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use coldtier_crypto::{DataKey, StreamCipher};
 
 use super::ScratchFile;
 use super::scratch_throughput::DiskActivity;
-use super::scratch_timeout::{OPERATION_TIMEOUT, monitor_reads, run_with_timeout};
+use super::scratch_timeout::{WaitBudget, monitor_reads};
 use crate::simd::prefetch_bytes;
 
 pub(super) const MEMORY_LIMIT: usize = 1 << 20;
@@ -22,11 +23,12 @@ const READ_LENGTH_MAX: u64 = 64 << 10;
 pub(super) struct ScratchDirectory {
     pub(super) path: PathBuf,
     pub(super) is_encrypted: bool,
+    pub(super) wait_budget: Arc<WaitBudget>,
 }
 
 /// Also creates `directory`, which may have been deleted, or absent since the disk was full.
 fn create_file(
-    ScratchDirectory { path: directory, is_encrypted }: &ScratchDirectory,
+    ScratchDirectory { path: directory, is_encrypted, .. }: &ScratchDirectory,
 ) -> io::Result<ScratchFile> {
     std::fs::create_dir_all(directory)?;
     let mut file = ScratchFile::new(tempfile::tempfile_in(directory)?);
@@ -59,7 +61,7 @@ impl SpillBuffer {
             let (file, scratch) = (self.file.take(), directory.clone());
             let (memory, record) = (std::mem::take(&mut self.memory), record.to_vec());
             (self.file, self.memory) =
-                run_with_timeout(&directory.path, OPERATION_TIMEOUT, move || {
+                directory.wait_budget.run_write(&directory.path, move || {
                     let mut file = file.map_or_else(|| create_file(&scratch), Ok)?;
                     file.write_all(&memory)?;
                     file.write_all(&record)?;
@@ -215,7 +217,8 @@ mod tests {
     fn creates_a_missing_directory() {
         let parent = tempfile::tempdir().unwrap();
         let path = parent.path().join("cache/scratch");
-        let mut spill = SpillBuffer::new(Some(ScratchDirectory { path, is_encrypted: false }));
+        let directory = ScratchDirectory { path, is_encrypted: false, wait_budget: Arc::default() };
+        let mut spill = SpillBuffer::new(Some(directory));
         spill.append_record(&vec![7; MEMORY_LIMIT + 1]).unwrap();
         assert_eq!(spill.get_file_length(), MEMORY_LIMIT as u64 + 1);
     }

@@ -1,9 +1,10 @@
 //! Builds a segment from the live rows of other segments.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use coldtier_index::build::SegmentBuilder;
-use coldtier_index::model::Schema;
+use coldtier_index::model::{IndexError, Schema};
 use coldtier_index::plan::try_join_all;
 use coldtier_index::segment::Segment;
 use coldtier_runtime::{BlockingClass, TaskClass, Ticket};
@@ -11,6 +12,7 @@ use coldtier_storage::RequestContext;
 use futures::future;
 
 use super::LocalBuildRunner;
+use super::output::MEMORY_OUTPUT_BYTES_MAX;
 use crate::Result;
 use crate::build::job::{BuildOccasion, BuildOptions, BuildOutput, OutputName};
 use crate::head::{HeadSegment, SegmentDescriptor};
@@ -23,6 +25,11 @@ const READ_TASK_COUNT_MAX: usize = 24;
 
 /// The read tasks may hold this fraction of the input, which clustering needs afterwards anyway.
 const READ_AHEAD_DIVISOR: usize = 6;
+
+/// Without scratch files, the decompressed rows may have this multiple of `memory_merge_bytes_max`,
+/// and at least the size of the most compressible merge that never spills.
+const STAGED_SIZE_FACTOR: u64 = 2;
+const STAGED_BYTES_MIN: u64 = 10 * MEMORY_OUTPUT_BYTES_MAX;
 
 impl LocalBuildRunner {
     pub(super) async fn build_merged_segment(
@@ -48,6 +55,14 @@ impl LocalBuildRunner {
 
         let executor = self.segment_reader.create_executor(&namespace, inputs, context, Some(pool));
         let batches = split_batches(inputs);
+        let is_limited = scratch_directory.is_none()
+            && self.config.scratch_directory.is_some()
+            && inputs.iter().map(HeadSegment::count_live_rows).sum::<u64>() > 1;
+        let staged_bytes_max = match is_limited {
+            true => (STAGED_SIZE_FACTOR * self.config.memory_merge_bytes_max).max(STAGED_BYTES_MIN),
+            false => u64::MAX,
+        };
+        let remaining_bytes = Arc::new(AtomicU64::new(staged_bytes_max));
         let task_count =
             (batches.len() / READ_AHEAD_DIVISOR).clamp(READ_TASK_COUNT_MIN, READ_TASK_COUNT_MAX);
         // The tasks take turns, so that they share any range that is not cached.
@@ -59,6 +74,7 @@ impl LocalBuildRunner {
                 schema.clone(),
                 create_builder(),
                 batches.collect(),
+                remaining_bytes.clone(),
             );
             let ticket = Ticket::get_current();
             self.runtime.spawn_scoped(TaskClass::Normal, async move {
@@ -139,15 +155,16 @@ fn split_batches(inputs: &[HeadSegment]) -> Vec<Batch> {
     batches
 }
 
-/// Adds the rows of `batches` to `builder`, one batch at a time.
+/// Adds the rows of `batches` to `builder`, one batch at a time. Fails above `remaining_bytes`.
 async fn stage_batches(
     mut executor: Executor,
     schema: Arc<Schema>,
     mut builder: SegmentBuilder,
     batches: Vec<Batch>,
+    remaining_bytes: Arc<AtomicU64>,
 ) -> Result<SegmentBuilder> {
     for batch in batches {
-        let schema = schema.clone();
+        let (schema, earlier_size) = (schema.clone(), builder.get_staged_size());
         let stage_rows = |reader| async move {
             let reads =
                 batch.rows.iter().map(|(segment, ordinals)| segment.read_rows(&reader, ordinals));
@@ -159,6 +176,12 @@ async fn stage_batches(
             Ok(builder)
         };
         builder = executor.run_plan(stage_rows).await?;
+        let size = builder.get_staged_size() - earlier_size;
+        if remaining_bytes.fetch_sub(size, Ordering::Relaxed) < size {
+            let message =
+                "the decompressed rows of a merge exceed its memory without scratch files";
+            return Err(IndexError::Io(message.into()).into());
+        }
     }
     Ok(builder)
 }

@@ -1,9 +1,10 @@
 //! Merges and index rebuilds end, whatever interrupts or delays them.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_engine::{Consistency, EngineConfig, HeadVersion};
+use coldtier_engine::{Consistency, EngineConfig, HeadVersion, Preparation};
 use coldtier_index::model::*;
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use futures::future::BoxFuture;
@@ -89,9 +90,7 @@ async fn rebuild_that_computes_for_long_commits() {
     assert!(is_index_ready(&node, "path").await);
 }
 
-/// A known issue: the fence of an orphan also makes the output of a running merge stale.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no merge has committed")]
 async fn merge_commits_although_each_sweep_finds_an_orphan() {
     let (node, _) = start_slow_owner(200).await;
     node.write_rows(create_upsert(0..300)).await.unwrap();
@@ -104,6 +103,24 @@ async fn merge_commits_although_each_sweep_finds_an_orphan() {
         sleep_seconds(100).await;
     }
     assert!(is_index_ready(&node, "path").await, "no merge has committed");
+    let has_orphan = |key: &String| key.ends_with(&format!("-{:032x}", 1));
+    assert!(!node.store.objects.list_keys().iter().any(has_orphan));
+}
+
+#[tokio::test(start_paused = true)]
+async fn serial_write_releases_its_reservation_while_it_waits_for_a_merge() {
+    let (node, _) = start_slow_owner(200).await;
+    let mut start = 0;
+    while node.write_rows(create_upsert(start..start + 300)).await.is_ok() {
+        start += 300;
+    }
+    let (reservation, options) = (Arc::new(()), node.create_options());
+    let (request, preparation) = (create_upsert(start..start + 300), Preparation::Serial);
+    let write =
+        node.engine.attempt_write(&node.name, request, &options, preparation, reservation.clone());
+    let mut write = pin!(write);
+    tokio::time::timeout(Duration::from_secs(2), &mut write).await.unwrap_err();
+    assert_eq!(Arc::strong_count(&reservation), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -273,7 +290,35 @@ async fn purge_of_many_segments_succeeds_without_scratch_files() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purge needs a scratch disk")]
 async fn purge_of_a_segment_above_eight_times_the_memory_limit_succeeds_without_scratch_files() {
     purge_without_scratch_files(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_continue_beyond_the_object_limit_without_scratch_files() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let config = EngineConfig { segment_count_max: 4, ..create_config() };
+    let node = start_with_merge_limit(&file, 12 << 20, config).await;
+    for index in 0..40 {
+        write_large_rows(&node, index * 20..index * 20 + 20).await;
+    }
+    node.assert_ids(0..800).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_without_scratch_files_limits_its_decompressed_rows() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let node = start_with_merge_limit(&file, 40 << 20, create_config()).await;
+    // These 120 MB are stored in 15 MB.
+    let text = Value::String("abcdefgh".repeat(15_000));
+    let mut write = create_upsert(0..1000);
+    write.upserts.iter_mut().for_each(|row| row.attributes.push(("log".into(), text.clone())));
+    let change = AttributeChange { filterable: Some(false), ..Default::default() };
+    write.schema.insert("log".into(), change);
+    node.write_rows(write).await.unwrap();
+    set_full_text(&node, "path", true).await;
+    sleep_seconds(60).await;
+    assert!(is_index_ready(&node, "path").await);
+    assert_eq!(node.get_metadata().await.segments.len(), 2);
+    node.assert_ids(0..1000).await;
 }
