@@ -119,6 +119,7 @@ impl Node {
             merge_count: 0.into(),
             upsert_job_count: 0.into(),
             accepted_jobs: Default::default(),
+            running_merges: Default::default(),
         });
         let engine = Engine::start(
             config.engine,
@@ -228,11 +229,13 @@ impl Node {
         &self.routing.cluster
     }
 
-    /// Waits until the nodes that [`Self::drain`] would hand slots to have cached their namespaces.
+    /// Waits until the nodes that [`Self::drain`] would hand slots to have cached their namespaces,
+    /// and then for the slow writes that they would have to restart.
     pub async fn preload_successors(&self) {
         let Routing { runtime, handover, scatter, .. } = &*self.routing;
-        let objects = scatter.hand_over_objects(runtime.now() + handover.timeout);
-        futures::join!(handover.preload_successors(), objects);
+        let deadline = runtime.now() + handover.timeout;
+        futures::join!(handover.preload_successors(), scatter.hand_over_objects(deadline));
+        let _ = runtime.run_until(deadline, handover.wait_for_slow_writes(|_| true)).await;
     }
 
     pub(crate) fn get_storage(&self) -> &Storage {

@@ -121,15 +121,19 @@ impl BucketMonitor {
         join_all((0..self.buckets.len()).map(|index| self.monitor_bucket(index))).await;
     }
 
-    /// The metrics do not tell the buckets apart, so any failed request starts a check of each.
+    /// Any failed request starts a check of each bucket, since a fault often affects several.
     async fn monitor_bucket(&self, bucket_index: usize) {
-        let mut totals = StorageMetrics::default();
+        let (mut totals, mut bucket_puts) =
+            (StorageMetrics::default(), OperationMetrics::default());
         loop {
             self.runtime.sleep(POLL_INTERVAL).await;
             let old_totals = replace(&mut totals, self.storage.get_metrics());
             let has_put_failed = has_new_failure(&old_totals.put, &totals.put);
             if bucket_index == self.map_bucket_index {
-                self.check_map_bucket(has_put_failed).await;
+                let old_puts =
+                    replace(&mut bucket_puts, self.storage.get_put_metrics(bucket_index));
+                self.check_map_bucket(has_put_failed, has_new_failure(&old_puts, &bucket_puts))
+                    .await;
             } else if (has_put_failed || has_new_failure(&old_totals.get, &totals.get))
                 && self.links.admit_attempts(TEST_ATTEMPT_COUNT as usize)
             {
@@ -140,8 +144,9 @@ impl BucketMonitor {
     }
 
     /// Runs one test if a write `has_failed`, if the latest test has, or on request. The test stores
-    /// this node's proof, so it fails exactly if rejoining would.
-    async fn check_map_bucket(&self, has_failed: bool) {
+    /// this node's proof, so it fails exactly if rejoining would. Only a write that `has_failed_here`
+    /// interrupts the bucket's successes, or the fault of another bucket would block evictions.
+    async fn check_map_bucket(&self, has_failed: bool, has_failed_here: bool) {
         let (bucket, now) = (&self.buckets[self.map_bucket_index], self.runtime.now());
         let has_fault = self.has_fault(self.map_bucket_index);
         let is_due = has_failed || has_fault || now < *self.tests_requested_until.lock();
@@ -151,7 +156,7 @@ impl BucketMonitor {
             (is_due && state.is_member() && now >= state.suspicion_resumes_at)
                 .then(|| state.identity.clone())
         };
-        if identity.is_none() || has_failed && !has_fault {
+        if identity.is_none() || has_failed_here && !has_fault {
             *bucket.lock() = BucketHealth::Untested;
         }
         let Some(identity) = identity else { return };

@@ -2,10 +2,11 @@
 //!
 //! Heartbeats stay on established connections, but forwarded requests need new ones. So a failed
 //! or late request starts a *check* of its peer. If that confirms the fault, this node closes its
-//! connections to the peer, and the rules for a broken link apply. A fault that all nodes share, as of
-//! name resolution, closes none: it would evict every node but one.
+//! connections to the peer, and the rules for a broken link apply. A failure of new connections that all
+//! nodes share, as of name resolution, closes none: it would evict every node but one.
 //!
-//! The test messages are large, so the check also covers a link that loses only large packets.
+//! The test messages are large, so the check also covers links that lose only large packets. No
+//! connection then carries a forwarded request, so that counts even if all links share it.
 
 use std::sync::Arc;
 
@@ -82,7 +83,7 @@ impl ConnectionChecker {
         for _ in 0..COMPARISON_COUNT {
             if can_connect().await
                 || !self.links.admit_check(COMPARISON_MESSAGE_COUNT)
-                || !self.is_fault_confined(map, member).await
+                || !self.is_link_fault(map, member).await
             {
                 return None;
             }
@@ -102,13 +103,16 @@ impl ConnectionChecker {
         Some(())
     }
 
-    /// Returns whether the failure of a test concerns only the link to `peer`. Two nodes have no other
-    /// link, but a shared failure of new connections would spare a large message on an established one.
-    async fn is_fault_confined(&self, map: &RoutingMap, peer: &Member) -> bool {
+    /// Returns whether the failure of a test concerns the link to `peer`, and is no shared failure of new
+    /// connections, which would spare a large message on an established one.
+    async fn is_link_fault(&self, map: &RoutingMap, peer: &Member) -> bool {
         let request =
             create_peer_request(CONTROL_PATH, &Message::Heartbeat).map(|body| pad_message(&body));
         self.test_other_connections(map, peer).await
-            || map.members.len() == 2 && !self.links.test_direct_link(map, peer, request).await
+            || !self.links.test_direct_link(map, peer, request).await
+                // Under congestion, a message of any size can be late.
+                && self.test_exchange(map, peer, &Message::Heartbeat).await
+                && !self.links.is_congested()
     }
 
     /// Returns whether this node can open a connection to a successor other than `peer`, or any

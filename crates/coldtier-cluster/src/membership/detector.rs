@@ -33,8 +33,9 @@ impl FailureDetector {
         let (mut observed_at, mut is_full_round) = (Instant::default(), false);
         let start_tick = || {
             let now = self.runtime.now();
-            self.view.write_state().record_tick(now);
             self.peer_table.record_tick(now);
+            let has_local_delay = self.peer_table.has_recent_delay(now);
+            self.view.write_state().record_tick(has_local_delay, now);
             // A node that lacks CPU time sends fewer heartbeats, which leaves it more for its lease.
             let tick_delay = self.peer_table.get_tick_delay(now);
             let is_due = tick_delay.is_zero()

@@ -11,6 +11,9 @@ use super::comparison::{
 use crate::map::Incarnation;
 use crate::timing::BACKLOG_DURATION;
 
+/// Pauses within this time of each other count as repeated.
+const REPEATED_PAUSE_PERIOD: Duration = BACKLOG_DURATION.saturating_mul(2);
+
 /// Samples and reports are kept for this long.
 const RETENTION: Duration = Duration::from_secs(2);
 
@@ -91,12 +94,20 @@ pub(crate) struct DelayRecorder {
     /// The rate of this node's link, and when that was last full.
     link_rate: Option<(f32, Instant)>,
     backlog_ends_at: Instant,
+    paused_at: Option<Instant>,
     /// The mean utilization, and the number of its samples.
     usual_utilization: (f32, f32),
     pub(crate) report: DelayReport,
 }
 
 impl DelayRecorder {
+    /// Records a pause of this node. One that follows another explains nothing: it is part of the slowness.
+    pub(crate) fn record_pause(&mut self, now: Instant) {
+        if self.paused_at.replace(now).is_none_or(|time| now - time >= REPEATED_PAUSE_PERIOD) {
+            self.record_backlog(now);
+        }
+    }
+
     /// Records a pause, whose backlog explains the next delays.
     pub(crate) fn record_backlog(&mut self, now: Instant) {
         self.backlog_ends_at = now + BACKLOG_DURATION;
@@ -253,6 +264,16 @@ mod tests {
         {
             let (peer_report, _) = create_report(peer_round_trips, None);
             assert_eq!(create_report([60; 4], Some(peer_report)).1, expected_cause);
+        }
+    }
+
+    #[test]
+    fn repeated_pauses_do_not_extend_the_backlog_period() {
+        let mut recorder = DelayRecorder::default();
+        for (pause_seconds, expected_seconds) in [(1, 11), (8, 11), (15, 11), (30, 11), (50, 60)] {
+            recorder.record_pause(Instant::from_origin(Duration::from_secs(pause_seconds)));
+            let expected = Instant::from_origin(Duration::from_secs(expected_seconds));
+            assert_eq!(recorder.backlog_ends_at, expected, "after the pause at {pause_seconds} s");
         }
     }
 

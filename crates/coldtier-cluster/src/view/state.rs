@@ -65,6 +65,8 @@ pub(crate) struct ViewState {
     pub(crate) requested_epoch: u64,
     /// When the last successful map read was sent; before the first one, when the node started.
     pub(crate) confirmed_at: Instant,
+    /// A tick has seen this value of `confirmed_at` first at this time.
+    seen_confirmation: (Instant, Instant),
     /// The failure of the latest map read.
     pub(crate) read_error: Option<String>,
     /// The stored map is absent or another cluster's, so the mirrors govern nothing.
@@ -115,6 +117,7 @@ impl ViewState {
             slot_pin: SlotPin::default(),
             requested_epoch: 0,
             confirmed_at: now,
+            seen_confirmation: (now, Instant::default()),
             read_error: None,
             is_map_replaced: false,
             process_start: None,
@@ -234,11 +237,12 @@ impl ViewState {
         mirrors.get_confirmation(bucket).unwrap_or_default().max(self.confirmed_at)
     }
 
-    /// Detects this node's own pauses and storage failures, which distort what it observes.
-    pub(crate) fn record_tick(&mut self, now: Instant) {
+    /// Detects this node's own pauses and storage failures, which distort what it observes. A store
+    /// that answers each poll late is no failure, unless the node `has_local_delay`, which may be the cause.
+    pub(crate) fn record_tick(&mut self, has_local_delay: bool, now: Instant) {
         let was_paused = self.pauses.record_tick(now);
         if was_paused {
-            self.delays.record_backlog(now);
+            self.delays.record_pause(now);
         }
         if self.read_error.is_some() && !self.leases.is_valid(now) && !was_paused {
             self.shared_fault_seen_at = Some(now);
@@ -246,7 +250,11 @@ impl ViewState {
         if now - self.confirmed_at > LEASE_DURATION / 2 && !was_paused {
             self.poll_missed_at = Some(now);
         }
-        if was_paused || now - self.confirmed_at >= LEASE_DURATION {
+        if self.seen_confirmation.0 != self.confirmed_at {
+            self.seen_confirmation = (self.confirmed_at, now);
+        }
+        let is_only_slow = !has_local_delay && now - self.seen_confirmation.1 < LEASE_DURATION / 2;
+        if was_paused || now - self.confirmed_at >= LEASE_DURATION && !is_only_slow {
             self.suspicion_resumes_at = now + LEASE_DURATION;
             self.takeover_seen_at = now;
         }
@@ -428,7 +436,7 @@ mod tests {
             assert!(state.admit_write(now).is_ok());
             now = now + PAUSE_THRESHOLD / 4;
             state.confirm_map(now);
-            state.record_tick(now);
+            state.record_tick(false, now);
         }
         assert_eq!(state.admit_write(now), Err(WriteRefusal::RecentlyPaused));
         state.pauses.record_request_tick(now);

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use coldtier_runtime::Instant;
 use coldtier_storage::keys::SLOT_COUNT;
 
-use crate::{OwnershipError, Result};
+use crate::{NamespaceName, OwnershipError, Result};
 
 /// This node's ownership terms. A `slot` is a result of [`crate::NamespaceName::compute_slot`].
 #[async_trait]
@@ -37,6 +37,11 @@ pub trait Ownership: Send + Sync {
         slot: u16,
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
+
+    /// Returns whether another node has run [`crate::Engine::recommit_head`] on `name` by `deadline`.
+    async fn request_recommit(&self, _name: &NamespaceName, _deadline: Instant) -> bool {
+        false
+    }
 }
 
 /// The right to commit under one ownership term. The ownership term is not released while a permit exists.

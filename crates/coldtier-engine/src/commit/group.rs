@@ -264,9 +264,16 @@ impl Committer {
                 upload.sequence = head.log.sequence;
                 next.record_upload = Some(upload);
             }
-            // Without the lease, a new owner may have cached the head from before the swap.
-            let create_error = |error| EngineError::UnknownOutcome(format!("lease lost: {error}"));
-            permit.wait_for_lease(deadline).await.map_err(create_error)?;
+            // Without the lease, a new owner may have cached the head from before the swap. A commit
+            // of that owner includes the swap, so the clients can be answered as if it carried them.
+            if let Err(error) = permit.wait_for_lease(deadline).await {
+                drop(permit);
+                let has_client = group[..outcomes.len()].iter().any(|p| p.options.is_some());
+                if !(has_client && self.ownership.request_recommit(&namespace.name, deadline).await)
+                {
+                    return Err(EngineError::UnknownOutcome(format!("lease lost: {error}")));
+                }
+            }
         } else if has_refusal
             && self.head_cache.read_head(namespace, context).await?.etag != base.etag
         {

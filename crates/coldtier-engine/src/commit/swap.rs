@@ -11,7 +11,7 @@ use crate::error::{CommitError, is_damaged_head};
 use crate::head::{Head, RUN_COUNT_MIN, StoredHead};
 use crate::namespace::{Namespace, SwapState};
 use crate::snapshot::swap::SwapResult;
-use crate::{EngineError, OwnershipError, Result};
+use crate::{EngineError, NamespaceName, OwnershipError, Result};
 
 const FENCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A damaged head usually stays so until a client deletes its namespace.
@@ -88,6 +88,12 @@ impl Committer {
             };
             self.runtime.sleep(self.runtime.add_jitter(delay)).await;
         }
+    }
+
+    /// Implements [`crate::Engine::recommit_head`].
+    pub(crate) async fn recommit_head(self: &Arc<Self>, name: &NamespaceName) -> bool {
+        let namespace = self.registry.open_namespace(name);
+        self.commit_mutation(&namespace, Arc::new(HeadRewrite), None).await.is_ok()
     }
 
     /// Completes when no swap of this node to `namespace` can still apply, or the namespace has moved.

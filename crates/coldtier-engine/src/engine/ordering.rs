@@ -21,6 +21,17 @@ impl Engine {
         self.write_order.register_write(name, arrival, framing)
     }
 
+    /// Returns the arrival of the oldest write in progress whose slot `is_selected`.
+    pub fn find_oldest_write(&self, is_selected: impl Fn(u16) -> bool) -> Option<Instant> {
+        self.write_order.find_oldest_write(is_selected)
+    }
+
+    /// Commits the head of the owned namespace `name` unchanged, and returns whether that has succeeded.
+    /// Reads and backups then include every earlier swap, also one of a former owner.
+    pub async fn recommit_head(&self, name: &NamespaceName) -> bool {
+        self.committer.recommit_head(name).await
+    }
+
     /// Returns the cached snapshot version of namespace `name`, or 0, if this node holds its lease.
     pub fn get_leased_version(&self, name: &NamespaceName) -> Option<u64> {
         self.write_order.get_leased_version(name)

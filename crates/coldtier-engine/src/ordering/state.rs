@@ -513,6 +513,16 @@ impl OrderState {
         earlier.filter(|write| write.stage < WriteStage::Resolved)
     }
 
+    /// Returns the arrival of the first unresolved write that does not wait for its client.
+    pub(super) fn find_oldest_write(&self) -> Option<Instant> {
+        let oldest = self.pending.iter().find(|(_, write)| {
+            matches!(write.stage, WriteStage::Preparing | WriteStage::Queued)
+                && write.framing != WriteFraming::Placeholder
+                && !matches!(write.confirmation, Confirmation::Overdue { .. })
+        });
+        oldest.map(|(key, _)| key.time)
+    }
+
     pub(super) fn has_earlier_write(&self, key: OrderKey) -> bool {
         self.list_unresolved_writes(key).next().is_some()
     }

@@ -1,5 +1,6 @@
 //! What a write waits for before it enters the commit queue.
 
+use std::sync::Weak;
 use std::time::Duration;
 
 use coldtier_runtime::Instant;
@@ -61,6 +62,14 @@ impl WritePosition {
 }
 
 impl WriteOrder {
+    /// Implements [`crate::Engine::find_oldest_write`].
+    pub(crate) fn find_oldest_write(&self, is_selected: impl Fn(u16) -> bool) -> Option<Instant> {
+        // Dropping an order locks the table.
+        let orders = Vec::from_iter(self.namespaces.lock().values().filter_map(Weak::upgrade));
+        let selected = orders.iter().filter(|order| is_selected(order.name.compute_slot()));
+        selected.filter_map(|order| order.locked.lock().state.find_oldest_write()).min()
+    }
+
     /// Like [`Self::wait_for_turn`], but fails instead of passing a write that is known to overlap.
     pub(crate) async fn wait_for_backlog(&self, options: &WriteOptions) -> Result<()> {
         let Some(position) = &options.position else { return Ok(()) };

@@ -2,6 +2,7 @@
 
 mod upserts;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,7 +13,9 @@ use coldtier_cluster::{Cluster, Incarnation, Member, RoutingMap};
 use coldtier_engine::{
     BuildClient, Builder, Engine, MergeJob, MergeOutput, NamespaceName, UpsertJob, UpsertOutput,
 };
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
+use parking_lot::Mutex;
 
 use self::upserts::AcceptedJobs;
 pub(crate) use self::upserts::UPSERTS_PATH;
@@ -23,6 +26,9 @@ use crate::rpc::{PeerClient, PeerMessage};
 const BUSY_CORE_SHARE: f64 = 0.7;
 
 const OFFER_TIMEOUT: Duration = Duration::from_millis(250);
+/// A merge is lost if this many consecutive checks do not find it running.
+const FAILED_CHECK_COUNT_MAX: usize = 5;
+const MERGE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const CANCELLATION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// After this, the output of an unreachable member is left to the sweep. No purge succeeds meanwhile.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(600);
@@ -36,6 +42,8 @@ pub(crate) struct Builders {
     pub(crate) merge_count: AtomicU64,
     pub(crate) upsert_job_count: AtomicU64,
     pub(crate) accepted_jobs: AcceptedJobs,
+    /// The nonces of their outputs.
+    pub(crate) running_merges: Mutex<BTreeSet<u128>>,
 }
 
 impl Builders {
@@ -51,6 +59,11 @@ impl Builders {
         job: MergeJob,
     ) -> Result<MergeOutput, String> {
         self.merge_count.fetch_add(1, Ordering::Relaxed);
+        let nonce = job.target.output_name.nonce;
+        self.running_merges.lock().insert(nonce);
+        scopeguard::defer!({
+            self.running_merges.lock().remove(&nonce);
+        });
         self.run_job(owner, job.target.name.compute_slot(), engine.run_merge_job(job)).await
     }
 
@@ -118,11 +131,30 @@ impl RemoteBuilder {
     async fn wait_for_departure(&self) {
         wait_for_map(&self.peers.cluster, |map| !map.has_member(self.member.incarnation)).await;
     }
+
+    /// Completes when the request or the reply of the merge with `nonce` is lost, as on a broken link.
+    /// The builder then stays a member, and answers through relays.
+    async fn wait_for_lost_merge(&self, nonce: u128) {
+        let PeerClient { runtime, cluster } = &self.peers;
+        let (message, mut failure_count) = (PeerMessage::CheckMerge { nonce }, 0);
+        while failure_count < FAILED_CHECK_COUNT_MAX {
+            runtime.sleep(MERGE_CHECK_INTERVAL).await;
+            if cluster.get_map().get_format_version() >= FormatVersion::V5.get_number() {
+                let deadline = runtime.now() + MERGE_CHECK_INTERVAL;
+                match self.peers.send_message(&self.member, &message, deadline).await {
+                    Some(true) => failure_count = 0,
+                    None if cluster.is_congested() => {}
+                    _ => failure_count += 1,
+                }
+            }
+        }
+    }
 }
 
 #[async_trait]
 impl Builder for RemoteBuilder {
     async fn run_merge(&self, job: MergeJob) -> Result<MergeOutput, String> {
+        let nonce = job.target.output_name.nonce;
         let message = PeerMessage::RunMerge {
             owner: self.peers.cluster.get_incarnation(),
             job: Box::new(job),
@@ -131,6 +163,7 @@ impl Builder for RemoteBuilder {
             biased;
             reply = self.peers.fetch_reply(&self.member, &message) => reply,
             () = self.wait_for_departure() => None,
+            () = self.wait_for_lost_merge(nonce) => None,
         };
         reply.unwrap_or_else(|| Err(format!("{} does not answer", self.member.address)))
     }

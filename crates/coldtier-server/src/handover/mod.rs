@@ -9,6 +9,7 @@
 mod exchange;
 mod inheritance;
 mod slot_loads;
+mod slow_writes;
 mod slowness;
 mod standby;
 
@@ -102,7 +103,7 @@ impl Handover {
             let mut loaded_names = BTreeSet::new();
             loop {
                 let epoch = self.cluster.get_map().get_epoch();
-                let mut namespaces = self.collect_namespaces(transfers).await;
+                let mut namespaces = self.collect_namespaces(transfers.clone()).await;
                 namespaces.retain(|namespace| loaded_names.insert(namespace.name.clone()));
                 // Many joiners would otherwise ask up to 128 owners each after every edit.
                 if namespaces.is_empty() {
@@ -114,6 +115,7 @@ impl Handover {
                 }
                 transfers = self.cluster.predict_join().await;
             }
+            let _ = self.runtime.run_until(deadline, self.wait_for_owners_writes(transfers)).await;
             self.cluster.join();
         }
     }

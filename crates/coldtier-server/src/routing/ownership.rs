@@ -22,6 +22,7 @@ use crate::rpc::{PEER_PATH, PeerClient, PeerMessage};
 use crate::scatter::Scatter;
 
 const OWNER_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const RECOMMIT_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub(crate) struct ClusterOwnership {
     pub(crate) runtime: Runtime,
@@ -97,6 +98,30 @@ impl Ownership for ClusterOwnership {
             Err(PermitError::NotOwner) => Err(OwnershipError::NotOwner),
             Err(error) => Err(OwnershipError::Unavailable(error.to_string())),
         }
+    }
+
+    async fn request_recommit(&self, name: &NamespaceName, deadline: Instant) -> bool {
+        let peers = PeerClient { runtime: self.runtime.clone(), cluster: self.cluster.clone() };
+        while self.runtime.now() < deadline {
+            let map_epoch = self.cluster.get_map().get_epoch();
+            // A commit on this node would wait for the caller's.
+            let owner = self.find_owner(name);
+            let Some(owner) =
+                owner.filter(|owner| owner.incarnation != self.cluster.get_incarnation())
+            else {
+                break;
+            };
+            let message = PeerMessage::RecommitHead { name: name.clone(), map_epoch };
+            if peers.send_message(&owner, &message, deadline).await == Some(true) {
+                return true;
+            }
+            // The namespace may have moved again.
+            let retry_at = deadline.min(self.runtime.now() + RECOMMIT_RETRY_DELAY);
+            if !self.cluster.refresh_map(map_epoch + 1, retry_at).await {
+                break;
+            }
+        }
+        false
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use coldtier_cluster::{PeerRequest, decode_message, encode_message};
+use coldtier_cluster::{LEASE_DURATION, PeerRequest, decode_message, encode_message};
 
 use super::Routing;
 use super::authentication::{create_rejection, receive_message, reject_or_relay_request};
@@ -49,10 +49,12 @@ async fn answer_message(
     request: Request<Bytes>,
 ) -> Result<Response, ApiError> {
     let message = decode_message(&request)?;
-    // The list is only a hint for the sender's cache, so it needs no proof of the sender's store.
+    // A joiner's requests only prepare its handover, so they need no proof of the sender's store.
     // Each joiner asks up to 128 members, whose reads of proofs would throttle the map's partition.
-    if !matches!(message, PeerMessage::ListNamespaces { .. })
-        && let Err(rejection) = routing.cluster.verify_sender(peer).await
+    if !matches!(
+        message,
+        PeerMessage::ListNamespaces { .. } | PeerMessage::WaitForSlowWrites { .. }
+    ) && let Err(rejection) = routing.cluster.verify_sender(peer).await
     {
         return Ok(create_rejection(rejection));
     }
@@ -132,6 +134,17 @@ async fn answer_message(
             encode_message(&builders.accept_upserts(engine, api_state, owner, core_share, *job))
         }
         PeerMessage::Metering(message) => Box::pin(routing.metering.answer_message(message)).await,
+        PeerMessage::RecommitHead { name, map_epoch } => {
+            routing.cluster.refresh_map(map_epoch, routing.runtime.now() + LEASE_DURATION).await;
+            encode_message(&Box::pin(routing.engine.recommit_head(&name)).await)
+        }
+        PeerMessage::WaitForSlowWrites { slot_indexes } => {
+            routing.handover.wait_for_slow_writes(|index| slot_indexes.contains(&index)).await;
+            encode_message(&())
+        }
+        PeerMessage::CheckMerge { nonce } => {
+            encode_message(&routing.builders.running_merges.lock().contains(&nonce))
+        }
         PeerMessage::GetLoad => encode_message(&routing.replicator.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.replicator.start_follower(name)),
         PeerMessage::CheckHead(check) => {

@@ -82,6 +82,13 @@ pub(crate) enum PeerMessage {
     Session(SessionMessage),
     /// Concerns usage or a rate limit. Since format version 4.
     Metering(MeteringMessage),
+    /// Asks the owner to commit the head, which includes a late swap of the sender. The reply is `true`
+    /// if it has. Since protocol version 5, like the next two.
+    RecommitHead { name: NamespaceName, map_epoch: u64 },
+    /// Announces that slots are about to move. The reply is `()`, and is sent when none has a slow write.
+    WaitForSlowWrites { slot_indexes: BTreeSet<usize> },
+    /// Asks whether the receiver is running the merge whose output has `nonce`. The reply is a `bool`.
+    CheckMerge { nonce: u128 },
 }
 
 /// A replica's request for the current head.

@@ -16,7 +16,7 @@ use super::transfer::{Progress, Transfer, wait_for_expiry};
 use super::window::{Lane, Window};
 use super::{BucketClient, Outcome, PACING_DURATION, Permit, Scheduler, policy};
 use crate::backend::{BodySink, Operation, Request};
-use crate::{BackendError, RequestClass, RequestContext};
+use crate::{BackendError, OperationMetrics, RequestClass, RequestContext, StorageMetrics};
 
 /// A second hedge covers a stall of the first, at twice the delay.
 const HEDGE_COUNT_MAX: u32 = 2;
@@ -177,7 +177,7 @@ impl<'a> Call<'a> {
             outcome = self.send_with_retries() => outcome,
             error = self.bucket.outage_detector.wait_for_outage(self.key) => {
                 // Its attempts may not have timed out yet, and the health checks follow this count.
-                self.scheduler.metrics.lock().select_operation(&self.operation).failure_count += 1;
+                self.update_totals(&mut self.scheduler.metrics.lock(), |totals| totals.failure_count += 1);
                 Err(error)
             }
         }
@@ -411,7 +411,7 @@ impl<'a> Call<'a> {
         self.context.counters.record_request();
         self.bucket.outage_detector.record_request();
         let mut metrics = self.scheduler.metrics.lock();
-        metrics.select_operation(&self.operation).request_count += 1;
+        self.update_totals(&mut metrics, |totals| totals.request_count += 1);
         metrics.classes[self.context.class as usize].request_count += 1;
         metrics.in_flight_request_count += 1;
         InFlightGuard(self.scheduler)
@@ -452,9 +452,22 @@ impl<'a> Call<'a> {
         self.scheduler.congestion.record_read_bytes(self.context.class, read_bytes, now);
         let mut metrics = self.scheduler.metrics.lock();
         metrics.classes[class].byte_count += byte_count;
-        let totals = metrics.select_operation(&self.operation);
-        totals.byte_count += byte_count;
-        totals.throttle_count += u64::from(is_throttled);
-        totals.failure_count += u64::from(is_failure);
+        self.update_totals(&mut metrics, |totals| {
+            totals.byte_count += byte_count;
+            totals.throttle_count += u64::from(is_throttled);
+            totals.failure_count += u64::from(is_failure);
+        });
+    }
+
+    /// Applies `update` to the operation's totals in `metrics`, and for a write to those of its bucket.
+    fn update_totals(&self, metrics: &mut StorageMetrics, update: impl Fn(&mut OperationMetrics)) {
+        update(metrics.select_operation(&self.operation));
+        use Operation::{CompleteUpload, CreateUpload, Put, UploadPart};
+        if matches!(
+            self.operation,
+            Put { .. } | CreateUpload | UploadPart { .. } | CompleteUpload { .. }
+        ) {
+            update(&mut self.bucket.put_metrics.lock());
+        }
     }
 }

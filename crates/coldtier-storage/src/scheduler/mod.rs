@@ -67,7 +67,9 @@ use self::semaphore::FairSemaphore;
 pub(crate) use self::semaphore::Permit;
 use self::window::Window;
 use crate::backend::{BodySink, Operation, Response};
-use crate::{Backend, BackendError, RequestClass, RequestContext, StorageMetrics};
+use crate::{
+    Backend, BackendError, OperationMetrics, RequestClass, RequestContext, StorageMetrics,
+};
 
 /// The GETs that a queued query has left: half of those of a cold query under throttling.
 const READS_PER_QUERY: u64 = 4;
@@ -123,6 +125,8 @@ struct BucketClient {
     latency: Mutex<LatencyBaseline>,
     contention: Mutex<ContentionDetector>,
     outage_detector: Arc<OutageDetector>,
+    /// The bucket's part of [`StorageMetrics::put`].
+    put_metrics: Mutex<OperationMetrics>,
     /// These two are shared by all buckets.
     bandwidth: Arc<BandwidthEstimator>,
     congestion: Arc<CongestionController>,
@@ -139,6 +143,7 @@ impl Scheduler {
             writes: RequestLimiter::new(&config, 1, runtime.clone()),
             latency: Mutex::default(),
             contention: Mutex::default(),
+            put_metrics: Mutex::default(),
             congestion: congestion.clone(),
             outage_detector: OutageDetector::new(backend.clone(), runtime.clone()),
             bandwidth: bandwidth.clone(),
@@ -343,6 +348,10 @@ impl Scheduler {
         let reservation =
             self.bulk_controller.lock().try_reserve_bytes(bucket_index, max_length, now);
         reservation.inspect(|&(length, _)| self.record_bulk_read(length))
+    }
+
+    pub(crate) fn get_put_metrics(&self, bucket_index: usize) -> OperationMetrics {
+        *self.buckets[bucket_index].put_metrics.lock()
     }
 
     pub(crate) fn get_metrics(&self) -> StorageMetrics {

@@ -282,6 +282,11 @@ impl Storage {
         self.scheduler.probe_until_outage(&key).await;
     }
 
+    /// Returns one bucket's part of [`StorageMetrics::put`].
+    pub fn get_put_metrics(&self, bucket_index: usize) -> crate::OperationMetrics {
+        self.scheduler.get_put_metrics(bucket_index)
+    }
+
     /// Returns a snapshot of the counters.
     pub fn get_metrics(&self) -> StorageMetrics {
         self.scheduler.get_metrics()

@@ -412,9 +412,7 @@ async fn write_waits_for_a_queued_copy_and_for_a_slow_branch() {
     }
 }
 
-/// A known issue: the lease of an ownership term ends within 2 s of a handover.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deploy failed the write: \"unknown_outcome\"")]
 async fn deploy_does_not_fail_a_write_with_a_slow_swap() {
     let cluster = TestCluster::start(2).await;
     let clients =
@@ -431,4 +429,30 @@ async fn deploy_does_not_fail_a_write_with_a_slow_swap() {
     }
     let (results, _) = join(send_writes(), cluster.get_node(1).drain()).await;
     results.into_iter().for_each(|result| result.expect("the deploy failed the write"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn swap_that_outlasts_its_term_is_acknowledged_once_the_next_owner_has_it() {
+    for can_successor_commit in [true, false] {
+        let cluster = TestCluster::start(2).await;
+        let client = cluster.create_client(0, &cluster.find_namespace(1));
+        client.write_value(1).await.unwrap();
+        let fault = StorageFault::DelayHeadResponse(Duration::from_millis(2800));
+        cluster.set_storage_fault(1..2, Some(fault));
+        let drain = async {
+            let moved = cluster.get_cluster(0).wait_for_newer_map(cluster.read_map().get_epoch());
+            let refuse_writes = async {
+                moved.await;
+                let fault = (!can_successor_commit).then_some(StorageFault::RefuseWrites);
+                cluster.set_storage_fault(0..1, fault);
+            };
+            join(cluster.get_node(1).drain(), refuse_writes).await
+        };
+        let (result, _) = join(client.write_value(2), drain).await;
+        let expected = if can_successor_commit { Ok(()) } else { Err("unknown_outcome".into()) };
+        assert_eq!(result, expected);
+        if can_successor_commit {
+            assert_eq!(client.read_value_at_level("eventual").await, Ok(2));
+        }
+    }
 }

@@ -306,11 +306,23 @@ async fn evicted_node_with_an_expiring_lease_joins_an_empty_map() {
     assert_eq!(list_successors_on_a_slow_store(true).await, [0]);
 }
 
-/// A known issue: each expiry of the lease restarts the delay of the takeover.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the takeover has not completed")]
 async fn node_with_an_expiring_lease_replaces_dead_members() {
     assert_eq!(list_successors_on_a_slow_store(false).await, [0], "the takeover has not completed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_dead_members_are_replaced_while_all_leases_expire_between_polls() {
+    for (delay_ms, live_count) in [(1600, 2), (1600, 1), (1800, 2), (1800, 1)] {
+        let mut cluster = start_cluster(&[]).await;
+        let fault = StorageFault::Delay(Duration::from_millis(delay_ms));
+        cluster.set_storage_fault(0..NODE_COUNT, Some(fault));
+        cluster.assert_stable(Duration::from_secs(30)).await;
+        (live_count..NODE_COUNT).for_each(|index| cluster.kill_node(index));
+        cluster.run_for(Duration::from_secs(30)).await;
+        assert_eq!(cluster.list_members(), Vec::from_iter(0..live_count), "{delay_ms} ms");
+        cluster.assert_stable(Duration::from_secs(30)).await;
+    }
 }
 
 /// Returns the failure count of sequential cold reads, if the bucket without the map is slow.

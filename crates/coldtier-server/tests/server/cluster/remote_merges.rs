@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use axum::body::Body;
+use axum::middleware::{Next, from_fn};
 use bytes::Bytes;
 use futures::future::join_all;
 use http::{Request, StatusCode};
@@ -113,4 +115,35 @@ async fn no_output_of_a_running_job_survives_a_purge() {
     assert_eq!(count_segment_objects(&cluster, &name), 0);
     sleep(Duration::from_secs(30)).await;
     assert_eq!(count_segment_objects(&cluster, &name), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_is_repeated_soon_after_its_reply_is_lost() {
+    let (cluster, name, client) = start_cluster().await;
+    // Only the replies to merges take as long.
+    let lose_slow_response = async |request: Request<Body>, next: Next| {
+        let (received_at, response) = (Instant::now(), next.run(request).await);
+        if received_at.elapsed() > Duration::from_secs(5) {
+            std::future::pending::<()>().await;
+        }
+        response
+    };
+    for (router, _) in cluster.environment.listeners.lock().values_mut() {
+        *router = router.clone().layer(from_fn(lose_slow_response));
+    }
+    start_stalled_merge(&cluster, &client).await;
+    sleep(Duration::from_secs(40)).await;
+    assert_eq!(count_segment_objects(&cluster, &name), 1);
+    assert_eq!(count_rows(&client).await, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_merge_is_not_repeated() {
+    let (cluster, name, client) = start_cluster().await;
+    start_stalled_merge(&cluster, &client).await;
+    sleep(Duration::from_secs(12)).await;
+    assert_eq!(count_segment_objects(&cluster, &name), 2);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(count_segment_objects(&cluster, &name), 1);
+    assert_eq!(list_job_counts(&cluster, 0..NODE_COUNT).await.iter().sum::<u64>(), 1);
 }

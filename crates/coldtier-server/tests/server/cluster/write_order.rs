@@ -546,7 +546,51 @@ async fn deploy_does_not_fail_a_write_that_needs_most_of_its_time() {
     }
 }
 
-/// A known issue: the next owner restarts the write with its full time.
+#[tokio::test(start_paused = true)]
+async fn drain_and_join_wait_for_a_slow_write() {
+    for is_join in [false, true] {
+        let (mut cluster, _) = start_cluster().await;
+        let mut names = (0..).map(|index| format!("repository-{index}"));
+        let name = names.find(|name| is_owner(&cluster, 2, name)).unwrap();
+        let (owner_index, next_index) = match is_join {
+            false => (2, 0..2),
+            true => {
+                cluster.get_node(2).drain().await;
+                cluster.get_node(2).leave().await;
+                cluster.kill_node(2);
+                ((0..2).find(|&index| is_owner(&cluster, index, &name)).unwrap(), 2..3)
+            }
+        };
+        let started_at = Instant::now();
+        let delay_uploads = |seconds| {
+            Some(StorageFault::DelayUploadsUntil(started_at + Duration::from_secs(seconds)))
+        };
+        cluster.set_storage_fault(owner_index..owner_index + 1, delay_uploads(6));
+        let text = Alphanumeric.sample_string(&mut StdRng::seed_from_u64(0), 40_000);
+        let schema = json!({"text": {"type": "string", "filterable": false}});
+        let body = json!({"upsert_rows": [{"id": 1, "text": text}], "schema": schema});
+        let write = start_write(&cluster.create_client(0, &name), body);
+        sleep(Duration::from_secs(3)).await;
+        if is_join {
+            cluster.start_nodes(2..3);
+        }
+        cluster.set_storage_fault(next_index, delay_uploads(12));
+        if !is_join {
+            cluster.get_node(2).preload_successors().await;
+            cluster.get_node(2).drain().await;
+        }
+        write.await.unwrap().unwrap();
+        assert!(started_at.elapsed() < Duration::from_secs(10), "is_join: {is_join}");
+        cluster.wait_until(|| is_owner(&cluster, 2, &name) == is_join).await;
+    }
+}
+
+fn is_owner(cluster: &TestCluster, index: usize, name: &str) -> bool {
+    let slot = cluster.read_map().get_slot(coldtier_storage::keys::compute_slot(name));
+    slot.owner == Some(cluster.get_cluster(index).get_incarnation())
+}
+
+/// A known issue: if a move cannot wait for a write, the next owner restarts it with its full time.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the write outlasted its deadline")]
 async fn write_is_answered_by_its_deadline_despite_a_deploy() {

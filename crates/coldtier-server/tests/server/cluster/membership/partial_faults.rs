@@ -459,14 +459,36 @@ async fn node_that_cannot_store_the_map_does_not_displace_one_with_another_fault
     }
 }
 
-/// A known issue: each failed PUT of the coordinator, in any bucket, makes the fault look shared.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the node that cannot write is still a member")]
 async fn node_that_cannot_write_is_evicted_during_a_shared_fault_of_another_bucket() {
     let cluster = start_with_bucket_fault(3, 3, StorageFault::RefuseOtherBucket).await;
     cluster.set_storage_fault(0..1, Some(StorageFault::RefuseWrites));
     tokio::join!(write_all_namespaces(&cluster, 1), cluster.run_for(OBSERVATION_PERIOD));
     assert_eq!(cluster.list_members(), [1, 2], "the node that cannot write is still a member");
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_resume_if_two_nodes_cannot_write_to_different_buckets() {
+    use StorageFault::{HangOtherBucket, RefuseMapBucket, RefuseOtherBucket};
+    for (node_count, other_fault) in
+        [(3, RefuseOtherBucket), (3, HangOtherBucket), (4, RefuseOtherBucket)]
+    {
+        for (map_index, other_index) in [(0, 1), (1, 0)] {
+            let cluster = start_with_bucket_fault(node_count, 0, other_fault).await;
+            cluster.set_storage_fault(map_index..map_index + 1, Some(RefuseMapBucket));
+            cluster.set_storage_fault(other_index..other_index + 1, Some(other_fault));
+            let write = async {
+                while !write_all_namespaces(&cluster, 2).await {
+                    sleep(Duration::from_millis(500)).await;
+                }
+            };
+            let case = format!("{node_count} nodes, {other_fault:?} on node {other_index}");
+            timeout(Duration::from_secs(45), write).await.expect(&case);
+            assert_eq!(cluster.list_members(), Vec::from_iter(2..node_count), "{case}");
+            cluster.set_storage_fault(0..2, None);
+            cluster.wait_until_converged().await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -591,9 +613,32 @@ async fn writes_resume_if_the_link_of_two_nodes_loses_large_packets() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a large write through a member fails")]
 async fn writes_resume_if_all_links_of_three_nodes_lose_large_packets() {
     assert_writes_resume_without_large_packets(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_resume_if_all_links_of_many_nodes_lose_large_packets() {
+    for node_count in [4, 5] {
+        assert_writes_resume_without_large_packets(node_count).await;
+    }
+}
+
+/// The members that a takeover keeps are found to be cut off in further rounds.
+#[tokio::test(start_paused = true)]
+async fn one_of_twelve_nodes_remains_if_all_links_lose_large_packets() {
+    let cluster = TestCluster::start(12).await;
+    for (source, target) in (0..12).flat_map(|a| (0..12).map(move |b| (a, b))) {
+        let link = (format_address(source), format_address(target));
+        cluster.environment.narrow_links.lock().extend((source != target).then_some(link));
+    }
+    let namespace = cluster.find_namespace(0);
+    assert!(cluster.create_client(1, &namespace).send_write(create_large_write()).await.is_err());
+    cluster.run_for(Duration::from_secs(60)).await;
+    let [member] = cluster.list_members()[..] else { panic!("{:?}", cluster.list_members()) };
+    cluster.create_client(member, &namespace).send_write(create_large_write()).await.unwrap();
+    cluster.environment.narrow_links.lock().clear();
+    cluster.wait_until_converged().await;
 }
 
 /// Leaves only the links between consecutive nodes of `order`, and waits for the routes to follow.
