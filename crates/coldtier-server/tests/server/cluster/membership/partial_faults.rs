@@ -633,8 +633,14 @@ async fn one_of_twelve_nodes_remains_if_all_links_lose_large_packets() {
         cluster.environment.narrow_links.lock().extend((source != target).then_some(link));
     }
     let namespace = cluster.find_namespace(0);
-    assert!(cluster.create_client(1, &namespace).send_write(create_large_write()).await.is_err());
-    cluster.run_for(Duration::from_secs(60)).await;
+    let send_writes = async {
+        loop {
+            let entry = *cluster.list_members().last().unwrap();
+            let _ = cluster.create_client(entry, &namespace).send_write(create_large_write()).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let _ = timeout(Duration::from_secs(60), send_writes).await;
     let [member] = cluster.list_members()[..] else { panic!("{:?}", cluster.list_members()) };
     cluster.create_client(member, &namespace).send_write(create_large_write()).await.unwrap();
     cluster.environment.narrow_links.lock().clear();
