@@ -82,6 +82,17 @@ impl Idempotency {
     }
 }
 
+/// What an applied write without an `Idempotency-Key` leaves in the request history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fingerprints {
+    /// Any write with the same body may be another attempt of its call.
+    Body,
+    /// Every confirmed attempt of its call has the same commit id.
+    CommitId,
+    /// The same holds for its earlier attempts, but the client may send the body again.
+    CommitIdAndBody,
+}
+
 /// One attempt of a client's call. Other calls may have the same body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestAttempt {
@@ -93,6 +104,7 @@ pub struct RequestAttempt {
     pub(crate) operation_started_at: Option<Instant>,
     /// The time for which a poll may repeat the attempt under its commit id.
     pub(crate) poll_window: Duration,
+    pub(crate) fingerprints: Fingerprints,
 }
 
 impl RequestAttempt {
@@ -105,12 +117,18 @@ impl RequestAttempt {
             body_size: request_body.len(),
             operation_started_at: None,
             poll_window: Duration::ZERO,
+            fingerprints: Fingerprints::Body,
         }
     }
 
     /// With a time, states that the client confirms the attempt, and confirmed none before then.
     pub fn with_confirmation(self, operation_started_at: Option<Instant>) -> Self {
         Self { operation_started_at, ..self }
+    }
+
+    /// Selects the `fingerprints` of a confirmed attempt. All attempts of its operation need the same.
+    pub fn with_fingerprints(self, fingerprints: Fingerprints) -> Self {
+        Self { fingerprints, ..self }
     }
 
     /// Asks that the receipt of a confirmed attempt lasts for `poll_window`.

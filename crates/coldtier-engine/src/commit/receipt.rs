@@ -1,8 +1,9 @@
 //! Recognizes a repeated write by its `Idempotency-Key` or commit id, and an attempt that may repeat
 //! another one of its call by its fingerprint.
 //!
-//! A fingerprint never acknowledges a write, since two calls may have one body. It only makes an
-//! attempt *ambiguous*, and such an attempt commits only if it changes nothing.
+//! A fingerprint stems from a key, a body or an operation's id. It never acknowledges a write, since
+//! two calls may have the same. It only makes an attempt *ambiguous*, and such an attempt commits only
+//! if it changes nothing.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,8 +15,8 @@ use super::{CommitScope, Committer, Mutation};
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Head, Log, Receipt, RequestHistory, SUPERSESSION_STEP};
 use crate::{
-    EngineError, Idempotency, RequestAttempt, RestorePointReason, Result, RowCounts, WriteOptions,
-    WriteOutcome,
+    EngineError, Fingerprints, Idempotency, RequestAttempt, RestorePointReason, Result, RowCounts,
+    WriteOptions, WriteOutcome,
 };
 
 /// A commit id recurs within its write's deadline. A later attempt has only its fingerprint.
@@ -49,6 +50,13 @@ fn identify_write(options: &WriteOptions) -> Idempotency {
 
 fn identify_call(options: &WriteOptions, attempt: RequestAttempt) -> u64 {
     options.idempotency.map_or(attempt.request_hash, |key| key.key_hash as u64)
+}
+
+fn select_fingerprints(options: &WriteOptions, attempt: RequestAttempt) -> Fingerprints {
+    match (options.idempotency, attempt.operation_started_at) {
+        (None, Some(_)) => attempt.fingerprints,
+        _ => Fingerprints::Body,
+    }
 }
 
 impl ReceiptTime {
@@ -134,18 +142,22 @@ pub(super) fn is_ambiguous_attempt(log: &Log, options: &WriteOptions, time: Rece
         return true;
     }
     let window_start_ms = time.logical_ms - IDEMPOTENCY_WINDOW_MS;
+    let has_unconfirmed_call = calls.unconfirmed_until_ms > Some(window_start_ms);
     let (history, since_ms) = match (attempt.retry_count, attempt.operation_started_at) {
         (None, _) | (Some(0), Some(_)) => return false,
         // A proxy may deliver a first attempt after its retry, unless the client confirms it.
         (Some(0), None) => (&calls.retries, window_start_ms),
         // The client has confirmed no attempt before this operation.
-        (_, Some(started_at)) if calls.unconfirmed_until_ms <= Some(window_start_ms) => {
+        (_, Some(started_at)) if !has_unconfirmed_call => {
             (requests, time.convert_instant(started_at))
         }
         _ => (requests, window_start_ms),
     };
-    history.contains_request(call_hash)
-        || (options.idempotency.is_none() && !history.is_complete_since(since_ms))
+    let has_id = select_fingerprints(options, attempt) != Fingerprints::Body;
+    // Before an upgrade, an earlier request of the call may have applied without a confirmation.
+    let has_fingerprint = (has_id && history.contains_request(options.commit_id as u64))
+        || ((!has_id || has_unconfirmed_call) && history.contains_request(call_hash));
+    has_fingerprint || (options.idempotency.is_none() && !history.is_complete_since(since_ms))
 }
 
 impl Committer {
@@ -208,7 +220,14 @@ impl Committer {
     ) {
         if let Some(attempt) = options.attempt {
             let (call_hash, calls) = (identify_call(options, attempt), &mut log.extension.calls);
-            log.request_history.get_or_insert_default().add_request(call_hash, time.logical_ms);
+            let requests = log.request_history.get_or_insert_default();
+            let fingerprints = select_fingerprints(options, attempt);
+            if fingerprints != Fingerprints::CommitId {
+                requests.add_request(call_hash, time.logical_ms);
+            }
+            if fingerprints != Fingerprints::Body {
+                requests.add_request(options.commit_id as u64, time.logical_ms);
+            }
             if attempt.retry_count > Some(0) {
                 calls.retries.add_request(call_hash, time.logical_ms);
                 if attempt.operation_started_at.is_some() {

@@ -101,12 +101,19 @@ pub(crate) struct ApiError {
     message: String,
     /// The key of the storage request that failed with [`StorageError::Unavailable`].
     unavailable_key: Option<Box<str>>,
+    /// Replaces the usual `Retry-After`.
+    retry_delay_seconds: Option<u16>,
 }
 
 impl ApiError {
     /// Creates an error. `message` must not name another tenant's namespace.
     pub(crate) fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), unavailable_key: None }
+        Self { kind, message: message.into(), unavailable_key: None, retry_delay_seconds: None }
+    }
+
+    /// Asks for a retry after `seconds`.
+    pub(crate) fn with_retry_delay(self, seconds: u16) -> Self {
+        Self { retry_delay_seconds: Some(seconds), ..self }
     }
 
     /// Restores the error of a read that another node has answered with `status`.
@@ -231,7 +238,7 @@ impl From<EngineError> for ApiError {
             }
             _ => None,
         };
-        Self { kind, message: error.to_string(), unavailable_key }
+        Self { unavailable_key, ..Self::new(kind, error.to_string()) }
     }
 }
 
@@ -271,7 +278,8 @@ impl IntoResponse for ApiError {
             StatusCode::CONFLICT
             | StatusCode::TOO_MANY_REQUESTS
             | StatusCode::SERVICE_UNAVAILABLE => {
-                headers.insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS.into());
+                let seconds = self.retry_delay_seconds.unwrap_or(RETRY_AFTER_SECONDS);
+                headers.insert(header::RETRY_AFTER, seconds.into());
             }
             StatusCode::UNAUTHORIZED => {
                 headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -13,6 +13,7 @@ mod error;
 mod handlers;
 mod metrics;
 mod openapi;
+mod poll_grant;
 mod request_layer;
 mod retry;
 mod route;
@@ -26,10 +27,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use coldtier_cluster::ReadinessError;
 use coldtier_engine::{Engine, NamespaceName};
 use coldtier_index::format::FormatVersion;
-use coldtier_runtime::{Admission, Runtime};
+use coldtier_runtime::{Admission, Instant, Runtime};
 use coldtier_storage::{BlockCache, Storage};
 use futures::future::BoxFuture;
-use http::{HeaderMap, HeaderName, header};
+use http::request::Parts;
+use http::{HeaderName, header};
 
 use crate::metering::Metering;
 use crate::replication::PinningStatus;
@@ -37,15 +39,18 @@ pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
 pub(crate) use body::{
-    SMALL_BODY_BYTES, get_current_request_kind, is_clone_request, reserve_peer_response,
+    CONTENDED_TIMEOUT, SMALL_BODY_BYTES, UnpolledBody, get_current_request_kind, is_clone_request,
+    reserve_peer_response,
 };
 pub(crate) use delegated_body::{AcceptedBody, BodyReservation};
 pub(crate) use error::{ApiError, ErrorKind, forbid_retry, is_retry_forbidden};
 pub(crate) use handlers::handle_request;
 pub(crate) use metrics::Metric;
 pub use openapi::build_openapi_document;
-pub(crate) use request_layer::{BodyBudget, Forwarded, process_request};
-pub(crate) use retry::{WriteAttempt, estimate_operation_start, parse_retry_count};
+pub(crate) use request_layer::{BodyBudget, Forwarded, WrappedStatus, process_request};
+pub(crate) use retry::{
+    WriteAttempt, estimate_operation_start, has_preference, parse_retry_count, select_fingerprints,
+};
 pub(crate) use route::{NamespaceOperation, Route, SESSION_PATH_SEGMENT};
 pub(crate) use union::{
     NAMESPACE_FIELD, Overlay, UnionOutcome, UnionQuery, UnionService, UnionTarget,
@@ -60,15 +65,23 @@ pub(crate) const RETRY_COUNT_HEADER: HeaderName =
 /// The milliseconds for which the nodes have held a write that its client confirms by a poll.
 pub(crate) const OPERATION_AGE_HEADER: HeaderName =
     HeaderName::from_static("coldtier-operation-age-ms");
+/// What recognizes the attempts of such a write, unless that is its body.
+pub(crate) const FINGERPRINTS_HEADER: HeaderName = HeaderName::from_static("coldtier-fingerprints");
+pub(crate) const SDK_LANGUAGE_HEADER: HeaderName = HeaderName::from_static("x-stainless-lang");
+/// The snapshot version of a response whose body has no field for it.
+pub(crate) const SNAPSHOT_VERSION_HEADER: HeaderName =
+    HeaderName::from_static("x-snapshot-version");
+pub(crate) const ASYNC_PREFERENCE: &str = "respond-async";
 
 /// The client's headers that a forwarded request must keep.
-pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 7] = [
+pub(crate) const FORWARDED_REQUEST_HEADERS: [HeaderName; 8] = [
     header::AUTHORIZATION,
     header::ACCEPT_ENCODING,
     header::CONTENT_ENCODING,
     IDEMPOTENCY_KEY_HEADER,
     RETRY_COUNT_HEADER,
     OPERATION_AGE_HEADER,
+    FINGERPRINTS_HEADER,
     REQUEST_ID_HEADER,
 ];
 
@@ -149,9 +162,22 @@ impl ApiState {
         self.0.unions.get_or_init(|| unions);
     }
 
-    /// Returns whether `headers` have a valid API key, or the node requires none.
-    pub(crate) fn has_api_key(&self, headers: &HeaderMap) -> bool {
-        self.0.authenticate_request(headers).is_ok()
+    /// Returns whether `request` has a valid API key or poll token, or the node requires none.
+    pub(crate) fn has_api_key(&self, request: &Parts) -> bool {
+        let find_poll_grant = |route| self.0.find_poll_grant(&route, request);
+        self.0.authenticate_request(&request.headers).is_ok()
+            || (Route::parse(&request.method, request.uri.path()).and_then(find_poll_grant))
+                .is_ok_and(|grant| grant.is_some())
+    }
+
+    /// Records that a write of `api_key` holds `body` until a poll, which may come from `expected_at` on.
+    pub(crate) fn add_unpolled_body(
+        &self,
+        api_key: u64,
+        body: &[u8],
+        expected_at: Instant,
+    ) -> UnpolledBody {
+        self.0.bodies.unpolled.add_body(api_key, body, expected_at)
     }
 }
 

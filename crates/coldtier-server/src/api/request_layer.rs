@@ -18,7 +18,10 @@ use super::body::{BufferedBody, is_large_body};
 use super::error::{ApiError, ErrorKind, Result, forbid_retry};
 use super::token::check_token_route;
 use super::usage::RequestSample;
-use super::{Api, ApiState, BodyReservation, NamespaceOperation, REQUEST_ID_HEADER, Route};
+use super::{
+    Api, ApiState, BodyReservation, NamespaceOperation, REQUEST_ID_HEADER, Route,
+    SDK_LANGUAGE_HEADER,
+};
 
 const REQUEST_ID_BYTES_MAX: usize = 64;
 
@@ -35,6 +38,10 @@ pub(crate) struct Forwarded {
 /// The request extension with the budget that holds the body of a write.
 #[derive(Clone)]
 pub(crate) struct BodyBudget(pub(crate) Arc<FairQueue>);
+
+/// The response extension with the status of an error that the body of a 200 describes.
+#[derive(Clone, Copy)]
+pub(crate) struct WrappedStatus(pub(crate) StatusCode);
 
 /// Assigns the request id, checks the API key, issues the ticket, buffers the body and records
 /// metrics. `next` gets the body, and the [`Route`] and the ticket as extensions.
@@ -59,6 +66,9 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     };
     let is_client_read = is_read && !is_forwarded && tenant.is_some();
     let tenant = tenant.unwrap_or(0);
+    let is_sdk_write = !is_read && request.headers().contains_key(SDK_LANGUAGE_HEADER);
+    let polled_name =
+        route.as_ref().ok().filter(|_| is_sdk_write).and_then(Route::get_namespace).cloned();
 
     let (mut parts, mut body) = request.into_parts();
     let is_bulk = is_large_body(&body);
@@ -115,7 +125,13 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
         }
         Err(error) => error.into_response(),
     };
-    let status = response.status();
+    if let Some((name, grant)) = polled_name.zip(client_grant.as_ref())
+        && let Some(location) = response.headers_mut().get_mut(header::LOCATION)
+        && let Some(signed_location) = api.sign_poll_location(location, grant, &name)
+    {
+        *location = signed_location;
+    }
+    let status = response.extensions().get().map_or(response.status(), |&WrappedStatus(s)| s);
     if status == StatusCode::TOO_MANY_REQUESTS && is_read && !is_rate_limited {
         api.admission.record_refused_read(tenant);
     }
@@ -201,11 +217,15 @@ async fn admit_request(
         // A request without a key must not take memory from the budgets.
         None => &mut Body::empty(),
         Some(permission) => {
-            let grant: Arc<Grant> = match api.authenticate_request(&parts.headers) {
+            let authenticate_request = || match api.find_poll_grant(&route, parts)? {
+                Some(grant) => Ok(grant),
+                None => api.authenticate_request(&parts.headers),
+            };
+            let grant: Arc<Grant> = match authenticate_request() {
                 // A token needs the secret in the routing map.
                 Err(error) if error.get_kind() == ErrorKind::Unavailable => {
                     api.node.read_format_version().await?;
-                    api.authenticate_request(&parts.headers)?
+                    authenticate_request()?
                 }
                 result => result?,
             };
@@ -240,7 +260,7 @@ async fn admit_request(
     );
     let buffered = match is_poll {
         true => BufferedBody { bytes: Bytes::new(), _reservation: None },
-        false => api.bodies.receive_body(body, stage, &route, &ticket).await?,
+        false => api.bodies.receive_body(&parts.headers, body, stage, &route, &ticket).await?,
     };
     parts.extensions.insert(ticket);
     parts.extensions.insert(route);

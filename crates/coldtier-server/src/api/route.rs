@@ -138,6 +138,9 @@ impl Route {
             ("GET", ["v1" | "v2", "namespaces", name, "operations", _]) => {
                 Ok(Self::Namespace(NamespaceName::parse(name)?, NamespaceOperation::PollWrite))
             }
+            ("GET", ["v1" | "v2", "namespaces", _, "operations"]) => {
+                Err(ApiError::reject_unsupported("listing operations"))
+            }
             ("POST", ["v2", "namespaces", name, SESSION_PATH_SEGMENT]) => {
                 Ok(Self::Namespace(NamespaceName::parse(name)?, NamespaceOperation::OpenSession))
             }

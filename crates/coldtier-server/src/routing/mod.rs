@@ -142,7 +142,7 @@ impl RequestService for NodeService {
     }
 
     fn has_api_key(&self, request: &Parts) -> bool {
-        self.0.api_state.has_api_key(&request.headers)
+        self.0.api_state.has_api_key(request)
     }
 }
 

@@ -4,6 +4,7 @@ mod budgets;
 pub(super) mod gzip;
 mod pending_responses;
 mod reader;
+mod unpolled;
 mod upload_progress;
 
 use axum::body::{Body, HttpBody};
@@ -12,6 +13,7 @@ use coldtier_runtime::{BlockingClass, Runtime};
 use self::gzip::{decompress_gzip, get_declared_size};
 pub(crate) use self::pending_responses::{get_current_request_kind, reserve_peer_response};
 pub(super) use self::reader::{BodyReader, BufferedBody};
+pub(crate) use self::unpolled::{CONTENDED_TIMEOUT, UnpolledBody};
 use super::Route;
 use super::wire::{ParsedWrite, parse_write};
 

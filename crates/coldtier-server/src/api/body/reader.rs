@@ -15,10 +15,12 @@ use tokio::sync::Semaphore;
 use super::budgets::{BodyBudgets, check_body_size};
 use super::gzip::{GZIP_MAGIC, decompress_gzip, get_declared_size};
 use super::pending_responses::PendingResponses;
+use super::unpolled::UnpolledBodies;
 use super::upload_progress::{RECEIVE_TIMEOUT, UploadProgress};
 use super::{SMALL_BODY_BYTES, is_large_body, run_body_work};
 use crate::api::Route;
 use crate::api::error::{ApiError, ErrorKind, Result};
+use crate::api::retry::{may_await_poll, parse_retry_count};
 
 /// A body reserves memory when more than this has arrived, at its start and after a stall. If others
 /// wait for memory, one of a larger declared size does so before it is read.
@@ -53,6 +55,7 @@ impl AsRef<[u8]> for BufferedBody {
 pub(in crate::api) struct BodyReader {
     runtime: Runtime,
     pub(in crate::api) budgets: BodyBudgets,
+    pub(in crate::api) unpolled: UnpolledBodies,
     discard_permits: Arc<Semaphore>,
     pub(in crate::api) responses: Arc<PendingResponses>,
     has_new_read: AtomicBool,
@@ -63,6 +66,7 @@ impl BodyReader {
     pub(in crate::api) fn new(runtime: Runtime, memory: &MemoryBudgets) -> Self {
         Self {
             budgets: BodyBudgets::new(runtime.clone(), memory.clone()),
+            unpolled: UnpolledBodies::new(runtime.clone()),
             discard_permits: Arc::new(Semaphore::new(DISCARDED_BODY_COUNT_MAX)),
             responses: PendingResponses::new(runtime.clone(), memory).into(),
             has_new_read: AtomicBool::new(false),
@@ -71,8 +75,31 @@ impl BodyReader {
         }
     }
 
+    /// Waits for the memory of a body, unless the polls that would release it may follow its request.
+    async fn reserve_bytes(
+        &self,
+        headers: &HeaderMap,
+        stage: BodyStage,
+        size: usize,
+        route: &Route,
+        ticket: &Ticket,
+    ) -> Result<Permit> {
+        let wait_for_refusal = || {
+            let (budget, holder) =
+                (self.budgets.select_budget(stage, size, route), ticket.get_holder());
+            let retry_count = parse_retry_count(headers).unwrap_or(0);
+            Box::pin(self.unpolled.wait_for_refusal(holder.api_key, budget, size, retry_count))
+        };
+        tokio::select! {
+            biased;
+            result = self.budgets.reserve_bytes(stage, size, route, ticket) => result,
+            error = async { wait_for_refusal().await }, if route.is_write() && may_await_poll(headers) => Err(error),
+        }
+    }
+
     pub(in crate::api) async fn receive_body(
         &self,
+        headers: &HeaderMap,
         body: &mut Body,
         stage: BodyStage,
         route: &Route,
@@ -93,7 +120,7 @@ impl BodyReader {
             _ => Duration::MAX,
         });
         let deadline = self.runtime.now() + timeout;
-        let frames = self.collect_frames(body, stage, route, ticket);
+        let frames = self.collect_frames(headers, body, stage, route, ticket);
         self.runtime.run_until(deadline, frames).await.map_err(|_| {
             let message = format!("the request body did not arrive within {timeout:?}");
             ApiError::new(ErrorKind::BodyTimeout, message)
@@ -102,6 +129,7 @@ impl BodyReader {
 
     async fn collect_frames(
         &self,
+        headers: &HeaderMap,
         body: &mut Body,
         stage: BodyStage,
         route: &Route,
@@ -109,6 +137,7 @@ impl BodyReader {
     ) -> Result<BufferedBody> {
         let declared_size = body.size_hint().exact().map(|size| size as usize);
         check_body_size(declared_size.unwrap_or(0), route)?;
+        let reserve_bytes = |size| self.reserve_bytes(headers, stage, size, route, ticket);
         // While the body arrives, it has a `reservation` of all `reserved_size` bytes that it may have.
         // Reserving them piecewise could deadlock, so a stall moves it to a separate budget.
         let (mut reserved_size, mut reservation, mut stall_permit) = (UNRESERVED_BYTES, None, None);
@@ -118,7 +147,7 @@ impl BodyReader {
         if let Some(size) = declared_size.filter(|&size| size > UNRESERVED_BYTES)
             && self.budgets.select_budget(stage, size, route).has_waiters()
         {
-            reservation = Some(self.budgets.reserve_bytes(stage, size, route, ticket).await?);
+            reservation = Some(reserve_bytes(size).await?);
             buffer = self.allocate_buffer(buffer, size).await;
             (reserved_size, progress) =
                 (size, Some(UploadProgress::new(self.runtime.now(), 0, size)));
@@ -150,7 +179,7 @@ impl BodyReader {
             let Ok(bytes) = frame.into_data() else { continue };
             let size = buffer.len() + bytes.len();
             if buffer.is_empty() && Some(size) == declared_size && reservation.is_none() {
-                let reservation = self.budgets.reserve_bytes(stage, size, route, ticket).await?;
+                let reservation = reserve_bytes(size).await?;
                 return Ok(BufferedBody { bytes, _reservation: Some(reservation) });
             }
             if size > reserved_size {
@@ -158,8 +187,7 @@ impl BodyReader {
                     ..=SMALL_BODY_BYTES => SMALL_BODY_BYTES,
                     _ => size.max(route.get_body_limit()),
                 });
-                reservation =
-                    Some(self.budgets.reserve_bytes(stage, reserved_size, route, ticket).await?);
+                reservation = Some(reserve_bytes(reserved_size).await?);
                 drop(stall_permit.take());
                 if declared_size.is_some() {
                     buffer = self.allocate_buffer(buffer, reserved_size).await;
@@ -175,7 +203,7 @@ impl BodyReader {
         }
         let mut reservation = match reservation {
             Some(reservation) => reservation,
-            None => self.budgets.reserve_bytes(stage, buffer.len(), route, ticket).await?,
+            None => reserve_bytes(buffer.len()).await?,
         };
         reservation.shrink_to(buffer.len() as u64);
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
@@ -274,7 +302,7 @@ impl BodyReader {
         }
         let size = get_declared_size(&bytes);
         let reservation =
-            self.budgets.reserve_bytes(BodyStage::Decompressed, size, route, ticket).await?;
+            self.reserve_bytes(headers, BodyStage::Decompressed, size, route, ticket).await?;
         let work_bytes = size.max(bytes.len());
         let decompress = move || {
             let bytes = decompress_gzip(&bytes, size)?;

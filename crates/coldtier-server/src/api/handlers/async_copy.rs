@@ -70,6 +70,8 @@ pub(super) async fn poll_copy(scope: &RequestScope<'_>, name: &NamespaceName) ->
             json!({"status": "finished", "finish_time": finish_time, "result": result})
         }
     };
+    body["token"] = scope.parts.uri.path().rsplit('/').next().into();
+    body["type"] = "copy_from_namespace".into();
     body["start_time"] = format_datetime(operation.started_at_ms).into();
     encode_json(&body)
 }

@@ -20,7 +20,7 @@ use coldtier_index::model::Schema;
 use coldtier_runtime::{Instant, Ticket};
 use futures::future::{BoxFuture, FutureExt};
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, StatusCode, header};
+use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -29,14 +29,14 @@ use super::body::gzip::{COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip};
 use super::body::{run_body_work, run_sized_work};
 use super::error::{ApiError, ErrorKind, Result};
 use super::wire::describe_schema;
-use super::{Api, ApiState, NamespaceOperation, Route, replace_lone_surrogates};
+use super::{
+    Api, ApiState, NamespaceOperation, Route, SNAPSHOT_VERSION_HEADER, replace_lone_surrogates,
+};
 
 pub(super) use slow_query::SlowQueryLog;
 
 /// Compressing a byte takes about this many times as long as parsing one.
 const COMPRESSION_COST: usize = 4;
-
-const SNAPSHOT_VERSION_HEADER: HeaderName = HeaderName::from_static("x-snapshot-version");
 
 /// A request with its decompressed body.
 struct RequestScope<'a> {

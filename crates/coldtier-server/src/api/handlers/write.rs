@@ -16,7 +16,7 @@ use super::{RequestScope, encode_json, get_extension, namespace, report_internal
 use crate::api::auth::Permission;
 use crate::api::body::{SMALL_BODY_BYTES, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
-use crate::api::retry::{estimate_operation_start, parse_retry_count};
+use crate::api::retry::{estimate_operation_start, parse_fingerprints, parse_retry_count};
 use crate::api::wire::{
     ParsedWrite, WriteSummary, encode_write_response, parse_metadata_update, parse_schema_update,
     parse_write,
@@ -322,11 +322,13 @@ pub(super) async fn build_write_options(scope: &RequestScope<'_>) -> Result<Writ
     }
     let (body, retry_count) = (scope.body.clone(), parse_retry_count(&scope.parts.headers));
     let started_at = estimate_operation_start(&scope.parts.headers, scope.started_at);
+    let fingerprints = parse_fingerprints(&scope.parts.headers);
     let identify = move || WriteOptions {
         idempotency: key.map(|key| Idempotency::new(key.as_bytes(), &body)),
         attempt: Some(
             RequestAttempt::new(&body, retry_count)
                 .with_confirmation(started_at)
+                .with_fingerprints(fingerprints)
                 .with_poll_window(POLL_WINDOW),
         ),
         ..options

@@ -98,7 +98,12 @@ fn describe_copy_operation() -> Value {
         "result": describe_object(json!({}), result),
     });
     describe_object(
-        json!({"status": {"enum": ["running", "finished"]}, "start_time": time}),
+        json!({
+            "status": {"enum": ["running", "finished"]},
+            "token": describe_type("string"),
+            "type": {"enum": ["copy_from_namespace"]},
+            "start_time": time,
+        }),
         optional,
     )
 }

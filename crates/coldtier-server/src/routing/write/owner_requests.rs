@@ -150,10 +150,12 @@ impl EntryNode {
 #[async_trait]
 impl WriteOrigin for EntryNode {
     async fn confirm_client(&self) -> Result<Option<ClientProof>, OwnershipError> {
-        self.operation
-            .iter()
-            .for_each(|request| self.routing.hold_operation(self.commit_id, request));
         let sent_at = self.routing.runtime.now();
+        let _unpolled_body = self.operation.as_ref().map(|request| {
+            self.routing.hold_operation(self.commit_id, request);
+            let api_key = request.get_ticket().get_holder().api_key;
+            self.routing.api_state.add_unpolled_body(api_key, &request.body, sent_at)
+        });
         let reply = self.send_request(OwnerRequest::ConfirmClient, CONFIRMATION_TIMEOUT).await?;
         // The entry node measures `age` after `sent_at`, so no delay makes the write look younger.
         Ok(reply.has_succeeded.then_some(match reply.proof {

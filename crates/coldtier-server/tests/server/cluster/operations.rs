@@ -1,6 +1,9 @@
 //! Writes that their clients confirm by a poll.
 
+mod equal_bodies;
 mod lifecycle;
+mod per_call_keys;
+mod queued_polls;
 mod redirects;
 mod results;
 mod unpolled;
@@ -8,6 +11,7 @@ mod unpolled;
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::request::Builder;
 use http::{Request, Response, StatusCode, header};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
@@ -89,6 +93,13 @@ fn resolve_location(path: &str, response: &Response<Bytes>) -> String {
     assert_eq!(response.headers()["preference-applied"], "respond-async");
     let location = response.headers()[header::LOCATION].to_str().unwrap();
     format!("{}/{}", path.rsplit_once('/').unwrap().0, location.strip_prefix("./").unwrap())
+}
+
+fn add_python_headers(request: Builder, retry_count: usize) -> Builder {
+    request
+        .header("x-stainless-lang", "python")
+        .header("x-stainless-package-version", "3.5.1")
+        .header("x-stainless-retry-count", retry_count)
 }
 
 fn build_upsert(value: u64) -> Value {

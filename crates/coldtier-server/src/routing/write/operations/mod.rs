@@ -36,7 +36,10 @@ use self::token::{
     wrap_last_error,
 };
 use super::compute_staging_time;
-use crate::api::{ApiError, ErrorKind, NamespaceOperation, WriteAttempt, parse_retry_count};
+use crate::api::{
+    ApiError, ErrorKind, FINGERPRINTS_HEADER, NamespaceOperation, WriteAttempt, parse_retry_count,
+    select_fingerprints,
+};
 use crate::routing::forward::{
     ForwardHeader, ForwardOutcome, OperationRole, ResponseFormat, create_refusal,
 };
@@ -78,7 +81,8 @@ impl Routing {
         }
     }
 
-    async fn serve_client_write(self: &Arc<Self>, request: NamespaceRequest) -> Response {
+    async fn serve_client_write(self: &Arc<Self>, mut request: NamespaceRequest) -> Response {
+        request.parts.headers.remove(FINGERPRINTS_HEADER);
         let mut format = parse_preferences(&request).filter(|_| request.is_confirmed_write());
         if format.is_some() {
             if !self.cluster.refresh_map(1, self.runtime.now() + FIRST_MAP_TIMEOUT).boxed().await {
@@ -91,6 +95,11 @@ impl Routing {
             };
             let version = self.cluster.get_map().get_format_version();
             format = format.filter(|_| version >= required_version.get_number());
+            // An owner that reads only earlier versions records the body of every operation, and no id.
+            if format.is_some() && version >= FormatVersion::V5.get_number() {
+                let headers = &mut request.parts.headers;
+                headers.extend(select_fingerprints(headers).map(|v| (FINGERPRINTS_HEADER, v)));
+            }
         }
         match format {
             None => self
@@ -271,7 +280,7 @@ impl Routing {
         result: Option<(u16, Vec<u8>)>,
     ) {
         let result = result.and_then(|(status, body)| {
-            Some(create_result(StatusCode::from_u16(status).ok()?, body.into()))
+            Some(create_result(StatusCode::from_u16(status).ok()?, body.into(), None))
         });
         let event = result.map_or(OperationEvent::Release, OperationEvent::Finish);
         self.operations.send_event(&(id, name), event);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::key_limit::KeyLimit;
-use crate::api::is_retry_forbidden;
+use crate::api::{SNAPSHOT_VERSION_HEADER, is_retry_forbidden};
 use crate::routing::forward::ResponseFormat;
 
 /// The oldest results are dropped above this size. A poll for one of them has an unknown outcome.
@@ -120,7 +120,8 @@ impl OperationTable {
         state.tasks.remove(key);
         let Some(result) = result else { return };
         // A forwarded response shares the read buffer of its connection.
-        let copy = create_result(result.status(), Bytes::copy_from_slice(result.body()));
+        let body = Bytes::copy_from_slice(result.body());
+        let copy = create_result(result.status(), body, parse_header_version(result));
         state.result_bytes += count_result_bytes(&copy);
         state.results.insert(key.clone(), copy);
         state.result_keys.push_back(key.clone());
@@ -133,9 +134,19 @@ impl OperationTable {
     }
 }
 
+/// Returns the snapshot version of a `result` whose body has no field for it.
+pub(super) fn parse_header_version(result: &OperationResult) -> Option<u64> {
+    result.headers().get(SNAPSHOT_VERSION_HEADER)?.to_str().ok()?.parse().ok()
+}
+
 /// Returns the result with a JSON `body`. A repeated poll would get the same.
-pub(super) fn create_result(status: StatusCode, body: Bytes) -> OperationResult {
+pub(super) fn create_result(
+    status: StatusCode,
+    body: Bytes,
+    header_version: Option<u64>,
+) -> OperationResult {
     let mut result = http::Response::new(body);
+    result.headers_mut().extend(header_version.map(|v| (SNAPSHOT_VERSION_HEADER, v.into())));
     *result.status_mut() = status;
     let content_type = http::HeaderValue::from_static("application/json");
     result.headers_mut().insert(http::header::CONTENT_TYPE, content_type);

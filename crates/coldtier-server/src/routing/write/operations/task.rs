@@ -20,9 +20,10 @@ use tokio::sync::{mpsc, oneshot};
 use super::table::{OperationEvent, OperationKey, OperationResult, Waiter, is_final};
 use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
+use crate::api::NamespaceOperation::{Purge, RestoreFromBackup};
 use crate::api::{
-    ApiError, BodyBudget, BodyReservation, ErrorKind, FORWARDED_REQUEST_HEADERS,
-    NamespaceOperation, OPERATION_AGE_HEADER, RETRY_COUNT_HEADER, Route, WriteAttempt,
+    ApiError, BodyBudget, BodyReservation, CONTENDED_TIMEOUT, ErrorKind, FORWARDED_REQUEST_HEADERS,
+    OPERATION_AGE_HEADER, RETRY_COUNT_HEADER, Route, UnpolledBody, WriteAttempt,
     estimate_operation_start, forbid_retry,
 };
 use crate::routing::forward::ResponseFormat;
@@ -37,9 +38,6 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(75);
 /// The same after a failed or closed poll, plus its `Retry-After`. The SDKs wait for up to 8 s.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
 
-/// While other requests wait for its memory or the node shuts down, a body without a request of its
-/// client is held only for this time, plus any `Retry-After`.
-const CONTENDED_TIMEOUT: Duration = Duration::from_secs(10);
 const CONTENTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Each 202 renews an SDK's retries, so an error after this many is final. They make five attempts.
@@ -86,10 +84,15 @@ impl IdleDeadlines {
     async fn wait_for_expiry(self, routing: &Routing, request: &NamespaceRequest) {
         let (runtime, budget) = (&routing.runtime, request.parts.extensions.get::<BodyBudget>());
         runtime.sleep_until(self.contended).await;
+        let mut had_waiters = false;
         while runtime.now() < self.uncontended
-            && !budget.is_some_and(|budget| budget.0.has_waiters())
             && !routing.operations.is_closing.load(Ordering::Relaxed)
         {
+            // A write that is refused at once also waits for a moment.
+            let has_waiters = budget.is_some_and(|budget| budget.0.has_waiters());
+            if std::mem::replace(&mut had_waiters, has_waiters) && has_waiters {
+                return;
+            }
             runtime.sleep(CONTENTION_CHECK_INTERVAL).await;
         }
     }
@@ -108,6 +111,8 @@ pub(super) struct OperationTask {
     backup_nodes: BTreeSet<Incarnation>,
     /// The nonce of the latest poll that got a challenge, and the challenges that it has got.
     outdated_poll: (u64, u8),
+    /// Set while this node has asked the client for a poll.
+    unpolled_body: Option<UnpolledBody>,
 }
 
 /// The clients of a running attempt. At least one of the options is set.
@@ -175,6 +180,7 @@ impl OperationTask {
             started_at,
             backup_nodes,
             outdated_poll,
+            unpolled_body: None,
         };
         runtime.spawn(task.run().map(move |()| drop(permit)));
         true
@@ -182,6 +188,7 @@ impl OperationTask {
 
     async fn run(mut self) {
         let result = self.serve_polls().await;
+        self.unpolled_body = None;
         let Self { routing, key, request, events, history, backup_nodes, .. } = self;
         let result = result.filter(|_| history != OperationHistory::New);
         routing.operations.remove_operation(&key, result.as_ref());
@@ -235,6 +242,7 @@ impl OperationTask {
         let is_started_by_poll = waiter.depth > 0;
         let request = self.create_attempt_request(&waiter, &clients, ChallengeSender(sender));
         clients.replace_waiter(Some(waiter));
+        self.unpolled_body = None;
         let mut attempt = pin!(catch_panic(routing.route_write(request, self.key.0)));
         // The owner that has issued the latest challenge sees a final result itself.
         let mut remote_owner = None;
@@ -247,10 +255,14 @@ impl OperationTask {
                 biased;
                 result = &mut attempt => {
                     let result = result.unwrap_or_else(|panic| Err(EngineError::from(panic).into()));
-                    break self.qualify_refusal(buffer_response(result.into_response()).await);
+                    let result = buffer_response(result.into_response()).await;
+                    break self.qualify_refusal(result, clients.waiter.as_ref());
                 }
                 Some(event) = self.events.recv() => match event {
-                    OperationEvent::Poll(waiter) => drop(clients.replace_waiter(Some(waiter))),
+                    OperationEvent::Poll(waiter) => {
+                        clients.replace_waiter(Some(waiter));
+                        self.unpolled_body = None;
+                    }
                     OperationEvent::Finish(result) if result.status().is_success() => {
                         clients.send_result(&result);
                         return AttemptEnd::Finished(result);
@@ -297,6 +309,18 @@ impl OperationTask {
         self.end_attempt(buffer_response(response).await, clients, remote_owner, deadlines)
     }
 
+    fn expect_poll(&mut self, expected_at: Instant) {
+        let (api, body) = (&self.routing.api_state, &self.request.body);
+        self.unpolled_body = Some(api.add_unpolled_body(self.api_key, body, expected_at));
+    }
+
+    /// Reports whether the client may poll only its first `Location`. An SDK, which counts its
+    /// retries, follows every challenge, so its outdated polls are late deliveries.
+    fn may_ignore_challenges(&self, waiter: &Waiter) -> bool {
+        waiter.format == ResponseFormat::Envelope
+            && !self.request.parts.headers.contains_key(RETRY_COUNT_HEADER)
+    }
+
     /// Sends the pending challenge to the waiter, unless that answers it.
     fn relay_challenge(&mut self, clients: &mut AttemptClients) {
         let Some((&(token, _), waiter)) = clients.challenge.as_ref().zip(clients.waiter.as_ref())
@@ -305,14 +329,13 @@ impl OperationTask {
         };
         let (nonce, challenge_count) = self.outdated_poll;
         let ignored_count = if nonce == waiter.nonce { challenge_count } else { 0 };
-        // Only the commit of a write checks the age of a proof. An SDK, which counts its retries,
-        // follows every challenge, so its outdated polls are late deliveries.
-        let may_ignore_challenges = waiter.format == ResponseFormat::Envelope
-            && self.request.is_operation(NamespaceOperation::Write)
-            && !self.request.parts.headers.contains_key(RETRY_COUNT_HEADER);
+        let ignores_challenges =
+            self.may_ignore_challenges(waiter) && ignored_count >= IGNORED_CHALLENGE_COUNT_MAX;
+        // These use a proof outside a commit, which alone checks its age.
+        let needs_nonce = [Purge, RestoreFromBackup].map(|route| self.request.is_operation(route));
         let proof = if waiter.depth > 0 && waiter.nonce == token.nonce {
             ReportedProof::Nonce
-        } else if may_ignore_challenges && ignored_count >= IGNORED_CHALLENGE_COUNT_MAX {
+        } else if ignores_challenges && needs_nonce == [false; 2] {
             // The poll proves only that the client waited at the start. With this age, the owner refuses
             // the write after any overlapping one that has arrived since, even if its clock is fast.
             let age =
@@ -320,8 +343,14 @@ impl OperationTask {
             ReportedProof::Acknowledgement { age, checked_version: 0 }
         } else {
             self.outdated_poll = (waiter.nonce, ignored_count.saturating_add(1));
-            let challenge = token.create_challenge(waiter);
-            drop(clients.replace_waiter(None).map(|waiter| waiter.reply.send(challenge)));
+            let message =
+                "this route applies only if each poll uses the Location of the latest 202";
+            let response = match ignores_challenges {
+                true => ApiError::new(ErrorKind::AmbiguousRetry, message).into_response(),
+                false => token.create_challenge(waiter),
+            };
+            drop(clients.replace_waiter(None).map(|waiter| waiter.reply.send(response)));
+            self.expect_poll(self.routing.runtime.now());
             return;
         };
         // After a refusal, a client that has only lost those responses gets a challenge again.
@@ -330,14 +359,19 @@ impl OperationTask {
     }
 
     /// The client may not know of an earlier attempt, so no error may claim that none has applied.
-    fn qualify_refusal(&self, result: OperationResult) -> Response {
+    fn qualify_refusal(&self, result: OperationResult, waiter: Option<&Waiter>) -> Response {
         let status = result.status();
         // The response of another node has no `ApiError`.
         let body = if status.is_success() { &[][..] } else { result.body() };
         let body: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
         let may_have_applied = self.history == OperationHistory::MayHaveApplied;
         let is_ambiguous = match status {
-            StatusCode::TOO_MANY_REQUESTS => may_have_applied,
+            // A repeat of the first `Location` does not reveal that a backup node has taken over.
+            StatusCode::TOO_MANY_REQUESTS => {
+                may_have_applied
+                    || (!self.backup_nodes.is_empty()
+                        && waiter.is_some_and(|waiter| self.may_ignore_challenges(waiter)))
+            }
             // A backup node takes over unnoticed. The client repeats its poll after either code.
             StatusCode::SERVICE_UNAVAILABLE if body["code"] == "unavailable" => {
                 may_have_applied || !self.backup_nodes.is_empty()
@@ -350,7 +384,8 @@ impl OperationTask {
                  this attempt got status {status}: {}",
                 body["error"].as_str().unwrap_or_default()
             );
-            return ApiError::new(ErrorKind::UnknownOutcome, message).into_response();
+            let error = ApiError::new(ErrorKind::UnknownOutcome, message);
+            return error.with_retry_delay(parse_retry_delay(&result).max(1)).into_response();
         }
         WriteAttempt::from_headers(&self.request.parts.headers)
             .qualify_refusal(result.map(Into::into))
@@ -424,14 +459,22 @@ impl OperationTask {
         if self.history == OperationHistory::Refused && result.status().is_server_error() {
             self.history = OperationHistory::MayHaveApplied;
         }
-        let retry_after = result.headers().get(header::RETRY_AFTER);
-        let seconds = retry_after.and_then(|value| value.to_str().ok()?.parse().ok());
-        let retry_at = self.routing.runtime.now() + Duration::from_secs(seconds.unwrap_or(0));
+        let retry_at =
+            self.routing.runtime.now() + Duration::from_secs(parse_retry_delay(&result).into());
+        if has_waiter {
+            self.expect_poll(retry_at);
+        }
         AttemptEnd::Interrupted(match has_waiter {
             true => IdleDeadlines::new(retry_at, RETRY_TIMEOUT),
             false => unpolled_deadlines,
         })
     }
+}
+
+/// Returns the seconds of `Retry-After`, or 0.
+fn parse_retry_delay(result: &OperationResult) -> u16 {
+    let value = result.headers().get(header::RETRY_AFTER);
+    value.and_then(|value| value.to_str().ok()?.parse().ok()).unwrap_or(0)
 }
 
 /// Keeps only what an attempt needs, and so not the ticket. The

@@ -9,12 +9,13 @@ use http::{HeaderMap, StatusCode, Uri, header};
 use serde::{Deserialize, Serialize};
 
 use super::table::{OperationResult, Waiter, is_final};
-use crate::api::{ApiError, ErrorKind, NamespaceOperation, parse_retry_count};
+use crate::api::{
+    ASYNC_PREFERENCE, ApiError, ErrorKind, NamespaceOperation, SDK_LANGUAGE_HEADER, WrappedStatus,
+    has_preference, parse_retry_count,
+};
 use crate::routing::NamespaceRequest;
 use crate::routing::forward::ResponseFormat;
 
-const ASYNC_PREFERENCE: &str = "respond-async";
-const SDK_LANGUAGE_HEADER: &str = "x-stainless-lang";
 const PLAIN_PREFERENCE: &str = "return=representation";
 
 /// The SDKs that follow each 202.
@@ -29,7 +30,7 @@ const RETRY_COUNT_MAX: u32 = 4;
 /// The first major and minor version that resolves a `Location` against the URL of its request.
 const CONFIRMING_SDK_VERSION_MIN: (u32, u32) = (2, 3);
 
-/// The last segment of the `Location` of a 202. It grants nothing without the API key.
+/// The last segment of the `Location` of a 202. The request layer signs that of an SDK.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct OperationToken {
     /// The commit id of every attempt.
@@ -49,15 +50,11 @@ pub(super) struct OperationToken {
 /// Returns `None` unless the client will poll after a 202.
 pub(super) fn parse_preferences(request: &NamespaceRequest) -> Option<ResponseFormat> {
     let headers = &request.parts.headers;
-    let has_preference = |expected: &str| {
-        let values = headers.get_all("prefer").into_iter().filter_map(|value| value.to_str().ok());
-        values.flat_map(|value| value.split(',')).any(|p| p.trim().eq_ignore_ascii_case(expected))
-    };
-    let format = match has_preference(PLAIN_PREFERENCE) {
+    let format = match has_preference(headers, PLAIN_PREFERENCE) {
         true => ResponseFormat::Plain,
         false => ResponseFormat::Envelope,
     };
-    if !has_preference(ASYNC_PREFERENCE) {
+    if !has_preference(headers, ASYNC_PREFERENCE) {
         None
     } else if let Some(language) = headers.get(SDK_LANGUAGE_HEADER) {
         // Every SDK sends the preference by itself, so it proves nothing about one.
@@ -144,7 +141,8 @@ pub(super) fn wrap_last_error(result: OperationResult, headers: &HeaderMap) -> R
     let detail = serde_json::from_slice::<serde_json::Value>(result.body()).unwrap_or_default();
     let error = serde_json::json!({"status_code": status.as_u16(), "detail": detail});
     let body = serde_json::json!({"status": "finished", "result": {"error": error}});
-    ([(header::CACHE_CONTROL, "no-store")], axum::Json(body)).into_response()
+    let status = axum::Extension(WrappedStatus(status));
+    ([(header::CACHE_CONTROL, "no-store")], status, axum::Json(body)).into_response()
 }
 
 /// Returns `result` to a client that has followed `depth` 202 responses. The SDKs follow them

@@ -157,7 +157,19 @@ async fn backup_node_that_has_missed_the_result_of_a_busy_namespace_gets_it_from
     assert_eq!(result.unwrap()["rows_deleted"], 1, "the result is that of a second attempt");
 }
 
-/// A known issue: only the commit of a write checks the age of a proof.
+/// Returns the first status of the polls of `path` that is no 202.
+async fn poll_first_location(fixture: &Fixture, path: &str) -> Option<Response<Bytes>> {
+    for _ in 0..6 {
+        sleep(Duration::from_secs(15)).await;
+        let response = fixture.send_poll(2, path).await.unwrap();
+        if response.status() != StatusCode::ACCEPTED {
+            return Some(response);
+        }
+    }
+    None
+}
+
+/// A known issue: the margin of a proof's age covers the writes just before the operation.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the deletion never finishes")]
 async fn client_that_polls_only_its_first_location_finishes_a_deletion() {
@@ -169,4 +181,52 @@ async fn client_that_polls_only_its_first_location_finishes_a_deletion() {
         statuses.push(fixture.send_poll(2, &path).await.unwrap().status());
     }
     assert!(statuses.contains(&StatusCode::OK), "the deletion never finishes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_polls_only_its_first_location_undoes_no_newer_write() {
+    for (method, path, body) in [
+        ("DELETE", "/v2/namespaces/{}", json!({})),
+        ("POST", "/v1/namespaces/{}/schema", json!({"value": {"drop": true}})),
+        ("PATCH", "/v1/namespaces/{}/metadata", json!({"read_only": true})),
+        ("POST", "/v2/namespaces/{}/restore", json!({"as_of": 1})),
+    ] {
+        for has_newer_write in [false, true] {
+            let fixture = Fixture::start().await;
+            let client = fixture.create_client(2);
+            client.delete_namespace().await.unwrap();
+            client.write_value(1).await.unwrap();
+            sleep(Duration::from_secs(30)).await;
+            let poll_path = fixture.start_operation(1, method, path, body.clone()).await;
+            if has_newer_write {
+                client.write_value(2).await.unwrap();
+            }
+            let response = poll_first_location(&fixture, &poll_path).await.expect(path);
+            assert_eq!(response.status(), if has_newer_write { 503 } else { 200 }, "{path}");
+            assert_eq!(client.read_value().await == Ok(2), has_newer_write, "{path}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_polls_only_the_first_location_of_a_purge_gets_an_error() {
+    let fixture = Fixture::start().await;
+    let path = fixture.start_operation(1, "POST", "/v2/namespaces/{}/purge", json!({})).await;
+    fixture.create_client(2).delete_namespace().await.unwrap();
+    let response = poll_first_location(&fixture, &path).await.unwrap();
+    assert_eq!(response.headers()["x-should-retry"], "false");
+    assert!(String::from_utf8_lossy(response.body()).contains("Location"), "{response:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_poll_of_a_schema_update_states_its_version() {
+    for entry_index in [0, 1] {
+        let fixture = Fixture::start().await;
+        let (path, body) = ("/v1/namespaces/{}/schema", json!({"added": "int"}));
+        let path = fixture.start_operation(entry_index, "POST", path, body).await;
+        for index in [2, 0, 1, 2] {
+            let response = fixture.send_poll(index, &path).await.unwrap();
+            assert_eq!(response.headers()["x-snapshot-version"], "2");
+        }
+    }
 }
