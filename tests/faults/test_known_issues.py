@@ -18,19 +18,14 @@ TIMEOUT_SECONDS = 240
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
     "restore_exceeds_storage_quota.py",
-    "sdk_write_with_per_call_key_is_refused.py",
-    "sdk_operations_route_is_missing.py",
     "incomplete_listing_hides_objects.py",
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "held_replica_misses_writes_after_rollback.py",
     "overlay_query_fails_while_both_are_written.py --profile=s3",
-    "queued_polls_fail_sdk_bulk_writes.py",
     "prefix_restore_times_out_on_shared_link.py",
     "backup_restore_on_slow_link_never_ends.py",
-    "sdk_retry_after_429_fails_for_repeated_body.py",
-    "failed_sdk_writes_raise_no_alert.py",
     "kms_timeout_is_reported_as_revocation.py",
     "sweep_calls_kms_for_idle_namespaces.py",
     "long_request_outlasts_shutdown_time.py",
@@ -58,6 +53,12 @@ FIXED_SCRIPTS = [
     "overlay_with_schema_of_base_is_refused.py",
     "scattered_distinct_exceeds_memory_bound.py",
     "copies_of_one_key_block_other_keys.py",
+    "queued_polls_fail_sdk_bulk_writes.py",
+    "sdk_retry_after_429_fails_for_repeated_body.py",
+    "sdk_write_with_per_call_key_is_refused.py",
+    "sdk_operations_route_is_missing.py",
+    "failed_sdk_writes_raise_no_alert.py",
+    "alerts_fire_for_their_failures.py",
     "unpolled_writes_refuse_other_tenants.py",
     "unpolled_writes_exceed_memory_bound.py",
     "cold_encrypted_namespaces_exhaust_memory.py",

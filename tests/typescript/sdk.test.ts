@@ -196,3 +196,40 @@ test("a token restricts a fuzzy search", async () => {
   assert.deepEqual(await listIds(namespace, ["Not", filter]), [2]);
   await assert.rejects(namespace.metadata(), { status: 403 });
 });
+
+test("every method works, or gets a 400 that names it", async () => {
+  const source_namespace = randomUUID();
+  const source = await writeChunks(source_namespace);
+  const createNamespace = () => createClient().namespace(randomUUID());
+  const [copy, query] = [createNamespace(), { rank_by: ["id", "asc"] as ["id", "asc"], top_k: 1 }];
+  let token = "";
+  // The compiler rejects this object if the SDK has a further method.
+  const calls: Record<keyof Namespace, () => Promise<unknown>> = {
+    write: () => source.write({ deletes: [3] }),
+    exists: () => source.exists(),
+    query: () => source.query(query),
+    multiQuery: () => source.multiQuery({ queries: [query] }),
+    explainQuery: () => source.explainQuery(query),
+    recall: () => source.recall({ num: 1 }),
+    hintCacheWarm: () => source.hintCacheWarm(),
+    schema: () => source.schema(),
+    updateSchema: () => source.updateSchema({ schema: { language: "string" } }),
+    metadata: () => source.metadata(),
+    updateMetadata: () => source.updateMetadata({ read_only: false }),
+    branchFrom: () => createNamespace().branchFrom({ source_namespace }),
+    copyFrom: () => createNamespace().copyFrom({ source_namespace }),
+    startCopyFrom: async () => ({ token } = await copy.startCopyFrom({ source_namespace })),
+    pollCopyFrom: async () => {
+      while ((await copy.pollCopyFrom(token)).status === "running");
+    },
+    operation: async () => {
+      const { start_time, finish_time, result, ...fields } = await copy.operation(token);
+      assert.deepEqual(fields, { status: "finished", token, type: "copy_from_namespace" });
+      assert.ok(start_time && finish_time && result && "success" in result);
+    },
+    operations: () =>
+      assert.rejects(async () => copy.operations(), { status: 400, message: /listing operations/ }),
+    deleteAll: () => source.deleteAll(),
+  };
+  for (const call of Object.values(calls)) await call();
+});

@@ -1,0 +1,21 @@
+# Polls queued behind the writes that waited for their memory
+
+**Found by** the independent test of writes. With a FIFO connection pool, 130 of 300 SDK writes of 1 MB failed for good, without a fault.
+
+**Cause.** Bodies with a 202 held the budget. Later writes waited for it on every connection of the pool, and the polls queued behind those. After 10 s the node dropped the first bodies.
+The budgets of forwarded and of decompressed bodies had the same deadlock.
+
+**Fix.** A write that its client will confirm does not wait for a body budget while late polls of its API key hold a quarter of what that budget has granted. It gets a 429, which frees its connection.
+A poll is late after 500 ms. `Retry-After` grows with the retry count, and spreads the refused bytes at 12 MB/s. As long as such writes arrive, the bodies stay beyond 10 s, since their polls may follow a slow upload.
+
+| Rejected, by reasoning | Why |
+|---|---|
+| Spill the bodies to disk | Every write gets its 202, so the first polls follow the whole load. Their attempts expire after 10 s, and each second challenge queues behind all first polls again |
+| A 307 instead of a 429 | It would use up no retry, but a plain `httpx` client follows no redirect |
+| Answer without a challenge | It gives up the order behind a proxy |
+| A constant `Retry-After` | The retries form the same queue, so five attempts admit only five budgets |
+
+**Cost.** A client without retries sees 429s where it waited. After a client has abandoned large bodies, the next bulk write of its key can take 30 s instead of 10 s.
+Other keys still displace a body after 10 s without a poll.
+
+**Tests.** `queued_polls_fail_sdk_bulk_writes.py`, and the module `operations::queued_polls`.
