@@ -1,5 +1,6 @@
 //! Receives, decompresses and discards request bodies.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use coldtier_runtime::{BlockingClass, BodyStage, Instant, MemoryBudgets, Permit, Runtime, Ticket};
+use futures::future::select;
 use http::{HeaderMap, header};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
@@ -84,17 +86,20 @@ impl BodyReader {
         route: &Route,
         ticket: &Ticket,
     ) -> Result<Permit> {
-        let wait_for_refusal = || {
-            let (budget, holder) =
-                (self.budgets.select_budget(stage, size, route), ticket.get_holder());
-            let retry_count = parse_retry_count(headers).unwrap_or(0);
-            Box::pin(self.unpolled.wait_for_refusal(holder.api_key, budget, size, retry_count))
-        };
-        tokio::select! {
-            biased;
-            result = self.budgets.reserve_bytes(stage, size, route, ticket) => result,
-            error = async { wait_for_refusal().await }, if route.is_write() && may_await_poll(headers) => Err(error),
+        let reserve = pin!(self.budgets.reserve_bytes(stage, size, route, ticket));
+        if !route.is_write() || !may_await_poll(headers) {
+            return reserve.await;
         }
+        let refuse = pin!(async {
+            let budget = self.budgets.select_budget(stage, size, route);
+            let (api_key, retry_count) = (ticket.get_holder().api_key, parse_retry_count(headers));
+            Err(self
+                .unpolled
+                .wait_for_refusal(api_key, budget, size, retry_count.unwrap_or(0))
+                .await)
+        });
+        // `tokio::select!` may yield before the body has joined the queue, which others then pass.
+        select(reserve, refuse).await.factor_first().0
     }
 
     pub(in crate::api) async fn receive_body(
