@@ -49,6 +49,8 @@ TIMED_SCRIPTS = [
 ]
 FIXED_SCRIPTS = [
     "bucket_rollback_keeps_branch.py",
+    "expired_idempotency_key_discards_write.py",
+    "expired_idempotency_key_discards_write.py --lagging-node",
     "id_lookups_exceed_memory_bound.py",
     "overlay_with_schema_of_base_is_refused.py",
     "scattered_distinct_exceeds_memory_bound.py",
