@@ -1,11 +1,8 @@
 //! Selects the clusters of one column whose [mass](super::cluster_model) is worth their cost.
 
-use std::ops::Range;
-
 use super::extents::{Prices, WeightedRange, compute_read_cost, select_ranges};
 use super::prepared::PreparedQuery;
-use super::short_codes::ShortCodeHeader;
-use crate::simd::{BLOCK_ROW_COUNT, Simd, compute_mask, iterate_set_bits};
+use crate::simd::{Simd, compute_mask, iterate_set_bits};
 
 /// A cluster that is worth less than this share of its bytes is not scanned, even if a request covers it.
 const SCANNED_VALUE_RATIO_MIN: f32 = 0.1;
@@ -26,45 +23,8 @@ pub(crate) fn select_at_price(
     masses: &[f32],
     price: f32,
 ) -> (Selection, f32) {
-    let (length, directory) = (query.index.get_clusters_length() as f32, query.get_directory());
-    let locate_cluster = |cluster_index| directory.get_byte_range(cluster_index, 0);
-    let (indexes, cost, unread_mass) =
-        select_clusters(query, masses, price, length, locate_cluster);
-    match cost < WHOLE_SCAN_COST_SHARE * length {
-        true => (Selection::Clusters(indexes, cost), unread_mass),
-        false => (Selection::All, 0.0),
-    }
-}
-
-/// Returns the ascending clusters whose short codes are worth `price` bytes for each unit of mass, and their cost.
-pub(crate) fn select_short_clusters(
-    query: &PreparedQuery<'_>,
-    header: ShortCodeHeader,
-    masses: &[f32],
-    price: f32,
-) -> (Vec<u32>, f32) {
-    let (directory, blocks) =
-        (query.get_directory(), header.locate_blocks(0..query.index.header.clustered_count));
-    let row_length = (header.get_block_length() / BLOCK_ROW_COUNT) as u64;
-    let locate_cluster = |cluster_index| {
-        let Range { start, end } = directory.get_unchecked_positions(cluster_index);
-        u64::from(start) * row_length..u64::from(end) * row_length
-    };
-    let length = (blocks.end - blocks.start) as f32;
-    let (indexes, cost, _) = select_clusters(query, masses, price, length, locate_cluster);
-    (indexes, cost)
-}
-
-/// Returns the selected ones of clusters with `length` bytes in all, their cost, and the mass of the others.
-#[inline(always)]
-fn select_clusters(
-    query: &PreparedQuery<'_>,
-    masses: &[f32],
-    price: f32,
-    length: f32,
-    locate_cluster: impl Fn(u32) -> Range<u64>,
-) -> (Vec<u32>, f32, f32) {
-    let index = query.index;
+    let (index, directory) = (query.index, query.get_directory());
+    let length = index.get_clusters_length() as f32;
     let mass_min = SCANNED_VALUE_RATIO_MIN * length / index.header.cluster_count as f32 / price;
     let (simd, masses) = (Simd::detect(), &masses[..index.header.cluster_count as usize]);
     // Whether a cluster is listed or read is unpredictable, so no loop branches on that.
@@ -79,7 +39,7 @@ fn select_clusters(
         },
     );
     let mut ranges = Vec::from_iter(indexes.iter().map(|&cluster_index| WeightedRange {
-        bytes: locate_cluster(cluster_index),
+        bytes: directory.get_byte_range(cluster_index, 0),
         weight: masses[cluster_index as usize],
     }));
     let request_cost = index.get_request_cost();
@@ -96,5 +56,8 @@ fn select_clusters(
     indexes.truncate(read_count);
     ranges.truncate(read_count);
     let cost = compute_read_cost(ranges.iter().map(|range| &range.bytes), request_cost);
-    (indexes, cost, unread_mass)
+    match cost < WHOLE_SCAN_COST_SHARE * length {
+        true => (Selection::Clusters(indexes, cost), unread_mass),
+        false => (Selection::All, 0.0),
+    }
 }

@@ -28,17 +28,17 @@ pub(crate) struct DenoisedQuery {
 }
 
 impl DenoisedQuery {
-    /// Filters `query`, if it is isotropic and its column has the axes of short codes.
+    /// Filters `query`, if it is isotropic and its column has principal axes.
     pub(crate) fn new(query: &PreparedQuery<'_>) -> Option<Self> {
         let (header, rotated) = (&query.index.header, &query.rotated);
-        let codes = header.short_codes.filter(|_| query.error_factor >= Some(ERROR_FACTOR_MIN))?;
+        let axes = header.axes.filter(|_| query.error_factor >= Some(ERROR_FACTOR_MIN))?;
         let omitted = query.remove_principal_axes();
         let omitted_norm = Simd::detect().compute_dot_product(&omitted, &omitted);
         // Both are variances along one omitted direction, for a scale of 1.
         let noise =
             compute_unit_error(header.error_sample.compute_error_factor(&omitted)?.powi(2), 0.0);
         let size = rotated.len() as f32;
-        let signal = 4.0 * size / TAU * codes.omitted_share / (size - codes.axis_count as f32);
+        let signal = 4.0 * size / TAU * axes.omitted_share / (size - axes.axis_count as f32);
         let weight = signal / (signal + noise * noise);
         let mut filtered = rotated.clone();
         add_scaled(&mut filtered, weight - 1.0, &omitted);

@@ -9,13 +9,12 @@
 //! root part = header (type, counts, bits, probe model, center, error sample),
 //!             in version 2 its extensions (packed axes, replica blocks, their temperature, copy layout),
 //!             in version 3 the offset, entry count and greatest deviation of each digest table,
-//!             in version 4 the optional header of the routing, in version 5 with that of the short codes,
+//!             in version 4 the optional header of the routing, in version 5 with that of the principal axes,
 //!             directory if at most 768 KiB
 //! data      = clusters, ordinal of each position (u32; further columns only), directory if larger, ordered copies,
-//!             residual lists, short codes, digest tables
+//!             residual lists, digest tables
 //! directory = (first position u32, first block u32) x (clusters + 1), blocks of centroid codes, projection,
-//!             first replica block u32 x (clusters + 1) if there are replicas, routing,
-//!             projection of the short codes
+//!             first replica block u32 x (clusters + 1) if there are replicas, routing, principal axes
 //! cluster   = centroid step f32, centroid i8 x width, blocks of row codes, replica blocks
 //! replica block = position u32 x 16, block
 //! block     = offset f32 x 16, scale f32 x 16, then each code byte for all 16 rows in turn
@@ -51,9 +50,9 @@ use super::digests::DigestTables;
 use super::directory::{Directory, get_clusters_length, get_directory_length};
 use super::extents::REQUEST_COST;
 use super::ordered_copy::{CopyLayout, get_copy_block_length};
+use super::principal_axes::AxesHeader;
 use super::rotation::rotate_vector;
 use super::routing::{Routing, RoutingHeader};
-use super::short_codes::ShortCodeHeader;
 use super::space::{add_scaled, get_padded_dimension_count};
 use crate::compat::projection::CodeSize;
 use crate::format::FormatVersion;
@@ -97,15 +96,15 @@ pub(crate) struct Header {
     pub(crate) routing: Option<RoutingHeader>,
     /// Only a routed column has them, from version 5 on.
     #[serde(skip)]
-    pub(crate) short_codes: Option<ShortCodeHeader>,
+    pub(crate) axes: Option<AxesHeader>,
 }
 
-/// The stored form of [`Header::routing`] and [`Header::short_codes`]. Version 4 has the first two variants.
+/// The stored form of [`Header::routing`] and [`Header::axes`]. Version 4 has the first two variants.
 #[derive(Serialize, Deserialize)]
 enum RoutingRecord {
     Unrouted,
     Routed(RoutingHeader),
-    RoutedWithShortCodes(RoutingHeader, ShortCodeHeader),
+    RoutedWithAxes(RoutingHeader, AxesHeader),
 }
 
 /// The depths and the optional temperature and norm by which releases up to 0.3 choose their first
@@ -136,10 +135,10 @@ impl Header {
     pub(crate) fn encode_header(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
         let bytes = postcard::to_stdvec(&(self, &self.extensions, &self.digest_tables))?;
         if version >= FormatVersion::V4 {
-            let record = match (self.routing, self.short_codes) {
+            let record = match (self.routing, self.axes) {
                 (None, _) => RoutingRecord::Unrouted,
                 (Some(routing), None) => RoutingRecord::Routed(routing),
-                (Some(routing), Some(codes)) => RoutingRecord::RoutedWithShortCodes(routing, codes),
+                (Some(routing), Some(axes)) => RoutingRecord::RoutedWithAxes(routing, axes),
             };
             postcard::to_extend(&record, bytes)
         } else {
@@ -159,10 +158,10 @@ impl Header {
         if version >= FormatVersion::V4 {
             let record;
             (record, rest) = postcard::take_from_bytes(rest)?;
-            (header.routing, header.short_codes) = match record {
+            (header.routing, header.axes) = match record {
                 RoutingRecord::Unrouted => (None, None),
                 RoutingRecord::Routed(routing) => (Some(routing), None),
-                RoutingRecord::RoutedWithShortCodes(routing, codes) => (Some(routing), Some(codes)),
+                RoutingRecord::RoutedWithAxes(routing, axes) => (Some(routing), Some(axes)),
             };
         }
         Ok((header, rest))
@@ -219,7 +218,7 @@ impl VectorIndex {
         if !(64..=bit_count_max).contains(&bit_count) || !bit_count.is_multiple_of(64) {
             return Err(format!("codes of {dimension_count} dimensions have {bit_count} bits"));
         }
-        self.header.short_codes.map_or(Ok(()), |codes| codes.validate_header(bit_count_max))?;
+        self.header.axes.map_or(Ok(()), |axes| axes.validate_header(bit_count_max))?;
         let center_length = self.header.center.len();
         if cluster_count > 0 && center_length != dimension_count {
             return Err(format!("center has {center_length} elements, expected {dimension_count}"));
@@ -272,12 +271,12 @@ impl VectorIndex {
         let has_replicas = self.header.extensions.replica_block_count > 0;
         get_directory_length(self.header.cluster_count as usize, has_replicas, self.get_code_size())
             + self.get_routing_length()
-            + self.get_short_projection_length()
+            + self.get_axes_length()
     }
 
-    fn get_short_projection_length(&self) -> usize {
+    fn get_axes_length(&self) -> usize {
         let dimension_count = self.get_code_size().dimension_count;
-        self.header.short_codes.map_or(0, |codes| codes.get_projection_length(dimension_count))
+        self.header.axes.map_or(0, |axes| axes.get_axes_length(dimension_count))
     }
 
     fn get_routing_length(&self) -> usize {
@@ -361,7 +360,7 @@ impl VectorIndex {
 
     /// Wraps the result of [`Self::read_directory`].
     pub(crate) fn open_directory<'a>(&self, bytes: &'a [u8]) -> Directory<'a> {
-        let bytes = self.split_short_projection(bytes).0;
+        let bytes = self.split_axes(bytes).0;
         let bytes = &bytes[..bytes.len() - self.get_routing_length()];
         Directory::new(bytes, self.header.cluster_count as usize, self.get_code_size())
     }
@@ -369,14 +368,14 @@ impl VectorIndex {
     /// Wraps the routing in the result of [`Self::read_directory`].
     pub(crate) fn open_routing<'a>(&self, bytes: &'a [u8]) -> Option<Routing<'a>> {
         let Header { routing, cluster_count, bit_count, .. } = self.header;
-        let bytes = self.split_short_projection(bytes).0;
+        let bytes = self.split_axes(bytes).0;
         let bytes = &bytes[bytes.len() - self.get_routing_length()..];
         Some(Routing::new(routing?, bytes, cluster_count as usize, bit_count as usize))
     }
 
-    /// Splits the result of [`Self::read_directory`] before the projection of the short codes.
-    pub(super) fn split_short_projection<'a>(&self, bytes: &'a [u8]) -> (&'a [u8], &'a [u8]) {
-        bytes.split_at(bytes.len() - self.get_short_projection_length())
+    /// Splits the result of [`Self::read_directory`] before the principal axes.
+    pub(super) fn split_axes<'a>(&self, bytes: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+        bytes.split_at(bytes.len() - self.get_axes_length())
     }
 
     pub(crate) async fn read_directory(&self, reader: SegmentReader<'_>) -> Result<Bytes> {

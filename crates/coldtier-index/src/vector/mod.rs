@@ -19,9 +19,9 @@ pub(crate) mod index;
 pub(crate) mod key_filter;
 pub(crate) mod ordered_copy;
 pub(crate) mod prepared;
+pub(crate) mod principal_axes;
 pub(crate) mod rotation;
 pub(crate) mod routing;
-pub(crate) mod short_codes;
 pub(crate) mod space;
 
 pub(crate) use build::{

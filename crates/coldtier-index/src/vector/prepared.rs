@@ -8,8 +8,8 @@ use super::codes::LookupTables;
 use super::denoised_query::DenoisedQuery;
 use super::directory::Directory;
 use super::index::VectorIndex;
+use super::principal_axes::remove_axes;
 use super::routing::Routing;
-use super::short_codes::{ShortCodeHeader, ShortQuery};
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
 pub(crate) struct PreparedQuery<'a> {
@@ -81,17 +81,9 @@ impl<'a> PreparedQuery<'a> {
         scale * scale * self.rotated.len() as f32 / std::f32::consts::TAU
     }
 
-    /// Returns the query in the space of the short codes, if the column has them.
-    pub(crate) fn project_short_query(&self) -> Option<ShortQuery> {
-        let projection = self.index.split_short_projection(&self.directory).1;
-        Some(ShortQuery::new(self.index.header.short_codes?, projection, &self.rotated))
-    }
-
-    /// Returns the part of the query that the axes of the short codes do not span.
+    /// Returns the part of the query that the principal axes do not span.
     pub(super) fn remove_principal_axes(&self) -> Vec<f32> {
-        let projection = self.index.split_short_projection(&self.directory).1;
-        let remove_axes = |codes: ShortCodeHeader| codes.remove_axes(projection, &self.rotated);
-        self.index.header.short_codes.map_or_else(|| self.rotated.clone(), remove_axes)
+        remove_axes(self.index.split_axes(&self.directory).1, &self.rotated)
     }
 
     /// Returns the filtered query, if that lowers the errors.

@@ -6,12 +6,10 @@
 //! distance then selects the candidates of any [remaining clusters](super::scan_depth).
 
 mod shared_steps;
-mod short_candidates;
 
 use roaring::RoaringBitmap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::short_candidates::merge_candidates;
 use super::candidates::{
     Candidate, CandidateCollector, CollectorLimits, FURTHER_CANDIDATE_COUNT_MAX,
 };
@@ -220,8 +218,6 @@ struct Progress {
     may_denoise: bool,
     /// The unscored candidates of other units, until this one has compared its own with the neighbors.
     foreign_candidates: Vec<Candidate>,
-    /// The squared distance and the standard errors for which the short candidates were scored.
-    short_bounds: Option<[f32; 2]>,
 }
 
 impl<'a> ApproximateSearch<'a> {
@@ -256,7 +252,6 @@ impl<'a> ApproximateSearch<'a> {
             are_estimates_uninformative: search.depth == SearchDepth::WHOLE_SCAN,
             may_denoise: search.depth <= SearchDepth::DEFAULT,
             foreign_candidates: Vec::new(),
-            short_bounds: None,
         };
         // Until the units have exchanged their distances.
         let mut waiting_peers = self.peers;
@@ -285,12 +280,6 @@ impl<'a> ApproximateSearch<'a> {
             // The unscanned rows of any unit may complete the neighbors.
             let is_threshold_pending = threshold.is_infinite()
                 && (shared.is_some() || unscanned.iter().any(|positions| !positions.is_empty()));
-            let mut short_candidates = Vec::new();
-            if !is_threshold_pending {
-                let selected = self.select_short_candidates(&mut probes, &mut progress, threshold);
-                let Some(selected) = selected.await? else { continue };
-                short_candidates = selected;
-            }
             let clusters = match is_threshold_pending {
                 true => vec![Vec::new(); rows.len()],
                 false => select_unread_clusters(
@@ -318,7 +307,6 @@ impl<'a> ApproximateSearch<'a> {
                     None => drop_costly_candidates(&mut candidates, rows, &probes, goal),
                 });
             }
-            merge_candidates(&mut candidates, short_candidates);
             self.request_digests(&probes, &candidates, &progress);
             if progress.neighbors.is_empty() {
                 for (rows, probe) in self.iterate_probes_without_digests(&probes) {

@@ -50,8 +50,6 @@ pub(super) struct Column<'a> {
     pub(super) is_speculative: bool,
     pub(super) is_filtered: bool,
     is_selective: bool,
-    /// Whether other units share the search.
-    pub(super) is_shared: bool,
     /// Whether the rows are in the head or read whole.
     pub(super) are_rows_free: bool,
     /// With a filter, in a segment that has an ordered copy.
@@ -102,7 +100,6 @@ impl<'a> Column<'a> {
                 is_speculative: false,
                 is_filtered: filter.is_some(),
                 is_selective,
-                is_shared: retention.is_none(),
                 are_rows_free: is_read_whole || is_inline,
                 copy: None,
                 live,

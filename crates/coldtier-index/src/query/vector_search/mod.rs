@@ -24,7 +24,6 @@ mod row_selection;
 mod scan_depth;
 mod selection;
 mod sharing;
-mod short_scan;
 #[cfg(test)]
 mod tests;
 mod ties;

@@ -4,8 +4,6 @@
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
-use futures::FutureExt;
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -15,10 +13,9 @@ use super::column::{Column, MatchingRows};
 use super::copy_scan::{CopyExtent, scan_copy};
 use super::match_counts::MatchCounts;
 use super::selection::{
-    FirstSelection, Goal, ModeledColumn, NearCounts, ScanOutcome, select_first_clusters,
-    select_further_clusters, select_residual_rows,
+    Goal, ModeledColumn, NearCounts, ScanOutcome, select_first_clusters, select_further_clusters,
+    select_residual_rows,
 };
-use super::short_scan::ShortProbe;
 use crate::format::size_threshold::resolve_threshold;
 use crate::model::{Result, SearchDepth};
 use crate::plan::try_join_all;
@@ -56,8 +53,6 @@ pub(super) struct Probe<'a> {
     probed: FixedBitSet,
     /// Runs of blocks of the residual lists or of an ordered copy.
     extents: Vec<CopyExtent>,
-    /// The short codes of further clusters.
-    short: Option<ShortProbe>,
     scope: Scope,
 }
 
@@ -97,8 +92,8 @@ pub(super) async fn read_probes<'a>(
             }
             None => Scope::Copy,
         };
-        let (clusters, history, extents, short) = Default::default();
-        Result::<_>::Ok(Probe { query, clusters, history, probed, extents, short, scope })
+        let (clusters, history, extents) = Default::default();
+        Result::<_>::Ok(Probe { query, clusters, history, probed, extents, scope })
     };
     let mut probes = try_join_all(inputs.iter().map(open_probe)).await?;
 
@@ -115,7 +110,6 @@ pub(super) async fn read_probes<'a>(
                 query: &probe.query,
                 model,
                 probed: &probe.probed,
-                short_indexes: &[],
                 certain_counts: certain,
                 possible_counts,
             }
@@ -126,7 +120,7 @@ pub(super) async fn read_probes<'a>(
     // All columns read their codes in one round, with or without a model.
     let (mut modeled, mut reads) = (selections.into_iter().zip(counts), Vec::new());
     for (&(column, source), probe) in inputs.iter().zip(&mut probes) {
-        let mut selection = (Selection::All, None);
+        let mut selection = Selection::All;
         if let Scope::Modeled(_, model_counts) = &mut probe.scope
             && let Some((clusters, counts)) = modeled.next()
         {
@@ -164,7 +158,6 @@ pub(super) fn select_modeled_clusters(
             query,
             model,
             probed,
-            short_indexes: probe.short.as_ref().map_or(&[], |short| &short.cluster_indexes),
             certain_counts: counts,
             possible_counts: counts,
         })
@@ -241,7 +234,7 @@ impl Probe<'_> {
         &mut self,
         column: &Column<'_>,
         counts: MatchCounts<'_>,
-        (selection, short): FirstSelection,
+        selection: Selection,
         goal: Goal,
     ) -> Result<()> {
         if let Some(copy) = column.copy.as_ref().filter(|copy| copy.is_preferred) {
@@ -268,14 +261,8 @@ impl Probe<'_> {
             let locate_rows = |rows| column.index.get_residual_range(routing.header, rows);
             ranges.extend(lists.iter().cloned().map(locate_rows));
         }
-        self.probed.extend(indexes.iter().map(|&index| index as usize));
-        let short = short.filter(|_| self.is_modeled()).map(|s| s.read_codes(column, &self.query));
-        let mut extents;
-        (extents, self.clusters, self.short) = futures::try_join!(
-            read_copy(column, &ranges),
-            read_clusters(column, &self.query, indexes),
-            OptionFuture::from(short).map(Option::transpose),
-        )?;
+        let (mut extents, ()) =
+            futures::try_join!(read_copy(column, &ranges), self.read_clusters(column, indexes))?;
         for (extent, rows) in extents.iter_mut().zip(lists) {
             let start = rows.start as usize % BLOCK_ROW_COUNT;
             extent.rows = start..start + rows.len();
@@ -303,7 +290,7 @@ impl Probe<'_> {
                 Ok(indexes)
             }
             _ => {
-                (self.scope, self.short) = (Scope::AllClusters, None);
+                self.scope = Scope::AllClusters;
                 self.list_unread_clusters(column, counts, compute_leading_length(column))
             }
         }
@@ -338,22 +325,10 @@ impl Probe<'_> {
         Ok(())
     }
 
-    /// Drops the short codes, and reads the full codes of their clusters instead.
-    pub(super) async fn replace_short_codes(&mut self, rows: &MatchingRows<'_>) -> Result<()> {
-        let Some(ShortProbe { cluster_indexes: mut indexes, .. }) = self.short.take() else {
-            return Ok(());
-        };
-        indexes.retain(|&index| !self.probed[index as usize]);
-        let cost = compute_clusters_cost(rows.column, &self.query, &indexes);
-        let (counts, selection) = (MatchCounts::Exact(rows), Selection::Clusters(indexes, cost));
-        let indexes = self.list_selected_clusters(rows.column, counts, selection)?;
-        self.read_clusters(rows.column, indexes).await
-    }
-
     /// Drops the clusters that were read. Returns their indexes if the search needs all others.
     pub(super) fn release_clusters(&mut self) -> Option<FixedBitSet> {
         self.clusters.clear();
-        (self.history, self.short) = Default::default();
+        self.history = Mutex::default();
         self.has_remaining_clusters().then(|| self.probed.clone())
     }
 
@@ -380,18 +355,6 @@ impl Probe<'_> {
         let history = &mut self.history.lock();
         scan_clusters(&self.query, &self.clusters, history, rows, column_index, collector);
         scan_copy(&self.query, &self.extents, &self.probed, rows, column_index, collector);
-    }
-
-    /// Offers the near matches to `collector` of which only the short codes were read.
-    pub(super) fn scan_short_codes(
-        &self,
-        rows: &MatchingRows<'_>,
-        column_index: u32,
-        collector: &mut CandidateCollector<'_>,
-    ) {
-        if let Some(short) = &self.short {
-            short.scan_codes(&self.query, &self.probed, rows, column_index, collector);
-        }
     }
 }
 

@@ -12,7 +12,6 @@ use std::ops::Range;
 use fixedbitset::FixedBitSet;
 
 use super::column::Column;
-use super::short_scan::{ShortSelection, split_selection};
 use crate::model::SearchDepth;
 use crate::simd::Simd;
 use crate::vector::calibration::{
@@ -57,12 +56,6 @@ const CHANCE_MATCH_COUNT: f32 = 2.0;
 /// A second probe also follows for an unread cluster that is reachable at this share of the found distance.
 const REACHABLE_DISTANCE_SHARE: f32 = 0.95;
 
-/// The share of a cluster's neighbors that its short codes are expected to miss.
-const SHORT_MISSED_SHARE: f32 = 0.1;
-
-/// Behind a mask with a greater opposition, a second probe would replace the short codes by the full ones.
-const SHORT_OPPOSITION_MAX: f32 = 1.5;
-
 /// The goal of a search.
 #[derive(Clone, Copy)]
 pub(super) struct Goal {
@@ -77,8 +70,6 @@ pub(super) struct ModeledColumn<'a> {
     pub(super) model: &'a ClusterModel,
     /// The clusters that have been read.
     pub(super) probed: &'a FixedBitSet,
-    /// Those whose short codes have been read.
-    pub(super) short_indexes: &'a [u32],
     /// The certain and the possible matches of each cluster.
     pub(super) certain_counts: &'a [Lanes],
     pub(super) possible_counts: &'a [Lanes],
@@ -92,9 +83,6 @@ pub(super) struct ProbePlan {
     /// The bytes that a unit of mass is typically worth.
     pub(super) price: f32,
 }
-
-/// The clusters whose full codes a first probe reads, and any whose short codes it reads.
-pub(super) type FirstSelection = (Selection, Option<ShortSelection>);
 
 /// Plans a first probe of clusters whose total length is `clusters_length`. `sum_masses` returns the mass of
 /// their matches at a squared distance, and `bounds` are as in [`ClusterModel::bound_distances`].
@@ -110,10 +98,7 @@ pub(super) fn plan_first_probe(
 }
 
 /// Returns the selection of each of `columns` for a first probe.
-pub(super) fn select_first_clusters(
-    columns: &[ModeledColumn<'_>],
-    goal: Goal,
-) -> Vec<FirstSelection> {
+pub(super) fn select_first_clusters(columns: &[ModeledColumn<'_>], goal: Goal) -> Vec<Selection> {
     let (mut low, mut first, mut high) = (f32::MAX, f32::MAX, f32::MIN);
     for column in columns {
         let bounds = column.model.bound_distances(column.certain_counts);
@@ -124,7 +109,7 @@ pub(super) fn select_first_clusters(
         sums.fold([0.0; 2], |total, sum| [total[0] + sum[0], total[1] + sum[1]])
     };
     if low > high {
-        return columns.iter().map(|_| (Selection::All, None)).collect();
+        return columns.iter().map(|_| Selection::All).collect();
     }
     let plan = plan_first_probe(sum_lengths(columns), goal, [low, first, high], sum_masses);
     select_planned_clusters(columns, goal, plan, 1.0)
@@ -136,26 +121,14 @@ pub(super) fn select_planned_clusters(
     goal: Goal,
     plan: ProbePlan,
     miss_share: f32,
-) -> Vec<FirstSelection> {
+) -> Vec<Selection> {
     let compute_masses = |column| ColumnMasses::compute(column, plan.distance, 1.0);
     let masses = Vec::from_iter(columns.iter().map(compute_masses));
     let factors = (columns.iter().zip(&masses))
         .map(|(c, masses)| masses.compute_factors(c, masses.all_rows / MASS_PER_NEIGHBOR));
     let mass = miss_share * MASS_PER_NEIGHBOR * goal.neighbor_count as f32;
     let missed_mass_max = MISSED_SHARE_MAX * mass / goal.depth.0;
-    let factors = Vec::from_iter(factors);
-    let (mut selections, price) =
-        select_by_mass(columns, &masses, &factors, plan.price, missed_mass_max);
-    let inputs = selections.drain(..).zip(columns).zip(masses.iter().zip(factors));
-    Vec::from_iter(inputs.map(|((mut selection, column), (masses, factors))| {
-        if masses.compute_opposition() > SHORT_OPPOSITION_MAX {
-            return (selection, None);
-        }
-        let (masses, price) = (&masses.clusters, factors.value * price);
-        let short =
-            split_selection(column.column, column.query, masses, &mut selection, price, goal.depth);
-        (selection, short)
-    }))
+    select_by_mass(columns, &masses, &Vec::from_iter(factors), plan.price, missed_mass_max)
 }
 
 /// The rows of the nearest clusters that are estimated within the distance of the last neighbor.
@@ -202,10 +175,6 @@ pub(super) fn select_further_clusters(
     let (mut missed_mass, mut factors) = (0.0, Vec::new());
     for (masses, column) in masses.iter_mut().zip(columns) {
         column.probed.ones().for_each(|cluster_index| masses.clusters[cluster_index] = 0.0);
-        column
-            .short_indexes
-            .iter()
-            .for_each(|&i| masses.clusters[i as usize] *= SHORT_MISSED_SHARE);
         let rank = goal.neighbor_count as f32 * masses.all_rows / total_mass;
         let column_factors = masses.compute_factors(column, rank_factor * rank);
         missed_mass += column_factors.miss_ratio * sum_values(&masses.clusters);
@@ -223,7 +192,7 @@ pub(super) fn select_further_clusters(
     }
     // The round is spent, so it reads enough to need no other.
     let price = compute_value(sum_lengths(columns), goal) / total_mass;
-    Some(select_by_mass(columns, &masses, &factors, price, 0.3 * mass_max).0)
+    Some(select_by_mass(columns, &masses, &factors, price, 0.3 * mass_max))
 }
 
 fn sum_values(values: &[f32]) -> f32 {
@@ -274,13 +243,9 @@ impl ColumnMasses {
             let isotropy = ((error_factor - low) / (high - low)).clamp(0.0, 1.0);
             factors.miss_ratio *= 1.0 + (ISOTROPIC_MARGIN - 1.0) * isotropy * isotropy;
         }
-        factors.miss_ratio *= self.compute_opposition().clamp(1.0, OPPOSITION_MAX);
+        let opposition = self.match_share * self.all_rows / self.matches.max(f32::MIN_POSITIVE);
+        factors.miss_ratio *= opposition.clamp(1.0, OPPOSITION_MAX);
         factors
-    }
-
-    /// Returns how many times less often near rows match than others.
-    fn compute_opposition(&self) -> f32 {
-        self.match_share * self.all_rows / self.matches.max(f32::MIN_POSITIVE)
     }
 }
 
@@ -295,14 +260,14 @@ fn compute_value(clusters_length: u64, goal: Goal) -> f32 {
 }
 
 /// Selects the clusters whose `masses` are worth their cost at `price`, or more to miss at most
-/// `missed_mass_max`. It also returns the price that was needed.
+/// `missed_mass_max`.
 fn select_by_mass(
     columns: &[ModeledColumn<'_>],
     masses: &[ColumnMasses],
     factors: &[MassFactors],
     mut price: f32,
     missed_mass_max: f32,
-) -> (Vec<Selection>, f32) {
+) -> Vec<Selection> {
     const ATTEMPT_COUNT_MAX: usize = 23;
     // The last step reads more than the bound needs, and these are the longest probes.
     const PRICE_GROWTH_FACTOR: f32 = 1.26;
@@ -314,11 +279,11 @@ fn select_by_mass(
         });
         let (selections, missed_masses): (Vec<_>, Vec<f32>) = choices.unzip();
         if missed_masses.iter().sum::<f32>() <= missed_mass_max {
-            return (selections, price);
+            return selections;
         }
         price *= PRICE_GROWTH_FACTOR;
     }
-    (columns.iter().map(|_| Selection::All).collect(), price)
+    columns.iter().map(|_| Selection::All).collect()
 }
 
 /// Returns the ascending rows of the residual lists whose direction is the query's beyond chance.

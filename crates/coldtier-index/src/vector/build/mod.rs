@@ -15,7 +15,6 @@ mod principal_axes;
 mod reassignment;
 mod residual_lists;
 mod shaping;
-mod short_codes;
 
 use std::io::Write;
 use std::ops::Range;
@@ -28,8 +27,8 @@ use self::encoding::{ClusterEncoder, Encoder};
 use self::loader::VectorLoader;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use self::ordered_copy::{CopyOrder, write_copy};
+use self::principal_axes::train_axes;
 use self::residual_lists::{ResidualLists, ResidualLoader};
-use self::short_codes::ShortEncoder;
 use super::calibration::Calibration;
 use super::codes::{BlockWriter, ErrorSample, get_block_length};
 use super::digests::DigestTables;
@@ -37,7 +36,6 @@ use super::directory::{DirectoryWriter, split_cluster};
 use super::distance::get_stored_length;
 use super::index::{Header, HeaderExtensions, ProbeModel, VectorIndex};
 use super::routing::{ClusterProfile, RoutingHeader, encode_profiles, store_cosine_bounds};
-use super::short_codes::ShortCodeHeader;
 use super::space::{VectorClass, get_padded_dimension_count};
 use crate::format::FormatVersion;
 use crate::format::size_threshold::resolve_threshold;
@@ -213,14 +211,15 @@ impl VectorLayout {
         }
         header.is_directory_in_root =
             directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX);
-        // In a smaller column they would save few bytes, and their projection would enlarge the root.
-        let needs_short_codes =
-            self.is_routed && self.version >= FormatVersion::V5 && !header.is_directory_in_root;
-        let short_encoder = match needs_short_codes {
-            true => ShortEncoder::train(&residuals, clustered.len())?,
-            false => None,
-        };
-        directory.extend(short_encoder.iter().flat_map(ShortEncoder::encode_projection));
+        // The axes of a smaller column would enlarge the root.
+        if self.is_routed
+            && self.version >= FormatVersion::V5
+            && !header.is_directory_in_root
+            && let Some((axes, bytes)) = train_axes(&residuals, clustered.len())?
+        {
+            header.axes = Some(axes);
+            directory.extend(bytes);
+        }
         if let Some(ordinals) = ordinals {
             header.has_ordinals = true;
             let encode_ordinal = |&index: &u32| ordinals[index as usize].to_le_bytes();
@@ -240,11 +239,6 @@ impl VectorLayout {
             routing.residual_start = output.get_offset() - data_offset;
             let row_count = routing.residual_row_count as usize;
             write_copy(&clusters, &residual_rows, row_count, loader.bit_count, output)?;
-        }
-        if let Some(encoder) = short_encoder {
-            let start = output.get_offset() - data_offset;
-            header.short_codes = Some(ShortCodeHeader { start, ..encoder.header });
-            encoder.write_codes(&residuals, &clusters, output)?;
         }
         let digests = clustered.iter().map(|&index| source.get_digests()[index as usize]);
         header.digest_tables = DigestTables::write(digests, data_offset, output)?;
@@ -366,7 +360,7 @@ impl VectorLayout {
             extensions,
             digest_tables: DigestTables::default(),
             routing: None,
-            short_codes: None,
+            axes: None,
         };
         Ok((header, directory, clusters))
     }

@@ -4,11 +4,11 @@ mod build;
 mod cosine_bounds;
 mod earlier_versions;
 mod exact;
+mod principal_axes;
 mod reads;
 mod recall;
 mod scan_depth;
 mod sharing;
-mod short_codes;
 mod stored_format;
 
 use std::sync::Arc;

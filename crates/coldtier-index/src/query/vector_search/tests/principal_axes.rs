@@ -1,4 +1,4 @@
-//! Columns with short codes, and the denoised estimates that their axes permit.
+//! Columns with principal axes, and the denoised estimates that those permit.
 
 use super::*;
 use crate::vector::VectorIndex;
@@ -8,8 +8,8 @@ const DIMENSION_COUNT: usize = 512;
 const ROW_COUNT: usize = 80_000;
 const QUERY_COUNT: usize = 40;
 
-/// With this divisor of the thresholds, the directory of 20,000 rows is outside the root. A search then
-/// reads short codes if they save 400 KB, and all full codes fit one batch.
+/// With this divisor of the thresholds, the directory of 20,000 rows is outside the root, and all codes
+/// fit one batch.
 const DIVISOR: usize = 16;
 
 /// Returns unit vectors whose variance is concentrated like that of embeddings.
@@ -42,7 +42,7 @@ fn generate_embeddings(seed: u64, count: usize) -> Vec<Vec<f32>> {
 fn build_large(metric: DistanceMetric, vectors: Vec<Vec<f32>>, sizes: &[usize]) -> Fixture {
     let build = || Fixture::build_with(metric, ElementType::F32, FIRST_COLUMN, vectors, sizes);
     let fixture = run_with_divided_thresholds(DIVISOR, build);
-    assert!(get_index(&fixture).header.short_codes.is_some());
+    assert!(get_index(&fixture).header.axes.is_some());
     fixture
 }
 
@@ -73,59 +73,42 @@ fn assert_recall(
 /// The means of searches in one segment.
 #[derive(Debug, Default)]
 struct Reads {
-    code_bytes: f64,
-    short_code_bytes: f64,
     row_blocks: f64,
     rounds: f64,
 }
 
 fn measure_reads(fixture: &Fixture, queries: &[Vec<f32>]) -> Reads {
     let (index, share) = (get_index(fixture), (queries.len() as f64).recip());
-    let short_codes = index.header.short_codes.map(|codes| {
-        let blocks = codes.locate_blocks(0..index.header.clustered_count);
-        index.data_offset + blocks.start..index.data_offset + blocks.end
-    });
     let mut reads = Reads::default();
     for query in queries {
         let search = || fixture.try_search(&fixture.create_search(query, 10), None).1;
         let rounds = run_with_divided_thresholds(DIVISOR, search);
         reads.rounds += share * rounds.len() as f64;
-        for range in rounds.iter().flat_map(Round::values).flatten() {
-            let length = share * (range.end - range.start) as f64;
-            if range.start < index.data_offset {
-                reads.row_blocks += share;
-            } else if index.get_clusters_range().contains(&range.start) {
-                reads.code_bytes += length;
-            } else if short_codes.as_ref().is_some_and(|codes| codes.contains(&range.start)) {
-                reads.code_bytes += length;
-                reads.short_code_bytes += length;
-            }
-        }
+        let ranges = rounds.iter().flat_map(Round::values).flatten();
+        reads.row_blocks += share * ranges.filter(|r| r.start < index.data_offset).count() as f64;
     }
     reads
 }
 
 #[test]
-fn large_column_reads_fewer_codes_and_rows() {
+fn large_column_reads_fewer_rows_for_an_isotropic_query() {
     let vectors = generate_embeddings(1, ROW_COUNT);
     let small = Fixture::build(CosineDistance, vectors.clone());
-    assert!(get_index(&small).header.short_codes.is_none());
+    assert!(get_index(&small).header.axes.is_none());
     let fixtures = [&small, &build_large(CosineDistance, vectors, &[ROW_COUNT])];
 
     let queries = generate_embeddings(2, QUERY_COUNT);
-    let reads @ [before, after] = &fixtures.map(|fixture| measure_reads(fixture, &queries));
-    assert!(after.code_bytes < 0.65 * before.code_bytes, "{reads:?}");
-    assert!(after.rounds < 3.05, "{reads:?}");
+    let reads = measure_reads(fixtures[1], &queries);
+    assert!(reads.rounds < 3.05, "{reads:?}");
 
     let queries = generate_isotropic(2, QUERY_COUNT);
     let reads @ [before, after] = &fixtures.map(|fixture| measure_reads(fixture, &queries));
     assert!(after.row_blocks < 0.5 * before.row_blocks, "{reads:?}");
-    assert_eq!(after.short_code_bytes, 0.0);
     assert_recall("isotropic", fixtures[1], (&queries, 10), |_| true);
 }
 
 #[test]
-fn recall_holds_with_short_codes() {
+fn recall_holds_with_axes() {
     let queries = generate_embeddings(2, QUERY_COUNT);
     for metric in [CosineDistance, EuclideanSquared] {
         let mut vectors = generate_embeddings(1, ROW_COUNT);
@@ -144,7 +127,7 @@ fn recall_holds_with_short_codes() {
 }
 
 #[test]
-fn recall_holds_for_units_with_short_codes() {
+fn recall_holds_for_units_with_axes() {
     let fixture =
         build_large(CosineDistance, generate_embeddings(1, 2 * ROW_COUNT), &[ROW_COUNT; 2]);
     for queries in [generate_embeddings(2, QUERY_COUNT), generate_isotropic(2, QUERY_COUNT)] {
@@ -178,13 +161,13 @@ fn recall_holds_for_topics_outside_the_axes() {
 }
 
 #[test]
-fn column_of_isotropic_vectors_or_of_version_4_has_no_short_codes() {
+fn column_of_isotropic_vectors_or_of_version_4_has_no_axes() {
     let cases = [
         (generate_embeddings(1, 20_000), FormatVersion::V5, true),
         (generate_embeddings(1, 20_000), FormatVersion::V4, false),
         (generate_isotropic(1, 20_000), FormatVersion::V5, false),
     ];
-    for (vectors, version, has_short_codes) in cases {
+    for (vectors, version, has_axes) in cases {
         let (dimension_count, element_type) = (DIMENSION_COUNT as u32, ElementType::F32);
         let vector_type = VectorType { dimension_count, element_type, metric: CosineDistance };
         let root = run_with_divided_thresholds(DIVISOR, || {
@@ -200,13 +183,13 @@ fn column_of_isotropic_vectors_or_of_version_4_has_no_short_codes() {
         let segment = Segment::open(root, location).unwrap();
         let header = &segment.get_vector_index(FIRST_COLUMN).unwrap().header;
         assert!(header.routing.is_some() && !header.is_directory_in_root);
-        assert_eq!(header.short_codes.is_some(), has_short_codes, "version {version}");
+        assert_eq!(header.axes.is_some(), has_axes, "version {version}");
     }
 }
 
 /// The group fills many clusters, and no code orders its rows.
 #[test]
-fn excessive_short_candidates_are_replaced_by_full_codes() {
+fn large_group_of_similar_rows_adds_few_candidates() {
     let mut vectors = generate_embeddings(1, ROW_COUNT);
     let group = &generate_concentrated(6, 1)[0];
     vectors.iter_mut().step_by(8).for_each(|vector| add_scaled(vector, 8.0, group));
@@ -214,17 +197,30 @@ fn excessive_short_candidates_are_replaced_by_full_codes() {
     let mut queries = generate_concentrated(7, 20);
     queries.iter_mut().for_each(|query| add_scaled(query, 0.6, group));
     let reads = measure_reads(&fixture, &queries);
-    assert!(reads.short_code_bytes > 0.0 && reads.row_blocks < 200.0, "{reads:?}");
+    assert!(reads.row_blocks < 200.0, "{reads:?}");
     assert_recall("group", &fixture, (&queries, 10), |_| true);
 }
 
+/// Most of a row is in a sixth of the dimensions. Its topic is isotropic, so the axes omit about as much of a
+/// query as of a row, and what they omit decides its neighbors.
 #[test]
-fn search_among_the_farther_rows_reads_no_short_codes() {
-    let mut fixture = build_large(CosineDistance, generate_embeddings(1, 30_000), &[30_000]);
-    let queries = generate_concentrated(3, 1);
-    assert!(measure_reads(&fixture, &queries).short_code_bytes > 0.0);
-    let ranked = fixture.rank_rows(&fixture.create_search(&queries[0], 10), |_| true);
-    let nearer = RoaringBitmap::from_iter(ranked[..15_000].iter().map(|&row| row as u32));
-    fixture.delete_rows(|row| nearer.contains(row as u32));
-    assert_eq!(measure_reads(&fixture, &queries).short_code_bytes, 0.0);
+fn recall_holds_if_every_row_has_a_rare_topic_outside_the_axes() {
+    let topics = generate_isotropic(4, ROW_COUNT / 10);
+    let generate_rows = |seed, count, get_weight: &dyn Fn(usize) -> f32| {
+        let mut vectors = generate_uniform(seed, count, DIMENSION_COUNT);
+        for (vector, index) in vectors.iter_mut().zip((0..topics.len()).cycle()) {
+            vector[DIMENSION_COUNT / 6..].fill(0.0);
+            vector.iter_mut().zip(5u16..).for_each(|(x, axis)| *x *= f32::from(axis).powf(-0.25));
+            normalize_vector(CosineDistance, vector);
+            add_scaled(vector, get_weight(index), &topics[index]);
+        }
+        vectors
+    };
+    let vectors = generate_rows(1, ROW_COUNT, &|index| [0.62, 0.31, 0.41, 0.52, 0.78][index % 5]);
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT]);
+    for weight in [0.62, 0.8] {
+        let queries = generate_rows(2, 5 * QUERY_COUNT, &|_| weight).into_iter().step_by(5);
+        let queries = Vec::from_iter(queries);
+        assert_recall(&format!("weight {weight}"), &fixture, (&queries, 10), |_| true);
+    }
 }
