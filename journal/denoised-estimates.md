@@ -7,7 +7,7 @@ Such a query has three quarters of its weight there, so the error of an estimate
 
 ## Design
 
-A column with [short codes](short-codes.md) stores its principal axes. Outside them, a full code has about four times as much noise as signal (calculated), so a Wiener filter lowers the query's weight there.
+A large column stores its principal axes: the fewest that span 80% of the variance, if they are at most a third of the dimensions. The figures below are from the axes of the withdrawn [short codes](short-codes.md). Outside them, a full code has about four times as much noise as signal (calculated), so a Wiener filter lowers the query's weight there.
 That needs no further bytes, and only the blocks with a candidate are scored again (`vector/denoised_query.rs`).
 
 The filter is wrong for a row that shares a rare topic with the query in those directions. So a candidate keeps its plain estimate, with a penalty of 1.9 standard errors, if that gives the nearer bound.
@@ -26,7 +26,7 @@ In process, one run each: 40 unrelated vectors on 3M synthetic rows in two units
 
 At 1M rows, plain estimates within 1.2 or 0.8 standard errors instead of 1.7 gave a recall of 0.930 and 0.915 instead of 0.970, for 286 and 255 MB.
 
-On 80,000 rows in `tests/short_codes.rs`, an isotropic query reads 1,200 row blocks instead of 3,800. Topics outside the axes have a recall of 0.985 to 1.0, from the chance level upward, and had 0.985 to 1.0 before.
+On 80,000 rows in `tests/principal_axes.rs`, an isotropic query reads 1,200 row blocks instead of 3,800. Topics outside the axes have a recall of 0.985 to 1.0, from the chance level upward, and had 0.985 to 1.0 before.
 
 ## What failed
 
@@ -37,4 +37,4 @@ On 80,000 rows in `tests/short_codes.rs`, an isotropic query reads 1,200 row blo
 
 ## What stands in the way
 
-All full codes of 1M rows take 560 ms on a link of 200 MB/s, so such a query misses the cold limit whatever its rows cost. Columns without short codes, and queries among nearly equal rows, are unchanged.
+All full codes of 1M rows take 560 ms on a link of 200 MB/s, so such a query misses the cold limit whatever its rows cost. Columns without axes, and queries among nearly equal rows, are unchanged.

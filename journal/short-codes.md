@@ -1,5 +1,7 @@
 # Short codes for the unlikely clusters of a large column
 
+**They were withdrawn,** since they [lowered the recall](bugs/short-codes-miss-rare-topics.md). `experiments/short-codes.patch` restores them.
+
 ## Problem
 
 A vector query reads the codes of a fifth to a quarter of a large segment, at 111 bytes a row ([10M rows](ten-million-rows.md)). In process, prose on 1M synthetic rows read 27 MB, and 69 MB at the 99th percentile.
