@@ -141,6 +141,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The simulated store refused writes after a full disk](hang-16-simulated-store-full-disk.md)
 - [A query timed out behind its own tasks](hang-17-query-refuses-itself.md)
 - [A session waited for the memory of its coordinator](hang-18-session-waits-for-its-coordinator.md)
+- [Polls queued behind the writes that waited for their memory](hang-19-polls-queue-behind-writes.md)
 - [A partial patch never committed](hang-2-partial-patch.md)
 - [A client that polled only its first `Location` never got a result](hang-20-first-location-never-finishes.md)
 - [The sweep restarted a copy with `replace`](hang-21-sweep-restarts-replacement.md)
@@ -188,12 +189,22 @@ Each entry has a bug's trigger, cause and fix.
 - [The writes of the Go and Java SDKs were not confirmed](known-1-2-go-and-java-writes-were-unconfirmed.md)
 - [A late repeat of a poll reported a second attempt](known-18-late-poll-reports-second-attempt.md)
 - [Hundreds of nodes on few cores did not recover](known-22-starved-nodes-do-not-recover.md)
+- [Without a scratch disk, merges exceeded the memory bound or never ended](known-25-39-builds-without-scratch-disk.md)
+- [Joined vector searches held all their codes at once](known-27-joined-searches-hold-their-codes.md)
+- [Each sweep restarted a merge that outlasted its interval](known-28-sweep-restarts-merge.md)
+- [known-29: the fault of another bucket blocked an eviction](known-29-crossed-bucket-faults.md)
 - [A wrong wall clock expired a key, or a new restore point](known-3-wrong-clock-expires-keys-and-restore-points.md)
+- [known-30: a slow store suspended failure detection](known-30-slow-store-suspends-takeover.md)
+- [known-31: the loss of large packets on all links was ignored](known-31-all-links-lose-large-packets.md)
+- [A serial write kept its memory while it waited](known-35-serial-write-waits-with-its-memory.md)
 - [What a reader or a writer of the bucket, and a token, can still do](known-42-43-46-limits-of-isolation.md)
 - [`read_only` committed but returned a 503 while the key was revoked](known-44-revocation.md)
 - [A tenant could name any encryption key](known-45-tenant-names-any-encryption-key.md)
 - [A write condition's automaton was built again for each row](known-47-condition-pattern-for-each-row.md)
 - [known-5, known-6: one lost or rolled-back record destroyed a branch](known-5-6-single-record-of-a-branch.md)
+- [known-55: a deploy restarted a slow write, which outlasted its deadline](known-55-deploy-restarts-slow-write.md)
+- [A slow or hanging scratch disk failed ordinary patches](known-58-patch-waits-for-scratch-disk.md)
+- [A write's filter refused untyped attributes beyond 1,024](known-67-write-filter-refuses-untyped-name.md)
 - [A cold burst on a large namespace waited for one link](known-69-72-cold-burst-waits-for-one-link.md)
 - [Vector queries of large namespaces exceed the latency limits](known-69-vector-queries-of-large-namespaces.md)
 - [A namespace's backup stopped until an operator acted](known-7-backup-stops-after-lost-commits.md)
@@ -327,12 +338,17 @@ Each entry has a bug's trigger, cause and fix.
 - [A purge succeeded while an old cache file held the rows](promise-2-purge-misses-cache-file.md)
 - [With `--validate-reads`, eventual queries failed early in an outage](promise-20-validated-reads-in-an-outage.md)
 - [A small write waited behind bulk writes](promise-21-small-write-behind-bulk.md)
+- [An operation was recognized by its body](promise-22-operation-recognized-by-body.md)
 - [One key's copies delayed those of all others](promise-24-copies-lose-their-key.md)
 - [Intermediate outputs counted against the limit of the result](promise-25-intermediate-outputs-count-as-result.md)
+- [The schema of an earlier index did not recreate it](promise-26-schema-does-not-recreate-index.md)
 - [A restore from the backup ignored `--max-format-version` (promise-27)](promise-27-backup-restore-above-format-version.md)
+- [No alert fired while every SDK write failed](promise-28-failed-sdk-writes-raise-no-alert.md)
 - [A branch's head kept a row that its source had purged](promise-3-deleted-row-in-branch-head.md)
+- [An SDK write with its API key in the call's headers was refused](promise-31-poll-lacks-key-of-call.md)
 - [`replace` from an encrypted source added encryption, and could not be undone (promise-33)](promise-33-replacement-adds-encryption.md)
 - [`import` refused a Parquet file with an empty page](promise-34-empty-parquet-page.md)
+- [The TypeScript SDK's `operations()` was a 404](promise-35-sdk-operation-routes.md)
 - [A cancelled write left its multipart upload](promise-4-cancelled-upload.md)
 - [Restarts, a pin, or writes under version 1 extended the erasure deadline](promise-5-extended-erasure-deadline.md)
 - [`import` refused exports of small rows or long lines](promise-6-import-refuses-own-export.md)
@@ -361,6 +377,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Refused branch operations made each purge of their source fail](refused-branches-block-purge.md)
 - [A merge leaked its output every 2 s while the store refused swaps](refused-merge-leaks-its-output.md)
 - [The release archive had the binary of an earlier commit](release-archive-has-stale-binary.md)
+- [An owner waited for the lost reply of a remote merge](remote-merge-waits-for-lost-reply.md)
 - [A backed-up deletion could not be repaired](repair-cannot-restore-deletion.md)
 - [A repair cleared `read_only`, or was refused because of it](repair-clears-read-only.md)
 - [A repair under a disabled key dropped the restore point of a deletion](repair-drops-deletion-point-of-revoked-key.md)
@@ -368,6 +385,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A repair reverted a backed-up key rotation](repair-reverts-key-rotation.md)
 - [One regular expression exhausted the memory of several nodes](repeated-alternatives-exhaust-memory.md)
 - [The keyed repeat of a metadata update returned a later state](repeated-metadata-update.md)
+- [Repeated pauses kept a slow node from its demotion](repeated-pauses-prevent-demotion.md)
 - [A restore from the backup was refused, and then applied](repeated-restore-is-refused-while-it-commits.md)
 - [A node deleted the segment of a swap that conflicted with itself](repeated-swap-conflicts-with-itself.md)
 - [A repeated swap got `unavailable` and applied](repeated-swap-reported-as-unavailable.md)
@@ -408,6 +426,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A key with only `write` read the metadata](security-write-key-reads-metadata.md)
 - [A token sequence matched across an overlong token](sequence-across-overlong-token.md)
 - [Another node's refusal answered an attempt that had applied](shared-refusal-answers-applied-attempt.md)
+- [Short codes missed the neighbors of a rare topic](short-codes-miss-rare-topics.md)
 - [A chain of short-lived branches restored no lost reference](short-lived-branches-after-lost-index.md)
 - [A shrinking set of replicas lost all of them](shrinking-replica-set-loses-all-replicas.md)
 - [A slow condition on few rows refused all writes](slow-condition-on-few-rows.md)

@@ -66,7 +66,9 @@ def check_recall_with_short_codes(cluster: Cluster, is_control: bool) -> str | N
     assert wait_until(lambda: max(list_segment_rows()) >= 0.9 * row_count, 400), list_segment_rows()
     recalls = [measure_recall(node, "a", queries[start::2], distances[start::2]) for start in range(2)]
     full_scan_recall = measure_recall(node, "a", queries, distances, full_scan=True)
-    print(f"recall@10 is {recalls[0]:.3f} for new rows, {recalls[1]:.3f} at weight 0.7, {full_scan_recall:.3f} with full_scan")
+    print(
+        f"recall@10 is {recalls[0]:.3f} for new rows, {recalls[1]:.3f} at weight 0.7, {full_scan_recall:.3f} with full_scan"
+    )
     recall = min(recalls)
     return f"expected recall@10 of at least 0.9, got {recall:.3f}" if recall < 0.9 else None
 
