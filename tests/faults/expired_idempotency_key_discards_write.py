@@ -4,7 +4,7 @@
 A client derives its key from the content: commit A, commit B, commit A again. The first two writes run with the wall clocks
 of the node and the store one day behind, so their receipts are a day old by both clocks at the third.
 --control adds an unrelated write before the third, whose swap removes the expired receipts.
-With --lagging-node, the store's clock is right. Only seconds pass by it, so the third write is a repeat and must change nothing.
+With --lagging-node, the store's clock is right. Only seconds pass by it, so the third write must change nothing.
 """
 
 import subprocess
