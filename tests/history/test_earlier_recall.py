@@ -149,3 +149,31 @@ def test_recall_holds_before_and_after_the_recalibration(cluster: Cluster, forma
     if format_version == 4:
         node.stop_process(signal.SIGTERM)
         assert_selective_search(cluster.start_nodes(1, binary=earlier_binary)[0])
+
+
+def test_pages_of_one_version_repeat_no_row_across_the_upgrade(
+    request: pytest.FixtureRequest,
+    cluster: Cluster,  # noqa: F811
+) -> None:
+    (rows, query_classes), metric = generate_two_topic_data(), METRICS[0]
+    (earlier_node,) = cluster.start_nodes(1, binary=os.environ["COLDTIER_VERSION_4_BINARY"])
+    load_rows(earlier_node, metric, rows)
+    version = read_settled_version(earlier_node, metric)
+
+    def read_pages(node: Server, path: str, offset: int) -> set[tuple[int, int]]:
+        """Returns the index of each query with each id in its page."""
+        hits: set[tuple[int, int]] = set()
+        for index, query in enumerate(query_classes["rare"]):
+            body = {"rank_by": ["vector", "ANN", query.tolist()], "limit": 10, "offset": offset}
+            status, response = node.send_request("POST", f"/v2/namespaces/{metric}/{path}", body)
+            assert status == 200 and response["snapshot_version"] == version, response
+            hits.update((index, row["id"]) for row in response["rows"])
+        return hits
+
+    first_hits = read_pages(earlier_node, "query", 0)
+    earlier_node.stop_process(signal.SIGTERM)
+    (node,) = cluster.start_nodes(1)
+    assert node.send_request("POST", f"/v2/namespaces/{metric}/pin_snapshot")[1]["snapshot_version"] == version
+    second_hits = read_pages(node, f"query_snapshot?snapshot_version={version}", 10)
+    request.applymarker(pytest.mark.xfail(reason="the releases read different clusters", strict=True))
+    assert not first_hits & second_hits
