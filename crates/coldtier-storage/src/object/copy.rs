@@ -5,7 +5,7 @@
 //! compares the length and a [`Proof`]. If the store refuses to copy, or its copy is invalid, the
 //! pages pass through this node, which repairs the copy or names the damaged source.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use futures::future::{join_all, try_join, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
+use super::copy_window::CopyWindow;
 use super::pages::{PageCodec, align_range, compute_encoded_length};
 use super::ranges::{get_length, split_at_multiples};
 use super::read::read_extents;
@@ -34,6 +35,8 @@ pub struct ObjectCopier {
     storage: Storage,
     part_memory: Arc<FairQueue>,
     verified_sources: Mutex<VerifiedSources>,
+    /// By whether the bucket is one of another store, and by its index.
+    windows: Mutex<BTreeMap<(bool, usize), Arc<CopyWindow>>>,
 }
 
 /// What the store has under one key: an object without stripes, or a member of a striped one.
@@ -62,7 +65,15 @@ impl ObjectCopier {
     /// Creates a copier that has verified no source.
     pub fn new(storage: Storage, memory: &MemoryBudgets) -> Self {
         let part_memory = memory[Budget::CopiedParts].clone();
-        Self { storage, part_memory, verified_sources: Mutex::default() }
+        Self { storage, part_memory, verified_sources: Mutex::default(), windows: Mutex::default() }
+    }
+
+    /// Returns the window of the reads of `member`, which is in `other_storage` if there is one.
+    fn open_window(&self, other_storage: Option<&Storage>, member: &Member<'_>) -> Arc<CopyWindow> {
+        let bucket_index = other_storage.unwrap_or(&self.storage).select_bucket(&member.stored_key);
+        let create_window = || CopyWindow::new(self.storage.get_runtime().clone());
+        let mut windows = self.windows.lock();
+        windows.entry((other_storage.is_some(), bucket_index)).or_insert_with(create_window).clone()
     }
 
     /// Copies an uploaded object of `logical_length` bytes to a new key. It succeeds only if every
@@ -102,7 +113,7 @@ impl ObjectCopier {
         context: &RequestContext,
     ) -> Result<(), StorageError> {
         let members = Member::list_members(key, logical_length);
-        let checks = members.iter().map(|member| member.verify_pages(&self.storage, context));
+        let checks = members.iter().map(|member| member.verify_pages(self, context));
         try_join_all(checks).await.map(drop)
     }
 
@@ -215,17 +226,20 @@ impl<'a> Member<'a> {
         ranges.flat_map(|range| locate_range(self.object_key, self.object_length, range)).collect()
     }
 
-    /// Reads all pages within the bulk windows, and returns the ETags of the responses.
+    /// Reads all pages within the windows, and returns the ETags of the responses.
     async fn verify_pages(
         &self,
-        storage: &Storage,
+        copier: &ObjectCopier,
         context: &RequestContext,
     ) -> Result<BTreeSet<ETag>, StorageError> {
         let codec = PageCodec::for_store(self.object_key);
+        let (storage, window) = (&copier.storage, &copier.open_window(None, self));
         let verify_range = |range: Range<u64>| async move {
             let (scheduler, key) = (storage.get_scheduler(), &self.stored_key);
+            let permit = window.acquire_permit(key, get_length(&range), context).await?;
             let _permits = scheduler.reserve_bulk_read(key, get_length(&range), context).await;
-            Ok(read_extents(storage, codec, &self.list_extents(range), context).await?.1)
+            let extents = &self.list_extents(range);
+            Ok(permit.run_read(read_extents(storage, codec, extents, context)).await?.1)
         };
         let ranges = split_at_multiples(0..self.stored_length, VERIFICATION_READ_LENGTH);
         let reads = stream::iter(ranges).map(verify_range).buffer_unordered(CONCURRENT_PARTS_MAX);
@@ -327,7 +341,7 @@ impl MemberCopy<'_> {
             None => None,
         };
         self.send_copy_request().await?;
-        let mut etags = self.destination.verify_pages(self.storage, self.context).await?;
+        let mut etags = self.destination.verify_pages(self.copier, self.context).await?;
         let proof = etags.pop_first().filter(|_| etags.is_empty()).map(Proof::DestinationETag);
         // Two valid copies with different ETags show that the store does not hash their contents.
         Ok(match source_etag {
@@ -343,6 +357,8 @@ impl MemberCopy<'_> {
             return Ok(EncodedPart { pages: Default::default(), _memory: None });
         }
         let (length, pool) = (get_length(&stored_range), select_encoding_pool(stored_range.end));
+        let window = copier.open_window(self.other_storage, &self.source);
+        let permit = window.acquire_permit(&self.source.stored_key, length, context).await?;
         let memory = copier.part_memory.acquire_permit(runtime, context.tenant, length);
         let memory = self.wait_until_deadline(memory).await?;
         let [source_codec, codec] =
@@ -352,7 +368,7 @@ impl MemberCopy<'_> {
         let extents = self.source.list_extents(stored_range);
         // A task of its own receives the body while the upload is behind.
         let read = async move { read_extents(&storage, source_codec, &extents, &context).await };
-        let (blocks, _) = runtime.spawn_scoped(TaskClass::Normal, read).await?;
+        let (blocks, _) = runtime.spawn_scoped(TaskClass::Normal, permit.run_read(read)).await?;
         let pages = runtime.run_blocking(pool, move || codec.encode(&blocks)).await;
         Ok(EncodedPart { pages: pages.into(), _memory: Some(memory) })
     }

@@ -1,6 +1,7 @@
 //! Immutable objects in the store: their format, and how they are read, uploaded and copied.
 
 mod copy;
+mod copy_window;
 pub(crate) mod pages;
 mod pipe;
 pub(crate) mod ranges;

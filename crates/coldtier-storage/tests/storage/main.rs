@@ -6,6 +6,7 @@ mod conformance;
 mod congestion;
 mod copy_memory;
 mod copy_verification;
+mod copy_window;
 mod disk_cache;
 mod encryption;
 mod fetch;
