@@ -58,6 +58,6 @@ See also [the attempts at these limits](bugs/known-42-43-46-limits-of-isolation.
 
 - Authenticated segments. A writer of the bucket can also replace the routing map or roll a head back, so a tag alone would not exclude one.
 - Encrypting an existing namespace, or a copy of one: both rewrite every segment.
-- Removing plaintext from memory at a revocation. A head that is open may also still be compacted.
+- Overwriting plaintext in memory at a revocation; the caches [only drop it](bugs/known-44-revocation.md). A head that is open may also still be compacted.
 - Keyed hashes in receipts. A reader of the bucket can test a guess of a whole recent request.
 - Merges, purges and the erasure of overdue rows wait while the key is revoked. Deleting the namespace works.

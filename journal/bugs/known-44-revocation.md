@@ -14,10 +14,17 @@
 |---|---|
 | It takes up to 5 minutes | Inherent: a key service notifies nobody, so a node can only ask. `--encryption-key-lifetime` trades the delay for calls |
 | Purges and erasure wait | Inherent: removing a row from a segment needs its plaintext. Deleting the namespace works |
-| Memory keeps plaintext | Open, with the expected failure `revocation_removes_plaintext_from_memory` |
+| Memory keeps plaintext | The caches drop it, as described below |
 
-Two designs for the last were considered, and neither was built. Evicting at the first refusal misses idle namespaces, for which a node makes no call, and workers, which have only a segment's key.
-Expiring each encrypted block after a lifetime covers both, but needs a new state in the block cache, and makes a namespace cold after five idle minutes. Neither overwrites freed memory.
+## Plaintext in memory
 
-A second look found a third obstacle. The cache's handle of an object keeps its data key, which is copied freely, and the disk keeps the ciphertext.
-So whoever reads a node's memory could decrypt the rows after either eviction. A fix needs keys that are never copied and an allocator that overwrites, and was not built.
+Evicting at the first refusal misses idle namespaces, for which a node makes no call, and workers, which have only a segment's key. Expiring each encrypted block after a lifetime covers both,
+but makes a namespace cold after five idle minutes. So a task does both, twice in a lifetime: it evicts the head and the objects of a namespace whose key was refused, and drops from memory
+the heads and blocks that have had no use for 12 lifetimes. Those blocks stay in the disk cache, as ciphertext.
+
+**Cost.** After an idle hour, an encrypted namespace reads its head again, and its blocks from the disk, or without one from the store.
+
+**Tests.** `revocation_removes_plaintext_from_memory`, `plaintext_leaves_the_memory_after_an_idle_hour_without_a_call`.
+
+**Open.** This does not stop whoever reads a node's memory. Freed memory is not overwritten, a replica or a pin keeps its head, and the cache's handle of an object keeps its data key.
+That needs keys that are never copied, and an allocator that overwrites each freed block, for plaintext namespaces too.

@@ -36,4 +36,9 @@ pub trait KeyService: fmt::Debug + Send + Sync {
 
     /// Reverses [`Self::wrap_key`].
     async fn unwrap_key(&self, key: &TenantKey, ciphertext: &[u8]) -> Result<DataKey, KeyError>;
+
+    /// Returns the key in this node's region that, if it exists, has the same material as `key`.
+    fn get_local_replica(&self, _key: &TenantKey) -> Option<TenantKey> {
+        None
+    }
 }

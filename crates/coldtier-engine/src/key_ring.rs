@@ -4,6 +4,7 @@
 //! until a revocation takes effect. A key in use is confirmed in the background from half of it on.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,10 @@ use serde::{Deserialize, Serialize};
 use crate::{EngineConfig, EngineError, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The mean delays before the further attempts of a call whose service has not decided.
+const ATTEMPT_DELAYS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(300)];
+/// On a promoted backup, a call that has lasted this long also goes to the key's local replica.
+const REPLICA_DELAY: Duration = Duration::from_millis(500);
 /// After a failure, the requests for a key get its error for this long, and make no call.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PRUNED_LENGTH_MIN: usize = 1024;
@@ -52,6 +57,11 @@ impl KeyEntry {
     pub(crate) fn get_data_key(&self) -> Result<DataKey, KeyError> {
         self.state.lock().key.clone().map(|(key, _)| key)
     }
+
+    /// Returns the time since the latest call for the key was due.
+    pub(crate) fn get_idle_time(&self, now: Instant) -> Duration {
+        now - self.state.lock().next_call_at.min(now)
+    }
 }
 
 /// Calls the key service, and caches its answers.
@@ -59,6 +69,8 @@ pub(crate) struct KeyRing {
     runtime: Runtime,
     service: Option<Arc<dyn KeyService>>,
     lifetime: Duration,
+    /// Whether the store is a promoted backup, whose keys may be in a lost region.
+    is_promoted: bool,
     entries: Mutex<EntryTable>,
 }
 
@@ -75,6 +87,7 @@ impl KeyRing {
             runtime: runtime.clone(),
             service: config.key_service.clone(),
             lifetime: config.key_lifetime,
+            is_promoted: config.version_floor > 0,
             entries: Mutex::default(),
         })
     }
@@ -82,9 +95,11 @@ impl KeyRing {
     /// Returns a new key under `tenant_key`, which the service has also proved to unwrap.
     pub(crate) async fn create_key(&self, tenant_key: &Arc<TenantKey>) -> Result<NamespaceKey> {
         let create = async {
-            let data_key = DataKey::generate();
-            let ciphertext =
-                self.run_call(self.get_service()?.wrap_key(tenant_key, &data_key)).await?;
+            let data_key = &DataKey::generate();
+            let call = |key: Arc<TenantKey>| async move {
+                self.get_service()?.wrap_key(&key, data_key).await
+            };
+            let ciphertext = self.run_call(tenant_key, call).await?;
             let entry = self.open_entry(&WrappedKey { tenant_key: tenant_key.clone(), ciphertext });
             self.unwrap_key(&entry).await;
             // The head is encrypted by the key that every later reader will get.
@@ -108,6 +123,13 @@ impl KeyRing {
             Arc::new(KeyEntry { wrapped: wrapped.clone(), state, call_lock: Arc::default() })
         };
         entries.entry(wrapped.clone()).or_insert_with(create_entry).clone()
+    }
+
+    /// Forgets the keys that no head has. Returns whether one remains.
+    pub(crate) fn remove_unused_entries(&self) -> bool {
+        let entries = &mut self.entries.lock().entries;
+        entries.retain(|_, entry| Arc::strong_count(entry) > 1);
+        !entries.is_empty()
     }
 
     /// Reports whether the service has confirmed the key within its lifetime, and starts a due renewal.
@@ -150,8 +172,10 @@ impl KeyRing {
     /// Makes one call. An outage of the service leaves the key in use until its lifetime ends.
     async fn unwrap_key(&self, entry: &KeyEntry) {
         let (sent_at, WrappedKey { tenant_key, ciphertext }) = (self.runtime.now(), &entry.wrapped);
-        let call = async { self.get_service()?.unwrap_key(tenant_key, ciphertext).await };
-        let result = self.run_call(call).await;
+        let call = |key: Arc<TenantKey>| async move {
+            self.get_service()?.unwrap_key(&key, ciphertext).await
+        };
+        let result = self.run_call(tenant_key, call).await;
         let (now, state) = (self.runtime.now(), &mut *entry.state.lock());
         state.next_call_at =
             if result.is_ok() { sent_at + self.lifetime / 2 } else { now + RETRY_DELAY };
@@ -161,11 +185,51 @@ impl KeyRing {
         }
     }
 
-    async fn run_call<T>(
+    /// Runs `call` with `key`. Unless its service decides in time, a local replica of it may answer.
+    async fn run_call<T, F: Future<Output = Result<T, KeyError>>>(
         &self,
-        call: impl Future<Output = Result<T, KeyError>>,
+        key: &Arc<TenantKey>,
+        call: impl Fn(Arc<TenantKey>) -> F,
     ) -> Result<T, KeyError> {
-        let result = self.runtime.run_until(self.runtime.now() + CALL_TIMEOUT, call).await;
+        let mut original = pin!(self.retry_call(key.clone(), &call));
+        let Some(replica) = self.get_service()?.get_local_replica(key).filter(|_| self.is_promoted)
+        else {
+            return original.await;
+        };
+        let mut replica = pin!(async {
+            self.runtime.sleep(REPLICA_DELAY).await;
+            self.retry_call(replica.into(), &call).await
+        });
+        tokio::select! {
+            biased;
+            result = &mut original => match result {
+                Err(error @ KeyError::Unavailable(_)) => replica.await.map_err(|_| error),
+                result => result,
+            },
+            result = &mut replica => match result {
+                Ok(output) => Ok(output),
+                // The replica may not exist.
+                Err(_) => original.await,
+            },
+        }
+    }
+
+    async fn retry_call<T, F: Future<Output = Result<T, KeyError>>>(
+        &self,
+        key: Arc<TenantKey>,
+        call: impl Fn(Arc<TenantKey>) -> F,
+    ) -> Result<T, KeyError> {
+        let attempts = async {
+            for delay in ATTEMPT_DELAYS {
+                match call(key.clone()).await {
+                    Err(KeyError::Unavailable(_)) => {}
+                    result => return result,
+                }
+                self.runtime.sleep(self.runtime.add_jitter(delay)).await;
+            }
+            call(key).await
+        };
+        let result = self.runtime.run_until(self.runtime.now() + CALL_TIMEOUT, attempts).await;
         result.map_err(|_| {
             KeyError::Unavailable(format!("its service has not answered in {CALL_TIMEOUT:?}"))
         })?

@@ -179,6 +179,10 @@ impl KeyService for KeyRouter {
             KeyError::Refused(format!("the key file has another value for {:?}", key.name))
         })
     }
+
+    fn get_local_replica(&self, key: &TenantKey) -> Option<TenantKey> {
+        self.kms.as_ref()?.get_local_replica(key)
+    }
 }
 
 #[cfg(test)]

@@ -15,16 +15,48 @@ use crate::S3Config;
 use crate::backend::create_provider;
 
 /// The errors by which KMS says that the key may not be used. Any other may be temporary.
-const REFUSALS: [&str; 8] = [
+const REFUSALS: [&str; 7] = [
     "AccessDeniedException",
     "DisabledException",
     "IncorrectKeyException",
     "InvalidCiphertextException",
     "InvalidKeyUsageException",
-    "KMSInvalidStateException",
     "NotFoundException",
     "ValidationException",
 ];
+
+/// The name of each partition, the prefix of its regions, and the domain of its endpoints.
+const PARTITIONS: [(&str, &str, &str); 8] = [
+    ("aws", "", "amazonaws.com"),
+    ("aws-cn", "cn-", "amazonaws.com.cn"),
+    ("aws-eusc", "eusc-", "amazonaws.eu"),
+    ("aws-iso", "us-iso-", "c2s.ic.gov"),
+    ("aws-iso-b", "us-isob-", "sc2s.sgov.gov"),
+    ("aws-iso-e", "eu-isoe-", "cloud.adc-e.uk"),
+    ("aws-iso-f", "us-isof-", "csp.hci.ic.gov"),
+    ("aws-us-gov", "us-gov-", "amazonaws.com"),
+];
+
+/// Reports whether an error of KMS says that the key may not be used. `KMSInvalidStateException` also
+/// stands for any failure of a custom key store, so it must name a state, as in "is pending deletion".
+fn is_refusal(error_type: &str, response: &Value) -> bool {
+    let message = response["message"].as_str().or(response["Message"].as_str());
+    REFUSALS.contains(&error_type)
+        || error_type == "KMSInvalidStateException"
+            && message.is_some_and(|message| message.contains(" is pending "))
+}
+
+fn format_endpoint(region: &str) -> String {
+    let partition = PARTITIONS.iter().rfind(|(_, prefix, _)| region.starts_with(prefix));
+    format!("https://kms.{region}.{}/", partition.unwrap_or(&PARTITIONS[0]).2)
+}
+
+/// Returns the ARN of the replica in `region`, if `key_name` is that of a multi-Region key in another.
+fn format_replica_name(key_name: &str, region: &str) -> Option<String> {
+    let key_region = KmsClient::parse_region(key_name).filter(|&other| other != region)?;
+    let name = key_name.replacen(&format!(":{key_region}:"), &format!(":{region}:"), 1);
+    (name.contains(":key/mrk-") && KmsClient::parse_region(&name).is_some()).then_some(name)
+}
 
 /// Wraps data keys by the actions `Encrypt` and `Decrypt`.
 pub struct KmsClient {
@@ -32,6 +64,8 @@ pub struct KmsClient {
     credentials: AwsCredentialProvider,
     /// Replaces the endpoint of each key's region.
     endpoint: Option<String>,
+    /// The region of the store.
+    region: String,
 }
 
 impl std::fmt::Debug for KmsClient {
@@ -53,24 +87,30 @@ impl KmsClient {
         }
         let options = ClientOptions::new().with_allow_http(config.allow_http);
         let client = ReqwestConnector::default().connect(&options)?;
-        Ok(Self { client, credentials: create_provider(config)?, endpoint })
+        Ok(Self {
+            client,
+            credentials: create_provider(config)?,
+            endpoint,
+            region: config.region.clone(),
+        })
     }
 
     /// Returns the region of `key_name`, if that is the ARN of a key. An alias could move to another
     /// key, which cannot decrypt. The region is safe as a label of a host name.
     pub fn parse_region(key_name: &str) -> Option<&str> {
-        let ["arn", "aws" | "aws-cn" | "aws-us-gov", "kms", region, account, resource] =
+        let ["arn", partition, "kms", region, account, resource] =
             Vec::from_iter(key_name.split(':'))[..]
         else {
             return None;
         };
+        PARTITIONS.iter().find(|(name, ..)| *name == partition)?;
         let is_label = |text: &str| {
             (1..64).contains(&text.len())
                 && text.bytes().all(|b| b.is_ascii_alphanumeric() || b == b'-')
         };
         // Other labels below `amazonaws.com` belong to customers, such as `kms.s3`.
         let is_region = region.split('-').count() >= 3
-            && region.split('-').next()?.len() == 2
+            && (region.split('-').next()?.len() == 2 || region.starts_with("eusc-"))
             && region.split('-').next() != Some("s3")
             && region.ends_with(|character: char| character.is_ascii_digit());
         (is_region && [region, account, resource.strip_prefix("key/")?].into_iter().all(is_label))
@@ -103,7 +143,7 @@ impl KmsClient {
             let cause = format!(
                 "AWS KMS has answered {action} for {name:?} with {status} and {error_type:.64}"
             );
-            if REFUSALS.contains(&error_type) {
+            if is_refusal(error_type, &response) {
                 KeyError::Refused(cause)
             } else {
                 KeyError::Unavailable(cause)
@@ -117,8 +157,7 @@ impl KmsClient {
         region: &str,
         body: &Value,
     ) -> Result<(StatusCode, Value), BoxError> {
-        let suffix = if region.starts_with("cn-") { ".cn" } else { "" };
-        let default_endpoint = format!("https://kms.{region}.amazonaws.com{suffix}/");
+        let default_endpoint = format_endpoint(region);
         let mut request = http::Request::post(self.endpoint.as_ref().unwrap_or(&default_endpoint))
             .header(http::header::CONTENT_TYPE, "application/x-amz-json-1.1")
             .header("x-amz-target", format!("TrentService.{action}"))
@@ -142,6 +181,11 @@ impl KeyService for KmsClient {
         let create_error = |_| KeyError::Unavailable("AWS KMS has returned no 32-byte key".into());
         bytes.await?.try_into().map(DataKey).map_err(create_error)
     }
+
+    fn get_local_replica(&self, key: &TenantKey) -> Option<TenantKey> {
+        let name = format_replica_name(&key.name, &self.region)?;
+        Some(TenantKey { name, context: key.context.clone() })
+    }
 }
 
 #[cfg(test)]
@@ -157,5 +201,42 @@ mod tests {
         let invalid = ["", "s3", "s3-us-west-2", "us-east-1.example.com/-1", "us-east-1@a-1"];
         assert!(!invalid.into_iter().any(parse_region));
         assert_eq!(KmsClient::parse_region("arn:aws:kms:us-east-1:1:alias/a"), None);
+    }
+
+    #[test]
+    fn key_of_each_partition_has_its_endpoint() {
+        for (partition, region, expected) in [
+            ("aws", "eu-west-1", "https://kms.eu-west-1.amazonaws.com/"),
+            ("aws-cn", "cn-north-1", "https://kms.cn-north-1.amazonaws.com.cn/"),
+            ("aws-eusc", "eusc-de-east-1", "https://kms.eusc-de-east-1.amazonaws.eu/"),
+            ("aws-iso", "us-iso-east-1", "https://kms.us-iso-east-1.c2s.ic.gov/"),
+            ("aws-iso-b", "us-isob-east-1", "https://kms.us-isob-east-1.sc2s.sgov.gov/"),
+        ] {
+            let name = format!("arn:{partition}:kms:{region}:1:key/a");
+            assert_eq!(KmsClient::parse_region(&name).map(format_endpoint).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn invalid_state_is_a_refusal_only_if_it_names_a_state() {
+        for (message, expected) in [
+            ("arn:aws:kms:us-east-1:1:key/a is pending deletion.", true),
+            ("arn:aws:kms:us-east-1:1:key/a is pending import.", true),
+            ("timeout of the external key store proxy", false),
+        ] {
+            let response = json!({"message": message});
+            assert_eq!(is_refusal("KMSInvalidStateException", &response), expected);
+        }
+    }
+
+    #[test]
+    fn only_a_multi_region_key_of_another_region_has_a_replica() {
+        let format_name =
+            |id, region| format_replica_name(&format!("arn:aws:kms:us-east-1:1:key/{id}"), region);
+        let expected = "arn:aws:kms:us-west-2:1:key/mrk-1";
+        assert_eq!(format_name("mrk-1", "us-west-2").unwrap(), expected);
+        for (id, region) in [("1", "us-west-2"), ("mrk-1", "us-east-1"), ("mrk-1", "auto")] {
+            assert_eq!(format_name(id, region), None);
+        }
     }
 }

@@ -4,6 +4,7 @@ mod builder;
 mod catalog;
 mod gc;
 mod ordering;
+mod plaintext;
 mod query;
 mod recovery;
 mod replication;
@@ -167,7 +168,7 @@ impl Engine {
         };
         let (backup, backup_tasks) =
             environment.config.backup_store.clone().map(start_backup).unzip();
-        Arc::new(Self {
+        let engine = Arc::new(Self {
             environment,
             catalog,
             head_cache,
@@ -184,7 +185,9 @@ impl Engine {
             backup,
             _backup_tasks: backup_tasks.unwrap_or_default(),
             _scheduler: scheduler,
-        })
+        });
+        engine.start_plaintext_eviction();
+        engine
     }
 
     /// Returns the latest size of each namespace that this node has committed, loaded or swept since

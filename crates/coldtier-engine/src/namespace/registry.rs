@@ -95,6 +95,14 @@ impl Registry {
         }
     }
 
+    /// Evicts the namespaces that `is_victim` selects, unless they are pinned.
+    pub(crate) fn evict_selected(&self, is_victim: impl Fn(&Namespace) -> bool) {
+        let mut entries = self.entries.lock();
+        for _ in 0..entries.eviction_order.len() {
+            entries.visit_oldest(&is_victim);
+        }
+    }
+
     /// Returns the number of namespaces and their memory in bytes.
     pub(crate) fn get_usage(&self) -> (u64, u64) {
         (self.entries.lock().by_name.len() as u64, self.total_bytes.load(Ordering::Relaxed))

@@ -239,6 +239,17 @@ impl BlockCache {
         }
     }
 
+    /// Drops from memory the plaintext of the encrypted objects that have had no use for `idle_time`.
+    /// Their time counts from an earlier call at the earliest.
+    pub fn evict_idle_plaintext(&self, idle_time: Duration) {
+        let now = self.tiers.storage.get_runtime().now();
+        for object in self.tiers.objects.list().iter().filter(|object| object.data_key.is_some()) {
+            if object.demand.lock().measure_idle_time(now) >= idle_time {
+                self.tiers.memory.remove_object(object);
+            }
+        }
+    }
+
     /// Drops all cached bytes, in memory and on disk, and stops all prefetches. Reads that began
     /// earlier complete, but do not fill the cache.
     pub async fn evict_all_objects(&self) {

@@ -109,7 +109,12 @@ impl StoreArgs {
             _ => get_own(name).or_else(|| std::env::var(name).ok()),
         };
         let instance_credentials = self.instance_credentials && !has_key;
-        Self { instance_credentials, ..self.clone() }.parse_configs(get_variable)
+        let mut configs =
+            Self { instance_credentials, ..self.clone() }.parse_configs(get_variable)?;
+        for config in configs.iter_mut().filter(|_| instance_credentials) {
+            config.credentials = S3Credentials::Instance { is_backup: true };
+        }
+        Ok(configs)
     }
 
     fn parse_configs(
@@ -119,7 +124,7 @@ impl StoreArgs {
         let get_variable = |name| get_variable(name).filter(|value| !value.is_empty());
         let require_key = |name| get_variable(name).ok_or(SetupError::MissingCredentials);
         let credentials = if self.instance_credentials {
-            S3Credentials::Instance
+            S3Credentials::Instance { is_backup: false }
         } else {
             S3Credentials::Static {
                 access_key_id: require_key("AWS_ACCESS_KEY_ID")?,

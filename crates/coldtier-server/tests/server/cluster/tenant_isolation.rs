@@ -236,9 +236,7 @@ async fn key_without_read_learns_nothing_from_the_rows_that_its_filter_deletes()
     assert_eq!(counts[0], counts[1], "the count shows the value");
 }
 
-/// A known issue: only eviction removes decrypted blocks.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rows were still in memory")]
 async fn revocation_removes_plaintext_from_memory() {
     let fixture = Fixture::start().await;
     assert_eq!(fixture.read_rows().await.0, StatusCode::OK);

@@ -28,7 +28,10 @@ pub enum S3Credentials {
         session_token: Option<String>,
     },
     /// The role of the web identity, container or instance. Contacts the metadata service.
-    Instance,
+    Instance {
+        /// Whether the variables with the prefix `BACKUP_` take precedence.
+        is_backup: bool,
+    },
 }
 
 pub(crate) fn create_provider(config: &S3Config) -> object_store::Result<AwsCredentialProvider> {
@@ -40,14 +43,25 @@ pub(crate) fn create_provider(config: &S3Config) -> object_store::Result<AwsCred
                 token: session_token,
             })))
         }
-        S3Credentials::Instance => {
+        S3Credentials::Instance { is_backup } => {
             let variables = std::env::vars_os().filter_map(|(name, value)| {
                 Some((name.into_string().ok()?, value.into_string().ok()?))
             });
+            let variables = select_variables(variables.collect(), is_backup);
             let source = create_role_provider(&config.region, &config.bucket, variables)?;
             Ok(Arc::new(BackgroundProvider::start(source)))
         }
     }
+}
+
+/// Returns `variables`, followed for a backup by its own ones without their prefix.
+fn select_variables(
+    variables: Vec<(String, String)>,
+    is_backup: bool,
+) -> impl Iterator<Item = (String, String)> {
+    let own = variables.clone().into_iter().filter(move |_| is_backup);
+    let own = own.filter_map(|(name, value)| Some((name.strip_prefix("BACKUP_")?.into(), value)));
+    variables.into_iter().chain(own)
 }
 
 /// Returns the provider that the environment `variables` select, without a request. Unlike
@@ -174,6 +188,22 @@ mod tests {
                 let description = format!("{provider:?}");
                 assert!(description.contains(expected), "{description} is no {expected}");
             }
+        }
+    }
+
+    /// It only describes each provider.
+    #[test]
+    fn backup_has_a_role_of_its_own() {
+        let variables = [
+            ("BACKUP_AWS_ROLE_ARN", "backup-role"),
+            ("AWS_ROLE_ARN", "store-role"),
+            ("AWS_WEB_IDENTITY_TOKEN_FILE", "token"),
+        ];
+        for (is_backup, expected) in [(false, "store-role"), (true, "backup-role")] {
+            let variables = variables.map(|(name, value)| (name.into(), value.into()));
+            let variables = select_variables(variables.into(), is_backup);
+            let provider = create_role_provider("us-east-1", "bucket", variables).unwrap();
+            assert!(format!("{provider:?}").contains(expected), "{provider:?}");
         }
     }
 

@@ -43,9 +43,16 @@ pub(in crate::cache) struct Demand {
     use_rate: MovingRate<DECAY_SECONDS>,
     counted_at: Option<Instant>,
     burst_use_count: u32,
+    /// The first call of [`Self::measure_idle_time`].
+    observed_at: Option<Instant>,
 }
 
 impl Demand {
+    /// Returns the time since the last use, or since the first call if that is later.
+    pub(in crate::cache) fn measure_idle_time(&mut self, now: Instant) -> Duration {
+        now - self.get_activity_time().max(*self.observed_at.get_or_insert(now))
+    }
+
     /// Returns whether the use counts.
     pub(super) fn record_use(&mut self, now: Instant) -> bool {
         self.burst_use_count += 1;
