@@ -28,10 +28,10 @@ before the store collects their segments. It needs format version 5, so the back
   A head that has only dropped the proof of its descent gets the point and a line in the log.
 - A purge keeps that point and reports it as retained, unless the namespace was deleted after the loss. The first design let every purge remove it, like any restore point.
   An independent test then showed a routine erasure job destroying the only copy of rows that nobody had deleted.
-- A rollback can itself leave a tombstone. A deletion counts as later if its version follows the import, or its receipt is one that the copy lacks. The deletion of such a tombstone,
+- A rollback can itself leave a tombstone. So each deletion [records itself](bugs/purge-takes-tombstone-for-deletion.md) in the ancestry. The deletion of such a tombstone,
   or of a namespace that the store has lost entirely, succeeds and gives that proof. So each deletion of an absent namespace costs a GET in the backup.
 
 ## What still needs an operator
 
-A namespace whose head is corrupt or missing takes no writes, and its copy stays until it is restored or deleted. So does one whose live segment is lost before its first copy,
-and a diverged copy that cannot be read. Each is reported, and stops the reported time.
+A namespace whose head is corrupt or missing takes no writes, and its copy stays until it is restored or deleted. So does one whose live segment is lost before its first copy.
+Each is reported, and [no longer stops the reported time](bugs/damaged-namespace-stops-reported-time.md). That entry also has the cases that still do.

@@ -29,7 +29,7 @@ The readers are the deletion of orphans and of segments that a branch returns, a
 ## Cost
 
 One PUT and one round trip for every 128 destructive writes. A query of a paged point takes one more round, and its restore three.
-With 599 points the head is below 32 KiB. The objects of an expired page are orphans, which the next sweep deletes.
+With 599 points the head is below 32 KiB. The objects of an expired page are orphans, which the next sweep deletes unless a pin uses them.
 
 Nothing bounds the retained bytes but the writes of a day: each destructive write keeps its record, and the segments that it has replaced.
 The simulation's oracles do not read pages, so only the engine's tests cover them.

@@ -15,6 +15,6 @@ It does not replay the first response, since the first attempt may have failed a
 
 **Tests.** `keyed_purge_applies_once`, `key_of_a_purge_outlasts_a_restart_and_differs_from_that_of_a_write`.
 
-**Found on the way, and open.** Below format version 5, any swap of a rolled-back tombstone counts as a new deletion, so a purge erases the lost commits in the backup.
+**Found on the way, and [fixed since](purge-takes-tombstone-for-deletion.md).** Below format version 5, any swap of a rolled-back tombstone counts as a new deletion, so a purge erases the lost commits in the backup.
 Omitting the swap of the receipt did not help, since every purge swaps the head. Requiring a receipt, as version 5 does, would refuse the purge of a deletion whose receipt has expired; it was not tried.
 `purge_takes_no_rolled_back_tombstone_for_a_new_deletion_in_format_version_4` is its expected failure.

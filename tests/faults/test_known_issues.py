@@ -17,20 +17,14 @@ TIMEOUT_SECONDS = 240
 
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
-    "restore_exceeds_storage_quota.py",
     "incomplete_listing_hides_objects.py",
 ]
 # The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
 TIMED_SCRIPTS = [
     "held_replica_misses_writes_after_rollback.py",
     "overlay_query_fails_while_both_are_written.py --profile=s3",
-    "prefix_restore_times_out_on_shared_link.py",
-    "backup_restore_on_slow_link_never_ends.py",
-    "kms_timeout_is_reported_as_revocation.py",
-    "sweep_calls_kms_for_idle_namespaces.py",
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
-    "copy_on_slow_link_fails_queries.py",
     "compressed_write_burst_reaches_deadline.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
@@ -73,6 +67,13 @@ FIXED_SCRIPTS = [
     "mixed_overload_exceeds_memory_bound.py",
     "write_key_reads_rows_through_filter.py",
     "sweep_restarts_copy_with_replace.py",
+    "restore_exceeds_storage_quota.py",
+    "prefix_restore_times_out_on_shared_link.py",
+    "backup_restore_on_slow_link_never_ends.py",
+    "kms_timeout_is_reported_as_revocation.py",
+    "sweep_calls_kms_for_idle_namespaces.py",
+    "copy_on_slow_link_fails_queries.py",
+    "outage_of_next_bucket_blocks_backup_restore.py",
     "async_copy_polled_as_vendor_documents_never_finishes.py",
     "former_owner_expires_pin.py",
     "abandoned_writes_under_random_faults.py",

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use twox_hash::XxHash3_128;
 
-use crate::NamespaceName;
 use crate::head::{Checkpoint, Log, SUPERSESSION_STEP};
+use crate::{BackupStatus, NamespaceName};
 
 /// Bounds the memory during an outage of the backup. The slot of a further namespace is listed again.
 const NAMESPACE_COUNT_MAX: usize = 100_000;
@@ -539,14 +539,25 @@ impl BackupQueue {
 
     /// Returns for each slot the time before which the backup has every acknowledged write, as far as
     /// this node knows. `leased_slots` has the activations from after the latest reading of the clock.
-    pub(crate) fn compute_watermarks(&self, leased_slots: &[(u16, Instant)]) -> Vec<i64> {
+    /// A damaged namespace is exempt if it is among the `stored_failures`, which accompany the time.
+    pub(crate) fn compute_watermarks(
+        &self,
+        leased_slots: &[(u16, Instant)],
+        stored_failures: &[(NamespaceName, String)],
+    ) -> Vec<i64> {
+        let is_damage = |error: &str| error.ends_with(BackupStatus::DAMAGE_SUFFIX);
+        let is_exempt = |name: &NamespaceName, entry: &Entry| {
+            entry.error.as_deref().is_some_and(is_damage)
+                && stored_failures.iter().any(|(other, error)| other == name && is_damage(error))
+        };
         let (state, mut watermarks) = (self.state.lock(), vec![NO_WATERMARK_MS; SLOT_COUNT]);
         for &(slot, activated_at) in leased_slots {
             if state.slots.get_state(slot) == Some(SlotState::Tracked(activated_at)) {
                 watermarks[usize::from(slot)] = state.clock_ms.unwrap_or(NO_WATERMARK_MS);
             }
         }
-        let tasks = state.entries.iter().filter_map(|(name, entry)| {
+        let entries = state.entries.iter().filter(|(name, entry)| !is_exempt(name, entry));
+        let tasks = entries.filter_map(|(name, entry)| {
             let waiting_ms = entry.waiting.as_ref().and_then(|(_, task)| task.since_ms);
             let running_ms = entry.running.and_then(|(since_ms, _)| since_ms);
             Some((name.compute_slot(), waiting_ms.into_iter().chain(running_ms).min()?))

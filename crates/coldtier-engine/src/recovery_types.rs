@@ -139,6 +139,10 @@ pub struct BackupStatus {
 impl BackupStatus {
     /// Ends each of the `failures` that does not delay `complete_until_ms`.
     pub const CONTINUATION_SUFFIX: &str = "; its backup continues";
+    /// Ends each of the `failures` whose namespace the store has damaged. `complete_until_ms` does not
+    /// apply to it.
+    pub const DAMAGE_SUFFIX: &str =
+        "; the backup keeps its last complete snapshot until it is repaired";
 }
 
 /// The result of the check of one namespace.

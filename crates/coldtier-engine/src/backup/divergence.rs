@@ -163,11 +163,7 @@ impl Backup {
         if head.log.find_divergence(copied_log).is_none() {
             return Ok(false);
         }
-        let is_deleted = match self.format.get_write_version() >= FormatVersion::V5 {
-            true => head.is_deleted_after(copied_log),
-            false => head.contents.is_none() && head.log.has_commits_beyond(copied_log),
-        };
-        if !is_deleted {
+        if !head.is_deleted_after(copied_log) {
             self.wait_for_task(
                 name,
                 Task { needs_read: true, needs_import: true, ..Task::default() },

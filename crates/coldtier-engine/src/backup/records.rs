@@ -25,7 +25,7 @@ use twox_hash::XxHash3_64;
 
 use super::source::ForeignCause;
 use crate::backup_queue::NO_WATERMARK_MS;
-use crate::catalog::head_store::is_stored_corrupt;
+use crate::head::is_stored_corrupt;
 use crate::{BackupStatus, EngineError, NamespaceName, Result};
 
 pub(super) const SOURCE_KEY: &str = "store/backup-source";
@@ -187,9 +187,19 @@ impl Progress {
             sum.copied_bytes += node.copied_bytes;
             sum.copied_head_count += node.copied_head_count;
         }
-        sum.failures.sort_by_key(|(_, error)| error.ends_with(BackupStatus::CONTINUATION_SUFFIX));
-        sum.failures.truncate(Self::FAILURE_COUNT_MAX);
+        self.truncate_failures(&mut sum.failures);
         Self { watermarks: Watermarks::new(&times_ms), ..sum }
+    }
+
+    /// Keeps the most important of `failures`, which succeed those of this progress. Its times may have
+    /// passed the damaged namespaces that it names, so these stay.
+    pub(super) fn truncate_failures(&self, failures: &mut Vec<(NamespaceName, String)>) {
+        failures.sort_by_key(|(name, error)| {
+            let is_named = self.failures.iter().any(|(other, _)| other == name);
+            let is_exempt = is_named && error.ends_with(BackupStatus::DAMAGE_SUFFIX);
+            (!is_exempt, error.ends_with(BackupStatus::CONTINUATION_SUFFIX))
+        });
+        failures.truncate(Self::FAILURE_COUNT_MAX);
     }
 }
 

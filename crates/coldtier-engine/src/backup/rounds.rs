@@ -111,7 +111,7 @@ impl Backup {
         let progress = NodeProgress {
             state_id: state.id,
             clock_ms,
-            progress: self.get_progress(&leased_slots),
+            progress: self.get_progress(&leased_slots, &state),
         };
         let key = format!("{PROGRESS_PREFIX}{:016x}", self.node_id);
         let body = encode_record(&(progress, leased_slots.len()));
@@ -138,16 +138,17 @@ impl Backup {
         slots.filter_map(|slot| Some((slot, self.ownership.get_activation_time(slot)?)))
     }
 
-    fn get_progress(&self, leased_slots: &[(u16, Instant)]) -> Progress {
+    fn get_progress(&self, leased_slots: &[(u16, Instant)], state: &BackupState) -> Progress {
         let (pending_count, mut failures) = self.queue.describe_tasks();
         let is_owned = |name: &NamespaceName| {
             self.ownership.get_activation_time(name.compute_slot()).is_some()
         };
         failures.extend(self.queue.list_notices(is_owned));
         let failure_count = failures.len() as u64;
-        failures.truncate(Progress::FAILURE_COUNT_MAX);
+        state.progress.truncate_failures(&mut failures);
+        let watermarks = self.queue.compute_watermarks(leased_slots, &state.progress.failures);
         Progress {
-            watermarks: Watermarks::new(&self.queue.compute_watermarks(leased_slots)),
+            watermarks: Watermarks::new(&watermarks),
             pending_count: pending_count as u64,
             failure_count,
             failures,

@@ -1,6 +1,7 @@
 //! Brings the backup's copy of one namespace up to date.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -20,12 +21,12 @@ use super::store::{create_store_context, read_head};
 use crate::backup_queue::Task;
 use crate::catalog::markers::CONFIRMED_BODY;
 use crate::context::{MAINTENANCE_TIMEOUT, create_context, create_sweep_context};
-use crate::error::{CommitError, CommitResult};
+use crate::error::{CommitError, CommitResult, is_damaged_head};
 use crate::head::{
     CheckpointPage, Contents, Head, IndexRecord, LostPageRule, MisplacedHead, ObjectName,
     RestorePointPage, StoredHead, has_valid_checksum,
 };
-use crate::{EngineError, NamespaceName, Result, RowCounts, WriteOutcome};
+use crate::{BackupStatus, EngineError, NamespaceName, Result, RowCounts, WriteOutcome};
 
 /// The sum of the heads of the running tasks. Each task holds about three times its head.
 const RUNNING_BYTES_MAX: u64 = 12 << 20;
@@ -39,6 +40,11 @@ const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Unlike a corrupt object of a restore point, this is no reason to copy a head without the object.
 fn create_transit_error(key: &str) -> EngineError {
     create_error(format!("a response for {key} was damaged in transit"))
+}
+
+/// Describes an object that the primary store has lost or corrupted. No retry helps with that.
+fn create_damage_error(cause: impl Display) -> EngineError {
+    create_error(format!("{cause}{}", BackupStatus::DAMAGE_SUFFIX))
 }
 
 impl Head {
@@ -181,11 +187,17 @@ impl Backup {
         head: &Head,
         keys: &[String],
     ) -> CommitResult<()> {
-        if !keys.is_empty() {
-            let grace_period = self.config.garbage_grace_period;
-            self.collector.delete_orphaned_segments(name, head, keys, false, grace_period).await?;
+        if keys.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let grace_period = self.config.garbage_grace_period;
+        match self.collector.delete_orphaned_segments(name, head, keys, false, grace_period).await {
+            // A lost page of restore points may name them. The next sweep finds them again.
+            Err(CommitError::Failed(EngineError::Storage(
+                StorageError::NotFound { .. } | StorageError::Corrupt { .. },
+            ))) => Ok(()),
+            result => result.map(drop),
+        }
     }
 
     /// Returns the head of namespace `name` that the backup has afterwards, unless that has lost commits.
@@ -213,11 +225,7 @@ impl Backup {
             };
             let stored = match cached.take() {
                 Some(stored) => stored,
-                None => {
-                    self.catalog
-                        .read_uncached_head(name, &create_sweep_context(&self.runtime))
-                        .await?
-                }
+                None => self.read_primary_head(name).await?,
             };
             let (log, copied_log) = (&stored.head.log, &copy.head.log);
             if copied_log.sequence > 0 && !copied_log.extension.is_backup_copy {
@@ -272,16 +280,22 @@ impl Backup {
                     ref error @ (StorageError::NotFound { ref key }
                     | StorageError::Corrupt { ref key, .. }),
                 ))) => {
-                    let context = create_sweep_context(&self.runtime);
                     // Collection deletes the objects that a newer head has replaced.
-                    if self.catalog.read_uncached_head(name, &context).await?.etag == stored.etag
+                    if self.read_primary_head(name).await?.etag == stored.etag
                         && !self.collector.rewrite_damaged_segment(name, &stored.head, key).await
                     {
-                        return Err(error.clone().into());
+                        return Err(create_damage_error(error).into());
                     }
                 }
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    async fn read_primary_head(&self, name: &NamespaceName) -> Result<Arc<StoredHead>> {
+        match self.catalog.read_uncached_head(name, &create_sweep_context(&self.runtime)).await {
+            Err(error) if is_damaged_head(&error) => Err(create_damage_error(error)),
+            result => result,
         }
     }
 

@@ -192,6 +192,22 @@ impl Verifier {
         name: NamespaceName,
         backup: Option<&OwnBackup>,
     ) -> Result<VerifiedNamespace> {
+        let (mut first, has_repaired_page) = self.verify_objects(name.clone(), backup).await?;
+        if !has_repaired_page {
+            return Ok(first);
+        }
+        // Only a page of restore points names their objects.
+        let (mut second, _) = self.verify_objects(name, backup).await?;
+        second.damages.extend(first.damages.extract_if(.., |damage| damage.is_repaired));
+        Ok(second)
+    }
+
+    /// Also returns whether it has repaired a page of restore points.
+    async fn verify_objects(
+        &self,
+        name: NamespaceName,
+        backup: Option<&OwnBackup>,
+    ) -> Result<(VerifiedNamespace, bool)> {
         let mut result = VerifiedNamespace {
             name,
             exists: true,
@@ -205,7 +221,7 @@ impl Verifier {
             Err(kind) => {
                 let key = keys::get_head_key(name.as_str());
                 result.damages.push(Damage { key, kind, is_current: true, is_repaired: false });
-                return Ok(result);
+                return Ok((result, false));
             }
         };
         if let Some(kind) = self.check_completeness(name, &head, backup).await? {
@@ -226,11 +242,12 @@ impl Verifier {
         let checks = stream::iter(objects).map(verify_object).buffered(OBJECT_CONCURRENCY);
         let failures = Vec::from_iter(checks.try_collect::<Vec<_>>().await?.into_iter().flatten());
         if failures.is_empty() {
-            return Ok(result);
+            return Ok((result, false));
         }
         let head = self.verify_head(name, backup).await?.unwrap_or_else(|_| head.clone());
         let (required, live) =
             (head.list_required_objects(), Vec::from_iter(head.list_live_objects()));
+        let mut has_repaired_page = false;
         for (object, length, kind) in failures {
             let is_unstored = kind == DamageKind::Missing
                 && head.log.get_restore_points().may_lack_record(&object);
@@ -240,6 +257,8 @@ impl Verifier {
             let key = object.get_key(name);
             let is_repaired = self.options.repairs_objects
                 && self.repair_object(name, &head, &object, length).await?;
+            let mut pages = head.log.get_restore_points().get_pages().iter();
+            has_repaired_page |= is_repaired && pages.any(|p| p.summary.get_record() == object);
             if is_repaired || !is_unstored {
                 result.damages.push(Damage {
                     key,
@@ -249,7 +268,7 @@ impl Verifier {
                 });
             }
         }
-        Ok(result)
+        Ok((result, has_repaired_page))
     }
 
     /// Puts namespace `name` on the holder list of each origin of its `objects`. One that has lost its

@@ -2,19 +2,17 @@
 
 use std::sync::Arc;
 
-use coldtier_storage::{
-    ETag, GetOutcome, RequestContext, Storage, StorageError, SwapOutcome, keys,
-};
+use coldtier_storage::{ETag, GetOutcome, RequestContext, StorageError, SwapOutcome, keys};
 
 use super::Catalog;
 use super::lost_head::HeadEvidence;
-use crate::head::{Head, LOST_DELETIONS_REASON, StoredHead, has_valid_checksum};
+use crate::head::{Head, LOST_DELETIONS_REASON, StoredHead, is_stored_corrupt};
 use crate::namespace::CachedHead;
 use crate::{EngineError, NamespaceName, Result};
 
 impl Catalog {
     /// Reads the head without the registry, so that idle namespaces do not evict active ones. The
-    /// result serves as the base of a swap.
+    /// result serves as the base of a swap. It is sealed, so that they cost no call of the key service.
     pub(crate) async fn read_uncached_head(
         &self,
         name: &NamespaceName,
@@ -23,7 +21,7 @@ impl Catalog {
         loop {
             let evidence = Box::pin(self.read_head_evidence(name, context));
             let stored =
-                self.fetch_verified_head(name, &CachedHead::default(), evidence, context).await?;
+                self.fetch_sealed_head(name, &CachedHead::default(), evidence, context).await?;
             if stored.etag.is_some() || self.read_head_record(name, context).await?.is_none() {
                 return Ok(stored);
             }
@@ -31,9 +29,26 @@ impl Catalog {
         }
     }
 
+    /// Like [`Self::fetch_sealed_head`], and decrypts a new head.
+    pub(crate) async fn fetch_verified_head(
+        &self,
+        name: &NamespaceName,
+        known: &CachedHead,
+        evidence: impl Future<Output = Result<HeadEvidence>>,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        let mut stored = self.fetch_sealed_head(name, known, evidence, context).await?;
+        // Only the known head is shared.
+        if let Some(StoredHead { head, .. }) = Arc::get_mut(&mut stored) {
+            // Without its key the head stays sealed, and `Head::check_key` has the error.
+            head.unseal(&self.key_ring, known.stored.head.get_segments()).await.ok();
+        }
+        Ok(stored)
+    }
+
     /// Reads the head again if it may have been damaged in transit, or created after the first read.
     /// An absent head is an error if `evidence` says that it is lost.
-    pub(crate) async fn fetch_verified_head(
+    async fn fetch_sealed_head(
         &self,
         name: &NamespaceName,
         known: &CachedHead,
@@ -69,8 +84,6 @@ impl Catalog {
                 return Ok(stored);
             };
             if head.load_deletions(&self.storage, name, &known.stored.head, context).await? {
-                // Without its key the head stays sealed, and `Head::check_key` has the error.
-                head.unseal(&self.key_ring, known.stored.head.get_segments()).await.ok();
                 return Ok(stored);
             }
             // Unless the head is still the same, a later swap has replaced the object.
@@ -125,7 +138,7 @@ impl Catalog {
         etag: &ETag,
         context: &RequestContext,
     ) -> Result<bool> {
-        is_stored_corrupt(&self.storage, key, bytes, etag, context).await
+        Ok(is_stored_corrupt(&self.storage, key, bytes, etag, context).await?)
     }
 
     /// Makes one attempt to swap the head of a namespace that this node need not own, and reports
@@ -144,31 +157,4 @@ impl Catalog {
         let outcome = self.storage.swap_object(&key, body, base.etag.as_ref(), context).await;
         matches!(outcome, SwapOutcome::Committed(_))
     }
-}
-
-/// Reports whether `bytes` have a wrong checksum, and are what the store has. Other ranges are
-/// read, because a faulty link may damage equal responses equally.
-pub(crate) async fn is_stored_corrupt(
-    storage: &Storage,
-    key: &str,
-    bytes: &[u8],
-    etag: &ETag,
-    context: &RequestContext,
-) -> Result<bool> {
-    if has_valid_checksum(bytes) {
-        return Ok(false);
-    }
-    let offset = bytes.len() / 3;
-    let ranges = match offset {
-        0 => vec![None],
-        _ => vec![Some(0..offset as u64), Some(offset as u64..u32::MAX.into())],
-    };
-    let mut repeated = Vec::new();
-    for range in ranges {
-        match storage.get_object_part(key, range, None, context).await? {
-            GetOutcome::Found { bytes, etag: other } if other == *etag => repeated.extend(bytes),
-            _ => return Ok(false),
-        }
-    }
-    Ok(repeated == bytes)
 }

@@ -1,6 +1,7 @@
 //! The changes that a commit applies to a head.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_storage::RequestContext;
@@ -47,6 +48,11 @@ pub(crate) trait PreparedMutation: Mutation {
     /// Returns the segments that only this mutation can add.
     fn get_new_segments(&self) -> Vec<HeadSegment> {
         Vec::new()
+    }
+
+    /// Returns the time of its preparation that does not count toward the deadline.
+    fn get_deadline_extension(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Does optional work that shortens the commit. It ends by the deadline of `context`.

@@ -83,6 +83,7 @@ impl Committer {
         options: &WriteOptions,
     ) -> CommitResult<Committed> {
         let options = &mut options.clone();
+        options.deadline = options.deadline + mutation.get_deadline_extension();
         loop {
             let head_changed = namespace.head_changed.notified();
             let result =

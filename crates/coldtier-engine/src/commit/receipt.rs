@@ -63,15 +63,11 @@ impl ReceiptTime {
     /// Returns the time until `receipt` expires, which is negative afterwards. The wall clock of an
     /// earlier owner cannot shorten the window of a commit id.
     fn get_remaining_ms(self, receipt: &Receipt) -> i64 {
-        self.compute_remaining_ms(receipt, INHERITED_WINDOW_MS)
-    }
-
-    fn compute_remaining_ms(self, receipt: &Receipt, inherited_window_ms: i64) -> i64 {
         let remaining_ms = receipt.expires_at_ms - self.expiry_ms;
         let term_ms = self.logical_ms - self.activated_ms;
         let is_inherited = receipt.expires_at_ms - COMMIT_ID_WINDOW_MS < self.expiry_ms - term_ms;
         match receipt.request_hash {
-            0 if is_inherited => remaining_ms.max(inherited_window_ms - term_ms),
+            0 if is_inherited => remaining_ms.max(INHERITED_WINDOW_MS - term_ms),
             0 => remaining_ms.max(COMMIT_ID_WINDOW_MS - term_ms),
             _ => remaining_ms,
         }
@@ -105,10 +101,8 @@ pub(super) fn find_receipt(
 
 /// Converts the fingerprints of `head` to this node's logical time, and removes what has expired.
 pub(super) fn remove_expired_writes(head: &mut Head, time: ReceiptTime) {
-    // A receipt that outlasts its copy would make a rolled-back tombstone look like a new deletion.
-    let window_ms = if head.contents.is_some() { INHERITED_WINDOW_MS } else { COMMIT_ID_WINDOW_MS };
     let log = &mut head.log;
-    log.retain_receipts(|receipt| time.compute_remaining_ms(receipt, window_ms) >= 0);
+    log.retain_receipts(|receipt| time.get_remaining_ms(receipt) >= 0);
     // A head from before format version 3 has no history, and a tombstone has no time.
     let may_be_recent = (head.contents.as_ref())
         .is_none_or(|contents| contents.updated_at_ms >= time.expiry_ms - IDEMPOTENCY_WINDOW_MS);

@@ -39,6 +39,19 @@ impl Engine {
         self.lifecycle.restore_namespace(name, selector, options).await
     }
 
+    /// Returns the bytes by which a snapshot of namespace `source` exceeds the rows of `destination`. It
+    /// is selected as by a restore, which `is_from_backup` or not.
+    pub async fn estimate_added_bytes(
+        &self,
+        source: &NamespaceName,
+        selector: Option<SnapshotSelector>,
+        is_from_backup: bool,
+        destination: &NamespaceName,
+    ) -> Result<u64> {
+        let backup = is_from_backup.then(|| self.get_backup()).transpose()?;
+        self.lifecycle.estimate_added_bytes(backup, source, selector, destination).await
+    }
+
     /// Reports whether a purge can remove data that would otherwise be recoverable.
     pub fn keeps_deleted_data(&self) -> bool {
         self.backup.is_some() || self.committer.creates_restore_points(&Log::default())
@@ -65,8 +78,8 @@ impl Engine {
         self.get_backup()?.adopt_backup().await
     }
 
-    /// Atomically gives namespace `name` a snapshot in the backup. Its deadline is extended by the size
-    /// of that snapshot.
+    /// Atomically gives namespace `name` a snapshot in the backup. The time of its copy does not count
+    /// toward the deadline.
     pub async fn restore_from_backup(
         &self,
         request: &BackupRestoreRequest,

@@ -186,12 +186,15 @@ impl Collector {
         let overdue =
             times.filter(|&(_, &ms)| compute_remaining_time(&self.runtime, ms, delay).is_zero());
         let ids: BTreeSet<_> = overdue.map(|(&id, _)| id).collect();
-        // Without its key, nobody can read or rewrite a head's rows.
-        if ids.is_empty() || head.is_sealed() {
+        if ids.is_empty() {
             return Ok(());
         }
         let namespace = self.registry.open_namespace(name);
-        self.head_cache.read_head(&namespace, &create_sweep_context(&self.runtime)).await?;
+        let context = &create_sweep_context(&self.runtime);
+        // Without its key, nobody can read or rewrite a head's rows.
+        if self.head_cache.read_head(&namespace, context).await?.head.check_key().is_err() {
+            return Ok(());
+        }
         let deadline = self.runtime.now() + MAINTENANCE_TIMEOUT + head.compute_rewrite_timeout();
         let (collector, (reply, receiver)) = (self.clone(), oneshot::channel());
         self.runtime.spawn(async move {

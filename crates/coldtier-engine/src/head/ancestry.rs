@@ -3,6 +3,9 @@
 //! A sequence does not: after a rollback of the store, other commits get the same numbers. A *run* is
 //! a series of commits, each on the head that the previous one left in one process's memory. So a run
 //! never forks, and a head that was read from the store starts a new one.
+//!
+//! The run with a client's latest deletion follows a *deletion marker*, which has the sequence of that
+//! commit. Release 0.4.0 keeps it like any run.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,6 +22,7 @@ const RUN_COUNT_MAX: usize = 1024;
 
 /// Stands for all swaps before format version 4, which ended before any backup.
 const UNRECORDED_RUN_ID: u64 = 0;
+const DELETION_MARKER_ID: u64 = u64::MAX;
 
 /// Names a commit.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +41,9 @@ pub(crate) struct Ancestry {
     /// The sequence of the last commit that was attempted in the last run. All clones share it.
     #[serde(skip)]
     attempted_sequence: Option<Arc<AtomicU64>>,
+    /// Whether the next commit carries a client's deletion.
+    #[serde(skip)]
+    has_pending_deletion: bool,
 }
 
 /// Why a head is not known to descend from another.
@@ -60,6 +67,30 @@ impl Ancestry {
 
     /// Adds the commit with `sequence` and the unique `swap_id`.
     pub(crate) fn record_commit(&mut self, sequence: u64, swap_id: u64) {
+        self.extend_runs(sequence, swap_id);
+        if std::mem::take(&mut self.has_pending_deletion) {
+            self.runs.retain(|run| run.run_id != DELETION_MARKER_ID);
+            let marker = CommitId { run_id: DELETION_MARKER_ID, sequence };
+            self.runs.insert(self.runs.len() - 1, marker);
+        }
+    }
+
+    /// Records that the next commit carries a client's deletion of the namespace.
+    pub(crate) fn record_deletion(&mut self) {
+        self.has_pending_deletion = true;
+    }
+
+    /// Reports whether this ancestry has a client's deletion that `other` certainly lacks.
+    pub(crate) fn has_deletion_beyond(&self, other: &Self) -> bool {
+        let is_beyond = |[marker, run]: &[CommitId; 2]| {
+            marker.run_id == DELETION_MARKER_ID
+                && other.find_missing_commit(CommitId { sequence: marker.sequence, ..*run })
+                    == Some(Divergence::Proven)
+        };
+        self.has_pending_deletion || self.runs.array_windows().any(is_beyond)
+    }
+
+    fn extend_runs(&mut self, sequence: u64, swap_id: u64) {
         if let Some((last, attempted)) = self.runs.last_mut().zip(self.attempted_sequence.as_ref())
             && (attempted)
                 .compare_exchange(last.sequence, sequence, Ordering::Relaxed, Ordering::Relaxed)
@@ -69,7 +100,8 @@ impl Ancestry {
             return;
         }
         self.drop_runs(RUN_COUNT_MAX - 1);
-        self.runs.push(CommitId { run_id: swap_id.max(UNRECORDED_RUN_ID + 1), sequence });
+        let run_id = swap_id.clamp(UNRECORDED_RUN_ID + 1, DELETION_MARKER_ID - 1);
+        self.runs.push(CommitId { run_id, sequence });
         self.attempted_sequence = Some(Arc::new(AtomicU64::new(sequence)));
     }
 
@@ -92,7 +124,11 @@ impl Ancestry {
 
     /// Returns `None` if every commit of `other` is one of these.
     pub(crate) fn find_divergence(&self, other: &Self) -> Option<Divergence> {
-        let commit = other.get_last_commit()?;
+        self.find_missing_commit(other.get_last_commit()?)
+    }
+
+    /// Returns `None` if `commit` is one of these.
+    fn find_missing_commit(&self, commit: CommitId) -> Option<Divergence> {
         let runs = self.runs.iter().filter(|run| run.run_id == commit.run_id);
         match runs.map(|run| run.sequence).max() {
             Some(sequence) if sequence >= commit.sequence => None,
@@ -161,12 +197,17 @@ mod tests {
         let mut random = StdRng::seed_from_u64(0);
         // Each head has its ancestry, and the indexes of its ancestors.
         let mut heads = vec![(Ancestry::default(), vec![0])];
+        let mut deletions = Vec::new();
         for index in 1..300 {
             let base_index =
                 if random.random_bool(0.8) { index - 1 } else { random.random_range(0..index) };
             let (mut ancestry, mut ancestors) = heads[base_index].clone();
             if random.random_bool(0.2) {
                 ancestry = reload_ancestry(&ancestry);
+            }
+            if random.random_bool(0.1) {
+                ancestry.record_deletion();
+                deletions.push(index);
             }
             ancestry.record_commit(ancestors.len() as u64, random.random());
             ancestors.push(index);
@@ -175,7 +216,13 @@ mod tests {
         for (ancestry, ancestors) in &heads {
             let mut shortened = ancestry.clone();
             shortened.drop_runs(2);
-            for (index, (other, _)) in heads.iter().enumerate() {
+            let deletion = ancestors.iter().rfind(|index| deletions.contains(index));
+            for (index, (other, other_ancestors)) in heads.iter().enumerate() {
+                let is_beyond = deletion.is_some_and(|index| !other_ancestors.contains(index));
+                assert_eq!(ancestry.has_deletion_beyond(other), is_beyond);
+                let mut other_shortened = other.clone();
+                other_shortened.drop_runs(2);
+                assert!(is_beyond || !shortened.has_deletion_beyond(&other_shortened));
                 let expected = (!ancestors.contains(&index)).then_some(Divergence::Proven);
                 assert_eq!(ancestry.find_divergence(other), expected);
                 let actual = shortened.find_divergence(other);

@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Head, Log};
-use crate::{Idempotency, RestorePointReason};
+use crate::RestorePointReason;
 
 /// Records that the head has superseded a copy with lost commits, about which no operator has decided.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct LostCopy {
     /// The restore point with the copy's snapshot; `None` if the copy was a tombstone.
     pub(crate) snapshot_version: Option<u64>,
-    /// A tombstone with a higher version stems from a deletion after the loss.
-    pub(crate) deletion_version_min: u64,
+    /// Whether a client has deleted the namespace since the loss.
+    pub(crate) is_deleted: bool,
 }
 
 impl Log {
@@ -34,22 +34,20 @@ impl Head {
     /// Returns the restore point that a purge keeps. It has rows that nobody has deleted.
     pub(crate) fn get_unpurgeable_version(&self) -> Option<u64> {
         let lost = self.get_lost_copy()?;
-        let is_deleted =
-            self.contents.is_none() && self.log.snapshot_version > lost.deletion_version_min;
-        lost.snapshot_version.filter(|_| !is_deleted)
+        lost.snapshot_version.filter(|_| !(lost.is_deleted && self.contents.is_none()))
     }
 
-    /// Reports whether a client has certainly deleted the namespace after it diverged from `copy`. A
-    /// commit after a rollback to an older deletion leaves its receipt only if `copy` has that too.
+    /// Records that the next commit carries a client's deletion of the namespace. Other commits can
+    /// leave a tombstone too, and raise its version.
+    pub(crate) fn record_deletion(&mut self) {
+        self.log.extension.ancestry.record_deletion();
+        self.log.extension_v5.lost_copy.iter_mut().for_each(|lost| lost.is_deleted = true);
+    }
+
+    /// Reports whether a client has certainly deleted the namespace after it diverged from `copy`.
     pub(crate) fn is_deleted_after(&self, copy: &Log) -> bool {
-        let mut receipts =
-            self.log.list_receipts().filter(|r| r.request_hash != Idempotency::PURGE_HASH);
         self.contents.is_none()
-            && self.log.has_commits_beyond(copy)
-            && receipts.any(|receipt| {
-                receipt.snapshot_version == self.log.snapshot_version
-                    && copy.list_receipts().all(|other| other.key != receipt.key)
-            })
+            && self.log.extension.ancestry.has_deletion_beyond(&copy.extension.ancestry)
     }
 
     /// Removes the restore point of the lost copy.

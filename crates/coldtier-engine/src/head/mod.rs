@@ -4,6 +4,7 @@ mod ancestry;
 mod checkpoints;
 mod codec;
 mod contents;
+mod corruption;
 mod deletions;
 pub(crate) mod delta;
 mod descriptor;
@@ -33,6 +34,7 @@ pub(crate) use checkpoints::{
 };
 pub(crate) use codec::{MisplacedHead, has_valid_checksum};
 pub(crate) use contents::{Contents, ContentsExtension, CopyRecord, HeadSegment};
+pub(crate) use corruption::{is_stored_corrupt, read_verified_object};
 pub(crate) use deletions::{DeletionObject, LOST_DELETIONS_REASON};
 pub(crate) use descriptor::SegmentDescriptor;
 pub(crate) use encryption::Encryption;

@@ -14,13 +14,16 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use coldtier_index::plan::SegmentName;
-use coldtier_storage::{GetOutcome, RequestContext, Storage, StorageError};
+use coldtier_storage::{RequestContext, Storage, StorageError};
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::restore_points::RetainedObject;
-use super::{Contents, Head, ObjectName, RestorePoint, RestorePointTable, has_valid_checksum};
+use super::{
+    Contents, Head, ObjectName, RestorePoint, RestorePointTable, has_valid_checksum,
+    read_verified_object,
+};
 use crate::{NamespaceName, RestorePointReason, Result, SnapshotSelector};
 
 const MAGIC: &[u8] = b"CTRP";
@@ -34,8 +37,6 @@ pub(crate) struct RestorePointPage {
     pub(crate) first_version: u64,
     first_written_at_ms: i64,
     has_deletion: bool,
-    point_count: usize,
-    data_bytes: u64,
 }
 
 /// What a reader does about a page that is absent or corrupt.
@@ -71,8 +72,6 @@ impl RestorePointPage {
             first_version: versions.fold(last.snapshot_version, u64::min),
             first_written_at_ms: times_ms.fold(last.written_at_ms, i64::min),
             has_deletion: points.iter().any(|p| p.reason == RestorePointReason::NamespaceDeletion),
-            point_count: points.len(),
-            data_bytes: contents.list_data_objects().map(|(_, length)| length).sum(),
         };
         let bytes = postcard::to_extend(&(name, contents), MAGIC.to_vec());
         let mut bytes = bytes.expect("a Vec accepts any record");
@@ -94,31 +93,15 @@ impl RestorePointPage {
         context: &RequestContext,
     ) -> Result<RestorePointTable, StorageError> {
         let key = self.summary.get_record().get_key(name);
-        // The first response may have been damaged in transit.
-        for _ in 0..2 {
-            let GetOutcome::Found { bytes, .. } = storage.get_object(&key, None, context).await?
-            else {
-                return Err(StorageError::NotFound { key });
-            };
-            if let Some(table) = self.decode(&bytes) {
-                return Ok(table);
-            }
-        }
-        Err(StorageError::Corrupt { key, offset: 0 })
+        let decode = |bytes: &[u8], _: &_| self.decode(bytes).ok_or(());
+        let result = read_verified_object(storage, &key, decode, context).await?;
+        result.map_err(|()| StorageError::Corrupt { key, offset: 0 })
     }
 }
 
 impl RestorePointTable {
     pub(crate) fn get_pages(&self) -> &[RestorePointPage] {
         &self.pages
-    }
-
-    /// Returns the number of all restore points, and at least the length of their data objects.
-    pub(crate) fn estimate_size(&self) -> (usize, u64) {
-        let inline = (self.points.len(), self.list_data_objects().map(|(_, length)| length).sum());
-        self.pages.iter().fold(inline, |(point_count, data_bytes), page| {
-            (point_count + page.point_count, data_bytes + page.data_bytes)
-        })
     }
 
     /// Makes the head list the objects of `contents`, which a restore has taken from one of the pages.
@@ -175,7 +158,7 @@ impl Head {
             let table = &mut head.to_mut().log.extension.checkpoints.restore_points;
             table.objects.extend(paged.objects);
             for point in paged.points {
-                table.insert_point(point, |other| other.snapshot_version < point.snapshot_version);
+                table.insert_paged_point(point, self.log.snapshot_version);
             }
         }
         Ok(head)

@@ -10,7 +10,7 @@ use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Serialize};
 
-use super::{Contents, Head, Log, ObjectName, RestorePointPage};
+use super::{Contents, Head, Log, ObjectName, RestorePointPage, SUPERSESSION_STEP};
 use crate::{EngineError, NamespaceName, RestorePointReason, Result, SnapshotSelector};
 
 /// The restore points of one namespace. They outlive its deletion.
@@ -82,25 +82,34 @@ impl RestorePointTable {
         contents: &Contents,
         format_version: FormatVersion,
     ) {
-        self.retain_objects(point.snapshot_version, contents, format_version);
+        self.retain_objects(point.snapshot_version, contents.list_objects(), format_version);
         self.insert_point(point, |other| other.snapshot_version < point.snapshot_version);
     }
 
-    /// Adds `point` of a diverged copy, whose version does not tell its age.
-    pub(crate) fn add_foreign_point(&mut self, point: RestorePoint, contents: &Contents) {
-        self.retain_objects(point.snapshot_version, contents, FormatVersion::V4);
+    /// Adds `point` of a diverged copy, whose version does not tell its age. It uses `objects`.
+    pub(crate) fn add_foreign_point(
+        &mut self,
+        point: RestorePoint,
+        objects: Vec<(ObjectName, u64)>,
+    ) {
+        self.retain_objects(point.snapshot_version, objects, FormatVersion::V4);
         self.insert_point(point, |_| false);
     }
 
     /// Since format version 5, an object has a range for each series of points that use it. So a point
     /// in between, whose expiry does not depend on the object's deleted rows, does not retain it.
-    fn retain_objects(&mut self, version: u64, contents: &Contents, format_version: FormatVersion) {
+    fn retain_objects(
+        &mut self,
+        version: u64,
+        objects: Vec<(ObjectName, u64)>,
+        format_version: FormatVersion,
+    ) {
         let previous =
             self.points.iter().map(|point| point.snapshot_version).filter(|&v| v < version).max();
         let is_extensible = |retained: &RetainedObject| {
             format_version < FormatVersion::V5 || previous <= Some(retained.last_version)
         };
-        for (object, length) in contents.list_objects() {
+        for (object, length) in objects {
             match self
                 .objects
                 .iter_mut()
@@ -121,13 +130,20 @@ impl RestorePointTable {
     }
 
     /// Inserts `point` after the last one that `is_older` selects, or that has no later write.
-    pub(super) fn insert_point(
-        &mut self,
-        point: RestorePoint,
-        is_older: impl Fn(&RestorePoint) -> bool,
-    ) {
+    fn insert_point(&mut self, point: RestorePoint, is_older: impl Fn(&RestorePoint) -> bool) {
         let previous_index = (self.points.iter())
             .rposition(|other| is_older(other) || other.written_at_ms <= point.written_at_ms);
+        self.points.insert(previous_index.map_or(0, |index| index + 1), point);
+    }
+
+    /// Inserts `point` of a page of the head with `head_version`. Versions give the order since the last
+    /// import of a diverged copy, whatever the clocks. Before that, only times do.
+    pub(super) fn insert_paged_point(&mut self, point: RestorePoint, head_version: u64) {
+        let is_after_import = point.snapshot_version + SUPERSESSION_STEP / 4 > head_version;
+        let get_order = |point: &RestorePoint| {
+            (if is_after_import { 0 } else { point.written_at_ms }, point.snapshot_version)
+        };
+        let previous_index = self.points.iter().rposition(|p| get_order(p) < get_order(&point));
         self.points.insert(previous_index.map_or(0, |index| index + 1), point);
     }
 

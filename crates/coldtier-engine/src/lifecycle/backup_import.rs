@@ -5,6 +5,7 @@
 //! as a restore point. See `journal/bugs/loss-30-restore-discards-only-copy.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,13 +31,24 @@ use crate::{EngineError, NamespaceName, OwnershipError, RestorePointReason, Resu
 
 const OBJECT_CONCURRENCY: usize = 4;
 
-/// The time for one restore point without its bytes, in two attempts.
-const POINT_IMPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds any import, whose link may be slow or shared. Each of its requests fails by itself if it
+/// makes no progress.
+const IMPORT_TIMEOUT: Duration = Duration::from_hours(24);
 
-/// Returns the time that the import of the restore points of `copy` may take, with 1 s for each MB.
-pub(super) fn compute_import_timeout(copy: &Head) -> Duration {
-    let (point_count, data_bytes) = copy.log.get_restore_points().estimate_size();
-    POINT_IMPORT_TIMEOUT * point_count as u32 + Duration::from_micros(data_bytes)
+impl Lifecycle {
+    pub(super) fn create_import_context(&self, name: &NamespaceName) -> RequestContext {
+        create_context(name, RequestClass::Foreground, self.runtime.now() + IMPORT_TIMEOUT)
+    }
+
+    /// Until the result is dropped, the sweep does not fence the uploads to namespace `name`, which look
+    /// like orphans. That would restart their copy.
+    pub(super) fn suspend_orphan_sweep<'a>(&'a self, name: &'a NamespaceName) -> impl Drop + 'a {
+        let destinations = &self.collector.copy_destinations;
+        destinations.lock().push(name.clone());
+        scopeguard::guard((), move |()| {
+            destinations.lock().extract_if(.., |other| other == name).next();
+        })
+    }
 }
 
 /// The copies of snapshots of one namespace. They share the objects that their originals share.
@@ -54,10 +66,16 @@ pub(super) struct BackupImport<'a> {
     uploaded_keys: &'a Mutex<Vec<String>>,
 }
 
-/// Restore points whose objects and records are stored, and which no head has yet. The second
-/// field is the version of the new one with [`RestorePointReason::LostCommits`].
+/// Restore points whose objects and records are stored, and which no head has yet.
 #[derive(Default)]
-pub(super) struct ImportedPoints(Vec<(RestorePoint, Contents)>, Option<u64>);
+pub(super) struct ImportedPoints {
+    /// Each with the objects of its rows.
+    points: Vec<(RestorePoint, Vec<(ObjectName, u64)>)>,
+    /// The version of the new one with [`RestorePointReason::LostCommits`].
+    lost_version: Option<u64>,
+    /// The summaries of the head's pages that are known to have none of their versions.
+    checked_pages: Vec<RestorePoint>,
+}
 
 impl<'a> BackupImport<'a> {
     pub(super) fn new(
@@ -115,6 +133,23 @@ impl<'a> BackupImport<'a> {
         })
     }
 
+    /// Returns the contents of `head`, whose key is revoked. The names of their objects are in the
+    /// ciphertext, so the store gets the missing ones back under those. The backup retains its own.
+    async fn copy_sealed_contents(&self, head: &Head) -> Result<Contents> {
+        let contents = head.get_possibly_sealed_contents(self.source)?;
+        let (copier, context) = (&self.lifecycle.copier, &self.context);
+        for (object, length) in contents.list_objects() {
+            let key = &object.get_key(self.source);
+            if copier.verify_length(key, length, context).await.is_err() {
+                match copier.transfer_object(self.backup, key, key, length, context).await {
+                    Err(StorageError::NotFound { .. } | StorageError::Corrupt { .. }) => {}
+                    result => result?,
+                }
+            }
+        }
+        Ok(contents.clone())
+    }
+
     async fn copy_segment(&self, storage: &Storage, segment: &HeadSegment) -> Result<HeadSegment> {
         let known_name = segment.get_object().and_then(|o| self.names.lock().get(&o).copied());
         let name = known_name.unwrap_or_else(|| self.create_name());
@@ -141,7 +176,7 @@ impl<'a> BackupImport<'a> {
     }
 
     /// Copies the newest snapshot of the diverged `copy`, and its restore points that `head` lacks. A
-    /// snapshot keeps its version, unless `head` has given that to another one. The newest gets `reason`.
+    /// snapshot keeps its version, unless `head` may give that to another one. The newest gets `reason`.
     pub(super) async fn copy_restore_points(
         &self,
         copy: &Arc<StoredHead>,
@@ -154,6 +189,8 @@ impl<'a> BackupImport<'a> {
         if !is_required && !committer.creates_restore_points(&head.log) {
             return Ok(imported);
         }
+        let pages = head.log.get_restore_points().get_pages();
+        imported.checked_pages.extend(pages.iter().map(|page| page.summary));
         let (rule, context) = (LostPageRule::Skip, &self.context);
         let (copy_head, head) = &try_join(
             copy.head.read_all_restore_points((self.backup, self.source), rule, context),
@@ -189,8 +226,15 @@ impl<'a> BackupImport<'a> {
                     true => copy.clone(),
                     false => read_record(self.backup, self.source, &point, &self.context).await?,
                 };
-                let stored = stored.unseal(&self.lifecycle.key_ring).await?;
-                self.copy_segments(stored.head.get_contents(self.source)?, is_lost).await
+                match stored.clone().unseal(&self.lifecycle.key_ring).await {
+                    // The revocation may end, and later writes need the backup meanwhile.
+                    Err(KeyError::Refused(_)) if is_required => {
+                        self.copy_sealed_contents(&stored.head).await
+                    }
+                    result => {
+                        self.copy_segments(result?.head.get_contents(self.source)?, is_lost).await
+                    }
+                }
             };
             // A tenant gives up the snapshots of a key that it has replaced, but not those of its last one.
             let has_last_key = point.reason == RestorePointReason::NamespaceDeletion;
@@ -214,10 +258,45 @@ impl<'a> BackupImport<'a> {
             }
             point.record = self.create_name();
             self.store_record(&point, &contents).await?;
-            imported.1 = is_lost.then_some(point.snapshot_version);
-            imported.0.push((point, contents));
+            imported.lost_version = is_lost.then_some(point.snapshot_version);
+            imported.points.push((point, contents.list_objects()));
+        }
+        // A namespace that takes writes gives them the versions of the lost ones.
+        let namespace = self.lifecycle.registry.open_namespace(self.destination);
+        let first_version = head.log.snapshot_version;
+        if namespace.get_cached_head().stored.head.log.snapshot_version > first_version {
+            self.renumber_points(&mut imported, first_version..=log.snapshot_version, free_version)
+                .await?;
         }
         Ok(imported)
+    }
+
+    /// Gives those of `imported` that have one of `versions` new ones above `free_version`.
+    async fn renumber_points(
+        &self,
+        imported: &mut ImportedPoints,
+        versions: RangeInclusive<u64>,
+        mut free_version: u64,
+    ) -> Result<()> {
+        let mut changes = Vec::new();
+        for (point, _) in &mut imported.points {
+            if versions.contains(&point.snapshot_version) {
+                free_version += 1;
+                let old = *point;
+                (point.snapshot_version, point.record) = (free_version, self.create_name());
+                if imported.lost_version == Some(old.snapshot_version) {
+                    imported.lost_version = Some(free_version);
+                }
+                changes.push((old, *point));
+            }
+        }
+        let (storage, name) = (&self.lifecycle.storage, self.destination);
+        let move_record = |(old, new): (RestorePoint, RestorePoint)| async move {
+            let record = read_record(storage, name, &old, &self.context).await?;
+            self.store_record(&new, record.head.get_possibly_sealed_contents(name)?).await?;
+            Ok(storage.delete_object(&old.get_record().get_key(name), &self.context).await?)
+        };
+        stream::iter(changes).map(Ok).try_for_each_concurrent(OBJECT_CONCURRENCY, move_record).await
     }
 
     async fn store_record(&self, point: &RestorePoint, contents: &Contents) -> Result<()> {
@@ -248,22 +327,33 @@ fn list_versions(head: &Head) -> BTreeSet<u64> {
 }
 
 impl ImportedPoints {
-    /// Fails if a sweep may have deleted the objects, or a snapshot of `head` has one of the versions.
+    /// Fails if a sweep may have deleted the objects, or a snapshot of `head` may have one of the versions.
     pub(super) fn check_head(&self, head: &Head) -> CommitResult<()> {
-        let versions = list_versions(head);
-        let is_stale = self.0.iter().any(|(point, _)| {
+        let (versions, pages) = (list_versions(head), head.log.get_restore_points().get_pages());
+        let may_be_paged = |version| {
+            let mut new_pages = pages.iter().filter(|p| !self.checked_pages.contains(&p.summary));
+            new_pages.any(|p| (p.first_version..=p.summary.snapshot_version).contains(&version))
+        };
+        let is_stale = self.points.iter().any(|(point, _)| {
             point.record.generation < head.log.upload_generation
                 || versions.contains(&point.snapshot_version)
+                || may_be_paged(point.snapshot_version)
         });
         if is_stale { Err(CommitError::Stale) } else { Ok(()) }
     }
 
     pub(super) fn get_lost_version(&self) -> Option<u64> {
-        self.1
+        self.lost_version
+    }
+
+    pub(super) fn get_last_write_time(&self) -> Option<i64> {
+        self.points.iter().map(|(point, _)| point.written_at_ms).max()
     }
 
     pub(super) fn add_to_head(&self, head: &mut Head) {
         let table = &mut head.log.extension.checkpoints.restore_points;
-        self.0.iter().for_each(|(point, contents)| table.add_foreign_point(*point, contents));
+        self.points
+            .iter()
+            .for_each(|(point, objects)| table.add_foreign_point(*point, objects.clone()));
     }
 }

@@ -12,7 +12,7 @@ use futures::future::ready;
 use parking_lot::Mutex;
 
 use super::Lifecycle;
-use super::backup_import::{BackupImport, ImportedPoints, compute_import_timeout};
+use super::backup_import::{BackupImport, ImportedPoints};
 use super::clone::DestinationRule;
 use super::deletion::remove_contents;
 use super::restore::replace_contents;
@@ -46,6 +46,8 @@ struct RestoreAttempt<'a> {
     /// The head that this node had cached, if the store has lost commits of it.
     lost_head: Option<Arc<StoredHead>>,
     uploaded_keys: Mutex<Vec<String>>,
+    /// The duration of the copy, which does not count toward the deadline.
+    copy_duration: Mutex<Duration>,
 }
 
 impl Lifecycle {
@@ -78,8 +80,9 @@ impl Lifecycle {
         let (namespace, storage) = (&self.registry.open_namespace(name), &backup.storage);
         self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
         options.position.iter().for_each(|p| p.set_write_set(WriteSet::create_global()));
-        let (BackupRestoreRequest { source, selector, condition }, deadline) =
+        let (BackupRestoreRequest { source, selector, condition }, mut deadline) =
             (request, options.deadline);
+        let _sweep_guard = self.suspend_orphan_sweep(name);
         let mut lost_head = None;
         loop {
             let context = create_store_context(&self.runtime);
@@ -113,9 +116,6 @@ impl Lifecycle {
             let key = copy.head.get_key().or(selection.last_key);
             let is_lost_deletion = lost.is_some() && lost_selector.is_none();
             let contents = stored.head.contents.as_ref().filter(|_| !is_lost_deletion);
-            if source == name {
-                self.retention.add_holders_of_copy(name, storage, &copy.head.log).await?;
-            }
             let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
             if own_copy.is_none() || copy.etag.is_none() {
                 stored.head.get_contents(source)?;
@@ -131,6 +131,13 @@ impl Lifecycle {
                     result => (read, lost_head) = (result, Some(cached)),
                 }
             }
+            // A descendant of the copy has its holders, and needs no other bucket for them.
+            let is_descendant = |stored: &Arc<StoredHead>| {
+                stored.head.log.find_divergence(&copy.head.log).is_none()
+            };
+            if source == name && !read.as_ref().is_ok_and(is_descendant) {
+                self.retention.add_holders_of_copy(name, storage, &copy.head.log).await?;
+            }
             let (uploaded_keys, lost_head) = (Mutex::default(), lost_head.clone());
             let attempt = &RestoreAttempt {
                 storage,
@@ -140,32 +147,31 @@ impl Lifecycle {
                 own_copy,
                 lost_head,
                 uploaded_keys,
+                copy_duration: Mutex::default(),
             };
-            // The restore points of an own copy may be copied too.
-            let import_timeout =
-                attempt.own_copy.as_ref().map(|copy| compute_import_timeout(&copy.head));
-            let timeout =
-                stored.head.compute_rewrite_timeout().max(copy.head.compute_rewrite_timeout())
-                    + import_timeout.unwrap_or_default();
+            // The commit may load the segments into the cache.
+            let timeout = stored.head.compute_rewrite_timeout();
             options.deadline = options.deadline.max(deadline + timeout);
             let context = &create_context(name, RequestClass::Foreground, options.deadline);
 
-            let options = &options;
             let result = match read {
                 Ok(_) => {
+                    let options = &options;
                     let prepare = |current: Arc<StoredHead>| async move {
-                        let restore =
-                            self.prepare_restore(attempt, name, &current.head, true, context);
-                        self.committer.run_until_moved(name, options, restore).await?
+                        self.prepare_restore(attempt, namespace, &current.head, true, options).await
                     };
                     self.committer.attempt_mutation(namespace, options, context, prepare).await
                 }
                 // A damaged namespace may have rows.
                 Err(error) if is_damaged_head(&error) && *condition != RestoreCondition::Empty => {
-                    self.restore_damaged_head(attempt, namespace, options, context).await
+                    self.restore_damaged_head(attempt, namespace, &options, context).await
                 }
                 Err(error) => return Err(error),
             };
+            let copy_duration = *attempt.copy_duration.lock();
+            (deadline, options.deadline) =
+                (deadline + copy_duration, options.deadline + copy_duration);
+            let context = &create_context(name, RequestClass::Foreground, options.deadline);
             let may_have_applied = match &result {
                 Ok(outcome) => outcome.is_some(),
                 Err(error) => {
@@ -225,7 +231,9 @@ impl Lifecycle {
             if copy.etag.is_none() {
                 current.head.get_possibly_sealed_contents(name)?;
             }
-            self.retention.add_holders_of_copy(name, &backup.storage, &copy.head.log).await?;
+            if current.head.log.find_divergence(&copy.head.log).is_some() {
+                self.retention.add_holders_of_copy(name, &backup.storage, &copy.head.log).await?;
+            }
             Ok(CopyOverwrite { copy, recovery_id, requires_tombstone: false })
         };
         self.committer.commit_write(&namespace, &options, context, prepare).await
@@ -247,8 +255,10 @@ impl Lifecycle {
         };
         let mut head =
             self.catalog.create_replacement_head(name, damaged.known_sequence, context).await?;
-        let restore = self.prepare_restore(attempt, name, &head, false, context);
-        let restore = self.committer.run_until_moved(name, options, restore).await??;
+        let restore = self.prepare_restore(attempt, namespace, &head, false, options).await?;
+        let deadline = options.deadline + restore.copy_duration;
+        let options = &WriteOptions { deadline, ..options.clone() };
+        let context = &create_context(name, RequestClass::Foreground, deadline);
         // Meanwhile this node may have copied its cached head, which has later writes.
         if let Some(copy) = &attempt.own_copy
             && read_head(attempt.storage, name, &[], context).await?.etag != copy.etag
@@ -270,9 +280,30 @@ impl Lifecycle {
         result.map(Some).map_err(|error| EngineError::UnknownOutcome(error.to_string()))
     }
 
+    /// Runs [`Self::copy_snapshots`] for as long as it makes progress and the restore can commit.
+    async fn prepare_restore(
+        &self,
+        attempt: &RestoreAttempt<'_>,
+        namespace: &Namespace,
+        head: &Head,
+        is_stored: bool,
+        options: &WriteOptions,
+    ) -> Result<BackupRestore> {
+        let (name, started_at) = (&namespace.name, self.runtime.now());
+        let context = &self.create_import_context(name);
+        let result = tokio::select! {
+            biased;
+            result = self.copy_snapshots(attempt, name, head, is_stored, context) => result,
+            error = self.wait_for_copy_cancellation(namespace, &*options.guard) => Err(error.into()),
+        };
+        let copy_duration = self.runtime.now() - started_at;
+        *attempt.copy_duration.lock() = copy_duration;
+        Ok(BackupRestore { copy_duration, ..result? })
+    }
+
     /// Stores the objects and the marker that a successor of `head` needs. Unless `is_stored`, that
     /// head stands for a damaged one.
-    async fn prepare_restore(
+    async fn copy_snapshots(
         &self,
         attempt: &RestoreAttempt<'_>,
         name: &NamespaceName,
@@ -339,6 +370,7 @@ impl Lifecycle {
             lost_head: attempt.lost_head.clone(),
             points,
             recovery_id,
+            copy_duration: Duration::ZERO,
         })
     }
 
@@ -413,6 +445,7 @@ struct BackupRestore {
     points: ImportedPoints,
     lost_head: Option<Arc<StoredHead>>,
     recovery_id: u128,
+    copy_duration: Duration,
 }
 
 impl BackupRestore {
@@ -433,6 +466,10 @@ impl BackupRestore {
 impl PreparedMutation for BackupRestore {
     fn get_new_segments(&self) -> Vec<HeadSegment> {
         self.contents.iter().flat_map(|contents| contents.segments.clone()).collect()
+    }
+
+    fn get_deadline_extension(&self) -> Duration {
+        self.copy_duration
     }
 }
 

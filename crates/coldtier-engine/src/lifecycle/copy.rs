@@ -38,9 +38,7 @@ impl Lifecycle {
         task: Option<&Arc<CopyTask>>,
     ) -> Result<WriteOutcome> {
         let name = &destination.name;
-        let destinations = &self.collector.copy_destinations;
-        destinations.lock().push(name.clone());
-        scopeguard::defer!(drop(destinations.lock().extract_if(.., |other| other == name).next()));
+        let _sweep_guard = self.suspend_orphan_sweep(name);
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
         let mut source = self.registry.open_namespace(source_name);
         let (mut source_head, _) = try_join(

@@ -94,10 +94,13 @@ impl Lifecycle {
     ) -> Result<SwapResult> {
         let (name, known_sequence) = (&namespace.name, damaged.known_sequence);
         let head = async {
-            match replacement {
-                Some(head) => Ok(head),
-                None => self.catalog.create_replacement_head(name, known_sequence, context).await,
+            if let Some(head) = replacement {
+                return Ok(head);
             }
+            let mut head =
+                self.catalog.create_replacement_head(name, known_sequence, context).await?;
+            head.record_deletion();
+            Ok(head)
         };
         let reads = try_join(head, self.catalog.list_stored_keys(name));
         let (mut head, stored_keys) = self.runtime.run_until(context.deadline, reads).await??;

@@ -159,6 +159,7 @@ impl Mutation for Deletion {
         head.check_writable(&scope.namespace.name)?;
         scope.check_change()?;
         remove_contents(head, scope.now_ms);
+        head.record_deletion();
         Ok(WriteOutcome::default())
     }
 }

@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coldtier_crypto::KeyError;
 use coldtier_index::format::FormatVersion;
 use coldtier_storage::{RequestClass, Storage};
 use futures::future::ready;
 use parking_lot::Mutex;
 
 use super::Lifecycle;
-use super::backup_import::{BackupImport, ImportedPoints, compute_import_timeout};
+use super::backup_import::{BackupImport, ImportedPoints};
 use crate::backup::Backup;
 use crate::backup::divergence::CopyImporter;
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
-use crate::context::{MAINTENANCE_TIMEOUT, create_context};
+use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
 use crate::head::{Divergence, Head, LostCopy, StoredHead};
 use crate::{EngineError, NamespaceName, RestorePointReason, Result, WriteOptions, WriteOutcome};
@@ -32,13 +33,15 @@ impl CopyImporter for Lifecycle {
         head: &Head,
     ) -> CommitResult<()> {
         self.retention.add_holders_of_copy(name, backup, &copy.head.log).await?;
-        // A head with a revoked key takes no writes, and its copy may have a valid one.
-        head.check_key()?;
-        let copy = copy.clone().unseal(&self.key_ring).await.map_err(EngineError::from)?;
-        let timeout = compute_import_timeout(&copy.head)
-            + copy.head.compute_rewrite_timeout()
-            + MAINTENANCE_TIMEOUT;
-        let context = &create_context(name, RequestClass::Bulk, self.runtime.now() + timeout);
+        let copy = match copy.clone().unseal(&self.key_ring).await {
+            Err(KeyError::Refused(_)) if !head.has_lost_rotation(&copy.head) => copy.clone(),
+            result => result.map_err(EngineError::from)?,
+        };
+        if head.has_lost_rotation(&copy.head) {
+            head.clone().unseal(&self.key_ring, &[]).await.map_err(EngineError::from)?;
+        }
+        let _sweep_guard = self.suspend_orphan_sweep(name);
+        let context = &self.create_import_context(name);
         let uploaded_keys = &Mutex::default();
         let guard = scopeguard::guard((), |()| {
             let keys = std::mem::take(&mut *uploaded_keys.lock());
@@ -47,9 +50,8 @@ impl CopyImporter for Lifecycle {
         let import = BackupImport::new(self, (backup, name), (name, head), context, uploaded_keys);
         let points =
             import.copy_restore_points(&copy, head, RestorePointReason::LostCommits).await?;
-        let is_deleted = head.is_deleted_after(&copy.head.log);
         let recovery_id = self.runtime.generate_u128();
-        let mutation = Arc::new(CopyImport { copy, points, is_deleted, recovery_id });
+        let mutation = Arc::new(CopyImport { copy, points, recovery_id });
         // From here on, a swap may apply.
         let keys = std::mem::take(&mut *uploaded_keys.lock());
         let result = self
@@ -64,11 +66,15 @@ impl CopyImporter for Lifecycle {
     }
 }
 
+impl Head {
+    fn has_lost_rotation(&self, copy: &Self) -> bool {
+        copy.log.extension_v5.key_rotated_at_ms > self.log.extension_v5.key_rotated_at_ms
+    }
+}
+
 struct CopyImport {
     copy: Arc<StoredHead>,
     points: ImportedPoints,
-    /// The receipt that shows it may have expired during the import.
-    is_deleted: bool,
     recovery_id: u128,
 }
 
@@ -78,27 +84,32 @@ impl Mutation for CopyImport {
         let copy = &self.copy.head;
         let divergence = head.log.find_divergence(&copy.log).ok_or(CommitError::Stale)?;
         scope.committer.require_version(FormatVersion::V5, "a restore point of lost commits")?;
-        head.check_key()?;
         self.points.check_head(head)?;
-        let is_deleted =
-            head.contents.is_none() && (self.is_deleted || head.is_deleted_after(&copy.log));
+        let is_deleted = head.is_deleted_after(&copy.log);
         // A lost rotation still governs the key.
-        let rotated_at_ms = copy.log.extension_v5.key_rotated_at_ms;
-        if rotated_at_ms > head.log.extension_v5.key_rotated_at_ms
-            && head.get_key().is_some()
-            && let Some((contents, key)) = head.contents.as_mut().zip(copy.get_key())
-        {
-            contents.set_key(key);
-            head.log.extension_v5.key_rotated_at_ms = rotated_at_ms;
+        if head.has_lost_rotation(copy) {
+            head.check_key()?;
+            copy.check_key()?;
+            if head.get_key().is_some()
+                && let Some((contents, key)) = head.contents.as_mut().zip(copy.get_key())
+            {
+                contents.set_key(key);
+                head.log.extension_v5.key_rotated_at_ms = copy.log.extension_v5.key_rotated_at_ms;
+            }
         }
         head.supersede_copy(&copy.log, self.recovery_id);
         self.points.add_to_head(head);
+        // The snapshot has a new version, which a time from before the last lost write must not select.
+        if let Some(contents) = &mut head.contents
+            && self.points.get_last_write_time() > Some(contents.updated_at_ms)
+        {
+            contents.has_only_inherited_rows = contents.is_unchanged_branch();
+            contents.record_update(scope.now_ms, false);
+        }
         let snapshot_version = self.points.get_lost_version();
         if divergence == Divergence::Proven && snapshot_version.is_some() == copy.contents.is_some()
         {
-            let deletion_version_min = if is_deleted { 0 } else { head.log.snapshot_version };
-            head.log.extension_v5.lost_copy =
-                Some(LostCopy { snapshot_version, deletion_version_min });
+            head.log.extension_v5.lost_copy = Some(LostCopy { snapshot_version, is_deleted });
         }
         Ok(WriteOutcome::default())
     }
@@ -136,7 +147,7 @@ impl Lifecycle {
     }
 }
 
-/// Gives a tombstone a new version and a receipt.
+/// Makes a tombstone that of a new deletion.
 struct RepeatedDeletion;
 
 impl PreparedMutation for RepeatedDeletion {}
@@ -149,6 +160,7 @@ impl Mutation for RepeatedDeletion {
             return Err(EngineError::NamespaceNotFound(scope.namespace.name.clone()).into());
         }
         scope.check_change()?;
+        head.record_deletion();
         Ok(WriteOutcome::default())
     }
 }

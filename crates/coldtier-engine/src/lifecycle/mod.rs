@@ -1,5 +1,6 @@
 //! Mutations of a whole namespace: deletion, copy, branch, restore and settings.
 
+mod added_bytes;
 mod async_copy;
 mod backup_import;
 mod backup_restore;

@@ -56,7 +56,10 @@ impl Lifecycle {
     }
 
     /// Charges the current request for a decoded record, whose size is unknown until it is read.
-    async fn reserve_record_memory(&self, stored: &StoredHead) -> Result<Option<Permit>> {
+    pub(super) async fn reserve_record_memory(
+        &self,
+        stored: &StoredHead,
+    ) -> Result<Option<Permit>> {
         let Some(ticket) = Ticket::get_current() else { return Ok(None) };
         let record_bytes = stored.encoded_length.max(self.config.tail_bytes);
         Ok(Some(ticket.acquire_head_memory(2 * estimate_commit_memory(record_bytes), None).await?))

@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::Retention;
-use crate::catalog::head_store::is_stored_corrupt;
 use crate::context::create_sweep_context;
 use crate::error::CommitResult;
+use crate::head::is_stored_corrupt;
 use crate::head::{Checkpoint, CheckpointPage, Holder, Log, has_valid_checksum};
 use crate::{NamespaceName, Result};
 

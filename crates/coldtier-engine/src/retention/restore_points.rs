@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use coldtier_storage::{GetOutcome, RequestContext, Storage, StorageError};
+use coldtier_storage::{ETag, RequestContext, Storage, StorageError};
 use futures::future::try_join_all;
 
 use super::Retention;
-use crate::head::{Head, LostPageRule, RestorePoint, StoredHead};
+use crate::head::{Head, LostPageRule, RestorePoint, StoredHead, read_verified_object};
 use crate::key_ring::{KeyRing, NamespaceKey};
 use crate::{
     EngineError, NamespaceName, RestorePointList, RestorePointMetadata, RestorePointReason, Result,
@@ -21,22 +21,15 @@ pub(crate) async fn read_record(
     context: &RequestContext,
 ) -> Result<Arc<StoredHead>> {
     let (key, version) = (point.get_record().get_key(name), point.snapshot_version);
-    let mut reason = String::new();
-    // The first response may have been damaged in transit.
-    for _ in 0..2 {
-        let GetOutcome::Found { bytes, etag } = storage.get_object(&key, None, context).await?
-        else {
-            return Err(StorageError::NotFound { key }.into());
-        };
-        reason = match Head::decode(name, &bytes, &[]) {
-            Ok(head) if head.log.snapshot_version == version && head.contents.is_some() => {
-                return Ok(StoredHead::new(head, etag, bytes.len() as u64));
-            }
-            Ok(head) => format!("its version is {}, not {version}", head.log.snapshot_version),
-            Err(error) => error.to_string(),
-        };
-    }
-    Err(EngineError::CorruptHead { key, reason })
+    let decode = |bytes: &[u8], etag: &ETag| match Head::decode(name, bytes, &[]) {
+        Ok(head) if head.log.snapshot_version == version && head.contents.is_some() => {
+            Ok(StoredHead::new(head, etag.clone(), bytes.len() as u64))
+        }
+        Ok(head) => Err(format!("its version is {}, not {version}", head.log.snapshot_version)),
+        Err(error) => Err(error.to_string()),
+    };
+    let result = read_verified_object(storage, &key, decode, context).await?;
+    result.map_err(|reason| EngineError::CorruptHead { key, reason })
 }
 
 /// The result of [`select_snapshot`].

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_index::plan::SegmentName;
 use coldtier_storage::{StorageError, keys};
 
@@ -12,7 +13,7 @@ use super::graph::CheckpointSet;
 use crate::context::{compute_remaining_time, create_sweep_context};
 use crate::error::CommitResult;
 use crate::head::{Checkpoint, Garbage, Head, Log, LostPageRule, ObjectName};
-use crate::{NamespaceName, Result};
+use crate::{EngineError, NamespaceName, Result};
 
 /// With more checkpoints, replaced segments are left to the sweep, which follows them once a day.
 const PROMPT_CHECKPOINT_COUNT_MAX: usize = 32;
@@ -76,13 +77,27 @@ impl Retention {
             return Err(StorageError::NotFound { key: keys::get_head_key(origin.as_str()) }.into());
         }
         let (location, context) = ((&self.storage, origin), &create_sweep_context(&self.runtime));
-        let head =
-            stored.head.read_all_restore_points(location, LostPageRule::Fail, context).await?;
+        let head = match stored
+            .head
+            .read_all_restore_points(location, LostPageRule::Fail, context)
+            .await
+        {
+            // The lost page may name the segments, so they are left to the origin's own collection.
+            Err(EngineError::Storage(
+                StorageError::NotFound { .. } | StorageError::Corrupt { .. },
+            )) => {
+                return Ok(());
+            }
+            result => result?,
+        };
         let used = self.list_used_objects(origin, &head, limits.grace_period).await;
         segments.retain(|&segment| {
             !used.contains(&ObjectName::Segment(segment))
                 && !used.contains(&ObjectName::Shared(origin.clone(), segment))
         });
+        if !segments.is_empty() && head.contents.is_some() {
+            self.remove_pinned_segments(origin, &head.log, &mut segments).await;
+        }
         if !segments.is_empty()
             && let Some(set) =
                 self.read_checkpoints(origin, &stored.head.log, limits.checkpoint_count_max).await?
@@ -114,6 +129,7 @@ impl Retention {
         for shared in self.list_shared_segments(name, head, limits).await {
             segments.retain(|&segment| shared.origin != *name || shared.name != segment);
         }
+        self.remove_pinned_segments(name, log, &mut segments).await;
         if self.check_audit(limits).await.is_err() {
             return Ok(segments.into_iter().map(|segment| (segment, Vec::new())).collect());
         }
@@ -238,6 +254,20 @@ impl Retention {
         used.extend(pinned);
         let retained = head.list_live_objects().chain(head.log.get_restore_points().list_objects());
         retained.chain(used.iter().map(|garbage| garbage.object.clone())).collect()
+    }
+
+    /// Removes from `segments` those that a pin of namespace `name` uses. The head with `log` does not
+    /// list the objects of an expired page of restore points, not even as garbage.
+    async fn remove_pinned_segments(
+        &self,
+        name: &NamespaceName,
+        log: &Log,
+        segments: &mut Vec<SegmentName>,
+    ) {
+        if log.format_version >= FormatVersion::V5 && !segments.is_empty() {
+            let keys = self.find_pinned_keys(name, log.incarnation).await.unwrap_or_default();
+            segments.retain(|&segment| !keys.contains(&ObjectName::Segment(segment).get_key(name)));
+        }
     }
 
     async fn find_pinned_keys(

@@ -61,7 +61,7 @@ impl HeadCache {
         let (known, sent_at) = (namespace.get_cached_head().stored, self.runtime.now());
         let stored = self.catalog.read_uncached_head(&namespace.name, context).await?;
         namespace.replace_lost_head(&known, &stored);
-        Ok(namespace.install_head(stored, sent_at))
+        Ok(self.confirm_key(namespace, namespace.install_head(stored, sent_at)).await)
     }
 
     /// Makes [`crate::head::Head::check_key`] of the result fail unless the key of `stored` is confirmed.

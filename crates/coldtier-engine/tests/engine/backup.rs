@@ -1,14 +1,18 @@
 //! The backup: its copies, collection and purges, restores from it, its promotion and verification.
 
 mod clock;
+mod damaged_namespaces;
 mod damaged_segments;
+mod encrypted_namespaces;
 mod known_issues;
 mod lost_commits;
 mod promotion;
 mod purges;
 mod restore_point_pages;
 mod restores;
+mod rolled_back_deletions;
 mod shared_segments;
+mod slow_links;
 mod source;
 mod verification;
 

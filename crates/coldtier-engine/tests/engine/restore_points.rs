@@ -50,7 +50,7 @@ impl TestNode {
         self.engine.restore_namespace(&self.name, selector, self.create_options()).await
     }
 
-    async fn query_earlier_ids(&self, selector: SnapshotSelector) -> Result<Vec<u64>> {
+    pub(crate) async fn query_earlier_ids(&self, selector: SnapshotSelector) -> Result<Vec<u64>> {
         let query = Query::Rows(create_query(create_id_ranking(), None, &["text"]));
         let request = QueryRequest { queries: vec![query], fusion: None };
         let outcome = self.engine.query_restore_point(&self.name, request, selector).await?;

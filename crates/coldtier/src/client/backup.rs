@@ -68,6 +68,19 @@ fn get_text(value: &Value) -> &str {
     value.as_str().unwrap_or_default()
 }
 
+/// Returns the namespace and the error of each failure in the document of a backup's `status`.
+pub(super) fn list_failures(status: &Value) -> Vec<(&str, &str)> {
+    let failures = status["failures"].as_array().into_iter().flatten();
+    failures.map(|failure| (get_text(&failure["namespace"]), get_text(&failure["error"]))).collect()
+}
+
+/// Returns the namespaces among `failures` to which the backup's time does not apply, if there is one.
+pub(super) fn join_damaged_names(failures: &[(&str, &str)]) -> Option<String> {
+    let damaged = failures.iter().filter(|(_, error)| error.ends_with(BackupStatus::DAMAGE_SUFFIX));
+    let names = Vec::from_iter(damaged.map(|(name, _)| *name));
+    (!names.is_empty()).then(|| names.join(", "))
+}
+
 /// Interrupting it does not stop the backup.
 async fn wait_for_backup(client: &ApiClient, mut request: Value) -> Result<Value> {
     let (mut complete_until, mut has_repeated_request) = (String::new(), false);
@@ -85,8 +98,13 @@ async fn wait_for_backup(client: &ApiClient, mut request: Value) -> Result<Value
         }
         // Both times have one format, in UTC.
         if get_text(&status["complete_until"]) >= get_text(&request["requested_until"]) {
-            for failure in status["failures"].as_array().into_iter().flatten() {
-                print_notice(format_args!("Warning: {}", get_text(&failure["error"])));
+            let failures = list_failures(&status);
+            failures.iter().for_each(|(_, error)| print_notice(format_args!("Warning: {error}")));
+            if let Some(names) = join_damaged_names(&failures) {
+                bail!(
+                    "the store has damaged {names}, whose latest writes the backup may lack; it has \
+                     every other write that was acknowledged before {complete_until}"
+                );
             }
             return Ok(status);
         }
@@ -97,9 +115,15 @@ async fn wait_for_backup(client: &ApiClient, mut request: Value) -> Result<Value
             status["pending_namespace_count"],
             ByteSize(status["copied_bytes"].as_u64().unwrap_or(0))
         );
-        let failure = &status["failures"][0];
-        let is_notice = get_text(&failure["error"]).ends_with(BackupStatus::CONTINUATION_SUFFIX);
-        let failure = if is_notice { &Value::Null } else { failure };
+        let failures = status["failures"].as_array().into_iter().flatten();
+        let suffixes = [BackupStatus::CONTINUATION_SUFFIX, BackupStatus::DAMAGE_SUFFIX];
+        let mut blocking = failures.filter(|failure| {
+            // The status cannot name all of too many damaged namespaces.
+            let is_complete = status["failing_namespace_count"] == list_failures(&status).len();
+            let exempt = if is_complete { &suffixes[..] } else { &suffixes[..1] };
+            !exempt.iter().any(|suffix| get_text(&failure["error"]).ends_with(suffix))
+        });
+        let failure = blocking.next().unwrap_or(&Value::Null);
         let error = match failure["error"].as_str() {
             Some(error) => Some(format!("namespace {}: {error}", failure["namespace"])),
             None => status["error"].as_str().map(str::to_owned),

@@ -9,6 +9,7 @@ use reqwest::StatusCode;
 use serde_json::json;
 
 use super::api::{ApiClient, ConnectionArgs, get_api_error};
+use super::backup::{join_damaged_names, list_failures};
 use super::stores::{BackupStoreArgs, start_runtime};
 use super::{print_notice, table};
 
@@ -67,7 +68,7 @@ pub(super) async fn run_restore(args: RestoreArgs) -> Result<()> {
         return Ok(io::stdout().write_all(table::format_document(&list).as_bytes())?);
     }
     if from_backup && let Ok(status) = client.get_document(&["admin", "backup"]).await {
-        print_completeness(status["complete_until"].as_str())?;
+        print_completeness(status["complete_until"].as_str(), &list_failures(&status))?;
     }
     match (namespace, prefix) {
         (Some(name), _) => {
@@ -79,13 +80,16 @@ pub(super) async fn run_restore(args: RestoreArgs) -> Result<()> {
     }
 }
 
-fn print_completeness(complete_until: Option<&str>) -> Result<()> {
-    let text = match complete_until {
+fn print_completeness(complete_until: Option<&str>, failures: &[(&str, &str)]) -> Result<()> {
+    let mut text = match complete_until {
         Some(time) => format!(
             "has every write that was acknowledged before {time}; later ones may be missing"
         ),
         None => "is incomplete: any namespace may be missing or outdated".into(),
     };
+    if let Some(names) = join_damaged_names(failures) {
+        text += &format!(", and so may earlier ones of {names}, which the store has damaged");
+    }
     Ok(writeln!(io::stdout(), "The backup {text}")?)
 }
 
@@ -173,7 +177,9 @@ async fn promote_backup(stores: &BackupStoreArgs, allows_incomplete: bool) -> Re
     let buckets = stores.open_backup(&runtime).await?.context("--promote needs --backup-store")?;
     print_notice(format_args!("Waiting up to 20 s for the end of the former cluster's leases"));
     let status = coldtier_engine::promote_backup(buckets, allows_incomplete, &runtime).await?;
-    print_completeness(status.complete_until_ms.map(format_datetime).as_deref())?;
+    let failures = status.failures.iter().map(|(name, error)| (name.as_str(), error.as_str()));
+    let complete_until = status.complete_until_ms.map(format_datetime);
+    print_completeness(complete_until.as_deref(), &Vec::from_iter(failures))?;
     let store = stores.backup_stores.join(",");
     Ok(writeln!(io::stdout(), "It is promoted. Start the nodes with --store '{store}'")?)
 }

@@ -4,31 +4,6 @@ use futures::stream::{self, StreamExt};
 
 use super::*;
 
-/// The backup lacks an acknowledged write, and no other copy of it is readable.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backup is behind")]
-async fn reported_time_passes_a_corrupt_head() {
-    let mut fixture = Fixture::start().await;
-    fixture.refuse_head(&fixture.node);
-    fixture.node.write_rows(create_upsert(0..10)).await.unwrap();
-    flip_bit(&fixture.node.store, &keys::get_head_key("repository"));
-    fixture.fail_over().await;
-    sleep_seconds(5).await;
-    fixture.backup.set_handler(|objects, request| objects.apply_request(request));
-    fixture.wait_for_backup().await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backup is behind")]
-async fn backup_continues_after_the_loss_of_a_segment_that_no_cache_has() {
-    let fixture = Fixture::start().await;
-    let node = &fixture.node;
-    node.write_rows(create_upsert(0..3000)).await.unwrap();
-    replace_object(&node.store, &list_objects(&node.store)[0], None);
-    node.engine.drop_caches().await;
-    fixture.wait_for_backup().await;
-}
-
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the backup is behind")]
 async fn backup_continues_after_lost_commits_in_format_version_4() {

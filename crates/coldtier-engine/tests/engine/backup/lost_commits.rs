@@ -158,38 +158,3 @@ async fn restore_repeats_a_lost_deletion_after_later_writes() {
     let result = node.query_ids(Consistency::default()).await;
     assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
 }
-
-/// Rolls a namespace back to a tombstone of `tombstone_seconds`, and purges it.
-async fn assert_lost_commits_outlast_purge(version: FormatVersion, tombstone_seconds: u64) {
-    let mut fixture = Fixture::start().await;
-    let node = fixture.node.clone();
-    node.set_write_version(version);
-    node.write_rows(create_upsert(0..1)).await.unwrap();
-    node.delete_namespace().await.unwrap();
-    sleep_seconds(tombstone_seconds).await;
-    let lost_writes = async {
-        sleep_seconds(20).await;
-        node.write_rows(create_upsert(0..10)).await.unwrap();
-    };
-    fixture.roll_back_head(&node, lost_writes).await;
-    let node = &fixture.node;
-    node.set_write_version(version);
-    sleep_seconds(30).await;
-    let idempotency = Some(Idempotency::new(b"key", b""));
-    drop(node.engine.purge_for_client(&node.name, None, idempotency).await);
-    let result = fixture.restore_from_backup(node, &node.select_namespace("restored")).await;
-    result.expect("the lost commits are erased");
-}
-
-/// The tombstone still has the receipt of its deletion, which the copy has dropped.
-#[tokio::test(start_paused = true)]
-async fn purge_takes_no_rolled_back_tombstone_for_a_new_deletion() {
-    assert_lost_commits_outlast_purge(FormatVersion::V5, 0).await;
-}
-
-/// A known issue: below version 5, the purge's own swap counts as a new deletion.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost commits are erased")]
-async fn purge_takes_no_rolled_back_tombstone_for_a_new_deletion_in_format_version_4() {
-    assert_lost_commits_outlast_purge(FormatVersion::V4, 400).await;
-}

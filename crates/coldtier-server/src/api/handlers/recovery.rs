@@ -9,7 +9,7 @@ use coldtier_storage::keys::SLOT_COUNT;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::tenant::find_quota_error;
+use super::tenant::find_snapshot_quota_error;
 use super::write::build_write_options;
 use super::{RequestScope, encode_json};
 use crate::api::auth::Permission;
@@ -49,7 +49,8 @@ pub(super) async fn restore_namespace(
 ) -> Result<Vec<u8>> {
     let RestoreBody { as_of: AsOf(selector) } = scope.parse_body(|body| parse_json(body)).await?;
     let options = build_write_options(scope).await?;
-    if let Some(error) = find_quota_error(scope, 0, None).await? {
+    if let Some(error) = find_snapshot_quota_error(scope, name, Some(selector), false, name).await?
+    {
         return run_restore(scope, scope.api.engine.refuse_write(name, error, options)).await;
     }
     run_restore(scope, scope.api.engine.restore_namespace(name, selector, options)).await
@@ -81,6 +82,13 @@ pub(super) async fn restore_from_backup(
     let request =
         BackupRestoreRequest { source, selector: body.as_of.map(|as_of| as_of.0), condition };
     let options = build_write_options(scope).await?;
+    // A repair replaces only what the owner finds damaged.
+    if !matches!(request.condition, RestoreCondition::Damaged(_))
+        && let Some(error) =
+            find_snapshot_quota_error(scope, &request.source, request.selector, true, name).await?
+    {
+        return run_restore(scope, scope.api.engine.refuse_write(name, error, options)).await;
+    }
     run_restore(scope, scope.api.engine.restore_from_backup(&request, name, options)).await
 }
 

@@ -1,6 +1,6 @@
 //! The routes for tokens and usage, and the check of a storage quota.
 
-use coldtier_engine::{EngineError, NamespaceName};
+use coldtier_engine::{EngineError, NamespaceName, SnapshotSelector};
 use coldtier_index::format::FormatVersion;
 use coldtier_index::model::format_datetime;
 use serde::Deserialize;
@@ -40,6 +40,26 @@ pub(super) async fn get_usage(scope: &RequestScope<'_>) -> Result<Vec<u8>> {
         false => (name, json!(value)),
     });
     encode_json(&serde_json::Value::from_iter(fields))
+}
+
+/// Like [`find_quota_error`], for a write that replaces the rows of `destination` by a snapshot of `source`.
+pub(super) async fn find_snapshot_quota_error(
+    scope: &RequestScope<'_>,
+    source: &NamespaceName,
+    selector: Option<SnapshotSelector>,
+    is_from_backup: bool,
+    destination: &NamespaceName,
+) -> Result<Option<EngineError>> {
+    if scope.get_grant()?.max_stored_bytes.is_none() {
+        return Ok(None);
+    }
+    let engine = &scope.api.engine;
+    match Box::pin(engine.estimate_added_bytes(source, selector, is_from_backup, destination))
+        .await?
+    {
+        0 => Ok(None),
+        added_bytes => find_quota_error(scope, added_bytes, None).await,
+    }
 }
 
 /// Returns the refusal of a write that adds `added_bytes`, or the rows of `source`, beyond the key's

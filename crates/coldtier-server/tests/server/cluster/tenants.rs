@@ -1,10 +1,15 @@
 //! Tokens, usage, quotas and rate limits on several nodes. All durations are virtual.
 
+mod restore_quota;
+
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_engine::BackupStore;
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_server::api::ApiKeyArgs;
+use coldtier_storage::MemoryBackend;
 use coldtier_storage::keys::compute_slot;
 use futures::future::join_all;
 use http::{Request, StatusCode};
@@ -21,7 +26,7 @@ const NODE_COUNT: usize = 4;
 const RATE: usize = 100;
 const QUOTA_BYTES: u64 = 100_000;
 
-/// A cluster with the keys `root`, `acme` with a quota, and `limited` with a rate limit.
+/// A cluster with the keys `root`, `acme` and `acme-admin` with a quota, and `limited` with a rate limit.
 struct Tenants {
     cluster: TestCluster,
     _key_file: NamedTempFile,
@@ -29,11 +34,23 @@ struct Tenants {
 
 impl Tenants {
     async fn start() -> Self {
+        Self::start_configured(None).await
+    }
+
+    async fn start_with_backup() -> Self {
+        Self::start_configured(Some(BackupStore(vec![Arc::new(MemoryBackend::new())]))).await
+    }
+
+    async fn start_configured(backup_store: Option<BackupStore>) -> Self {
         let create_key = |name: &str, prefix: &str, field: &str, limit: Value| {
             json!({"name": name, "sha256": hex::encode(Sha256::digest(name)), field: limit,
                 "namespace_prefixes": [prefix], "permissions": ["read", "write"]})
         };
+        let mut admin_key =
+            create_key("acme-admin", "acme-", "max_stored_bytes", QUOTA_BYTES.into());
+        admin_key["permissions"] = json!(["read", "write", "admin"]);
         let keys = [
+            admin_key,
             create_key("root", "", "max_stored_bytes", Value::Null),
             create_key("acme", "acme-", "max_stored_bytes", QUOTA_BYTES.into()),
             create_key("limited", "", "requests_per_second", RATE.into()),
@@ -49,6 +66,7 @@ impl Tenants {
             config.usage.usage_namespace = "usage".to_owned().try_into().ok();
             config.engine.segment_row_count_max = 100;
             config.engine.tail_bytes = 4096;
+            config.engine.backup_store = backup_store.clone();
         });
         Self { cluster: cluster.await, _key_file: file }
     }
