@@ -34,4 +34,5 @@ Rows of different namespaces are ordered by namespace before their ids are read,
 
 ## What still grows with the units
 
-The reports of an approximate search, which the units exchange in steps, and the whole keys of rows whose first 128 bytes tie. Both are reserved, and a query that needs over 324 MiB of either at once gets a 400.
+The reports of one step of an approximate search, which are needed together. [Large searches take turns](bugs/search-reports-grow-with-units.md).
+[Statistics](bugs/statistics-grow-with-units.md) and [long keys that tie](bugs/long-tied-keys-refuse-query.md) were made incremental later.

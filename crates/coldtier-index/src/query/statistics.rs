@@ -3,14 +3,17 @@
 //! They are integers, so their sums, and with them the bits of each score, do not depend on how the
 //! segments are split into units. They come from the postings that the ranking reads anyway.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::task::create_mismatch_error;
 use crate::model::Result;
 
 /// The counts of live rows for each BM25 operand and filter of some scores, in depth-first order.
+/// The tasks of all units share them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Statistics(pub(super) Vec<OperandStatistics>);
+pub struct Statistics(pub(super) Arc<[OperandStatistics]>);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct OperandStatistics {
@@ -37,10 +40,18 @@ pub(super) struct RowSamples {
 }
 
 impl Statistics {
+    pub(super) fn get_operands_mut(&mut self) -> &mut [OperandStatistics] {
+        if self.0.is_empty() { &mut [] } else { Arc::make_mut(&mut self.0) }
+    }
+
+    pub(super) fn take_operands(&mut self) -> impl Iterator<Item = OperandStatistics> {
+        self.get_operands_mut().iter_mut().map(std::mem::take)
+    }
+
     /// Adds the counts of another unit.
-    pub(super) fn merge_counts(mut self, other: Self) -> Result<Self> {
+    pub(super) fn merge_counts(mut self, mut other: Self) -> Result<Self> {
         self.check_operands(other.0.iter())?;
-        for (total, operand) in self.0.iter_mut().zip(other.0) {
+        for (total, operand) in self.get_operands_mut().iter_mut().zip(other.take_operands()) {
             total.document_count += operand.document_count;
             total.token_count += operand.token_count;
             total.match_counts.iter_mut().zip(operand.match_counts).for_each(|(a, b)| *a += b);

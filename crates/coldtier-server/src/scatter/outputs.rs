@@ -22,7 +22,7 @@ const UNRESERVED_OUTPUT_BYTES_MAX: u64 = 1 << 20;
 const UNRESERVED_FETCH_BYTES_MAX: u64 = 256 << 10;
 const FETCHED_ROW_BYTES: u64 = 12 << 10;
 
-/// The encoded rankings and groups that are in transit. Each is merged before the next is delivered.
+/// The statistics, rankings, reports and groups that are in transit. Each is merged before the next is delivered.
 const WINDOW_BYTES: u64 = 16 << 20;
 
 /// The other outputs of a phase are needed together. They may have the size of the largest result.
@@ -31,6 +31,8 @@ const GATHERED_BYTES_MAX: u64 = (RESULT_BYTES_MAX + RESULT_OVERHEAD_BYTES_MAX) a
 /// An output exists encoded and decoded. A key of 9 bytes in a group takes 40 when it is decoded.
 const BYTES_PER_ENCODED_BYTE: u64 = 2;
 const GROUP_BYTES_PER_ENCODED_BYTE: u64 = 6;
+/// The statistics of an operand have 14 bytes, and 140 when they are decoded.
+const STATISTICS_BYTES_PER_ENCODED_BYTE: u64 = 12;
 
 /// Returns the size up to which the output of `task` needs no reservation.
 pub(crate) fn get_unreserved_bytes(task: &Task) -> u64 {
@@ -46,6 +48,7 @@ pub(crate) fn get_unreserved_bytes(task: &Task) -> u64 {
 pub(crate) fn estimate_output_memory(task: &Task, size: u64) -> u64 {
     size.saturating_mul(match task {
         Task::Aggregate { .. } => GROUP_BYTES_PER_ENCODED_BYTE,
+        Task::ReadStatistics { .. } => STATISTICS_BYTES_PER_ENCODED_BYTE,
         _ => BYTES_PER_ENCODED_BYTE,
     })
 }
@@ -96,13 +99,16 @@ impl OutputMemory {
         task: &Task,
         size: u64,
     ) -> Result<OutputReservation<'_>> {
+        let output_bytes = estimate_output_memory(task, size);
         let (gathered_bytes, window_permit) = match task {
-            Task::Rank { .. } | Task::Aggregate { .. } => {
+            Task::ReadStatistics { .. } => {
+                (0, self.window.acquire_many(output_bytes.min(WINDOW_BYTES) as u32).await.ok())
+            }
+            Task::Rank { .. } | Task::Search { .. } | Task::Aggregate { .. } => {
                 (0, self.window.acquire_many(size.min(WINDOW_BYTES) as u32).await.ok())
             }
             _ => (size, None),
         };
-        let output_bytes = estimate_output_memory(task, size);
         {
             let mut state = self.state.lock();
             if state.gathered_bytes.saturating_add(gathered_bytes) > GATHERED_BYTES_MAX {
@@ -111,17 +117,13 @@ impl OutputMemory {
             state.gathered_bytes += gathered_bytes;
             state.output_bytes += output_bytes;
         }
-        let mut reservation = OutputReservation {
+        let reservation = OutputReservation {
             memory: self,
             size,
             gathered_bytes,
             output_bytes,
             _window_permit: window_permit,
         };
-        // The merge keeps the reports of a vector search without accounting for them.
-        if matches!(task, Task::Search { .. }) {
-            reservation.output_bytes = 0;
-        }
         self.raise_reservation().await?;
         Ok(reservation)
     }

@@ -3,7 +3,7 @@
 //! It reads no segment, so it can run outside a plan. Each subquery passes through its phases by
 //! itself: a vector search does not wait for the statistics of a keyword search.
 //!
-//! Rankings and groups are merged as they arrive, so their memory does not grow with the number of
+//! Statistics, rankings and groups are merged as they arrive, so their memory does not grow with the number of
 //! units. See `journal/incremental-merges.md`.
 
 mod fusion;
@@ -52,7 +52,8 @@ pub(super) struct Coordinator<'a> {
     resources: MergeResources<'a>,
     /// Held by the subquery that merges more rows than its share.
     large_ranking_turn: Mutex<()>,
-    /// The same for groups.
+    /// The same for the reports of approximate searches, and for groups.
+    large_search_turn: Mutex<()>,
     large_aggregate_turn: Mutex<()>,
     result_bytes: AtomicUsize,
     result_overhead_bytes: AtomicUsize,
@@ -71,6 +72,7 @@ impl<'a> Coordinator<'a> {
             schedule,
             resources: MergeResources::new(units.first().and_then(|unit| unit.get_host())),
             large_ranking_turn: Mutex::default(),
+            large_search_turn: Mutex::default(),
             large_aggregate_turn: Mutex::default(),
             result_bytes: AtomicUsize::new(0),
             result_overhead_bytes: AtomicUsize::new(0),
@@ -131,8 +133,8 @@ impl<'a> Coordinator<'a> {
             return Ok(Statistics::default());
         }
         let mut total: Option<Statistics> = None;
-        let task = Task::ReadStatistics { query_index, scope };
-        for output in join_tasks(self.start_tasks(task)).await? {
+        let mut outputs = self.broadcast_task(Task::ReadStatistics { query_index, scope });
+        while let Some((_, output)) = outputs.receive_output().await? {
             let TaskOutput::Statistics(statistics) = output else { return reject_output() };
             total = Some(match total {
                 Some(total) => total.merge_counts(statistics)?,
@@ -266,17 +268,6 @@ impl<'a> PendingOutputs<'a> {
         };
         next.map(|(index, result)| Ok((index, result?))).transpose()
     }
-}
-
-/// Returns the outputs in the order of `tasks`, or the first error.
-async fn join_tasks(tasks: Vec<BoxFuture<'_, Result<TaskOutput>>>) -> Result<Vec<TaskOutput>> {
-    let mut outputs = Vec::with_capacity(tasks.len());
-    let mut pending = PendingOutputs::new(tasks.into_iter().enumerate().collect());
-    while let Some(output) = pending.receive_output().await? {
-        outputs.push(output);
-    }
-    outputs.sort_unstable_by_key(|&(index, _)| index);
-    Ok(outputs.into_iter().map(|(_, output)| output).collect())
 }
 
 fn reject_output<T>() -> Result<T> {

@@ -11,7 +11,7 @@
 //! a merge, they are merged, and only those up to the end of the page are kept.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -32,9 +32,15 @@ const MERGED_KEY_BYTES: usize = 256;
 /// A sort of more keys takes over a millisecond, and runs on the pool.
 const INLINE_ROW_COUNT_MAX: usize = 4096;
 
+/// The size of the long keys of many tied rows is estimated from this many.
+const SAMPLED_KEY_COUNT: usize = 8;
+
 /// The score and its remainder, as integers that ascend in the order of the ranking, and the index of
 /// the namespace.
 type OrderKey = [i64; 3];
+
+/// The start of the sort keys of each row, and the indexes of the rows whose order needs the rest.
+type TruncatedKeys = (Vec<KeyTuple>, BTreeSet<usize>);
 
 /// Orders tied rows: the index of the namespace, and the id.
 type TieKey = (usize, Id);
@@ -140,6 +146,11 @@ impl Coordinator<'_> {
         rows.sort_by_key(|row| row.unit_index);
         let rows =
             self.order_rows(query_index, query, (rows, has_unordered_ties), count, 0..0).await?;
+        self.cut_capped_rows(query, rows).await
+    }
+
+    /// With `limit.per`, removes those of the ordered `rows` that cannot reach the page.
+    async fn cut_capped_rows(&self, query: &RowQuery, rows: Vec<UnitRow>) -> Result<Vec<UnitRow>> {
         let Some(limit_per_key) = &query.limit_per_key else { return Ok(rows) };
         // In an approximate ranking, a capped row may delay nearer rows of its unit. It then stays.
         let is_approximate = matches!(query.ranking, Ranking::ApproximateNearest(_));
@@ -155,7 +166,7 @@ impl Coordinator<'_> {
             } else if is_approximate {
                 farthest_rows.insert(row.unit_index, farthest.unwrap_or(*row));
             }
-            if uncapped_count == page_end {
+            if uncapped_count == query.offset + query.limit {
                 break;
             }
         }
@@ -190,7 +201,79 @@ impl Coordinator<'_> {
         count: usize,
         page: Range<usize>,
     ) -> Result<Vec<UnitRow>> {
-        let mut keys = self.read_order_keys(&query.ranking, &rows).await?;
+        let Ranking::Attributes(sort_keys) = &query.ranking else {
+            let keys = compute_score_keys(&query.ranking, &rows);
+            return self
+                .order_by_keys(query_index, (rows, has_unordered_ties), keys, count, page)
+                .await;
+        };
+        let mut tuples = self.read_truncated_keys(sort_keys, &rows).await?;
+        if let Some(row_count_max) = self.limit_tied_rows(query, sort_keys, &rows, &tuples).await? {
+            drop(tuples);
+            let rankings = (rows, has_unordered_ties);
+            let reduce =
+                self.reduce_in_parts(query_index, (query, sort_keys), rankings, row_count_max);
+            rows = Box::pin(reduce).await?;
+            tuples = self.read_truncated_keys(sort_keys, &rows).await?;
+        }
+        let keys = self.read_sort_ranks(sort_keys, &rows, tuples).await?;
+        self.order_by_keys(query_index, (rows, has_unordered_ties), keys, count, page).await
+    }
+
+    /// If the whole keys of the tied `rows` exceed the memory of a merge, returns how many rows fit.
+    async fn limit_tied_rows(
+        &self,
+        query: &RowQuery,
+        sort_keys: &[SortKey],
+        rows: &[UnitRow],
+        (_, tied_indexes): &TruncatedKeys,
+    ) -> Result<Option<usize>> {
+        // A merge of two units needs as many.
+        let has_many_ties = tied_indexes.len() > 2 * (query.offset + query.limit);
+        let Some(host) = self.resources.host.filter(|_| has_many_ties) else { return Ok(None) };
+        let indexes = tied_indexes.iter().step_by(tied_indexes.len().div_ceil(SAMPLED_KEY_COUNT));
+        let samples = Vec::from_iter(indexes.map(|&index| rows[index]));
+        let samples =
+            self.read_keys(&list_attributes(sort_keys), LongKeyForm::Whole, &samples).await?;
+        let sizes = samples.iter().map(|tuple| tuple.iter().flatten().map(|key| key.len()).sum());
+        let row_bytes = self.request.queries.len() * sizes.fold(1, usize::max);
+        Ok(Some(host.get_merge_bytes() / row_bytes).filter(|&count| count < tied_indexes.len()))
+    }
+
+    /// Reduces `rows`, which has the ranking of one unit after another, to about `row_count_max` in the same
+    /// form. It needs the keys of only that many at once.
+    async fn reduce_in_parts(
+        &self,
+        query_index: usize,
+        (query, sort_keys): (&RowQuery, &[SortKey]),
+        (rows, has_unordered_ties): (Vec<UnitRow>, bool),
+        row_count_max: usize,
+    ) -> Result<Vec<UnitRow>> {
+        let (mut kept, page_end) = (Vec::<UnitRow>::new(), query.offset + query.limit);
+        for ranking in Vec::from_iter(rows.chunk_by(|a, b| a.unit_index == b.unit_index)) {
+            if kept.len() > page_end && kept.len() + ranking.len() > row_count_max {
+                let count = if query.limit_per_key.is_some() { kept.len() } else { page_end };
+                let tuples = self.read_truncated_keys(sort_keys, &kept).await?;
+                let keys = self.read_sort_ranks(sort_keys, &kept, tuples).await?;
+                let order =
+                    self.order_by_keys(query_index, (kept, has_unordered_ties), keys, count, 0..0);
+                kept = self.cut_capped_rows(query, order.await?).await?;
+                kept.sort_by_key(|row| row.unit_index);
+            }
+            kept.extend(ranking);
+        }
+        Ok(kept)
+    }
+
+    /// Like [`Self::order_rows`], with the key of each row.
+    async fn order_by_keys(
+        &self,
+        query_index: usize,
+        (mut rows, has_unordered_ties): (Vec<UnitRow>, bool),
+        mut keys: Vec<OrderKey>,
+        count: usize,
+        page: Range<usize>,
+    ) -> Result<Vec<UnitRow>> {
         for (key, row) in keys.iter_mut().zip(&rows) {
             key[2] = self.units[row.unit_index].get_namespace_index() as i64;
         }
@@ -231,29 +314,25 @@ impl Coordinator<'_> {
         Ok(select_rows(&rows, &order))
     }
 
-    async fn read_order_keys(&self, ranking: &Ranking, rows: &[UnitRow]) -> Result<Vec<OrderKey>> {
-        let sign = match ranking {
-            Ranking::Attributes(keys) => return self.read_sort_ranks(keys, rows).await,
-            Ranking::ApproximateNearest(_) | Ranking::ExactNearest(_) => 1.0,
-            Ranking::Score(_) => -1.0,
-        };
-        let convert_number = |number: f64| {
-            let magnitude = number.abs().to_bits().cast_signed();
-            if sign * number < 0.0 { -magnitude } else { magnitude }
-        };
-        Ok(rows
-            .iter()
-            .map(|r| [r.row.score, r.row.score_remainder, 0.0].map(convert_number))
-            .collect())
+    async fn read_truncated_keys(
+        &self,
+        keys: &[SortKey],
+        rows: &[UnitRow],
+    ) -> Result<TruncatedKeys> {
+        let tuples = self.read_keys(&list_attributes(keys), LongKeyForm::Truncated, rows).await?;
+        let tied_indexes = find_truncated_ties(&tuples);
+        Ok((tuples, tied_indexes))
     }
 
     /// Returns the dense rank of each row's attributes.
-    async fn read_sort_ranks(&self, keys: &[SortKey], rows: &[UnitRow]) -> Result<Vec<OrderKey>> {
-        let attributes = Vec::from_iter(keys.iter().map(|key| key.attribute.clone()));
-        let mut tuples = self.read_keys(&attributes, LongKeyForm::Truncated, rows).await?;
-        let tied_indexes = find_truncated_ties(&tuples);
+    async fn read_sort_ranks(
+        &self,
+        keys: &[SortKey],
+        rows: &[UnitRow],
+        (mut tuples, tied_indexes): TruncatedKeys,
+    ) -> Result<Vec<OrderKey>> {
         let tied_rows = Vec::from_iter(tied_indexes.iter().map(|&index| rows[index]));
-        let whole = self.read_keys(&attributes, LongKeyForm::Whole, &tied_rows).await?;
+        let whole = self.read_keys(&list_attributes(keys), LongKeyForm::Whole, &tied_rows).await?;
         tied_indexes.into_iter().zip(whole).for_each(|(index, tuple)| tuples[index] = tuple);
         let keys = keys.to_vec();
         let compute_ranks = move |_: &_| {
@@ -350,6 +429,22 @@ impl Coordinator<'_> {
         };
         self.gather_by_unit(rows, create_task, extract_keys).await
     }
+}
+
+fn list_attributes(keys: &[SortKey]) -> Vec<String> {
+    keys.iter().map(|key| key.attribute.clone()).collect()
+}
+
+fn compute_score_keys(ranking: &Ranking, rows: &[UnitRow]) -> Vec<OrderKey> {
+    let sign = if matches!(ranking, Ranking::Score(_)) { -1.0 } else { 1.0 };
+    let convert_number = |number: f64| convert_to_order(sign * number);
+    rows.iter().map(|r| [r.row.score, r.row.score_remainder, 0.0].map(convert_number)).collect()
+}
+
+/// Returns an integer that orders like `number`.
+pub(super) fn convert_to_order(number: f64) -> i64 {
+    let magnitude = number.abs().to_bits().cast_signed();
+    if number < 0.0 { -magnitude } else { magnitude }
 }
 
 fn estimate_row_bytes(query: &RowQuery) -> usize {

@@ -14,7 +14,7 @@ use crate::query::task::MergeHost;
 const UNRESERVED_BYTES_MAX: usize = 8 << 20;
 
 /// One merge may hold as much as the largest result.
-const HELD_BYTES_MAX: usize = RESULT_BYTES_MAX + RESULT_OVERHEAD_BYTES_MAX;
+pub(super) const HELD_BYTES_MAX: usize = RESULT_BYTES_MAX + RESULT_OVERHEAD_BYTES_MAX;
 
 /// Without a host, the plan that runs the only unit also accounts for its merge.
 pub(super) struct MergeResources<'a> {

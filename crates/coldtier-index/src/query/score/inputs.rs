@@ -63,10 +63,11 @@ impl<'a> ScoreInputs<'a> {
     pub(in crate::query) fn create_scorers(
         self,
         context: Context<'a>,
-        statistics: Statistics,
+        mut statistics: Statistics,
     ) -> Result<Vec<Scorer<'a>>> {
         statistics.check_operands(self.operands.iter().map(|(_, statistics)| statistics))?;
-        let mut operands = self.operands.into_iter().map(|(operand, _)| operand).zip(statistics.0);
+        let mut operands =
+            self.operands.into_iter().map(|(operand, _)| operand).zip(statistics.take_operands());
         Ok(self.scores.iter().map(|score| Scorer::new(context, score, &mut operands)).collect())
     }
 }

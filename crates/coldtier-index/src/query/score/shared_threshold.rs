@@ -11,7 +11,7 @@ use crate::query::statistics::{OperandStatistics, RowSamples, Statistics};
 
 /// Replaces the samples of the merged `statistics` with a lower bound of the score at `count`.
 pub(in crate::query) fn derive_min_score(statistics: &mut Statistics, count: usize) {
-    for operand in &mut statistics.0 {
+    for operand in statistics.get_operands_mut() {
         let Some(samples) = operand.samples.take() else { continue };
         let mut scores = score_samples(&samples, operand);
         if (1..=scores.len()).contains(&count) {

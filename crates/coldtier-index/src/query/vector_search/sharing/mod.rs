@@ -14,6 +14,7 @@
 mod reduction;
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
@@ -96,7 +97,8 @@ pub(super) struct ScoredRow {
 pub struct SearchBounds {
     step: Option<SearchStep>,
     thresholds: Thresholds,
-    foreign_rows: ForeignRows,
+    /// A coordinator copies a task several times.
+    foreign_rows: Arc<ForeignRows>,
     /// See [`Task::is_long`](crate::query::Task::is_long).
     pub(in crate::query) starts_whole_scan: bool,
 }
@@ -105,6 +107,11 @@ impl SearchBounds {
     /// Returns the latest step that is answered.
     pub fn get_step(&self) -> Option<SearchStep> {
         self.step
+    }
+
+    pub(in crate::query) fn estimate_memory(&self) -> usize {
+        let ForeignRows { neighbors, unscored, .. } = &*self.foreign_rows;
+        size_of_val(neighbors.as_slice()) + size_of_val(unscored.as_slice())
     }
 }
 
@@ -183,7 +190,7 @@ impl Peers {
     /// Completes only if the unit must continue.
     pub(super) async fn exchange_distances(&self, report: UnitDistances) -> ForeignRows {
         self.wait_for_answer(SearchStep::Distances, || ReportContents::Distances(report)).await;
-        self.state.lock().bounds.foreign_rows.clone()
+        ForeignRows::clone(&self.state.lock().bounds.foreign_rows)
     }
 
     async fn wait_for_answer(&self, step: SearchStep, create: impl FnOnce() -> ReportContents) {

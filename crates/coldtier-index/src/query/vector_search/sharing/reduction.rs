@@ -44,6 +44,17 @@ impl UnitProgress {
         }
     }
 
+    /// Returns the memory of the report, and of the copies that [`Reduction::answer_step`] makes.
+    pub(in crate::query) fn estimate_memory(&self) -> usize {
+        match self.get_report().map(|report| &report.contents) {
+            Some(ReportContents::Estimates(report)) => 3 * size_of_val(report.estimates.as_slice()),
+            Some(ReportContents::Distances(UnitDistances { rows, unscored, .. })) => {
+                2 * (size_of_val(rows.as_slice()) + size_of_val(unscored.as_slice()))
+            }
+            None => 0,
+        }
+    }
+
     fn get_report(&self) -> Option<&SearchReport> {
         let Self::Reported(report) = self else { return None };
         Some(report)
@@ -178,6 +189,7 @@ impl Reduction {
                 error_factor: error_factor.unwrap_or(1.0),
             };
             let starts_whole_scan = report.has_remaining_clusters;
+            let foreign_rows = foreign_rows.into();
             (index, SearchBounds { foreign_rows, starts_whole_scan, ..self.bounds.clone() })
         };
         reports.clone().filter(must_continue).map(create_bounds).collect()
