@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_index::plan::Plan;
-use coldtier_index::query::{BoundRequest, Task, TaskOutput, UnitSession};
+use coldtier_index::query::{BoundRequest, HiddenRows, Task, TaskOutput, UnitSession};
 use coldtier_runtime::{BlockingClass, ExpiringMap, Overloaded, Ticket};
 use coldtier_storage::{BlockCache, LoadPolicy, RequestContext};
 
@@ -118,13 +118,31 @@ impl UnitWorker {
 
     /// Runs `task` with the current ticket, and returns what it has read.
     pub async fn run_task(&self, task: UnitTask) -> (Result<TaskOutput>, ReadStatistics) {
-        let mut context = self.head_cache.create_query_context(&task.unit.name);
+        let context = self.create_context(&task.unit);
+        let (result, round_trip_count) = self.run_in_session(task, &context).await;
+        (result, ReadStatistics::new(round_trip_count, &context.counters))
+    }
+
+    /// Returns `unit` without its `hidden` rows, so that its tasks need no filter, and what that has read.
+    pub async fn hide_rows(
+        &self,
+        unit: &Unit,
+        hidden: &HiddenRows,
+    ) -> Result<(Unit, ReadStatistics)> {
+        let context = self.create_context(unit);
+        let mut executor = self.segment_reader.create_unit_executor(unit, &context, None);
+        let snapshot = self.hidden_rows.hide_rows(&unit.snapshot, hidden, &mut executor).await?;
+        let statistics = ReadStatistics::new(executor.round_trip_count, &context.counters);
+        Ok((unit.replace_snapshot(snapshot), statistics))
+    }
+
+    fn create_context(&self, unit: &Unit) -> RequestContext {
+        let mut context = self.head_cache.create_query_context(&unit.name);
         // The tasks of a query of many namespaces have one share of the store together.
         if let Some(ticket) = Ticket::get_current() {
             context.tenant = !ticket.get_holder().tenant;
         }
-        let (result, round_trip_count) = self.run_in_session(task, &context).await;
-        (result, ReadStatistics::new(round_trip_count, &context.counters))
+        context
     }
 
     async fn run_in_session(

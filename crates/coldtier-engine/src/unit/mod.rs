@@ -139,6 +139,12 @@ impl Unit {
         }
     }
 
+    /// Returns the same segments with the further deletions of `snapshot`, as a unit that stays on this node.
+    pub(crate) fn replace_snapshot(&self, snapshot: Snapshot) -> Self {
+        let unit = Self::new(&self.name, &self.snapshot.schema, self.segments.clone());
+        Self { snapshot: Arc::new(snapshot), objects: self.objects.clone(), ..unit }
+    }
+
     /// Returns the ranges that `request` reads beside the roots that are not loaded.
     pub(crate) fn list_early_ranges(&self, request: &QueryRequest) -> Round {
         let stubs = self.segments.iter().filter(|segment| !segment.live.segment.is_root_loaded());

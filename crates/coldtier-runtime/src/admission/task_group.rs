@@ -5,15 +5,19 @@
 //! - Its functions pass through a window of one for each core. The rest wait outside the shared
 //!   queue, where they delay no other request.
 //! - Each [`TaskLevel`] has its own memory budget, so no task waits for what its caller holds.
+//! - A task is spawned through its group, which ties it to its caller.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use futures::future::RemoteHandle;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{Admission, RequestKind, Ticket};
 use crate::instant::Instant;
+use crate::platform::TaskClass;
 use crate::queue::Holder;
 
 /// The groups of a node, by the id of their query.
@@ -77,6 +81,37 @@ impl TaskGroup {
         let holder = Holder { tenant, api_key: self.api_key };
         let ticket = self.admission.create_ticket(holder, RequestKind::Read, self.deadline);
         Arc::new(ticket.with_task_group(self.clone(), level))
+    }
+
+    /// Runs the result of `create_task` in another task, until the returned handle is dropped.
+    pub fn spawn_task<F: Future<Output: Send> + Send + 'static>(
+        self: &Arc<Self>,
+        create_task: impl FnOnce(Arc<Self>) -> F,
+    ) -> RemoteHandle<F::Output> {
+        self.admission.runtime.spawn_scoped(TaskClass::Normal, create_task(self.clone()))
+    }
+
+    /// Like [`Self::spawn_task`], but the task outlives the returned receiver by `cancellation_delay`.
+    pub fn spawn_task_with_delayed_cancellation<F: Future<Output: Send> + Send + 'static>(
+        self: &Arc<Self>,
+        cancellation_delay: Duration,
+        create_task: impl FnOnce(Arc<Self>) -> F,
+    ) -> oneshot::Receiver<F::Output> {
+        let (task, runtime) = (create_task(self.clone()), self.admission.runtime.clone());
+        let (mut sender, receiver) = oneshot::channel();
+        self.admission.runtime.spawn(async move {
+            let wait_for_cancellation = async {
+                sender.closed().await;
+                runtime.sleep(cancellation_delay).await;
+            };
+            let output = tokio::select! {
+                biased;
+                output = task => output,
+                () = wait_for_cancellation => return,
+            };
+            drop(sender.send(output));
+        });
+        receiver
     }
 
     /// Returns the id of the query, which is the same on every node.
@@ -143,8 +178,6 @@ impl Drop for TaskGroup {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::join_all;
     use tokio::time::sleep;
 

@@ -16,8 +16,8 @@ pub(crate) use message::{
 };
 pub(crate) use metering::{MeteringMessage, Usage, UsageBatch, UsageChange};
 pub(crate) use sessions::{
-    OpenedSession, SessionFailure, SessionMessage, SessionReply, SessionRequest, SessionTasks,
-    ShadowValueReply, SnapshotAges, add_invisible_rows,
+    OpenedSession, RemovalReply, SessionFailure, SessionMessage, SessionReply, SessionRequest,
+    SessionTasks, ShadowValueReply, SnapshotAges, add_invisible_rows,
 };
 pub(crate) use units::{
     ObjectDemand, ObjectReport, ObjectRequest, QueryHeader, TaskFailure, TaskLimits, TaskMessage,

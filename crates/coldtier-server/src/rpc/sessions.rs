@@ -98,6 +98,9 @@ pub(crate) enum SessionMessage {
     /// Asks the owner of an overlay to delay its commits. The reply is the `u64` of a snapshot version
     /// that it has committed. Since format version 5.
     PauseCommits { name: NamespaceName, duration: Duration },
+    /// Like `HideRows`, but the session need not keep `filter`. The reply is a [`RemovalReply`]. Since
+    /// format version 5.
+    RemoveRows { id: u128, filter: Filter },
 }
 
 /// The tasks of one phase in one session.
@@ -111,6 +114,9 @@ pub(crate) struct SessionTasks {
 }
 
 pub(crate) type ShadowValueReply = Result<(Arc<[Value]>, ReadStatistics), SessionFailure>;
+
+/// The id of the new session.
+pub(crate) type RemovalReply = Result<(u128, ReadStatistics), SessionFailure>;
 
 pub(crate) type SessionReply = Result<(Vec<TaskOutput>, ReadStatistics), SessionFailure>;
 

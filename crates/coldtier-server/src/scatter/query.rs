@@ -17,7 +17,7 @@ use coldtier_index::model::IndexError;
 use coldtier_index::query::{
     BoundRequest, MergeHost, QueryResponse, QueryUnit, Task, TaskOutput, coordinate_query,
 };
-use coldtier_runtime::{Instant, Overloaded, TaskClass, TaskGroup, Ticket};
+use coldtier_runtime::{Instant, Overloaded, TaskGroup, Ticket};
 use coldtier_storage::StorageError;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -512,13 +512,13 @@ impl<'a> RoutedUnit<'a> {
             role,
         };
         let tenant = self.query.local_tenant.unwrap_or_else(|| get_worker_tenant(&task.unit));
-        let (worker, group) = (scatter.worker.clone(), self.query.group.clone());
-        let run = async move {
+        let worker = scatter.worker.clone();
+        let run = |group| async move {
             let (result, statistics) =
                 worker.run_task(&group, tenant, limits, 0, || Ok(task)).await;
             let error = result.as_ref().err().cloned();
             (Some(create_reply(result, statistics, limits)), error)
         };
-        scatter.runtime.spawn_scoped(TaskClass::Normal, run).await
+        self.query.group.spawn_task(run).await
     }
 }

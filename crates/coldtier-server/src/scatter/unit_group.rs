@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coldtier_cluster::encode_message;
-use coldtier_engine::{ReadMode, ReadStatistics, Result, ScatteredHead, WorkerRole};
+use coldtier_engine::{ReadMode, ReadStatistics, Result, ScatteredHead, UnitWorker, WorkerRole};
 use coldtier_index::model::IndexError;
 use coldtier_index::query::{BoundRequest, HiddenRows, QueryUnit, Task, TaskOutput};
 use coldtier_runtime::TaskGroup;
@@ -67,14 +67,33 @@ impl UnitGroup {
     pub(crate) fn hide_rows(&self, scatter: &Scatter, hidden: HiddenRows) -> Result<Self> {
         let mut request: BoundRequest = decode_request(&self.request)?;
         request.hidden_rows = Some(hidden);
-        Ok(Self {
+        Ok(self.create_variant(scatter, encode_message(&request), self.routes.clone()))
+    }
+
+    /// Like [`Self::hide_rows`]. If the snapshot is one unit, it finds the rows now and keeps no filter.
+    /// Also returns what that has read.
+    pub(crate) async fn remove_rows(
+        &self,
+        (scatter, worker): (&Scatter, &UnitWorker),
+        hidden: HiddenRows,
+    ) -> Result<(Self, ReadStatistics)> {
+        let (Some(_), [route]) = (self.local_tenant, &self.routes[..]) else {
+            return Ok((self.hide_rows(scatter, hidden)?, ReadStatistics::default()));
+        };
+        let (unit, statistics) = worker.hide_rows(&route.unit, &hidden).await?;
+        let routes = vec![UnitRoute { unit: Arc::new(unit), ..route.clone() }];
+        Ok((self.create_variant(scatter, self.request.clone(), routes), statistics))
+    }
+
+    fn create_variant(&self, scatter: &Scatter, request: Bytes, routes: Vec<UnitRoute>) -> Self {
+        Self {
             group: self.group.clone(),
             header: QueryHeader::new(&scatter.runtime, &self.group, self.header.mode),
-            request: encode_message(&request),
-            routes: self.routes.clone(),
+            request,
+            routes,
             local_tenant: self.local_tenant,
             worker_indexes: self.worker_indexes.lock().clone().into(),
-        })
+        }
     }
 
     pub(crate) fn count_units(&self) -> usize {

@@ -167,11 +167,12 @@ impl Worker {
             // It serves later queries, so it has neither the admission nor the window of this one.
             let (id, api_key) = (self.runtime.generate_u64(), group.get_api_key());
             let group = self.admission.join_task_group(id, api_key, group.get_deadline());
-            self.runtime.spawn(async move {
+            let run = |group| async move {
                 let run =
                     worker.run_with_ticket(&group, tenant, limits, reserved_bytes, || Ok(task));
                 drop(catch_panic(run).await);
-            });
+            };
+            drop(group.spawn_task_with_delayed_cancellation(limits.timeout, run));
         }
         reply
     }

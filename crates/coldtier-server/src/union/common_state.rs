@@ -10,14 +10,13 @@
 use std::time::Duration;
 
 use coldtier_engine::{NamespaceName, ReadStatistics};
-use coldtier_index::format::FormatVersion;
 use futures::FutureExt;
 use futures::future::try_join;
 
 use super::coordinator::Attempt;
 use super::dispatch::{Failure, Participant};
 use crate::api::{ApiError, ErrorKind};
-use crate::rpc::{PeerClient, PeerMessage, SessionMessage, SessionRequest};
+use crate::rpc::{PeerMessage, SessionMessage, SessionRequest};
 
 /// A round fails only if both namespaces commit within about a round trip between their servers.
 const ROUND_COUNT_MAX: usize = 32;
@@ -40,9 +39,8 @@ impl Attempt<'_> {
         // The caller still uses these sessions.
         let first_ids = [base.session.id, overlay.session.id];
         let mut overlay_request = overlay_request.clone();
-        let PeerClient { runtime, cluster, .. } = &self.coordinator.sessions.peers;
-        let has_version_5 =
-            cluster.get_map().get_format_version() >= FormatVersion::V5.get_number();
+        let runtime = &self.coordinator.sessions.peers.runtime;
+        let has_version_5 = self.has_version_5();
         let deferred_attribute = overlay_request.shadow_attribute.take_if(|_| has_version_5);
         let mut longest_round = Duration::ZERO;
         for round_index in 0..ROUND_COUNT_MAX {
@@ -105,7 +103,7 @@ impl Attempt<'_> {
     }
 
     /// Completes an `overlay` whose session was opened without its shadow `attribute`.
-    async fn add_shadow_values(
+    pub(super) async fn add_shadow_values(
         &self,
         overlay: &mut Participant,
         attribute: String,

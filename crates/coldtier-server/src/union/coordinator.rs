@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coldtier_cluster::{Incarnation, Member, encode_message};
 use coldtier_engine::{EngineError, NamespaceName, QueryOutcome, ReadStatistics};
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::Schema;
 use coldtier_index::query::{
     BoundRequest, MergedAttributes, QueryResponse, QueryUnit, coordinate_query,
@@ -15,8 +16,10 @@ use coldtier_runtime::{Instant, TaskGroup, TaskLevel, Ticket};
 use futures::future::{BoxFuture, try_join_all};
 use http::HeaderMap;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::dispatch::{Dispatcher, Failure, Participant};
+use super::overlay::SHADOW_VALUE_WINDOW_BYTES;
 use super::sessions::{REQUEST_COPY_BYTES_MAX, Sessions};
 use crate::api::{ApiError, ErrorKind, UnionOutcome, UnionQuery, UnionTarget};
 use crate::rpc::{OpenedSession, PeerMessage, SessionMessage, SessionRequest, add_invisible_rows};
@@ -62,6 +65,8 @@ pub(super) struct Attempt<'a> {
     /// The memory of the request and its copies.
     request_bytes: u64,
     failed_servers: &'a [Incarnation],
+    /// A permit is a byte of the values of many overlays.
+    pub(super) shadow_value_window: Semaphore,
 }
 
 pub(super) struct OpenSessions {
@@ -111,6 +116,7 @@ impl Coordinator<'_> {
                     group: &group,
                     open_sessions: Arc::new(OpenSessions { sessions, by_server }),
                     failed_servers: &failed_servers,
+                    shadow_value_window: Semaphore::new(SHADOW_VALUE_WINDOW_BYTES as usize),
                 };
                 match attempt.run().await {
                     Err(failure) if failure.is_retryable && attempt_count < ATTEMPT_COUNT_MAX => {
@@ -177,6 +183,12 @@ impl Attempt<'_> {
         })
     }
 
+    /// Reports whether every node knows the messages of format version 5.
+    pub(super) fn has_version_5(&self) -> bool {
+        let map = self.coordinator.sessions.peers.cluster.get_map();
+        map.get_format_version() >= FormatVersion::V5.get_number()
+    }
+
     pub(super) async fn open_session(
         &self,
         namespace_index: usize,
@@ -202,29 +214,15 @@ impl Attempt<'_> {
             let open = sessions.open_session(name, request.clone(), query.consistency, ticket);
             Box::pin(open).await.map_err(ApiError::from).inspect(|s| open_sessions.add_session(s))
         } else {
-            let ticket = self.group.issue_ticket(request.tenant, TaskLevel::Session);
-            let open = router.route_session(
-                name,
-                encode_message(request),
-                query.headers,
-                ticket,
-                self.failed_servers,
-            );
-            let open = async move { open.await.inspect(|s| open_sessions.add_session(s)) };
-            let (mut sender, receiver) = tokio::sync::oneshot::channel();
-            let runtime = sessions.peers.runtime.clone();
-            sessions.peers.runtime.spawn(async move {
-                let wait_for_cancellation = async {
-                    sender.closed().await;
-                    runtime.sleep(OPEN_CANCELLATION_DELAY).await;
-                };
-                let result = tokio::select! {
-                    biased;
-                    result = open => result,
-                    () = wait_for_cancellation => return,
-                };
-                drop(sender.send(result));
-            });
+            let create_task = |group: Arc<TaskGroup>| {
+                let ticket = group.issue_ticket(request.tenant, TaskLevel::Session);
+                let (body, failed_servers) = (encode_message(request), self.failed_servers);
+                let open = router.route_session(name, body, query.headers, ticket, failed_servers);
+                async move { open.await.inspect(|s| open_sessions.add_session(s)) }
+            };
+            let receiver = self
+                .group
+                .spawn_task_with_delayed_cancellation(OPEN_CANCELLATION_DELAY, create_task);
             receiver.await.unwrap_or_else(|_| Err(EngineError::QueryTimedOut.into()))
         };
         let session = result.map_err(|error| error.add_namespace(name))?;
@@ -274,8 +272,7 @@ impl Attempt<'_> {
         &'a self,
         participants: &'a [Participant],
     ) -> Dispatcher<'a> {
-        let Coordinator { sessions, query, .. } = self.coordinator;
-        Dispatcher::new(sessions, participants, query.ticket.get_deadline())
+        Dispatcher::new(self.coordinator.sessions, participants, self.group)
     }
 
     pub(super) async fn run_phases(

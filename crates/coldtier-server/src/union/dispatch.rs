@@ -12,7 +12,7 @@ use coldtier_cluster::{Incarnation, Member};
 use coldtier_engine::{NamespaceName, ReadStatistics};
 use coldtier_index::model::{IndexError, Value};
 use coldtier_index::query::{MergeHost, QueryUnit, Task, TaskOutput};
-use coldtier_runtime::{Instant, TaskClass};
+use coldtier_runtime::{Instant, TaskGroup};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
@@ -83,7 +83,7 @@ impl Participant {
 pub(super) struct Dispatcher<'a> {
     sessions: &'a Arc<Sessions>,
     participants: &'a [Participant],
-    deadline: Instant,
+    group: &'a Arc<TaskGroup>,
     output_memory: OutputMemory,
     state: Mutex<DispatchState>,
     has_missed_cache: AtomicBool,
@@ -126,11 +126,11 @@ impl<'a> Dispatcher<'a> {
     pub(super) fn new(
         sessions: &'a Arc<Sessions>,
         participants: &'a [Participant],
-        deadline: Instant,
+        group: &'a Arc<TaskGroup>,
     ) -> Self {
         let (state, has_missed_cache) = Default::default();
         let output_memory = OutputMemory::new(&sessions.peers.runtime);
-        Self { sessions, participants, deadline, output_memory, state, has_missed_cache }
+        Self { sessions, participants, group, output_memory, state, has_missed_cache }
     }
 
     pub(super) fn list_units(&'a self) -> Vec<SessionUnit<'a>> {
@@ -186,7 +186,10 @@ impl<'a> Dispatcher<'a> {
     ) -> Result<TaskResults, Failure> {
         let server = &self.participants[pending[0].0.0].session.server;
         let tasks = Vec::from_iter(pending.iter().map(|(_, tasks)| tasks.clone()));
-        self.process_replies(pending, send_tasks(self.sessions, server, tasks, self.deadline).await)
+        self.process_replies(
+            pending,
+            send_tasks(self.sessions, server, tasks, self.group.get_deadline()).await,
+        )
     }
 
     fn process_replies(
@@ -240,12 +243,13 @@ impl<'a> Dispatcher<'a> {
             let _reservation = self.output_memory.reserve_output(&task.1, size).await?;
             let OpenedSession { id, ref server, .. } = participant.session;
             let tasks = SessionTasks { id, tasks: vec![task], output_bytes_max: size };
-            let (sessions, server, deadline) =
-                (self.sessions.clone(), server.clone(), self.deadline);
+            let (sessions, server) = (self.sessions.clone(), server.clone());
             let message = vec![tasks.clone()];
             // It continues while a merge polls no task, so that it releases what the merge's tasks need.
-            let send = async move { send_tasks(&sessions, &server, message, deadline).await };
-            let replies = self.sessions.peers.runtime.spawn_scoped(TaskClass::Normal, send).await;
+            let send = |group: Arc<TaskGroup>| async move {
+                send_tasks(&sessions, &server, message, group.get_deadline()).await
+            };
+            let replies = self.group.spawn_task(send).await;
             let results = self.process_replies(vec![((index, position), tasks)], replies)?;
             let next_result = results.into_values().flatten().flatten().next();
             result = next_result.ok_or_else(|| participant.describe_missing_reply())?;

@@ -19,8 +19,8 @@ use futures::future::join_all;
 
 use crate::api::ApiError;
 use crate::rpc::{
-    OpenedSession, PeerClient, SessionFailure, SessionMessage, SessionReply, SessionRequest,
-    SessionTasks, ShadowValueReply, SnapshotAges, add_invisible_rows,
+    OpenedSession, PeerClient, RemovalReply, SessionFailure, SessionMessage, SessionReply,
+    SessionRequest, SessionTasks, ShadowValueReply, SnapshotAges, add_invisible_rows,
 };
 use crate::scatter::{Scatter, UnitGroup, decode_session_request, estimate_output_memory};
 
@@ -176,6 +176,9 @@ impl Sessions {
             SessionMessage::ReadShadowValues { id, attribute } => {
                 encode_message(&Box::pin(self.read_shadow_values(id, &attribute)).await)
             }
+            SessionMessage::RemoveRows { id, filter } => {
+                encode_message(&Box::pin(self.remove_rows(id, filter)).await)
+            }
             SessionMessage::PauseCommits { name, duration } => {
                 encode_message(&Box::pin(self.engine.pause_commits(&name, duration)).await)
             }
@@ -195,10 +198,7 @@ impl Sessions {
         );
         match ticket.run_delegated_work(read.boxed()).await {
             Ok(values) => Ok((values, statistics)),
-            Err(error) => match Box::pin(self.engine.recover_held_query(snapshot, &error)).await? {
-                true => Err(SessionFailure::Lost),
-                false => Err(error.into()),
-            },
+            Err(error) => Err(self.convert_error(snapshot, error).await),
         }
     }
 
@@ -212,6 +212,33 @@ impl Sessions {
         let hidden = session.issue_ticket().run_delegated_work(bind).await?;
         let units = (units.hide_rows(&self.scatter, hidden)?, visible_rows.clone());
         Ok(self.insert_session(snapshot.clone(), units, (group, *tenant)).await?)
+    }
+
+    /// Implements [`SessionMessage::RemoveRows`].
+    pub(super) async fn remove_rows(&self, id: u128, filter: Filter) -> RemovalReply {
+        let session = self.find_session(id)?;
+        let Session { snapshot, units, visible_rows, group, tenant, .. } = &*session;
+        let filter =
+            add_invisible_rows(Some(filter), visible_rows.as_ref()).expect("it has a filter");
+        let remove = async {
+            let hidden = self.engine.bind_hidden_rows(snapshot, filter).await?;
+            units.remove_rows((&self.scatter, self.engine.get_unit_worker()), hidden).await
+        };
+        let (units, statistics) =
+            match session.issue_ticket().run_delegated_work(remove.boxed()).await {
+                Ok(output) => output,
+                Err(error) => return Err(self.convert_error(snapshot, error).await),
+            };
+        let units = (units, visible_rows.clone());
+        Ok((self.insert_session(snapshot.clone(), units, (group, *tenant)).await?, statistics))
+    }
+
+    /// Returns the failure of a session whose read of `snapshot` has ended with `error`.
+    async fn convert_error(&self, snapshot: &HeldSnapshot, error: EngineError) -> SessionFailure {
+        match Box::pin(self.engine.recover_held_query(snapshot, &error)).await {
+            Ok(true) => SessionFailure::Lost,
+            result => result.err().unwrap_or(error).into(),
+        }
     }
 
     /// Implements [`SessionMessage::RunTasks`].
@@ -238,10 +265,7 @@ impl Sessions {
         match ticket.run_delegated_work(Box::pin(run)).await {
             Ok((Ok(outputs), statistics)) => Ok((outputs, statistics)),
             Ok((Err(size), statistics)) => Err(SessionFailure::LargeOutput(size, statistics)),
-            Err(error) => match Box::pin(self.engine.recover_held_query(snapshot, &error)).await? {
-                true => Err(SessionFailure::Lost),
-                false => Err(error.into()),
-            },
+            Err(error) => Err(self.convert_error(snapshot, error).await),
         }
     }
 

@@ -1,6 +1,8 @@
 //! The tasks of a query are part of that query: they are admitted, and end, with it. All durations
 //! are virtual.
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -93,4 +95,22 @@ async fn sessions_stop_opening_within_a_second_of_a_disconnection() {
         sleep(Duration::from_secs(1)).await;
         assert_eq!(cluster.get_node(0).count_sessions(), 0);
     }
+}
+
+/// A task that bypasses its group would outlive its client. Two that belong to no query remain: the
+/// message that closes sessions, and the reports that all queries of a namespace share.
+#[test]
+fn modules_that_run_queries_spawn_tasks_only_through_their_group() {
+    let source_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let mut files = Vec::new();
+    for directory in ["api/handlers", "scatter", "union"] {
+        for entry in fs::read_dir(source_directory.join(directory)).unwrap() {
+            let path = entry.unwrap().path();
+            let text = fs::read_to_string(&path).unwrap_or_default();
+            let count = ["spawn(", "spawn_scoped("].map(|call| text.matches(call).count());
+            let name = format!("{directory}/{}", path.file_name().unwrap().display());
+            files.extend(vec![name; count[0] + count[1]]);
+        }
+    }
+    assert_eq!(files, ["scatter/placement.rs", "union/coordinator.rs"]);
 }
