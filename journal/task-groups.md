@@ -23,6 +23,23 @@ A worker finds the group by the upper half of `query_id`, so task messages are u
 Only the chosen options were built. A task keeps its own position in the queues: with that of its group, one that needs more memory would wait behind all of its unstarted siblings, while it holds its earlier rounds.
 
 The memory of open sessions is still acquired outside the group. Queries hold it while they wait for more, so that wait must stay bounded.
+One query [fits in it](bugs/many-overlays-refuse-their-query.md) by itself.
+
+## Spawning
+
+The modules that run queries start a task only through `TaskGroup::spawn_task`, which ends it with its caller. A test of their source forbids the other ways.
+
+| Not built | Why |
+|---|---|
+| A `Runtime::spawn` that requires a ticket or a marker of background work | Any caller could pass the marker, in about 85 places |
+| Clippy's `disallowed-methods` | The list applies to the whole crate, and allowing it elsewhere would also allow the method that it already forbids |
+
+## The generated test
+
+`request_limits` sends 28 kinds of query at their limits and past them: alone, on the other routes, with a token, with an overlay, scattered, and in 256 namespaces.
+It checks the first attempt, the peak of allocated memory, another key's queries, and a disconnection. It found four bugs, all in queries of many namespaces.
+
+A function on the pool takes a fixed virtual time, and a poll none. So the test shows that the queues are fair, but not what a long function or poll costs the others.
 
 ## Cost
 

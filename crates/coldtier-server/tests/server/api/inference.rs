@@ -204,6 +204,20 @@ async fn a_write_filter_accepts_an_untyped_attribute_beyond_the_first_1024() {
     node.post("/v2/namespaces/restored", restoration).await.expect_json();
 }
 
+/// A known issue: the head cannot tell such a name from a misspelled one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "not in the schema")]
+async fn a_write_filter_accepts_an_untyped_attribute_beyond_the_first_17408() {
+    let node = TestNode::start().await;
+    for id in 0..18 {
+        let mut row = Value::from_iter((0..1000).map(|n| (format!("name{id}_{n}"), Value::Null)));
+        row["id"] = json!(id);
+        node.write(json!({"upsert_rows": [row]})).await;
+    }
+    node.write(json!({"upsert_rows": [{"id": 18, "last": null}]})).await;
+    node.write(json!({"delete_by_filter": ["last", "Eq", null]})).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_datetime_accepts_epoch_milliseconds_but_no_other_unit() {
     let node = TestNode::start().await;

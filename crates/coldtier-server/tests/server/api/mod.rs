@@ -28,3 +28,5 @@ mod unions;
 mod vacuous_filters;
 mod write_filters;
 mod writes;
+
+pub(crate) use self::fuzz::monitor::measure_peak_memory;

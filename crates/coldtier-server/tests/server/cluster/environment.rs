@@ -90,6 +90,8 @@ pub(crate) struct Process {
     pub(crate) wall_clock_offset: Mutex<Duration>,
     pub(crate) disk_delay: Mutex<Duration>,
     pub(crate) query_delay: Mutex<Duration>,
+    /// The functions of queries that have been passed to the pool.
+    pub(crate) query_function_count: Mutex<u64>,
     /// The cores that the process seems to have kept busy since the origin of time.
     pub(crate) busy_core_count: Mutex<f64>,
     /// Its threads on a machine whose link and cores it shares, if any.
@@ -163,7 +165,10 @@ impl Platform for ProcessPlatform {
     fn spawn_blocking(&self, class: BlockingClass, function: Box<dyn FnOnce() + Send>) {
         let delay = match class {
             BlockingClass::Disk => *self.1.disk_delay.lock(),
-            BlockingClass::Foreground | BlockingClass::ThrottledRead => *self.1.query_delay.lock(),
+            BlockingClass::Foreground | BlockingClass::ThrottledRead => {
+                *self.1.query_function_count.lock() += 1;
+                *self.1.query_delay.lock()
+            }
             _ => Duration::ZERO,
         };
         match delay.is_zero() {

@@ -27,6 +27,7 @@ mod remote_upserts;
 mod replacement;
 mod replay;
 mod replicas;
+mod request_limits;
 mod retries;
 mod routing;
 mod scale;

@@ -3,7 +3,7 @@
 //! `COLDTIER_FUZZ_CASES=START..END` selects other cases than the default ones.
 
 mod merge_memory;
-mod monitor;
+pub(super) mod monitor;
 mod query_memory;
 mod requests;
 mod stored;

@@ -55,7 +55,7 @@ pub(super) async fn run_monitored<T>(case_index: u64, work: impl Future<Output =
 }
 
 /// Returns the output of `work`, and the most MiB that it and the background tasks added at once.
-pub(super) async fn measure_peak_memory<T>(work: impl Future<Output = T>) -> (T, isize) {
+pub(crate) async fn measure_peak_memory<T>(work: impl Future<Output = T>) -> (T, isize) {
     ALLOCATED_BYTES.set(0);
     PEAK_BYTES.set(0);
     let output = work.await;
