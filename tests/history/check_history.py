@@ -11,18 +11,23 @@ from typing import NamedTuple
 
 import orjson
 
+from affected_ids import LOST_IDS_MESSAGE
 from cluster import KEY_LIFETIME_SECONDS
 from consistency import WRITE_KINDS, Violation, check_namespace, is_key_refusal
 from model import Json
 
 # No request may fail if it starts this long after every node is ready again.
 RECOVERY_SECONDS = 3.5
+# After the last incident, the backup store stays reachable for at least this long.
+FINAL_QUIET_SECONDS = 8
 # The limits for the clients of other nodes if one node fails.
 FAILOVER_FAULTS = ("kill", "pause", "restart", "power_loss")
 FAILOVER_READ_SECONDS = 0.75
 FAILOVER_WRITE_SECONDS = 5
 # The former owner of a slot may create pins for this long after its move.
 LEASE_SECONDS = 2
+# A node answers a small write by its deadline, whatever it waits for.
+WRITE_RESPONSE_SECONDS = 12
 
 
 class Attempt(NamedTuple):
@@ -31,7 +36,7 @@ class Attempt(NamedTuple):
     node: int
     status: int
     is_failure: bool
-    # "write", "sdk", "confirmed", or the level of a query.
+    # "write", "sdk", "confirmed", "backup_restore", or the level of a query.
     category: str
     message: str
 
@@ -49,19 +54,22 @@ def load_lines(directory: Path) -> dict[str, list[bytes]]:
 
 def list_attempts(record: Json) -> Iterator[Attempt]:
     category = "write" if record["kind"] in WRITE_KINDS else record.get("level")
-    # A restore from the backup store fails while that is unreachable.
-    if category is None or record.get("route") == "/restore_from_backup":
+    if category is None:
         return
     attempts = record["attempts"]
     # Only the result of a call with polls counts. It may have used any node.
     if record.get("mode") == "sdk" or record.get("poll_count"):
         category, attempts = record["mode"], [[-1, *attempts[-1][1:]]]
+    if record.get("route") == "/restore_from_backup":
+        category = "backup_restore"
     for attempt in attempts:
         node, start, end, status, code, message = attempt
         # The timeout of a client may be too short for a large write, or for the wait of 2 s behind each abandoned poll.
-        may_be_slow = record.get("copy_count", 1) > 1 or record.get("abandons_polls")
+        # The times of a call with polls span all its requests.
+        may_wait = record.get("abandons_polls") and (record["poll_count"] or end - start < WRITE_RESPONSE_SECONDS)
+        may_be_slow = record.get("copy_count", 1) > 1 or may_wait
         is_abandoned = code == "abandoned" or (code == "timeout" and may_be_slow)
-        if not is_abandoned and "changed nothing" not in message:
+        if not is_abandoned and "changed nothing" not in message and LOST_IDS_MESSAGE not in message:
             is_failure = status in (0, 408, 429) or status >= 500 or is_key_refusal(attempt)
             yield Attempt(start, end, node, status, is_failure, category, f"{code} {message}" if is_failure else "")
 
@@ -106,6 +114,8 @@ def describe_call(record: Json) -> str:
         "_proxied": record.get("uses_proxy"),
         "_as_of": record.get("level") == "as_of" or "as_of" in record.get("body", {}),
         "_restored": record["kind"] == "backup_query" and "backup_times" in record,
+        "_ids": record.get("body", {}).get("return_affected_ids"),
+        "_token": "token_filter" in record,
         "_overlay": "shadowed_values" in record,
         "_further_namespace": record["kind"] == "union_query" and "rows" in record and "union_rows" not in record,
     }
@@ -132,6 +142,8 @@ def check_outage(incident: Json, attempts: list[Attempt]) -> Iterator[str]:
 def report_incident(incident: Json, attempts: list[Attempt]) -> list[Violation]:
     """Prints the effect of `incident` on the attempts up to the next one, and returns its violations."""
     start, end = incident["start"], incident["end"]
+    if "backup_outage" in incident["names"]:
+        attempts = [attempt for attempt in attempts if attempt.category != "backup_restore"]
     healthy = [attempt for attempt in attempts if attempt.node not in incident["victims"] + incident["unready"]]
     reads = [attempt for attempt in healthy if attempt.category in ("strong", "eventual", "minimum")]
     failed_writes = [attempt for attempt in healthy if attempt.category == "write" and attempt.is_failure]
@@ -178,7 +190,9 @@ def check_directory(directory: Path) -> int:
             violations += result[0]
             attempts += result[1]
             counts += result[2]
-    attempts.sort()
+    # The backup store is cut off at the end of a run.
+    cutoff_time = incidents[-1]["ready"] + FINAL_QUIET_SECONDS
+    attempts = sorted(attempt for attempt in attempts if attempt.category != "backup_restore" or attempt.end < cutoff_time)
     indexes = [bisect.bisect_left(attempts, incident["start"], key=lambda attempt: attempt.start) for incident in incidents]
     for incident, first, last in zip(incidents, indexes, [*indexes[1:], len(attempts)], strict=False):
         next_start = attempts[last].start if last < len(attempts) else float("inf")

@@ -12,13 +12,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from model import Json, State, apply_write, convert_rows, find_refusal, has_condition, list_row_ids
+from affected_ids import find_id_errors, matches_changes
+from model import Json, State, apply_write, convert_rows, find_refusal, has_condition, list_row_ids, matches_filter
 from unions import find_union_errors, is_shadowed
 
 WRITE_KINDS = ("write", "delete", "read_only", "restore")
 MARKER_SECONDS_MAX = 120
-# After this time, a repeated poll finds no receipt, and is an ambiguous retry.
-RECEIPT_SECONDS = 10
 # The search with replays is exponential in the unknown writes. It only names a violation, so it may give up.
 REPLAY_STATE_COUNT_MAX = 1000
 
@@ -67,7 +66,7 @@ def build_write_operations(record: Json) -> Iterator[Operation]:
     _, start, end, status, _, message = attempts[-1]
     unknown = [attempt for attempt in attempts if attempt[3] != 200 and may_have_applied(attempt)]
     is_confirmed = record.get("mode") == "confirmed"
-    applies_once = record["is_keyed"] or (is_confirmed and end - start < RECEIPT_SECONDS)
+    applies_once = record["is_keyed"] or (is_confirmed and end - start < record["receipt_seconds"])
     optional = None
     if unknown and not (status == 200 and applies_once):
         # A late poll may answer the latest 202 of a confirmed call.
@@ -189,7 +188,8 @@ def matches_state(operation: Operation, state: State) -> bool:
         return False
     if state.rows is None or "rows" not in record:
         return state.rows is not None
-    return convert_rows(record["rows"]) == tuple(row for row in state.rows if not is_shadowed(record, row))
+    visible_rows = (row for row in state.rows if matches_filter(record.get("token_filter"), row) and not is_shadowed(record, row))
+    return convert_rows(record["rows"]) == tuple(visible_rows)
 
 
 class OrderSearch:
@@ -253,11 +253,7 @@ class OrderSearch:
             return Configuration(state, operation.rank, pending, applied) if matches_state(operation, state) else None
         record = operation.record
         result = apply_write(state, record)
-        if result is None or any(
-            record["response"][name] != count * record["copy_count"]
-            for name, count in result[1].items()
-            if name in record["response"]
-        ):
+        if result is None or not matches_changes(record, result[1]):
             return None
         if operation.earlier_attempts in applied and (result[0] != state or has_condition(record["body"])):
             return None
@@ -375,10 +371,17 @@ def check_restore_points(records: list[Json]) -> Iterator[Violation]:
             yield Violation("RestorePoint", "the restore point has expired early", record)
 
 
+def check_affected_ids(records: list[Json]) -> Iterator[Violation]:
+    """Finds the responses that lack their ids without a cause. The search checks the ids of the others."""
+    first_deletion_time = min((r["attempts"][0][1] for r in records if r["kind"] == "delete"), default=math.inf)
+    for record in records:
+        yield from (Violation("AffectedIds", message, record) for message in find_id_errors(record, first_deletion_time))
+
+
 def check_namespace(records: list[Json]) -> list[Violation]:
     records = remove_ambiguous_listings(records)
     violations = [violation for record in records for violation in check_response(record)]
-    violations += [*check_promotion(records), *check_restore_points(records)]
+    violations += [*check_promotion(records), *check_restore_points(records), *check_affected_ids(records)]
     operations = [operation for record in records for operation in build_operations(record)]
     violations += check_real_time([operation for operation in operations if operation.rank >= 0])
     if violation := OrderSearch(operations, allows_replay=False).find_violation():

@@ -7,6 +7,8 @@ ATTRIBUTES = ("id", "stamp", "group", "text", "extra")
 # Queries return only the rows below this id.
 FIRST_BALLAST_ID = 1000
 Row = tuple[Any, ...]
+# The ids that a write counts as "upserted", "patched", "deleted" and "affected".
+Changes = dict[str, list[int]]
 
 
 class State(NamedTuple):
@@ -52,8 +54,8 @@ def find_refusal(state: State, record: Json) -> int | None:
     return 403 if state.is_read_only and record["kind"] != "read_only" else None
 
 
-def apply_write(state: State, record: Json) -> tuple[State, dict[str, int]] | None:
-    """Returns the next state and the counts of the response, or `None` if the write is refused."""
+def apply_write(state: State, record: Json) -> tuple[State, Changes] | None:
+    """Returns the next state and the changes that the response reports, or `None` if the write is refused."""
     if find_refusal(state, record):
         return None
     body = record["body"]
@@ -63,21 +65,21 @@ def apply_write(state: State, record: Json) -> tuple[State, dict[str, int]] | No
         case "read_only":
             return State(state.rows, body["read_only"]), {}
         case "restore":
-            return State(convert_rows(record["rows"])), {"rows_affected": len(record["rows"])}
+            return State(convert_rows(record["rows"])), {"affected": [row[0] for row in record["rows"]]}
     rows = {row[0]: row for row in state.rows or ()}
-    deleted_count, upserted_count, patched_ids = 0, 0, set()
+    deleted_ids, upserted_ids, patched_ids = [], [], set()
     if body.get("schema", {}).get("extra", {}).get("drop"):
         rows = {row_id: patch_row(row, {"extra": None}) for row_id, row in rows.items()}
     if "delete_by_filter" in body:
         remaining = {row_id: row for row_id, row in rows.items() if not matches_filter(body["delete_by_filter"], row)}
-        deleted_count, rows = len(rows) - len(remaining), remaining
+        deleted_ids, rows = [row_id for row_id in rows if row_id not in remaining], remaining
     if "patch_by_filter" in body:
         patched_ids = {row_id for row_id, row in rows.items() if matches_filter(body["patch_by_filter"]["filters"], row)}
         rows |= {row_id: patch_row(rows[row_id], body["patch_by_filter"]["patch"]) for row_id in patched_ids}
     for row in body.get("upsert_rows", ()):
         if row["id"] not in rows or matches_filter(body.get("upsert_condition"), rows[row["id"]], row):
             rows[row["id"]] = tuple(map(row.get, ATTRIBUTES))
-            upserted_count += 1
+            upserted_ids.append(row["id"])
     for patch in body.get("patch_rows", ()):
         if patch["id"] in rows and matches_filter(body.get("patch_condition"), rows[patch["id"]], patch):
             rows[patch["id"]] = patch_row(rows[patch["id"]], patch)
@@ -85,6 +87,6 @@ def apply_write(state: State, record: Json) -> tuple[State, dict[str, int]] | No
     for row_id in body.get("deletes", ()):
         if row_id in rows and matches_filter(body.get("delete_condition"), rows[row_id]):
             del rows[row_id]
-            deleted_count += 1
-    counts = {"rows_upserted": upserted_count, "rows_patched": len(patched_ids), "rows_deleted": deleted_count}
-    return State(tuple(sorted(rows.values()))), counts | {"rows_affected": sum(counts.values())}
+            deleted_ids.append(row_id)
+    changes = {"upserted": upserted_ids, "patched": list(patched_ids), "deleted": deleted_ids}
+    return State(tuple(sorted(rows.values()))), changes | {"affected": [*upserted_ids, *patched_ids, *deleted_ids]}

@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from check_history import check_directory
+from check_history import FINAL_QUIET_SECONDS, check_directory
 from cluster import BACKUP_BUCKET, CLIENT_GROUP_ID, KEY_LIFETIME_SECONDS, Cluster, write_key_file
 from faults import FaultInjector
 from monitor import Monitor
@@ -100,7 +100,7 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
         call_count += count_new_calls(cluster.directory, offsets)
     if arguments.long_outage:
         injector.run_incident(["outage"], 70, arguments.quiet_seconds)
-    time.sleep(8)
+    time.sleep(FINAL_QUIET_SECONDS)
     if arguments.has_backup:
         # The promoted backup is thus the result of copies that were interrupted under load.
         cluster.set_store_faults([{"kind": {"type": "outage"}, "bucket": BACKUP_BUCKET}])
@@ -145,6 +145,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> None:
                 arguments.tls,
                 arguments.has_backup,
                 arguments.encryption,
+                bool(arguments.initial_binary),
                 arguments.seed,
                 arguments.namespace_count,
                 arguments.pause,

@@ -44,6 +44,8 @@ RACING_ID = 1_000_000
 TRANSIENT_STATUSES = (0, 429, 503)
 RETRY_TIMEOUT_SECONDS = 240
 READER_COUNT = 6
+RESTORE_ROUTE = "/restore"
+FALSIFIED_RECORD_COUNT = 50
 # With --scatter, each row has this many random bytes, so that `base-a` and `base-b` have several units.
 PADDING_BYTES = 2400
 SCATTERED_ROW_COUNT_MIN = 500
@@ -54,9 +56,15 @@ class Snapshot(NamedTuple):
     sent_at: float
     acknowledged_at: float
     rows: dict[int, Json]
+    is_restore: bool
 
 
 SNAPSHOTS: dict[str, list[Snapshot]] = {}
+
+
+def find_snapshot_index(name: str, version: int) -> int:
+    """A merge raises the version too, so `version` may lie between those of two writes."""
+    return bisect.bisect_right(SNAPSHOTS[name], version, key=lambda snapshot: snapshot.version) - 1
 
 
 class Workload:
@@ -71,7 +79,7 @@ class Workload:
     def send_post(self, path: str, body: Json, headers: dict[str, str] | None = None, timeout: float = 8) -> tuple[int, Any]:
         return send_request(random.choice(self.ports), "POST", path, body, headers, timeout)
 
-    def commit_write(self, name: str, body: Json, rows: dict[int, Json]) -> None:
+    def commit_write(self, name: str, body: Json, rows: dict[int, Json], route: str = "") -> None:
         """Repeats `body` until it succeeds, and records `rows` as its result."""
         if self.has_padding and "upsert_rows" in body:
             padded = [
@@ -79,11 +87,13 @@ class Workload:
             ]
             body = body | {"upsert_rows": padded, "schema": SCHEMA | {"padding": {"type": "string", "filterable": False}}}
         sent_at, headers = time.monotonic(), {"Idempotency-Key": f"key-{next(self.stamps)}"}
-        while (response := self.send_post(f"/v2/namespaces/{name}", body, headers, 20))[0] != 200:
+        while (response := self.send_post(f"/v2/namespaces/{name}{route}", body, headers, 20))[0] != 200:
             if response[0] not in TRANSIENT_STATUSES or time.monotonic() > sent_at + RETRY_TIMEOUT_SECONDS:
                 raise RuntimeError(f"a write of {name} with the fields {list(body)} got {response}")
             time.sleep(0.2)
-        SNAPSHOTS.setdefault(name, []).append(Snapshot(response[1]["snapshot_version"], sent_at, time.monotonic(), rows))
+        SNAPSHOTS.setdefault(name, []).append(
+            Snapshot(response[1]["snapshot_version"], sent_at, time.monotonic(), rows, route == RESTORE_ROUTE)
+        )
 
     def create_data(self) -> None:
         generator = random.Random(self.seed)
@@ -97,10 +107,20 @@ class Workload:
             assert status == 200, (status, content)
             self.tokens.append((content["token"], row_filter))
 
+    def restore_namespace(self, name: str, generator: random.Random) -> None:
+        status, content = self.repeat_request("GET", f"/v2/namespaces/{name}/restore_points")
+        assert status == 200, (status, content)
+        if content["restore_points"]:
+            version = generator.choice(content["restore_points"])["snapshot_version"]
+            self.commit_write(name, {"as_of": version}, SNAPSHOTS[name][find_snapshot_index(name, version)].rows, RESTORE_ROUTE)
+
     def run_writer(self, name: str) -> None:
         generator = random.Random(f"{self.seed}-{name}")
         while not self.is_stopping:
             time.sleep(generator.expovariate(1 / (10 * self.pause_seconds)) if generator.random() < 0.98 else 7)
+            if generator.random() < 0.06:
+                self.restore_namespace(name, generator)
+                continue
             rows, stamp, choice = dict(SNAPSHOTS[name][-1].rows), next(self.stamps), generator.random()
             ids = generator.sample(range(ID_COUNTS[name]), min(generator.choice([2, 5, 12, 200]), ID_COUNTS[name] // 2))
             body: Json = {}
@@ -191,8 +211,7 @@ def find_record_errors(record: Json) -> Iterator[str]:
         return
     visible_rows = {}
     for name, version in get_versions(record).items():
-        snapshots = SNAPSHOTS[name]
-        index = bisect.bisect_right(snapshots, version, key=lambda snapshot: snapshot.version) - 1
+        snapshots, index = SNAPSHOTS[name], find_snapshot_index(name, version)
         later = [snapshot.version for snapshot in snapshots[index + 1 :] if snapshot.acknowledged_at < record["start"]]
         if later or snapshots[index].sent_at > record["end"]:
             yield f"StrongRead: {name} has version {version}; acknowledged before the query: {later}"
@@ -215,6 +234,39 @@ def find_record_errors(record: Json) -> Iterator[str]:
 
 def list_record_errors(record: Json) -> list[str]:
     return list(find_record_errors(record))
+
+
+def remove_token_filter(record: Json) -> Json | None:
+    return record | {"token_filter": None} if record["token_filter"] else None
+
+
+def remove_shadowing(record: Json) -> Json | None:
+    """Claims that each overlay hides no row of its base."""
+    if not any("overlay" in target for target in record["targets"]):
+        return None
+    targets = [t | {"overlay": t["overlay"] | {"shadow_by": "absent"}} if "overlay" in t else t for t in record["targets"]]
+    return record | {"targets": targets}
+
+
+def undo_restore(record: Json) -> Json | None:
+    """Gives the version of a restore to an answer from the snapshot that it has replaced."""
+    for name, version in get_versions(record).items():
+        for snapshot in SNAPSHOTS[name][find_snapshot_index(name, version) + 1 :][:1]:
+            if snapshot.is_restore:
+                versions = get_versions(record) | {name: snapshot.version}
+                response = record["response"] | {"snapshot_versions": versions}
+                return record | {"response": response, "start": snapshot.acknowledged_at, "end": snapshot.acknowledged_at}
+    return None
+
+
+def check_falsifications(records: list[Json]) -> None:
+    """Requires the checker to reject some falsified records of each kind. Others have the same answer either way."""
+    answered = [record for record in records if record["status"] == 200]
+    for falsify_record in (remove_token_filter, remove_shadowing, undo_restore):
+        falsified = list(itertools.islice(filter(None, map(falsify_record, answered)), FALSIFIED_RECORD_COUNT))
+        rejected_count = sum(any(error.startswith("WrongResult") for error in find_record_errors(r)) for r in falsified)
+        print(f"{falsify_record.__name__}: {rejected_count} of {len(falsified)} falsified records are rejected")
+        assert rejected_count, f"the checker accepts every record after {falsify_record.__name__}"
 
 
 def find_copy_errors(copy: Json) -> Iterator[str]:
@@ -308,9 +360,6 @@ def main() -> int:
     # The forked workers inherit SNAPSHOTS.
     with multiprocessing.Pool(4) as pool:
         errors = pool.map(list_record_errors, records, 20)
-        # Without their token's filter, these records must disagree with the model.
-        doctored = [record | {"token_filter": None} for record in records if record["status"] == 200 and record["token_filter"]]
-        assert any(pool.map(list_record_errors, doctored[:50])), "the checker accepts 50 doctored records"
     violations = [(message, record) for messages, record in zip(errors, records, strict=True) for message in messages]
     violations += find_order_errors(records)
     violations += [(message, copy) for copy in workload.copies for message in find_copy_errors(copy)]
@@ -318,8 +367,13 @@ def main() -> int:
     for message, _ in violations[:10]:
         print(message[:400])
     statuses = dict(Counter(record["status"] for record in records))
-    print(f"queries by status: {statuses}; {sum(map(len, SNAPSHOTS.values()))} writes; {len(workload.copies)} copies")
+    snapshots = list(itertools.chain(*SNAPSHOTS.values()))
+    restore_count = sum(snapshot.is_restore for snapshot in snapshots)
+    print(
+        f"queries by status: {statuses}; {len(snapshots)} writes, {restore_count} of them restores; {len(workload.copies)} copies"
+    )
     print(f"{fault_count} faults; {len(violations)} violations")
+    check_falsifications(records)
     return int(bool(violations))
 
 

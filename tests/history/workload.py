@@ -20,8 +20,9 @@ import httpx2
 import orjson
 import turbopuffer
 
+from affected_ids import may_lose_ids
 from cluster import ENCRYPTION
-from consistency import RECEIPT_SECONDS, is_key_refusal, may_have_applied
+from consistency import is_key_refusal, may_have_applied
 from model import ATTRIBUTES, FIRST_BALLAST_ID, Json
 from promotion import convert_to_monotonic
 from unions import build_union_query, list_union_records
@@ -46,6 +47,12 @@ SCHEMA: Json = {
 }
 PREFER_HEADER = {"Prefer": "respond-async, return=representation"}
 POLL_FAILURE_COUNT_MAX = 5
+# After this time, a repeated poll finds no receipt, and is an ambiguous retry.
+RECEIPT_SECONDS, BUSY_RECEIPT_SECONDS = 120, 10
+# A namespace is busy from 256 receipts. The margin covers the attempts in flight, those of the SDK, and the purges.
+BUSY_ATTEMPT_COUNT = 128
+# It hides a third of the rows, and no ballast.
+TOKEN_FILTER = ["group", "Lt", 2]
 # The methods of the HTTP requests of the current task's SDK call.
 SDK_METHODS: ContextVar[list[str]] = ContextVar("SDK_METHODS")
 SDK_USES_PROXY: ContextVar[bool] = ContextVar("SDK_USES_PROXY")
@@ -59,6 +66,7 @@ class WorkloadOptions:
     use_tls: bool
     has_backup: bool
     has_encryption: bool
+    has_earlier_release: bool
     seed: int
     namespace_count: int
     pause_seconds: float
@@ -115,6 +123,21 @@ class Recorder:
         self.avoided_until = [0.0] * len(self.urls)
         # The namespaces that a query of several may name.
         self.union_names: list[str] = []
+        self.token: str | None = None
+
+    async def create_token(self) -> None:
+        """A cluster at format version 3 may have no tokens, so a refusal is only printed."""
+        body = orjson.dumps({"namespaces": ["*"], "filters": TOKEN_FILTER, "expires_in_seconds": 86_400})
+        attempt, content, _ = await self.send_attempt("POST", "/v1/tokens", body, 15)
+        self.token = content.get("token")
+        if not self.token:
+            print(f"no query uses a token, since its creation has failed: {attempt}", flush=True)
+
+    def choose_credentials(self) -> tuple[dict[str, str], Json]:
+        """Returns the headers of a query of the current snapshot, and the fields of its record."""
+        if not self.token or self.generator.random() >= 0.2:
+            return {}, {}
+        return {"Authorization": f"Bearer {self.token}"}, {"token_filter": TOKEN_FILTER}
 
     def choose_node(self) -> int:
         """Prefers the nodes without a recent connection failure, as a load balancer does."""
@@ -153,7 +176,7 @@ class Recorder:
         return [node, start, time.monotonic(), status, code, message], content, should_retry
 
     async def send_sdk_call(
-        self, method: str, path: str, body: Json | None, may_abandon: bool
+        self, method: str, path: str, body: Json | None, may_abandon: bool, receipt_seconds: float
     ) -> tuple[list[list[Any]], Json, int]:
         """Uses the SDK's default retries, and returns the attempts, the response body and the number of polls.
 
@@ -175,7 +198,7 @@ class Recorder:
         # A proxy's own errors are HTML.
         content = response.json() if "json" in response.headers.get("Content-Type", "") else {"code": "proxy"}
         end = time.monotonic()
-        may_lack_receipt = response.is_error or end - start >= RECEIPT_SECONDS
+        may_lack_receipt = response.is_error or end - start >= receipt_seconds
         is_retried = methods.count(method) > 1 or (may_lack_receipt and methods.count("GET") > 1)
         attempts = [[-1, start, end, 0, "sdk", ""]] * is_retried
         attempts.append([-1, start, end, response.status_code, content.get("code", ""), content.get("error", "")[:300]])
@@ -226,8 +249,9 @@ class Recorder:
             if len(self.union_names) >= 2:
                 names = self.generator.sample(self.union_names, min(self.generator.randint(2, 4), len(self.union_names)))
                 path, body, details = build_union_query(self.generator, names, ["id", "Lt", FIRST_BALLAST_ID])
-                attempt, content, _ = await self.send_attempt("POST", path, orjson.dumps(body), 4)
-                for record in list_union_records(names, attempt, content, details):
+                headers, token_fields = self.choose_credentials()
+                attempt, content, _ = await self.send_attempt("POST", path, orjson.dumps(body), 4, headers)
+                for record in list_union_records(names, attempt, content, details | token_fields):
                     self.write_record(record)
 
     def write_record(self, record: Json) -> None:
@@ -246,9 +270,10 @@ class NamespaceWorkload:
         self.copy_count, self.padding_bytes = COPY_LAYOUTS.get(kind, (1, 0))
         self.slot: int | None = None
         self.stops_at = time.monotonic() + (self.generator.uniform(0.5, 6) if kind == "new" else math.inf)
-        self.repeatable_writes: deque[tuple[str, str, bytes | None, dict[str, str], Json]] = deque(maxlen=20)
+        self.repeatable_writes: deque[tuple[str, str, bytes | None, dict[str, str], Json, bool]] = deque(maxlen=20)
         self.unknown_end_times: list[float] = []
         self.barrier_lock = asyncio.Lock()
+        self.write_attempt_count = 0
         self.latest_version = 0
         self.latest_stamps: dict[int, int] = {}
         self.pinned_version: int | None = None
@@ -256,6 +281,10 @@ class NamespaceWorkload:
 
     def is_running(self) -> bool:
         return not self.recorder.is_stopping and time.monotonic() < self.stops_at
+
+    def get_receipt_seconds(self) -> float:
+        is_busy = self.write_attempt_count >= BUSY_ATTEMPT_COUNT
+        return BUSY_RECEIPT_SECONDS if is_busy or self.recorder.options.has_earlier_release else RECEIPT_SECONDS
 
     def build_row(self, row_id: int, stamp: int) -> Json:
         group = self.generator.randrange(3)
@@ -318,6 +347,8 @@ class NamespaceWorkload:
 
     async def send_write(self, body: Json, mode: str, kind: str = "write", route: str = "", **details: Any) -> bool:
         """`mode` is "single", "abandon", "retry" (as the SDKs), "keyed", "persistent" (keyed, unlimited), "sdk" or "confirmed"."""
+        if kind == "write" and self.generator.random() < 0.4:
+            body = body | {"return_affected_ids": True}
         recorder, wire_body = self.recorder, body
         if self.copy_count > 1:
             wire_body = self.add_copies(body)
@@ -333,7 +364,7 @@ class NamespaceWorkload:
             details["uses_proxy"] = bool(recorder.options.proxy_ports) and self.generator.random() < 0.6
             SDK_USES_PROXY.set(details["uses_proxy"])
             attempts, content, poll_count = await recorder.send_sdk_call(
-                method, path, None if kind == "delete" else wire_body, self.abandons_polls
+                method, path, None if kind == "delete" else wire_body, self.abandons_polls, self.get_receipt_seconds()
             )
         elif mode == "confirmed":
             attempts, content, poll_count = await recorder.send_confirmed_call(method, path, encoded, self.abandons_polls)
@@ -348,7 +379,7 @@ class NamespaceWorkload:
                 attempt, content, should_retry = await recorder.send_attempt(method, path, encoded, timeout, headers)
                 attempts.append(attempt)
                 if is_keyed and attempt[3] == 200 and self.copy_count == 1:
-                    self.repeatable_writes.append((method, path, encoded, headers, content))
+                    self.repeatable_writes.append((method, path, encoded, headers, content, may_lose_ids(body)))
                 if not should_retry and not (mode == "persistent" and is_key_refusal(attempt)):
                     break
                 await asyncio.sleep(self.generator.uniform(0, min(0.8, 0.1 * 2**retry_count)))
@@ -356,6 +387,8 @@ class NamespaceWorkload:
         if "upsert_rows" in body:
             recorded_body["upsert_rows"] = [row | {"vector": None} for row in body["upsert_rows"]]
         content.pop("performance", None)
+        self.write_attempt_count += len(attempts)
+        details["receipt_seconds"] = self.get_receipt_seconds()
         record = {"namespace": self.name, "kind": kind, "is_keyed": is_keyed, "attempts": attempts}
         record |= {"route": route, "mode": mode, "poll_count": poll_count, "abandons_polls": self.abandons_polls}
         recorder.write_record(record | {"body": recorded_body, "response": content, "copy_count": self.copy_count} | details)
@@ -367,9 +400,9 @@ class NamespaceWorkload:
         return False
 
     async def repeat_keyed_write(self) -> None:
-        method, path, body, headers, expected = self.repeatable_writes.popleft()
+        method, path, body, headers, expected, may_omit_ids = self.repeatable_writes.popleft()
         attempt, content, _ = await self.recorder.send_attempt(method, path, body, 15, headers)
-        record = {"namespace": self.name, "kind": "repeat", "attempts": [attempt]}
+        record = {"namespace": self.name, "kind": "repeat", "attempts": [attempt], "may_lose_ids": may_omit_ids}
         self.recorder.write_record(record | {"response": content, "expected_response": expected})
 
     async def send_barrier(self) -> None:
@@ -411,7 +444,10 @@ class NamespaceWorkload:
             path += f"_snapshot?snapshot_version={self.pinned_version}"
         elif level == "as_of":
             path += f"?as_of={details['pinned_version']}"
-        attempt, content, _ = await self.recorder.send_attempt("POST", path, orjson.dumps(body), 8 if level == "pinned" else 4)
+        uses_all_rows = name or "pinned_version" in details or details.get("is_final")
+        headers, token_fields = ({}, {}) if uses_all_rows else self.recorder.choose_credentials()
+        timeout = 8 if level == "pinned" else 4
+        attempt, content, _ = await self.recorder.send_attempt("POST", path, orjson.dumps(body), timeout, headers)
         record: Json = {
             "namespace": self.name,
             "kind": "backup_query" if name else "query",
@@ -430,10 +466,10 @@ class NamespaceWorkload:
                 record["neighbors"] = [[row["$dist"], row["id"]] for row in results[4]]
             if not name and "pinned_version" not in details:
                 self.latest_version = max(self.latest_version, content["snapshot_version"])
-                self.latest_stamps = {row[0]: row[1] for row in rows}
+                self.latest_stamps = self.latest_stamps if token_fields else {row[0]: row[1] for row in rows}
         elif level == "pinned" and attempt[3] in (404, 410):
             self.pinned_version = None
-        self.recorder.write_record(record | details)
+        self.recorder.write_record(record | details | token_fields)
         return rows
 
     async def send_metadata_request(self, kind: str) -> None:
@@ -612,6 +648,7 @@ async def record_workload(options: WorkloadOptions, worker_index: int) -> None:
     """Runs until the file `stop` exists in the output directory."""
     with (options.directory / f"history-{worker_index}.jsonl").open("wb") as output:
         recorder = Recorder(options, worker_index, output)
+        await recorder.create_token()
         small_kinds = itertools.cycle(["plain", "lifecycle", "new", "plain", "idle"])
         kinds = list(itertools.islice(small_kinds, options.namespace_count)) + options.large_kinds
         clients = asyncio.gather(
