@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import socket
+import struct
 import threading
 import time
 from collections.abc import Sequence
@@ -11,8 +12,22 @@ from pathlib import Path
 
 from harness import Cluster, Server, allocate_port, wait_until
 
-# On a busy machine a starting node can be marked slow, which lasts 20 s or more.
-BALANCE_TIMEOUT_SECONDS = 90
+BALANCE_TIMEOUT_SECONDS = 30
+# See sock_diag(7).
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, INODE_OFFSET = 4, 20, 1, 84
+
+
+def find_peer_inode(connection: socket.socket) -> int | None:
+    """Returns the inode of the other end of a local connection. Reading /proc/net/tcp takes seconds on a busy machine."""
+    (source_host, source_port), (host, port) = connection.getpeername(), connection.getsockname()
+    addresses = struct.pack("!HH16s16s", source_port, port, socket.inet_aton(source_host), socket.inet_aton(host))
+    # Any state, interface and cookie.
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + addresses + struct.pack("=iq", 0, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(struct.pack("=IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0) + request)
+        response = netlink.recv(4096)
+    is_found = struct.unpack_from("=H", response, 4)[0] == SOCK_DIAG_BY_FAMILY
+    return struct.unpack_from("=I", response, INODE_OFFSET)[0] if is_found else None
 
 
 class PeerNetwork:
@@ -41,13 +56,11 @@ class PeerNetwork:
             threading.Thread(target=self.relay_connection, args=(connection, destination), daemon=True).start()
 
     def find_source(self, connection: socket.socket) -> Server | None:
-        addresses = f"0100007F:{connection.getpeername()[1]:04X} 0100007F:{connection.getsockname()[1]:04X}"
-        lines = Path("/proc/net/tcp").read_text().splitlines()
-        links = {f"socket:[{line.split()[9]}]" for line in lines if addresses in line}
+        link = f"socket:[{find_peer_inode(connection)}]"
         for node in self.cluster.nodes:
             for descriptor in Path(f"/proc/{node.process.pid}").glob("fd/*"):
                 with contextlib.suppress(OSError):
-                    if os.readlink(descriptor) in links:
+                    if os.readlink(descriptor) == link:
                         return node
         return None
 
