@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from harness import Cluster, run_check
+from setup_steps import retry_step
 from vector_support import COSINE, encode_vectors, generate_embeddings, upsert_vectors
 
 QUERY_RATE, DIMENSION_COUNT, LINK_RATE = (400, 768, 70) if "--busy" in sys.argv else (67, 256, 10)
@@ -22,7 +23,7 @@ def check_queries_after_cache_loss(cluster: Cluster, is_control: bool) -> str | 
     store = cluster.start_store()
     (node,) = cluster.start_nodes(1, ["--threads=4"])
     vectors = generate_embeddings(np.random.default_rng(0), 50_000, DIMENSION_COUNT)
-    upsert_vectors(node, "a", vectors, COSINE)
+    retry_step(upsert_vectors, node, "a", vectors, COSINE)
     if not is_control:
         is_throttled = "--throttled" in sys.argv
         limits = {"profile": "throttled", "node_count": 1} if is_throttled else {"client_bandwidth": LINK_RATE}

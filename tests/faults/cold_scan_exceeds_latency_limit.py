@@ -7,9 +7,17 @@ Trigger: a count with a regex that has no literal reads every row. The check is 
 import base64
 import random
 
-from harness import Cluster, run_check
+from harness import Cluster, Server, run_check
+from setup_steps import commit_write, retry_step
 
 BYTE_COUNT_MAX = 75_000_000
+
+
+def measure_cold_bytes(node: Server, pattern: str) -> int:
+    assert node.send_request("POST", "/admin/drop-caches")[0] == 200
+    status, body = node.send_query("a", {"aggregate_by": {"rows": ["Count"]}, "filters": ["text", "Regex", pattern]})
+    assert status == 200, body
+    return body["performance"]["storage_bytes"]
 
 
 def check_scan_bytes(cluster: Cluster, is_control: bool) -> str | None:
@@ -22,12 +30,8 @@ def check_scan_bytes(cluster: Cluster, is_control: bool) -> str | None:
             for row_id in range(start, start + 10_000)
         ]
         schema = {"text": {"type": "string", "regex": True}}
-        assert node.send_write("a", {"schema": schema, "upsert_rows": rows})[0] == 200
-    assert node.send_request("POST", "/admin/drop-caches")[0] == 200
-    pattern = "coldtier" if is_control else r"\d\d\s\D"
-    status, body = node.send_query("a", {"aggregate_by": {"rows": ["Count"]}, "filters": ["text", "Regex", pattern]})
-    assert status == 200, body
-    byte_count = body["performance"]["storage_bytes"]
+        commit_write(node, "a", {"schema": schema, "upsert_rows": rows})
+    byte_count = retry_step(measure_cold_bytes, node, "coldtier" if is_control else r"\d\d\s\D")
     return f"the query read {byte_count} bytes" if byte_count > BYTE_COUNT_MAX else None
 
 

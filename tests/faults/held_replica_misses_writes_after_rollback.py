@@ -7,8 +7,9 @@ The head check names the owner's head only from format version 5. The control do
 import sys
 import time
 
-from harness import Cluster, run_check
+from harness import Cluster, run_check, wait_until
 from operator_support import BACKUP_OPTIONS, get_head_key, read_object, write_object, write_rows
+from setup_steps import retry_step
 from tenant_support import find_owner, read_ids, restart_node, start_nodes, start_replica, wait_until_balanced
 
 
@@ -16,18 +17,18 @@ def check_replica(cluster: Cluster, is_control: bool) -> str | None:
     store = cluster.start_store("instant")
     nodes = start_nodes(cluster, 2, BACKUP_OPTIONS + ["--max-format-version=4"] * (not is_control))
     wait_until_balanced(nodes)
-    write_rows(nodes[0], "code", range(100))
+    retry_step(write_rows, nodes[0], "code", range(100))
     owner = find_owner(nodes)
     (replica,) = [node for node in nodes if node is not owner]
-    start_replica(owner, "code")
+    retry_step(start_replica, owner, "code")
     head_key = get_head_key(store, "bucket", "code")
     old_head = read_object(store, "bucket", head_key)
     for row_id in range(100, 120):
-        write_rows(owner, "code", range(row_id, row_id + 1))
-    assert len(read_ids(replica, "code")[1]) == 120
+        retry_step(write_rows, owner, "code", range(row_id, row_id + 1))
+    assert wait_until(lambda: read_ids(replica, "code")[1] == list(range(120)), 60)
     write_object(store, "bucket", head_key, old_head)
     restart_node(owner, nodes)
-    version = write_rows(owner, "code", range(1000, 1001))
+    version = retry_step(write_rows, owner, "code", range(1000, 1001))
     time.sleep(3)
     results = [read_ids(node, "code") for node in nodes * 20]
     stale = [actual for status, ids, actual in results if status == 200 and 1000 not in ids]

@@ -10,6 +10,7 @@ import re
 import sys
 
 from harness import Cluster, Server, run_check
+from setup_steps import retry_step
 from storage_faults import ProxiedRequest, Response, build_upsert, start_store_proxy
 
 SEGMENT_PATTERN = r"\w+/repo/\d+-\w+"
@@ -42,15 +43,20 @@ def check_namespace_is_listed(cluster: Cluster, is_control: bool) -> str | None:
     return f"expected 2 namespaces or a 503, got {body}" if status == 200 and len(body["namespaces"]) != 2 else None
 
 
-def check_purge_deletes_orphan(cluster: Cluster, is_control: bool) -> str | None:
-    node = cluster.start_node(environment=start_proxy(cluster, SEGMENT_PATTERN, is_control))
-    node.wait_until_ready()
+def create_orphan(cluster: Cluster, node: Server) -> None:
+    cluster.set_faults([])
     assert node.send_write("repo", build_upsert(0, 1))[0] == 200
     cluster.set_faults([{"kind": {"type": "outage"}, "operations": ["put"], "key_contains": "/repo/head"}])
     assert node.send_write("repo", build_upsert(1, 3000))[0] == 503
     cluster.set_faults([])
     assert node.send_request("DELETE", "/v2/namespaces/repo")[0] == 200
     assert list_segment_keys(cluster.store), "the failed write left no orphan"
+
+
+def check_purge_deletes_orphan(cluster: Cluster, is_control: bool) -> str | None:
+    node = cluster.start_node(environment=start_proxy(cluster, SEGMENT_PATTERN, is_control))
+    node.wait_until_ready()
+    retry_step(create_orphan, cluster, node)
     status, body = node.send_request("POST", "/v2/namespaces/repo/purge")
     assert status in (200, 503), (status, body)
     segment_keys = list_segment_keys(cluster.store)

@@ -17,6 +17,7 @@ import time
 
 from harness import Cluster, Server, allocate_port, run_check, wait_until
 from minio_support import CREDENTIALS, start_minio
+from setup_steps import commit_write
 
 QUERY = {"rank_by": ["id", "asc"], "top_k": 1}
 TIMEOUT_SECONDS = 40
@@ -64,7 +65,7 @@ def check_failover_completes(cluster: Cluster, is_control: bool) -> str | None:
         proxy.node.wait_until_ready()
     time.sleep(5)
     row = {"id": 1, "data": base64.b64encode(os.urandom(300_000)).decode()}
-    assert cluster.nodes[0].send_write("repo", {"schema": {"data": "bytes"}, "upsert_rows": [row]})[0] == 200
+    commit_write(cluster.nodes[0], "repo", {"schema": {"data": "bytes"}, "upsert_rows": [row]})
     peer, _, owner = sorted(proxies, key=lambda proxy: proxy.is_owner)
     if "--map" in sys.argv and not is_control:
         for proxy in proxies:

@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, run_check
+from setup_steps import retry_step
 
 BASE_PATH_COUNT, OVERLAY_PATH_COUNT, ROWS_PER_PATH = 20_000, 9000, 3
 QUERY = {"rank_by": ["id", "asc"], "top_k": 10, "overlay": {"namespace": "over", "shadow_by": "path"}}
@@ -34,15 +35,19 @@ def check_overlay_availability(cluster: Cluster, is_control: bool) -> str | None
         assert status == 200, (status, body)
 
     for namespace in ("base", "other"):
-        upsert_rows(namespace, [create_row(index, index) for index in range(BASE_PATH_COUNT)])
-    upsert_rows("over", [create_row(index, index // ROWS_PER_PATH) for index in range(OVERLAY_PATH_COUNT * ROWS_PER_PATH)])
+        retry_step(upsert_rows, namespace, [create_row(index, index) for index in range(BASE_PATH_COUNT)])
+    retry_step(
+        upsert_rows,
+        "over",
+        [create_row(index, index // ROWS_PER_PATH) for index in range(OVERLAY_PATH_COUNT * ROWS_PER_PATH)],
+    )
     deadline = time.monotonic() + float(get_option("seconds", "10"))
 
     def write_until_deadline(namespace: str) -> None:
         revision = 0
         while time.monotonic() < deadline:
             revision += 1
-            upsert_rows(namespace, [create_row(0, 0, revision)])
+            retry_step(upsert_rows, namespace, [create_row(0, 0, revision)])
 
     def query_until_deadline() -> list[tuple[float, str | None]]:
         results: list[tuple[float, str | None]] = []

@@ -16,6 +16,7 @@ import time
 
 from harness import Cluster, run_check, wait_until
 from peer_proxy import get_metric
+from setup_steps import commit_write
 
 NAMESPACE_COUNT = 16
 CLIENT_COUNT = 32
@@ -37,10 +38,10 @@ def check_short_queries(cluster: Cluster, is_control: bool) -> str | None:
     text = "".join(random.Random(1).choices(string.ascii_lowercase + " \n(1", k=2_000_000))
     rows = [{"id": index, "text": text[index * 37 : index * 37 + 512]} for index in range(50_000)]
     schema = {"text": {"type": "string", "regex": True}}
-    assert node.send_write("other", {"schema": schema, "upsert_rows": rows[:5000]})[0] == 200
-    assert node.send_write("slow-0", {"schema": schema, "upsert_rows": rows}, timeout=120)[0] == 200
+    commit_write(node, "other", {"schema": schema, "upsert_rows": rows[:5000]})
+    commit_write(node, "slow-0", {"schema": schema, "upsert_rows": rows}, timeout=120)
     for index in range(1, NAMESPACE_COUNT):
-        assert node.send_write(f"slow-{index}", {"copy_from_namespace": "slow-0"})[0] == 200
+        commit_write(node, f"slow-{index}", {"copy_from_namespace": "slow-0"})
     is_first_query = "--first-query" in sys.argv
     assert is_first_query or node.send_query("other", SHORT_QUERY)[0] == 200
     # Each one ends with this process.

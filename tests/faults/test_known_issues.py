@@ -13,13 +13,15 @@ import pytest
 DIRECTORY = Path(__file__).parent
 BINARY = os.environ.get("COLDTIER_BINARY", str(DIRECTORY / "../../target/debug/coldtier"))
 CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
-TIMEOUT_SECONDS = 240
+# The script of an open issue may wait for all its own timeouts, and repeat steps of its set-up.
+TIMEOUT_SECONDS, OPEN_ISSUE_TIMEOUT_SECONDS = 240, 480
 
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
     "incomplete_listing_hides_objects.py",
+    "wrong_clock_prolongs_idempotency_key.py",
 ]
-# The triggers of these depend on timing, so a pass or a failed set-up does not fail the suite.
+# The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
     "held_replica_misses_writes_after_rollback.py",
     "overlay_query_fails_while_both_are_written.py --profile=s3",
@@ -28,6 +30,7 @@ TIMED_SCRIPTS = [
     "compressed_write_burst_reaches_deadline.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
+    "wrong_clock_prolongs_idempotency_key.py --brief-step",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
     "cache_loss_exceeds_limits.py --busy",
@@ -157,7 +160,8 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]
 
     def run_script(script: str) -> Result:
         (name, *options), port = script.split(), first_ports.get()
-        command = ["timeout", str(TIMEOUT_SECONDS), sys.executable, str(DIRECTORY / name), BINARY, *options]
+        timeout_seconds = TIMEOUT_SECONDS if script in FIXED_SCRIPTS else OPEN_ISSUE_TIMEOUT_SECONDS
+        command = ["timeout", str(timeout_seconds), sys.executable, str(DIRECTORY / name), BINARY, *options]
         environment = os.environ | {"COLDTIER_PORTS": f"{port}-{port + PORTS_PER_SCRIPT - 1}"}
         try:
             return subprocess.run(command, env=environment, capture_output=True, text=True)
@@ -172,10 +176,11 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]
 
 @pytest.mark.parametrize("script", TIMED_SCRIPTS + DETERMINISTIC_SCRIPTS)
 def test_promise_holds(request: pytest.FixtureRequest, results: dict[str, Future[Result]], script: str) -> None:
+    if script.startswith("minio_") and "COLDTIER_MINIO_BINARY" not in os.environ:
+        pytest.skip("COLDTIER_MINIO_BINARY is not set")
     result, is_deterministic = results[script].result(), script in DETERMINISTIC_SCRIPTS
-    if result.returncode > 1 and not is_deterministic:
-        pytest.xfail(f"no verdict, exit status {result.returncode}: {result.stderr[-300:]}")
-    assert result.returncode == 0 or "BROKEN" in result.stdout, result.stderr
+    has_verdict = result.returncode == 0 or (result.returncode == 1 and "BROKEN" in result.stdout)
+    assert has_verdict, f"the set-up has failed with exit status {result.returncode}: {result.stderr}"
     request.applymarker(pytest.mark.xfail(reason=result.stdout.strip(), strict=is_deterministic))
     assert result.returncode == 0
 

@@ -1,7 +1,8 @@
 """Runs the scripts of `shaped_cluster` at once, each on idle cores of its own.
 
-Their loads are calibrated for an optimized build. So a script gives no verdict, and is an expected failure, if the
-machine lacks root, network namespaces or idle cores, or if a debug build is too slow. A wrong answer always fails.
+Their loads are calibrated for an optimized build. So a script is an expected failure if the machine lacks root, network
+namespaces or idle cores, or if a debug build misses a limit. A wrong answer always fails, and so does a set-up that fails
+twice on idle cores.
 """
 
 import os
@@ -18,7 +19,7 @@ import pytest
 
 DIRECTORY = Path(__file__).parent
 BINARY = Path(os.environ.get("COLDTIER_BINARY", DIRECTORY / "../../target/debug/coldtier"))
-TIMEOUT_SECONDS, IDLE_SHARE_MIN = 220, 0.8
+TIMEOUT_SECONDS, IDLE_SHARE_MIN, SETUP_ATTEMPT_COUNT = 220, 0.8, 2
 DEEP_QUEUE_SCRIPT = (
     "link_overload_meets_targets.py --link-rate=5 --bucket-count=40 --congestion-control=bbr --queue-ms=300 --retry-count=4"
 )
@@ -56,14 +57,30 @@ def list_usable_cores() -> list[int]:
     return [core for core in sorted(os.sched_getaffinity(0)) if seconds[core] - earlier_seconds[core] >= IDLE_SHARE_MIN]
 
 
-def run_script(script: str, cores: list[int]) -> Result:
+def has_verdict(result: Result) -> bool:
+    """An uncaught exception also has the exit status 1."""
+    return result.returncode == 0 or (result.returncode == 1 and "BROKEN" in result.stdout)
+
+
+def has_wrong_answer(result: Result) -> bool:
+    return bool(re.search(r"^[1-9]\d* wrong answers", result.stdout, re.MULTILINE))
+
+
+def run_script(script: str, cores: list[int]) -> Result | None:
+    """Repeats only a run without a verdict. Returns `None` if that has failed while other processes use `cores`."""
     command = ["taskset", "--cpu-list", ",".join(map(str, cores)), "timeout", str(TIMEOUT_SECONDS), sys.executable]
     name, *arguments = script.split()
-    return subprocess.run([*command, DIRECTORY / name, BINARY, *arguments], capture_output=True, text=True)
+    for _ in range(SETUP_ATTEMPT_COUNT):
+        result = subprocess.run([*command, DIRECTORY / name, BINARY, *arguments], capture_output=True, text=True)
+        if has_verdict(result) or has_wrong_answer(result):
+            break
+        if not set(cores) <= set(list_usable_cores()):
+            return None
+    return result
 
 
 @pytest.fixture(scope="module")
-def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]]]:
+def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result | None]]]:
     items = [item for item in request.session.items if isinstance(item, pytest.Function) and item.path == request.path]
     cores, futures = list_usable_cores(), {}
     with ThreadPoolExecutor(len(CORE_COUNTS)) as executor:
@@ -74,13 +91,12 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]
 
 
 @pytest.mark.parametrize("script", CORE_COUNTS)
-def test_overload_ends_with_its_cause(results: dict[str, Future[Result]], script: str) -> None:
-    if script not in results:
+def test_overload_ends_with_its_cause(results: dict[str, Future[Result | None]], script: str) -> None:
+    result = results[script].result() if script in results else None
+    if result is None:
         pytest.xfail(f"no verdict: it needs root, network namespaces and {CORE_COUNTS[script]} idle cores")
-    result = results[script].result()
-    assert not re.search(r"^[1-9]\d* wrong answers", result.stdout, re.MULTILINE), result.stdout
-    if script in KNOWN_ISSUE_SCRIPTS and result.returncode == 1:
+    assert not has_wrong_answer(result), result.stdout
+    assert has_verdict(result), f"the set-up has failed with exit status {result.returncode}: {result.stdout}{result.stderr}"
+    if result.returncode == 1 and (script in KNOWN_ISSUE_SCRIPTS or BINARY.parent.name == "debug"):
         pytest.xfail(result.stdout[-300:])
-    if result.returncode > 1 or result.returncode == 1 and BINARY.parent.name == "debug":
-        pytest.xfail(f"no verdict, exit status {result.returncode}: {(result.stdout + result.stderr)[-300:]}")
     assert result.returncode == 0, result.stdout + result.stderr

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from harness import Cluster, run_check
+from setup_steps import commit_write
 from vector_support import COSINE, encode_vectors, generate_embeddings
 
 HAS_SUBQUERIES = "--subqueries" in sys.argv
@@ -27,15 +28,14 @@ def check_query_latency(cluster: Cluster, is_control: bool) -> str | None:
         vectors = np.round(200 * generate_embeddings(generator, BATCH_ROW_COUNT, 768)).clip(-127, 127)
         columns = {"id": list(range(first_id, first_id + BATCH_ROW_COUNT)), "vector": encode_vectors(vectors)}
         write = {"upsert_columns": columns, "schema": schema, "distance_metric": COSINE, "disable_backpressure": True}
-        status, body = node.send_write("a-0", write)
-        assert status == 200, (status, body)
+        commit_write(node, "a-0", write)
     subquery_count = 16 if HAS_SUBQUERIES and not is_control else 1
     queries = [{"rank_by": ["vector", "ANN", encode_vectors(vector)], "top_k": 10} for vector in vectors[:subquery_count]]
 
     def time_query(index: int) -> float:
         started_at = time.monotonic()
         status, body = node.send_query(f"a-{index}", {"queries": queries})
-        assert status in (200, 429), (status, body)
+        assert status in (200, 429, 503), (status, body)
         return time.monotonic() - started_at if status == 200 else float("inf")
 
     if HAS_SUBQUERIES:
@@ -43,7 +43,7 @@ def check_query_latency(cluster: Cluster, is_control: bool) -> str | None:
         return f"the fastest warm query takes {seconds:.3f} s" if seconds > 0.05 else None
     namespace_count = 1 if is_control else 48
     for index in range(1, namespace_count):
-        assert node.send_write(f"a-{index}", {"copy_from_namespace": "a-0"})[0] == 200
+        commit_write(node, f"a-{index}", {"copy_from_namespace": "a-0"})
     assert node.send_request("POST", "/admin/drop-caches")[0] == 200
     with ThreadPoolExecutor(namespace_count) as executor:
         seconds = max(executor.map(time_query, range(namespace_count)))

@@ -30,9 +30,18 @@ COMBINATIONS = list(product(DEFAULT_PROXIES + SHIPPED_PROXIES, CLIENTS))
 swap_callbacks: dict[str, Callable[[], object]] = {}
 
 
+class OverwrittenValueError(AssertionError):
+    """The only error that an expected failure accepts, so that a failed set-up fails the suite."""
+
+
+def assert_newer_value(value: object) -> None:
+    if value != "newer":
+        raise OverwrittenValueError(f"the value is {value!r}, expected 'newer'")
+
+
 def mark_undecidable(is_strict: bool = True) -> pytest.MarkDecorator:
     reason = "a plain client behind a proxy that hides its close or repeats its request"
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=is_strict)
+    return pytest.mark.xfail(reason=reason, raises=OverwrittenValueError, strict=is_strict)
 
 
 def handle_store_request(request: ProxiedRequest) -> Response:
@@ -70,7 +79,7 @@ def test_write_that_timed_out_does_not_overwrite_a_newer_one(
     finally:
         entry_node.process.send_signal(signal.SIGCONT)
     time.sleep(0.7)
-    assert deployment.read_value(namespace) == "newer"
+    assert_newer_value(deployment.read_value(namespace))
 
 
 @pytest.mark.parametrize(
@@ -91,7 +100,7 @@ def test_write_from_the_queue_of_a_proxy_does_not_overwrite_a_newer_one(
         deployment.write_value(namespace, "newer")
     # This write follows the abandoned one in the queue.
     assert client.send_call(f"{namespace}-other", build_upsert("other")) is None
-    assert deployment.read_value(namespace) == "newer"
+    assert_newer_value(deployment.read_value(namespace))
 
 
 def start_delaying_proxy(deployment: Deployment, held_requests: list[ProxiedRequest]) -> str:
@@ -121,7 +130,7 @@ def test_late_delivery_does_not_overwrite_a_newer_write(
     assert client.send_call(namespace, build_upsert("newer")) is None
     held_requests[0].forward_request()
     time.sleep(0.3)
-    assert deployment.read_value(namespace) == "newer"
+    assert_newer_value(deployment.read_value(namespace))
 
 
 def test_late_attempt_of_an_import_is_not_applied(deployment: Deployment, tmp_path: Path) -> None:
@@ -208,4 +217,4 @@ def test_deletion_is_not_repeated(
 ) -> None:
     if (proxy, client) == ("nginx-default", "plain"):
         request.applymarker(mark_undecidable())
-    assert values_after_deletion[proxy, client] == "newer"
+    assert_newer_value(values_after_deletion[proxy, client])
