@@ -161,4 +161,4 @@ Both recall classes came from a search of 15 data sets and 29 classes of queries
 ## The wait for a balanced cluster
 
 `isolated_node_locks_out_majority.py` once failed in its set-up, at a load average of 160: five nodes behind the Python proxies were not balanced within 30 s.
-Its logs were not kept; a node that is marked slow stays so for at least 20 s. `wait_until_balanced` now waits for 90 s. No limit of a checked promise changed. This change has had no independent review.
+Its logs were not kept; a node that is marked slow stays so for at least 20 s. `wait_until_balanced` now waits for 90 s. No limit of a checked promise changed. A [later review](review-of-relaxed-checks.md) refuted that cause, and restored the 30 s.

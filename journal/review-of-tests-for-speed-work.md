@@ -55,4 +55,4 @@ Every new test asserts something.
 
 The expected failure for the loss of both records is back, and `bucket_rollback_keeps_branch.py` is among the fixed scripts.
 The quick simulation runs 400 seeds instead of 300. With the changed schedules, the first 300 had no violation, but only 10 stability checks, and the test requires 11.
-The rolling upgrade from 0.3.0 failed once in CI, while all jobs saturated the cores: one write got the 429 of known-52. Both rolling upgrades now run, unchanged, after the other jobs. That bug stays open, and this move is not reviewed.
+The rolling upgrade from 0.3.0 failed once in CI, while all jobs saturated the cores: one write got the 429 of known-52. Both rolling upgrades now run, unchanged, after the other jobs. That bug stays open. A [later review](review-of-relaxed-checks.md) covers both changes.
