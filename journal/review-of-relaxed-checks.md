@@ -38,8 +38,8 @@ An expired key still discards a write [if the store's clock is wrong](bugs/wrong
 | Bound | Verdict |
 |---|---|
 | The wait for a balanced cluster, from 30 to 90 s | **Restored**, see below |
-| The failover's wait, from 3 to 13 s | **The 3 s became wrong** when [a failover's backlog](reads-before-builds.md) was given 15 s on purpose. But the test reads that constant, so it bounds nothing. It should state 13 s |
-| The burst, from 330 to 345 ms | **The test was right.** The 15 ms are the cost of [pacing at 90%](link-pacing.md) instead of 95%, whose gain was within the noise. It should be 330 ms again, as an expected failure if it is missed. Not changed by this review |
+| The failover's wait, from 3 to 13 s | **The 3 s became wrong** when [a failover's backlog](reads-before-builds.md) was given 15 s on purpose. But the test reads that constant, so it bounds nothing. It now states 13 s |
+| The burst, from 330 to 345 ms | **The test was right.** The 15 ms are the cost of [pacing at 90%](link-pacing.md) instead of 95%, whose gain was within the noise. It takes 340 ms, so 330 is back as an expected failure |
 | A save, from 0.65 to 0.85 MB | **The test was right**, and is back as an expected failure. The budget is 0.69 MB |
 
 ### The wait for a balanced cluster

@@ -33,7 +33,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Covers the writes that have waited for a failover, their merges, and the first exchange of slots
 /// that evens out the load of the survivors.
-pub(super) const FAILOVER_DURATION: Duration = Duration::from_secs(15);
+const FAILOVER_DURATION: Duration = Duration::from_secs(15);
 
 /// Fallbacks that continue for longer are an overload, in which longer queues only delay the refusals.
 const FAILOVER_DURATION_MAX: Duration = Duration::from_secs(30);

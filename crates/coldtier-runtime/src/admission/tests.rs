@@ -424,7 +424,8 @@ async fn backlog_of_two_seconds_is_served_only_during_a_failover() {
     for is_served in [true, false] {
         let (_, refused) = send_requests(&admission, &queue, 0, (200, Duration::ZERO)).await;
         assert_eq!(refused.is_empty(), is_served);
-        sleep(shedding::FAILOVER_DURATION - Duration::from_secs(2)).await;
+        // The second backlog thus starts 15 s after the failover.
+        sleep(Duration::from_secs(13)).await;
     }
 }
 

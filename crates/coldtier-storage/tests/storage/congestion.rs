@@ -284,6 +284,17 @@ async fn contended_bucket_pauses_a_load_at_the_bytes_of_its_queries() {
 
 #[tokio::test(start_paused = true)]
 async fn burst_on_a_full_link_does_not_delay_an_older_query() {
+    assert_burst_and_older_query_finish(345).await;
+}
+
+/// A known issue: pacing leaves a tenth of the link idle.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the burst took")]
+async fn burst_on_a_full_link_takes_under_330_ms() {
+    assert_burst_and_older_query_finish(330).await;
+}
+
+async fn assert_burst_and_older_query_finish(burst_ms_max: u128) {
     let fixture = Fixture::new(MIB).await;
     let client = &fixture.client;
     fixture.store.limit_bandwidth(200);
@@ -304,7 +315,8 @@ async fn burst_on_a_full_link_does_not_delay_an_older_query() {
     }
     // Alone, the query takes 265 ms. The link needs 231 ms for both after the first byte.
     let (query_ms, burst_ms) = time_query_and_burst().await;
-    assert!(query_ms < 300 && burst_ms < 345, "{query_ms} and {burst_ms} ms");
+    assert!(query_ms < 300, "the query took {query_ms} ms");
+    assert!(burst_ms < burst_ms_max, "the burst took {burst_ms} ms");
 
     // A rate that has become too low is forgotten.
     fixture.store.limit_bandwidth(100_000);
