@@ -36,9 +36,9 @@ These are single runs, before on a release build and after on a debug build.
 - **Cost.** Such a write uses the scratch disk, and holds a build thread while its upload is behind. A disk that starts to hang delays it by 10 s.
 - **Tests.** `patches_and_conditional_upserts_are_held_once`, `large_upsert_survives_scratch_fault.py`, and `memory_bound_has_exceptions.py` with `--large-body` and `--conditional-body`.
 
-## Open
+## Left open at the time
 
-`tests/faults/memory_bound_has_exceptions.py` shows the first four.
+Later entries fix [the writes](known-23-large-writes-exceed-memory-bound.md), [the rows](known-24-large-rows-exceed-memory-bound.md), [the rebuild](known-25-39-builds-without-scratch-disk.md) and [the connections](known-26-stalled-connections-exceed-memory-bound.md).
 
 | Workload | Before | After | Cause |
 |---|--:|--:|---|

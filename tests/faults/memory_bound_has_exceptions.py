@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Any
 
 from harness import Cluster, Server, run_check, wait_until
 from memory_guard import MemoryGuard
@@ -65,6 +66,51 @@ def write_during_schema_change(cluster: Cluster, is_control: bool) -> None:
 def write_many_rows(cluster: Cluster, is_control: bool) -> None:
     columns = {"id": list(range(1000 if is_control else 8_000_000))}
     assert start_node(cluster).send_write("a", {"upsert_columns": columns}, timeout=120)[0] == 200
+
+
+def write_long_ids(cluster: Cluster, is_control: bool) -> None:
+    generator = random.Random(0)
+    ids = b",".join(b'"%036x"' % generator.getrandbits(144) for _ in range(1000 if is_control else 6_500_000))
+    # A debug build may miss the deadline, but only after the peak.
+    assert start_node(cluster).send_write("a", b'{"upsert_columns":{"id":[%b]}}' % ids, timeout=120)[0] in (200, 503)
+
+
+def count_rows(node: Server, namespace: str = "a", filters: list[Any] | None = None) -> int:
+    status, body = node.send_query(namespace, COUNT_QUERY | {"filters": filters}, timeout=60)
+    assert status == 200, (status, body)
+    return int(*body["aggregations"].values())
+
+
+def change_many_rows(cluster: Cluster, is_control: bool, is_patch: bool) -> None:
+    node, row_count = start_node(cluster), 1000 if is_control else 3_000_000 if is_patch else 6_000_000
+    ids = list(range(row_count))
+    for start in range(0, row_count, 750_000):
+        assert node.send_write("a", {"upsert_columns": {"id": ids[start : start + 750_000]}}, timeout=120)[0] == 200
+    write = {"patch_columns": {"id": ids[1:], "tag": [1] * (row_count - 1)}} if is_patch else {"deletes": ids[1:]}
+    status, body = node.send_write("a", write, timeout=120)
+    assert (status, body.get("rows_affected")) == (200, row_count - 1), (status, body)
+    assert count_rows(node, filters=["tag", "Eq", None] if is_patch else None) == 1
+
+
+def write_many_rows_concurrently(cluster: Cluster, is_control: bool) -> None:
+    node, row_count = start_node(cluster), 1000 if is_control else 50_000
+    columns = {"id": list(range(row_count))} | {name: [1] * row_count for name in "abcdefghijklmnop"}
+    body = json.dumps({"upsert_columns": columns}, separators=(",", ":")).encode()
+    with ThreadPoolExecutor(20) as pool:
+        statuses = list(pool.map(lambda index: node.send_write(f"a{index}", body, timeout=120)[0], range(20)))
+    assert 200 in statuses and set(statuses) <= {200, 429}, statuses
+
+
+def write_without_scratch_disk(cluster: Cluster, is_control: bool) -> None:
+    disk, write = DiskFaults(cluster.directory), build_upsert(0, 12_500, payload_length=20_000)
+    write["schema"]["payload"]["filterable"] = True
+    node = start_node(cluster, disk.environment)
+    if not is_control:
+        disk.set_fault(disk.FULL, "coldtier-scratch")
+    assert node.send_write("a", write, timeout=120)[0] == 200
+    assert count_rows(node) == 12_500
+    # The merges of its segments follow.
+    time.sleep(12)
 
 
 def patch_long_arrays(cluster: Cluster, is_control: bool) -> None:
@@ -138,6 +184,11 @@ TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
     "--short-elements": write_short_elements,
     "--schema-change": write_during_schema_change,
     "--many-rows": write_many_rows,
+    "--long-ids": write_long_ids,
+    "--many-deletes": partial(change_many_rows, is_patch=False),
+    "--many-patches": partial(change_many_rows, is_patch=True),
+    "--concurrent-rows": write_many_rows_concurrently,
+    "--body-without-scratch-disk": write_without_scratch_disk,
     "--long-arrays": patch_long_arrays,
     "--distinct-tokens": write_distinct_tokens,
     "--short-uploads": partial(open_connections, chunk_bytes_max=16_000),

@@ -6,6 +6,7 @@
 
 pub mod api;
 mod builders;
+mod connection_memory;
 mod handover;
 mod health_checks;
 mod key_service;

@@ -15,6 +15,8 @@ use coldtier_engine::Engine;
 use coldtier_runtime::{MemoryBudgets, MemoryLimits};
 use parking_lot::Mutex;
 
+use crate::connection_memory::estimate_connection_bytes;
+
 /// Memory is reclaimed this far above the configured cache size. The rest absorbs the allocations between two polls.
 const HIGH_WATERMARK_BYTES: u64 = 320 << 20;
 /// Reclaiming stops, and the caches grow, at this overhead.
@@ -45,9 +47,11 @@ pub(crate) fn start_governor(
     let governor = Arc::new(Governor { engine, limit, purge_freed_memory });
     let request_governor = governor.clone();
     budgets.set_reclaimer(move |byte_count| _ = request_governor.prepare_allocation(byte_count));
+    let budgets = budgets.clone();
     let run_governor = move || {
         let mut was_constrained = false;
         loop {
+            budgets.set_connection_bytes(estimate_connection_bytes());
             let (limit, resident_bytes) = governor.poll_memory()?;
             if limit.is_constrained() != was_constrained {
                 was_constrained = limit.is_constrained();

@@ -73,13 +73,12 @@ impl SegmentWriter {
             if live_bytes == 0 {
                 return Err(error);
             }
-            let mut outputs = scopeguard::guard(Vec::<NewSegment>::new(), |outputs| {
-                let segments = Vec::from_iter(outputs.into_iter().map(|output| output.segment));
-                self.discard_segments(&namespace.name, &segments);
+            let mut outputs = scopeguard::guard(Vec::new(), |outputs| {
+                self.discard_new_segments(&namespace.name, outputs);
             });
             let build_parts = async {
                 for part in partition_rows(&inputs, live_bytes.div_ceil(bytes_max)) {
-                    let _guard = self.memory_merge_lock.lock().await;
+                    let _guard = self.memory_build_lock.lock().await;
                     outputs.push(run_merge(&part, false).await?);
                 }
                 Ok(())

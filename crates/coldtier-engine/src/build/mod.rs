@@ -36,8 +36,8 @@ pub(crate) struct SegmentWriter {
     pub(crate) cleaner: Arc<ObjectCleaner>,
     /// The writes that build patched rows outside their commit.
     pub(crate) prebuilds: Cleanups,
-    /// Held by a merge whose scratch files have failed, since its permit does not cover its rows.
-    memory_merge_lock: tokio::sync::Mutex<()>,
+    /// Held by a build whose scratch files have failed, since its reservation does not cover its rows.
+    pub(crate) memory_build_lock: tokio::sync::Mutex<()>,
 }
 
 impl SegmentWriter {
@@ -60,7 +60,7 @@ impl SegmentWriter {
             local_runner,
             cleaner,
             prebuilds: Cleanups::default(),
-            memory_merge_lock: tokio::sync::Mutex::default(),
+            memory_build_lock: tokio::sync::Mutex::default(),
         })
     }
 }

@@ -15,7 +15,7 @@ use super::local::documents::StagedDocuments;
 use crate::head::HeadSegment;
 use crate::namespace::Namespace;
 use crate::unit::UnitRule;
-use crate::{Result, SegmentObject};
+use crate::{NamespaceName, Result, SegmentObject};
 
 const UNCOMPRESSED_SHARE_DIVISOR: u64 = 32;
 
@@ -50,7 +50,7 @@ impl SegmentWriter {
         NewSegment::open(namespace, self.runner.run_job(job, pool, context).await?)
     }
 
-    /// Stores the documents that `LocalBuildRunner::stage_documents` has staged.
+    /// Stores the `staged` documents.
     pub(crate) async fn store_documents(
         &self,
         namespace: &Namespace,
@@ -73,6 +73,11 @@ impl SegmentWriter {
             namespace,
             self.local_runner.finish_write_segment(name, builder, context).await?,
         )
+    }
+
+    /// Deletes the objects of `segments`, which no commit has seen.
+    pub(crate) fn discard_new_segments(&self, name: &NamespaceName, segments: Vec<NewSegment>) {
+        self.discard_segments(name, &Vec::from_iter(segments.into_iter().map(|new| new.segment)));
     }
 
     pub(crate) fn create_build_options(

@@ -1,14 +1,16 @@
 //! Computes the write set of a write that is queued behind builds, so that disjoint writes need not
 //! wait for its preparation.
 
-use coldtier_index::model::bind::bind_write;
+use std::sync::Arc;
+
+use coldtier_index::model::bind::evolve_schema;
 use coldtier_index::model::{PatternPermit, WriteRequest};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestClass;
 
 use super::Committer;
 use crate::context::create_context;
-use crate::ordering::WriteSet;
+use crate::ordering::bind_rows;
 use crate::{NamespaceName, Result, WriteOptions};
 
 impl Committer {
@@ -37,15 +39,12 @@ impl Committer {
         let compute = move || {
             let (_parse_guard, base_schema) = (parse_guard, base_schema.as_deref());
             let permit = &PatternPermit::assume_pool_thread();
-            if let Some(request) = parse()
-                && let Ok((schema, bound)) = bind_write(base_schema, &request, version, permit)
+            if let Some(mut request) = parse().map(Arc::new)
+                && let Ok(schema) = evolve_schema(base_schema, &request, version)
+                && let Ok((_, write_set)) =
+                    bind_rows(&mut request, base_schema, &schema, permit, |_, _| Ok(()))
             {
-                position.initialize_write_set(WriteSet::new(
-                    &request,
-                    &bound,
-                    base_schema,
-                    &schema,
-                ));
+                position.initialize_write_set(write_set);
             }
         };
         self.runtime.run_blocking(BlockingClass::BulkDisk, compute).await;

@@ -22,8 +22,8 @@ impl Engine {
 
     /// Like [`Self::write_rows`], but frees `request` and drops `reservation` as soon as possible.
     /// Returns `None` if the write was not applied and must be attempted with
-    /// [`Preparation::Serial`]: after a concurrent schema change, deletion or sweep, after a failure
-    /// of the scratch disk, or to confirm that it is invalid.
+    /// [`Preparation::Serial`]: after a concurrent schema change, deletion or sweep, or to confirm
+    /// that it is invalid.
     pub async fn attempt_write(
         &self,
         name: &NamespaceName,

@@ -2,6 +2,7 @@
 //! their proof, and this module supplies their times, waits and messages. See
 //! `journal/write-ordering.md`.
 
+mod binding;
 mod options;
 mod position;
 mod retained;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
+pub(crate) use self::binding::bind_rows;
 pub use self::options::WriteOptions;
 use self::position::{NamespaceOrder, OrderTable, WriteContext};
 pub use self::position::{OrderRegistration, WriteOrigin, WritePosition};

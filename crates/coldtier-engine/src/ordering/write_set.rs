@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coldtier_index::model::{
-    AttributeChange, BoundWrite, Comparison, Filter, ID_ATTRIBUTE, Id, Predicate, Schema, Value,
-    WriteConditions, WriteRequest,
+    AttributeChange, AttributeId, BoundWrite, Comparison, Document, Filter, ID_ATTRIBUTE, Id,
+    Predicate, RowKind, Schema, UntypedRow, Value, WriteConditions, WriteRequest,
 };
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
@@ -54,6 +54,47 @@ enum FilterMatches {
     Keys(Vec<u64>),
 }
 
+/// The part of a [`WriteSet`] that describes the operations by id.
+#[derive(Default)]
+pub(super) struct RowHashes {
+    seeds: BTreeMap<AttributeId, u64>,
+    keys: Vec<u64>,
+    values: Vec<u64>,
+    patched_names: BTreeSet<u64>,
+    has_patches: bool,
+}
+
+impl RowHashes {
+    pub(super) fn new(schema: &Schema) -> Self {
+        let seeds =
+            schema.attributes.iter().map(|(name, attribute)| (attribute.id, hash_name(name)));
+        Self { seeds: seeds.collect(), ..Self::default() }
+    }
+
+    /// Unlike its bound form, `patch` also names the attributes that have no type.
+    pub(super) fn add_patched_names(&mut self, patch: &UntypedRow) {
+        self.patched_names.extend(patch.attributes.iter().map(|(name, _)| hash_name(name)));
+    }
+
+    pub(super) fn add_operation(&mut self, kind: RowKind, document: &Document) {
+        let key = hash_id(&document.id);
+        self.keys.push(key);
+        self.has_patches |= kind == RowKind::Patch;
+        if kind != RowKind::Upsert {
+            return;
+        }
+        self.values.push(key);
+        for (id, value) in &document.attributes {
+            let elements = match value {
+                Value::Array(elements) => elements,
+                _ => std::slice::from_ref(value),
+            };
+            let seed = self.seeds[id];
+            self.values.extend(elements.iter().filter_map(|element| hash_value(seed, element)));
+        }
+    }
+}
+
 impl WriteSet {
     pub(crate) fn create_global() -> Self {
         Self { is_global: true, ..Self::default() }
@@ -71,27 +112,15 @@ impl WriteSet {
         Self { keys: vec![key], ..Self::default() }
     }
 
-    /// Describes `request`, which is bound as `write` and turns `base_schema` into `schema`.
-    pub(crate) fn new(
+    /// Describes `request`, which is bound as `rows` and `write`, and turns `base_schema` into `schema`.
+    pub(super) fn new(
         request: &WriteRequest,
+        rows: RowHashes,
         write: &BoundWrite,
         base_schema: Option<&Schema>,
         schema: &Schema,
     ) -> Self {
-        let seeds =
-            schema.attributes.iter().map(|(name, attribute)| (attribute.id, hash_name(name)));
-        let seeds = BTreeMap::from_iter(seeds);
-        let mut keys = Vec::from_iter(write.upserts.iter().map(|document| hash_id(&document.id)));
-        let mut values = keys.clone();
-        for (id, value) in write.upserts.iter().flat_map(|document| &document.attributes) {
-            let elements = match value {
-                Value::Array(elements) => elements,
-                _ => std::slice::from_ref(value),
-            };
-            values.extend(elements.iter().filter_map(|element| hash_value(seeds[id], element)));
-        }
-        keys.extend(write.patches.iter().map(|(id, _)| id).chain(&write.deletes).map(hash_id));
-
+        let RowHashes { mut keys, values, mut patched_names, has_patches, .. } = rows;
         let mut is_global = request
             .schema
             .keys()
@@ -112,10 +141,8 @@ impl WriteSet {
         {
             collect_name_hashes(filter, &mut filter_names);
         }
-        let row_names = request.patches.iter().flat_map(|row| &row.attributes);
-        let patched_names = (row_names.map(|(name, _)| hash_name(name))).chain(
-            filter_patch.iter().flat_map(|(_, patch)| patch).map(|(name, _)| hash_name(name)),
-        );
+        let patch = filter_patch.iter().flat_map(|(_, patch)| patch);
+        patched_names.extend(patch.map(|(name, _)| hash_name(name)));
         Self {
             is_global,
             changes_schema: base_schema != Some(schema),
@@ -124,8 +151,8 @@ impl WriteSet {
                 .map(|(name, change)| (hash_name(name), change.clone()))
                 .collect(),
             values: sort_hashes(values),
-            reads_rows: !write.patches.is_empty() || write.conditions != WriteConditions::default(),
-            patched_names: Vec::from_iter(BTreeSet::from_iter(patched_names)),
+            reads_rows: has_patches || write.conditions != WriteConditions::default(),
+            patched_names: Vec::from_iter(patched_names),
             filter_names: sort_hashes(filter_names),
             has_filter_patch: patch_filter.is_some(),
             matches: Mutex::default(),

@@ -140,6 +140,7 @@ async fn sample_queries(
         let mut vectors = BTreeMap::new();
         for batch in split_rows(snapshot, reader, &sampled_rows).await? {
             visit_documents(snapshot, reader, &batch, |address, document| {
+                let document = document.decode_arrays(|_| false);
                 if let Some(Value::Vector(vector)) = document.get_value(attribute_id) {
                     vectors.insert(address, vector.to_f32().into_owned());
                 }

@@ -1,6 +1,9 @@
 //! Finds and reads rows across all segments of a snapshot.
 
-use coldtier_index::model::{Document, Filter, Id, IndexError, Result};
+use std::collections::BTreeSet;
+
+use coldtier_index::build::CompactDocument;
+use coldtier_index::model::{Filter, Id, IndexError, Result};
 use coldtier_index::plan::{Reader, try_join_all};
 use coldtier_index::query::find_matches;
 use coldtier_index::segment::{Segment, Snapshot};
@@ -10,6 +13,9 @@ use roaring::RoaringBitmap;
 /// from a slow store.
 const FIRST_BATCH_BYTES: u64 = 8 << 20;
 const BATCH_BYTES: u64 = 32 << 20;
+
+/// A row counts as at least this many bytes of its batch, for the memory of its handle.
+pub(crate) const ROW_BYTES_MIN: u64 = 64;
 
 /// A set of stored rows: the ordinals of each segment.
 pub(crate) type RowSet = Vec<RoaringBitmap>;
@@ -95,6 +101,7 @@ pub(crate) async fn split_rows(
     let (mut batches, mut free_bytes) = (Vec::<RowSet>::new(), 0);
     for ((index, _), blocks) in ordinals.iter().zip(try_join_all(Vec::from_iter(reads)).await?) {
         for (ordinals, block_bytes) in blocks {
+            let block_bytes = block_bytes.max(ordinals.len() as u64 * ROW_BYTES_MIN);
             if block_bytes > free_bytes {
                 free_bytes = if batches.is_empty() { FIRST_BATCH_BYTES } else { BATCH_BYTES };
                 batches.push(vec![RoaringBitmap::new(); rows.len()]);
@@ -111,15 +118,16 @@ pub(crate) async fn visit_documents(
     snapshot: &Snapshot,
     reader: &Reader,
     batch: &[RoaringBitmap],
-    mut visit: impl FnMut(RowAddress, Document) -> Result<()>,
+    mut visit: impl FnMut(RowAddress, CompactDocument) -> Result<()>,
 ) -> Result<()> {
-    let reads = list_ordinals(snapshot, batch).map(|(segment, ordinals)| async move {
-        segment.iter_documents(reader, &snapshot.schema, &ordinals).await
-    });
-    let documents = try_join_all(reads.collect::<Vec<_>>()).await?;
-    for (address, document) in list_addresses(batch).zip(documents.into_iter().flatten()) {
+    let reads = list_ordinals(snapshot, batch)
+        .map(|(segment, ordinals)| async move { segment.read_rows(reader, &ordinals).await });
+    let rows = try_join_all(reads.collect::<Vec<_>>()).await?;
+    let schema = &snapshot.schema;
+    let attribute_ids = BTreeSet::from_iter(schema.attributes.values().map(|a| a.id));
+    for (address, row) in list_addresses(batch).zip(rows.into_iter().flatten()) {
         reader.check_cancellation()?;
-        visit(address, document?)?;
+        visit(address, CompactDocument::from_row(&row, schema, |id| attribute_ids.contains(&id))?)?;
     }
     Ok(())
 }

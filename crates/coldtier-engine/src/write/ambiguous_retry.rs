@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use coldtier_index::model::{Document, Filter, WriteConditions, WriteRequest};
+use coldtier_index::build::CompactDocument;
+use coldtier_index::model::{Filter, WriteConditions, WriteRequest};
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::BlockingClass;
@@ -17,6 +18,7 @@ use crate::{EngineError, Result};
 
 /// The stored bytes of the upserts that one plan compares.
 const BATCH_BYTES: u64 = 16 << 20;
+const BATCH_ROW_COUNT_MAX: u64 = 1 << 17;
 
 /// Reports whether the response to `request` tells if a condition held. A `patch_by_filter` that
 /// sets an attribute of its own filter is a compare-and-set too.
@@ -47,9 +49,7 @@ impl PreparedWrite {
         resolution: &Resolution,
         patched: &[HeadSegment],
     ) -> Result<()> {
-        let CommitScope { namespace, context, .. } = *scope;
-        let upserts = self.upserts.as_ref().map(|upserts| &upserts.segment);
-        let upsert_count = upserts.map_or(0, |segment| segment.count_rows());
+        let upsert_count: u64 = self.upserts.iter().map(|new| new.segment.count_rows()).sum();
         let added_count =
             upsert_count + patched.iter().map(HeadSegment::count_live_rows).sum::<u64>();
         if self.has_condition
@@ -59,16 +59,30 @@ impl PreparedWrite {
         {
             return Err(EngineError::AmbiguousRetry);
         }
+        for upserts in &self.upserts {
+            self.check_unchanged_upserts(scope, head, &upserts.segment).await?;
+        }
+        Ok(())
+    }
 
-        let Some(upserts) = upserts else { return Ok(()) };
+    async fn check_unchanged_upserts(
+        &self,
+        scope: &CommitScope<'_>,
+        head: &Head,
+        upserts: &HeadSegment,
+    ) -> Result<()> {
+        let CommitScope { namespace, context, .. } = *scope;
+        let upsert_count = upserts.count_rows();
         let segments = Vec::from_iter(head.get_segments().iter().chain([upserts]).cloned());
         let batch_length = upsert_count.div_ceil(upserts.get_stored_bytes().div_ceil(BATCH_BYTES));
+        let batch_length = batch_length.min(BATCH_ROW_COUNT_MAX);
         for ordinals in Vec::from_iter(0..upsert_count as u32).chunks(batch_length as usize) {
             let snapshot = create_snapshot(&self.schema, head.get_segments());
             let (segment, ordinals) = (upserts.live.segment.clone(), ordinals.to_vec());
             let compare = |reader| async move {
-                let documents =
-                    segment.read_documents(&reader, &snapshot.schema, &ordinals).await?;
+                let rows = segment.read_rows(&reader, &ordinals).await?;
+                let decode_row = |row| CompactDocument::from_row(row, &snapshot.schema, |_| true);
+                let documents = rows.iter().map(decode_row).collect::<Result<Vec<_>, _>>()?;
                 contains_documents(&snapshot, &reader, &documents).await
             };
             let pool = if upserts.is_inline() {
@@ -94,9 +108,9 @@ impl PreparedWrite {
 async fn contains_documents(
     snapshot: &Snapshot,
     reader: &Reader,
-    documents: &[Document],
+    documents: &[CompactDocument],
 ) -> coldtier_index::model::Result<bool> {
-    let ids = Vec::from_iter(documents.iter().map(|document| document.id.clone()));
+    let ids = Vec::from_iter(documents.iter().map(|document| document.get_id().clone()));
     let addresses = locate_ids(snapshot, reader, &ids).await?;
     let mut rows = vec![RoaringBitmap::new(); snapshot.segments.len()];
     for &(index, ordinal) in addresses.iter().flatten() {

@@ -143,15 +143,18 @@ impl PreparedWrite {
             segment.delete_rows(ordinals);
         }
         contents.segments.extend(rewritten);
-        if let Some(NewSegment { mut segment, ordinals }) = self.upserts.clone() {
-            segment.delete_rows(&skipped_upserts.iter().map(|&index| ordinals[index]).collect());
+        let mut start = 0;
+        for NewSegment { mut segment, ordinals } in self.upserts.iter().cloned() {
+            let indexes = skipped_upserts.range(start..start + ordinals.len() as u32);
+            segment.delete_rows(&indexes.map(|index| ordinals[(index - start) as usize]).collect());
+            start += ordinals.len() as u32;
             contents.segments.push(segment);
         }
         Ok(outcome)
     }
 
     pub(super) fn get_kind(&self) -> WriteKind {
-        match &self.upserts {
+        match self.upserts.first() {
             _ if self.operations.disable_backpressure => WriteKind::Unthrottled,
             Some(upserts) if !upserts.segment.is_inline() => WriteKind::Bulk,
             _ => WriteKind::Edit,

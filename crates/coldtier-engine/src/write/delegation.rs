@@ -7,21 +7,20 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use coldtier_index::model::bind::bind_write_and_free_upserts;
-use coldtier_index::model::{BoundWrite, Document, PatternPermit, Schema, WriteRequest};
+use coldtier_index::model::{BoundWrite, Document, PatternPermit, RowKind, Schema, WriteRequest};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::{RequestClass, RequestContext};
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 
-use super::resolve::operations::RowOperations;
+use super::binding::{BoundRequest, bind_request};
+use super::resolve::operations::OperationPacker;
 use super::{PreparedWrite, Writer};
 use crate::build::delegation::Delegation;
 use crate::build::job::{BuildInputs, BuildJob, MemoryReservation};
 use crate::context::create_context;
 use crate::namespace::Namespace;
 use crate::namespace::activity::ActiveWrite;
-use crate::ordering::WriteSet;
 use crate::{
     JobTarget, NamespaceName, Preparation, Result, UpsertOutput, WriteOptions, WriteOutcome,
 };
@@ -148,21 +147,19 @@ impl Writer {
             position.set_write_set(hashes.into());
         }
         let upserts = self.segment_writer.open_job_output(namespace, segment, deadline).await?;
-        let documents =
-            Vec::from_iter(ids.into_iter().map(|id| Document { id, attributes: Vec::new() }));
         let request =
             WriteRequest { return_affected_ids, disable_backpressure, ..WriteRequest::default() };
+        let mut packer = OperationPacker::new(&request, &schema);
+        let operations = (ids.into_iter().map(|id| Document { id, attributes: Vec::new() }))
+            .try_for_each(|document| packer.add_operation(RowKind::Upsert, &document))
+            .and_then(|()| packer.finish_operations(BoundWrite::default(), &request))
+            .map_err(|error| error.to_string())?;
         let write = PreparedWrite {
             writer: self.clone(),
-            operations: Arc::new(RowOperations::new(
-                BoundWrite::default(),
-                &documents,
-                &request,
-                &schema,
-            )),
+            operations: Arc::new(operations),
             base_schema: Some(schema.clone()),
             schema,
-            upserts: Some(upserts),
+            upserts: vec![upserts],
             // Without the namespace, the write is stale.
             may_create: true,
             new_key: None,
@@ -179,21 +176,20 @@ impl Writer {
     pub(crate) async fn build_foreign_upserts(
         &self,
         target: JobTarget,
-        mut request: WriteRequest,
+        request: WriteRequest,
         reservation: MemoryReservation,
     ) -> Result<UpsertOutput, String> {
         let WriteRequest { return_affected_ids, disable_backpressure, .. } = request;
         let (base_schema, version) = (target.create_schema(), target.get_format_version()?);
         let bind = move || {
             let permit = &PatternPermit::assume_pool_thread();
-            let (schema, mut bound) =
-                bind_write_and_free_upserts(Some(&base_schema), &mut request, version, permit)
-                    .ok()?;
-            let hashes = WriteSet::new(&request, &bound, Some(&base_schema), &schema)
-                .into_upsert_hashes()?;
-            let documents = std::mem::take(&mut bound.upserts);
+            let (request, mut documents) = (Arc::new(request), Vec::new());
+            let add_upsert = |_: &_, document| documents.push(document);
+            let BoundRequest { operations, write_set, .. } =
+                bind_request(request, Some(&base_schema), version, permit, add_upsert).ok()?;
+            let hashes = write_set.into_upsert_hashes()?;
             let ids = Vec::from_iter(documents.iter().map(|document| document.id.clone()));
-            (bound == BoundWrite::default() && !ids.is_empty()).then_some((
+            (operations.count_ids() == ids.len() && !ids.is_empty()).then_some((
                 BuildInputs::Documents(documents, reservation),
                 ids,
                 hashes,

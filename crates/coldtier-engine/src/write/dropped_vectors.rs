@@ -39,8 +39,8 @@ impl VectorDrop {
         operations: &RowOperations,
     ) -> Result<()> {
         let replaced_ids =
-            self.remaining.iter().flat_map(|(_, id)| operations.collect_replaced_ids(*id));
-        let replaced_ids = Vec::from_iter(replaced_ids.cloned());
+            self.remaining.iter().flat_map(|(_, id)| operations.list_replaced_ids(*id));
+        let replaced_ids = Vec::from_iter(replaced_ids);
         let (mut rows, remaining_rows, replaced_addresses) = futures::try_join!(
             find_rows_with_any_vector(snapshot, reader, &self.dropped),
             find_rows_with_any_vector(snapshot, reader, &self.remaining),

@@ -3,6 +3,8 @@
 
 mod ambiguous_retry;
 mod apply;
+mod binding;
+mod deferred_upserts;
 pub(crate) mod delegation;
 mod dropped_vectors;
 mod early_lookup;
@@ -16,7 +18,7 @@ mod widen;
 
 use std::sync::{Arc, OnceLock};
 
-use coldtier_index::model::{IndexError, Schema, WriteRequest};
+use coldtier_index::model::{Schema, WriteRequest};
 use coldtier_index::segment::{SegmentId, Snapshot};
 use coldtier_runtime::Runtime;
 use coldtier_storage::RequestClass;
@@ -54,8 +56,8 @@ struct PreparedWrite {
     base_schema: Option<Arc<Schema>>,
     schema: Arc<Schema>,
     operations: Arc<RowOperations>,
-    /// Holds every upsert. Those that fail their condition are committed as deleted rows.
-    upserts: Option<NewSegment>,
+    /// Each holds the next upserts. Those that fail their condition are committed as deleted rows.
+    upserts: Vec<NewSegment>,
     may_create: bool,
     /// The key of the encrypted namespace that the write creates.
     new_key: Option<NamespaceKey>,
@@ -175,9 +177,6 @@ impl Writer {
                 |_| ready(Ok(SerialWrite::new(self.clone(), input, Box::new(reservation))));
             return self.committer.attempt_mutation(namespace, options, context, prepare).await;
         }
-        let input = WriteInput { may_spill: true, ..input };
-        let mut has_scratch_failed = false;
-        let scratch_failure = &mut has_scratch_failed;
         let prepare = |stored: Arc<StoredHead>| async move {
             // The preparation would store a listing marker for a namespace that stays absent.
             if stored.head.contents.is_none()
@@ -186,20 +185,11 @@ impl Writer {
                 return Err(EngineError::AmbiguousRetry);
             }
             let prepare = self.prepare_write(namespace, &stored.head, input, reservation, context);
-            let result = self.committer.run_until_moved(name, options, prepare).await?;
-            *scratch_failure = matches!(
-                result,
-                Err(EngineError::Index(IndexError::Io(_) | IndexError::Corrupt(_)))
-            );
-            result
+            self.committer.run_until_moved(name, options, prepare).await?
         };
         match self.committer.attempt_mutation(namespace, options, context, prepare).await {
             // Only a commit verifies the head that a refusal depends on.
             Err(error) if error.is_refusal() => Ok(None),
-            Err(error) if has_scratch_failed => {
-                tracing::warn!(namespace = %name, %error, "build of upserts failed, repeating it in memory");
-                Ok(None)
-            }
             result => result,
         }
     }

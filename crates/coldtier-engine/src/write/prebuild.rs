@@ -13,6 +13,7 @@ use coldtier_storage::{RequestClass, StorageError};
 use roaring::RoaringBitmap;
 
 use super::PreparedWrite;
+use super::resolve::lookups::PackedAddress;
 use super::resolve::operations::RowOperations;
 use super::resolve::targets::Targets;
 use super::resolve::{RowEffect, stage_batches};
@@ -61,8 +62,16 @@ struct Backlog {
 #[derive(Clone, Default)]
 pub(super) struct PrebuiltRows {
     pub(super) segments: Vec<HeadSegment>,
-    /// By the segment id and the ordinal of the stored row. The address is that of its new version.
-    effects: BTreeMap<(u128, u32), (RowEffect, Option<RowAddress>)>,
+    /// By the id of their stored segment, in ascending order of ordinal.
+    effects: BTreeMap<u128, Vec<PrebuiltRow>>,
+}
+
+#[derive(Clone)]
+struct PrebuiltRow {
+    ordinal: u32,
+    effect: RowEffect,
+    /// The address of its new version.
+    new_address: Option<PackedAddress>,
 }
 
 /// Finds prebuilt rows by their addresses in one snapshot.
@@ -72,20 +81,23 @@ pub(super) struct PrebuiltView {
 }
 
 impl PrebuiltView {
-    fn get_row(&self, (index, ordinal): RowAddress) -> Option<&(RowEffect, Option<RowAddress>)> {
-        self.rows.effects.get(&(self.segment_ids[index], ordinal))
+    fn get_row(&self, (index, ordinal): RowAddress) -> Option<&PrebuiltRow> {
+        let rows = self.rows.effects.get(&self.segment_ids[index])?;
+        rows.get(rows.binary_search_by_key(&ordinal, |row| row.ordinal).ok()?)
     }
 
     pub(super) fn get_effect(&self, address: RowAddress) -> Option<&RowEffect> {
-        self.get_row(address).map(|(effect, _)| effect)
+        self.get_row(address).map(|row| &row.effect)
     }
 
     /// Returns the prebuilt segments, in which only the new versions of `reused_rows` are live.
     pub(super) fn select_segments(&self, reused_rows: &[RoaringBitmap]) -> Vec<HeadSegment> {
         let mut segments = self.rows.segments.clone();
         let mut unused_rows = Vec::from_iter(segments.iter().map(HeadSegment::list_live_ordinals));
-        for (index, ordinal) in list_addresses(reused_rows).filter_map(|row| self.get_row(row)?.1) {
-            unused_rows[index].remove(ordinal);
+        for (index, ordinal) in
+            list_addresses(reused_rows).filter_map(|row| self.get_row(row)?.new_address)
+        {
+            unused_rows[index as usize].remove(ordinal);
         }
         segments.iter_mut().zip(&unused_rows).for_each(|(segment, rows)| segment.delete_rows(rows));
         segments
@@ -261,9 +273,11 @@ impl PreparedWrite {
             let mut ordinals = built.iter().flat_map(|built| built.ordinals.iter());
             for ((index, ordinal), effect) in effects {
                 let new_ordinal = effect.is_rewritten.then(|| ordinals.next()).flatten();
-                let address = new_ordinal.map(|&ordinal| (rows.segments.len(), ordinal));
-                rows.effects.insert((segments[index].id, ordinal), (effect, address));
+                let new_address = new_ordinal.map(|&ordinal| (rows.segments.len() as u32, ordinal));
+                let row = PrebuiltRow { ordinal, effect, new_address };
+                rows.effects.entry(segments[index].id).or_default().push(row);
             }
+            rows.effects.values_mut().for_each(|rows| rows.sort_by_key(|row| row.ordinal));
             rows.segments.extend(new_segments.clone());
         }
         self.writer.segment_writer.stage_segments(namespace, &new_segments).await;

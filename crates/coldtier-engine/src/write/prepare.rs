@@ -2,23 +2,21 @@
 
 use std::sync::{Arc, OnceLock};
 
-use coldtier_index::format::FormatVersion;
-use coldtier_index::model::bind::{bind_write, bind_write_and_free_upserts};
-use coldtier_index::model::{Document, IndexError, PatternPermit, Schema, WriteRequest};
+use coldtier_index::model::{PatternPermit, RowKind, WriteRequest};
 use coldtier_runtime::BlockingClass;
 use coldtier_storage::RequestContext;
 use futures::future::try_join;
 use parking_lot::Mutex;
 
-use super::resolve::operations::RowOperations;
+use super::binding::{BoundRequest, bind_request};
+use super::deferred_upserts::{DeferredUpserts, UpsertSpill};
 use super::{PreparedWrite, Writer, ambiguous_retry, check_target};
-use crate::build::job::BuildInputs;
+use crate::build::job::{BuildInputs, MemoryReservation};
 use crate::build::local::cancellation::run_cancellable;
 use crate::build::local::documents::StagedDocuments;
 use crate::config::SMALL_BODY_BYTES;
 use crate::head::Head;
 use crate::namespace::Namespace;
-use crate::ordering::WriteSet;
 use crate::{Result, WriteOptions, WritePosition};
 
 /// The most upserts of a small write whose body size is unknown.
@@ -31,43 +29,16 @@ pub(super) struct WriteInput {
     pub(super) position: Option<WritePosition>,
     /// The pool that binds the request and builds its upserts.
     pub(super) pool: BlockingClass,
-    pub(super) may_spill: bool,
 }
 
 impl WriteInput {
     pub(super) fn new(request: WriteRequest, options: &WriteOptions) -> Self {
         let is_small = match &options.attempt {
             Some(attempt) => attempt.body_size <= SMALL_BODY_BYTES,
-            None => request.upserts.len() <= FOREGROUND_ROW_COUNT_MAX,
+            None => request.count_rows(RowKind::Upsert) <= FOREGROUND_ROW_COUNT_MAX,
         };
         let pool = if is_small { BlockingClass::Foreground } else { BlockingClass::Bulk };
-        Self {
-            request: Arc::new(request),
-            position: options.position.clone(),
-            pool,
-            may_spill: false,
-        }
-    }
-
-    /// Returns the schema after the write, its operations and its upserts.
-    fn bind_request(
-        self,
-        base_schema: Option<&Schema>,
-        version: FormatVersion,
-        permit: &PatternPermit,
-    ) -> Result<(Arc<Schema>, RowOperations, Vec<Document>), IndexError> {
-        let Self { mut request, position, .. } = self;
-        let (schema, mut bound) = match Arc::get_mut(&mut request) {
-            Some(request) => bind_write_and_free_upserts(base_schema, request, version, permit)?,
-            // A serial write may be bound again.
-            None => bind_write(base_schema, &request, version, permit)?,
-        };
-        if let Some(position) = position {
-            position.set_write_set(WriteSet::new(&request, &bound, base_schema, &schema));
-        }
-        let (schema, documents) = (Arc::new(schema), std::mem::take(&mut bound.upserts));
-        let operations = RowOperations::new(bound, &documents, &request, &schema);
-        Ok((schema, operations, documents))
+        Self { request: Arc::new(request), position: options.position.clone(), pool }
     }
 }
 
@@ -77,6 +48,7 @@ enum Upserts {
     /// A small write stages them while it binds, so that it waits for a thread only once.
     Staged(StagedDocuments),
     Bulk(BuildInputs),
+    Deferred(DeferredUpserts, Box<UpsertSpill>, MemoryReservation),
 }
 
 impl Writer {
@@ -88,30 +60,44 @@ impl Writer {
         reservation: impl Send + 'static,
         context: &RequestContext,
     ) -> Result<PreparedWrite> {
-        let WriteInput { request, pool, .. } = &input;
-        let may_create = request.create_namespace.unwrap_or(!request.upserts.is_empty());
+        let WriteInput { request, position, pool } = input;
+        let has_upserts = request.count_rows(RowKind::Upsert) > 0;
+        let may_create = request.create_namespace.unwrap_or(has_upserts);
         check_target(&namespace.name, head, may_create)?;
-        let has_condition = ambiguous_retry::has_condition(request);
+        let has_condition = ambiguous_retry::has_condition(&request);
         let new_key = match request.encryption.as_ref().filter(|_| head.contents.is_none()) {
             Some(tenant_key) => Some(Box::pin(self.key_ring.create_key(tenant_key)).await?),
             None => None,
         };
 
         let base_schema = head.contents.as_ref().map(|contents| contents.schema.clone());
-        let (pool, options) =
-            (*pool, self.segment_writer.create_build_options(namespace, input.may_spill));
+        let options = self.segment_writer.create_build_options(namespace, false);
         let bind = {
-            let (base_schema, runner) =
-                (base_schema.clone(), self.segment_writer.local_runner.clone());
+            let base_schema = base_schema.clone();
+            let mut spill = (request.deferred_rows.is_some())
+                .then(|| Box::new(self.start_spill(options.format_version, context)));
             move |caller| {
                 let permit = &PatternPermit::assume_pool_thread();
-                let (schema, operations, documents) =
-                    input.bind_request(base_schema.as_deref(), options.format_version, permit)?;
+                let deferred_rows = request.deferred_rows.clone();
+                let mut documents = Vec::with_capacity(request.upserts.len());
+                let add_upsert = |schema: &_, document| match &mut spill {
+                    Some(spill) => spill.add_document(schema, &document),
+                    None => documents.push(document),
+                };
+                let (base_schema, version) = (base_schema.as_deref(), options.format_version);
+                let BoundRequest { schema, operations, write_set } =
+                    bind_request(request, base_schema, version, permit, add_upsert)?;
+                if let Some(position) = position {
+                    position.set_write_set(write_set);
+                }
                 let reservation = Box::new(reservation);
-                let upserts = if documents.is_empty() {
+                let upserts = if !has_upserts {
                     Upserts::Empty
+                } else if let Some((rows, spill)) = deferred_rows.zip(spill) {
+                    let upserts = DeferredUpserts { rows, schema: schema.clone(), options };
+                    Upserts::Deferred(upserts, spill, reservation)
                 } else if pool == BlockingClass::Foreground {
-                    Upserts::Staged(runner.stage_documents(
+                    Upserts::Staged(StagedDocuments::from_documents(
                         &schema,
                         documents,
                         reservation,
@@ -129,8 +115,12 @@ impl Writer {
             self.runtime.run_until(context.deadline, bind).await??;
         let store_upserts = async {
             let writer = &self.segment_writer;
-            Ok(Some(match upserts {
-                Upserts::Empty => return Ok(None),
+            Ok(vec![match upserts {
+                Upserts::Empty => return Ok(Vec::new()),
+                Upserts::Deferred(upserts, spill, _reservation) => {
+                    let store = self.store_deferred_upserts(namespace, &upserts, *spill, context);
+                    return Box::pin(store).await;
+                }
                 Upserts::Staged(staged) => {
                     writer.store_documents(namespace, staged, context).await?
                 }
@@ -139,7 +129,7 @@ impl Writer {
                         .build_segment(namespace, inputs, schema.clone(), options, pool, context)
                         .await?
                 }
-            }))
+            }])
         };
         let (upserts, ()) =
             try_join(store_upserts, self.catalog.store_marker(&namespace.name, head, context))

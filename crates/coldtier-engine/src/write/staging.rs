@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_index::build::SegmentBuilder;
+use coldtier_index::build::{CompactDocument, SegmentBuilder};
 use coldtier_index::format::FormatVersion;
-use coldtier_index::model::bind::check_patched_document;
-use coldtier_index::model::{Attribute, AttributeId, Document, Result, Schema, Value};
+use coldtier_index::model::bind::check_patched_size;
+use coldtier_index::model::{Attribute, AttributeId, Result, Schema};
 
 use crate::build::local::memory::check_build_size;
 
@@ -57,15 +57,15 @@ impl PatchStaging {
         }
     }
 
-    pub(super) fn add_document(&mut self, document: &Document) -> Result<()> {
-        check_patched_document(document)?;
+    pub(super) fn add_document(&mut self, document: &CompactDocument) -> Result<()> {
+        check_patched_size(document.get_id(), document.iter_sizes().map(|(.., size)| size).sum())?;
         let builder = self.builder.get_or_insert_with(|| {
             let directory = self.scratch_directory.clone();
             let mut builder = SegmentBuilder::new(self.schema.clone(), self.version, directory);
             builder.limit_scratch_wait(self.remaining_time.mul_f64(SCRATCH_TIME_SHARE));
             builder
         });
-        builder.add_document(document)?;
+        builder.add_compact_document(document)?;
         if self.scratch_directory.is_some() {
             return Ok(());
         }
@@ -78,7 +78,7 @@ impl PatchStaging {
     }
 
     /// Adds `document` and returns true, unless the optional rows have reached their limit.
-    pub(super) fn add_optional_document(&mut self, document: &Document) -> Result<bool> {
+    pub(super) fn add_optional_document(&mut self, document: &CompactDocument) -> Result<bool> {
         if self.optional_cost >= self.optional_cost_max {
             return Ok(false);
         }
@@ -86,10 +86,9 @@ impl PatchStaging {
             let attributes = self.schema.attributes.values();
             self.byte_costs = attributes.map(|a| (a.id, compute_byte_cost(a))).collect();
         }
-        for (id, value) in &document.attributes {
-            let element_count = if let Value::Array(elements) = value { elements.len() } else { 1 };
+        for (id, element_count, logical_size) in document.iter_sizes() {
             self.optional_cost += element_count as u64 * ELEMENT_COST
-                + value.get_logical_size() as u64 * self.byte_costs.get(id).unwrap_or(&0);
+                + logical_size as u64 * self.byte_costs.get(&id).unwrap_or(&0);
         }
         self.optional_row_count += 1;
         self.add_document(document).map(|()| true)

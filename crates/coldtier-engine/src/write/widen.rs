@@ -2,6 +2,9 @@
 //! rewritten: readers and compaction convert them. See `journal/inferred-types.md`.
 
 use coldtier_index::format::FormatVersion;
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
 use coldtier_index::model::bind::WideningCheck;
 use coldtier_index::model::{
     Attribute, Comparison, Filter, IndexError, Predicate, Result, ScalarType, Schema, Value,
@@ -36,7 +39,8 @@ pub(super) async fn check_stored_values(
     let mut check = WideningCheck::new(scalar_type, version);
     let attribute = &snapshot.schema.attributes[name];
     let filter = create_candidate_filter(name, attribute, scalar_type);
-    let replaced_ids = operations.collect_replaced_ids(attribute.id);
+    let replaced_ids =
+        LazyLock::new(|| BTreeSet::from_iter(operations.list_replaced_ids(attribute.id)));
     for (live, rows) in
         snapshot.segments.iter().zip(find_rows(snapshot, reader, Some(&filter)).await?)
     {

@@ -8,6 +8,7 @@ use crate::model::{AttributeId, Document, FullTextOptions, Result, TokenizerKind
 use crate::segment::key::{encode_id_key, encode_key};
 use crate::segment::patterns::for_each_trigram;
 use crate::segment::postings::Posting;
+use crate::segment::row::{Row, iter_slices};
 use crate::segment::token_pairs::{CommonTokens, encode_pair_key};
 use crate::segment::{encode_omitted_word_key, encode_stop_part_key, encode_unstemmed_word_key};
 use crate::text::{Revision, TokenRole, Tokenizer};
@@ -15,6 +16,10 @@ use crate::text::{Revision, TokenRole, Tokenizer};
 /// The table of a text field starts with room for the typical number of distinct terms.
 const TERMS_PER_ROW: usize = 12;
 const RESERVED_TERM_COUNT_MAX: usize = 14_000;
+
+/// The memory of a term besides its key, and of a posting, until their run is encoded.
+const TERM_BYTES: usize = 80;
+const POSTING_BYTES: usize = 20;
 
 /// The origin of a field's terms.
 #[derive(Clone, Copy)]
@@ -81,8 +86,48 @@ impl<'a> Inverter<'a> {
         inverter
     }
 
+    pub(super) fn estimate_memory(&self) -> usize {
+        self.terms.len() * TERM_BYTES
+            + 2 * self.table.count_key_bytes()
+            + self.postings.len() * POSTING_BYTES
+    }
+
+    /// Adds `row`, which is decoded as `document` apart from its `long_arrays`.
+    pub(super) fn add_stored_row(
+        &mut self,
+        ordinal: u32,
+        row: &Row,
+        document: &Document,
+        long_arrays: &[(AttributeId, &[u8])],
+    ) -> Result<()> {
+        let attribute_id = self.source.get_attribute_id();
+        match (long_arrays.iter().find(|(id, _)| Some(*id) == attribute_id), self.source) {
+            (None, _) => self.add_row(ordinal, document),
+            (Some((_, payload)), FieldSource::Array(_)) => {
+                self.row_start = self.postings.len() as u32;
+                for element in iter_slices(payload) {
+                    let key = encode_key(&row.decode_element(element?)?);
+                    key.iter().for_each(|key| self.add_key(ordinal, key, 1));
+                }
+                self.lengths.push(Posting { ordinal, frequency: 0 });
+            }
+            (Some(_), _) => {
+                self.add_row(ordinal, &row.decode_document(|id| Some(id) == attribute_id)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Encodes the added rows, if there are any, and starts a new run.
+    pub(super) fn flush_run(&mut self) -> Result<Option<RunWriter>> {
+        if self.lengths.is_empty() {
+            return Ok(None);
+        }
+        std::mem::replace(self, Self::new(self.source, 0)).encode_run().map(Some)
+    }
+
     /// Adds a row. Ordinals must ascend.
-    pub(super) fn add_row(&mut self, ordinal: u32, document: &Document) {
+    fn add_row(&mut self, ordinal: u32, document: &Document) {
         let mut token_count = 0;
         self.row_start = self.postings.len() as u32;
         match self.source {

@@ -6,12 +6,14 @@
 //! few integers per row.
 
 mod buckets;
+mod compact_document;
 mod dictionary;
 mod fields;
 mod invert;
 mod long_keys;
 mod optional_indexes;
 mod output;
+mod packed_rows;
 mod patterns;
 mod row_encoding;
 mod rows;
@@ -25,6 +27,7 @@ mod term_table;
 mod threads;
 mod vectors;
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
@@ -32,10 +35,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use self::compact_document::CompactDocument;
+use self::compact_document::{EncodedArray, write_compact_row};
 use self::fields::write_field;
 use self::invert::FieldSource;
 use self::optional_indexes::OPTIONAL_FIELD_SIZE_DIVISOR;
 use self::output::DataWriter;
+pub use self::packed_rows::{PackedRows, RowPacker};
 use self::patterns::DistinctValues;
 pub(crate) use self::row_encoding::{write_row, write_value};
 use self::rows::RowWriter;
@@ -46,7 +52,7 @@ use self::threads::run_on_private_pool;
 use self::vectors::{ClusteredColumn, VectorColumn};
 use crate::format::FormatVersion;
 use crate::model::{
-    Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, ValueType,
+    Attribute, AttributeId, Document, Id, IndexError, Result, ScalarType, Schema, Value, ValueType,
 };
 use crate::segment::field::EMPTY_FIELD;
 use crate::segment::postings::END_ORDINAL;
@@ -164,6 +170,19 @@ impl SegmentBuilder {
 
     /// Adds a document, without the attributes that the schema lacks.
     pub fn add_document(&mut self, document: &Document) -> Result<()> {
+        self.add_values(document, &BTreeMap::new())
+    }
+
+    /// Like [`Self::add_document`]. The schema must have the long arrays of `document`.
+    pub fn add_compact_document(&mut self, document: &CompactDocument) -> Result<()> {
+        self.add_values(&document.document, &document.long_arrays)
+    }
+
+    fn add_values(
+        &mut self,
+        document: &Document,
+        long_arrays: &BTreeMap<AttributeId, EncodedArray>,
+    ) -> Result<()> {
         let id_type = match document.id {
             Id::Uint(_) => ScalarType::Uint,
             Id::String(_) => ScalarType::String,
@@ -174,20 +193,32 @@ impl SegmentBuilder {
         let attributes =
             document.attributes.iter().filter(|(id, _)| self.value_totals.contains_key(id));
         let mut row = Vec::with_capacity(self.rows.get_mean_size() * 5 / 4);
-        write_row(&mut row, &document.id, attributes);
+        write_compact_row(&mut row, &document.id, attributes, long_arrays);
         let (row_index, row_offset) = (self.rows.get_row_count(), self.rows.append_row(&row)?);
         let row = Row::from_uncompressed(row.into());
         for column in &mut self.vector_columns {
             column.add_row(&row, row_index, row_offset)?;
         }
         for (id, value) in &document.attributes {
-            if let Some(totals) = self.value_totals.get_mut(id) {
-                totals.row_count += 1;
-                totals.byte_count += value.get_logical_size() as u64;
-            }
-            self.distinct_values.entry(*id).and_modify(|distinct| distinct.add_value(value));
+            self.record_value(*id, value.get_logical_size(), value.get_elements().iter());
+        }
+        for (id, array) in long_arrays {
+            self.record_value(*id, array.logical_size, array.iter_elements());
         }
         Ok(())
+    }
+
+    fn record_value(
+        &mut self,
+        id: AttributeId,
+        logical_size: usize,
+        elements: impl Iterator<Item: Borrow<Value>>,
+    ) {
+        if let Some(totals) = self.value_totals.get_mut(&id) {
+            totals.row_count += 1;
+            totals.byte_count += logical_size as u64;
+        }
+        self.distinct_values.entry(id).and_modify(|distinct| distinct.add_value(elements));
     }
 
     /// Adds the documents of `batch`, a builder with the same schema, without copying them. A large
@@ -210,6 +241,11 @@ impl SegmentBuilder {
             distinct.sampled_hashes.extend(other.sampled_hashes);
         }
         Ok(())
+    }
+
+    /// Returns the number of added documents.
+    pub fn get_row_count(&self) -> u32 {
+        self.rows.get_row_count()
     }
 
     /// Returns the size of the added documents as uncompressed rows.

@@ -63,8 +63,7 @@ impl SegmentBuilder {
             if rows_by_token.len() > SAMPLE_TOKEN_COUNT_MAX {
                 break;
             }
-            let document = self.rows.read_document(index)?;
-            let Some(value) = document.get_value(id) else { continue };
+            let Some(value) = self.rows.read_rows(&[index])?[0].get_value(id)? else { continue };
             tokenizer.for_each_value_token(value.iter_strings(), |token| {
                 match rows_by_token.get_mut(token) {
                     Some(rows) => rows.extend((rows.last() != Some(&index)).then_some(index)),

@@ -1,5 +1,7 @@
 //! Writes the pattern indexes, in a pass of their own over the rows.
 
+use std::borrow::Borrow;
+
 use rustc_hash::FxHashSet;
 use twox_hash::XxHash3_64;
 
@@ -31,8 +33,8 @@ pub(super) struct DistinctValues {
 }
 
 impl DistinctValues {
-    pub(super) fn add_value(&mut self, value: &Value) {
-        let hash = value.get_elements().iter().fold(0, |hash, element| match element {
+    pub(super) fn add_value(&mut self, elements: impl Iterator<Item: Borrow<Value>>) {
+        let hash = elements.fold(0, |hash, element| match element.borrow() {
             Value::String(text) => XxHash3_64::oneshot_with_seed(hash, text.as_bytes()),
             _ => hash,
         });

@@ -37,7 +37,7 @@ pub(crate) fn write_value(output: &mut Vec<u8>, value: &Value) {
         Value::Array(elements) => {
             let mut payload = Vec::new();
             elements.iter().for_each(|element| write_value(&mut payload, element));
-            write_bytes(output, tag::ARRAY, &payload);
+            write_array(output, &payload);
         }
         Value::Vector(Vector::F32(vector)) => {
             write_vector(output, tag::F32_VECTOR, vector, f32::to_le_bytes);
@@ -49,6 +49,11 @@ pub(crate) fn write_value(output: &mut Vec<u8>, value: &Value) {
             write_vector(output, tag::I8_VECTOR, vector, i8::to_le_bytes);
         }
     }
+}
+
+/// Appends the array whose encoded elements are `payload`.
+pub(super) fn write_array(output: &mut Vec<u8>, payload: &[u8]) {
+    write_bytes(output, tag::ARRAY, payload);
 }
 
 fn write_integer(output: &mut Vec<u8>, tag: u8, value: u64, suffix: &[u8]) {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use fsst::Compressor;
 use rustc_hash::FxHashSet;
 
+use super::compact_document::DECODED_LENGTH_MAX;
 use super::invert::{FieldSource, Inverter};
 use super::output::DataWriter;
 use super::row_encoding::{CompressedStrings, write_row};
@@ -43,6 +44,12 @@ const BATCH_ROW_COUNT: u32 = 32 << 10;
 /// The size of the batches in memory at once.
 const PARALLEL_SIZE: u64 = 56 << 20;
 
+/// A batch ends its runs early when its inverters have this much memory, as with many distinct terms.
+const INVERTER_BYTES_MAX: usize = 64 << 20;
+
+/// One row never ends a run, so its terms can take this multiple of the memory of a batch of its size.
+const LARGE_ROW_FACTOR: u64 = 4;
+
 /// A copy of one attribute is mostly scanned, so its blocks are larger.
 const COPY_BLOCK_SIZE: u64 = 16 << 10;
 
@@ -53,8 +60,8 @@ const COPY_PARALLEL_SIZE: u64 = PARALLEL_SIZE / 3;
 struct EncodedBatch {
     blocks: Vec<u8>,
     block_ends: Vec<u64>,
-    /// One run for each field.
-    runs: Vec<RunWriter>,
+    /// The runs with the index of their field. Those of one field are in ordinal order.
+    runs: Vec<(usize, RunWriter)>,
 }
 
 /// Writes the row section.
@@ -110,12 +117,14 @@ impl<'a> RowWriter<'a> {
         let batch_size = batch_size.clamp(BATCH_SIZE_MIN, BATCH_SIZE_MAX);
         let batches = self.split_into_batches(batch_size);
         let parallel_size = self.selected_attribute.map_or(PARALLEL_SIZE, |_| COPY_PARALLEL_SIZE);
-        let thread_count = (parallel_size / batch_size) as usize;
+        let row_sizes = self.order.iter().map(|&index| self.staged.get_size(index..index + 1));
+        let item_size = batch_size.max(LARGE_ROW_FACTOR * row_sizes.max().unwrap_or(0));
+        let thread_count = (parallel_size / item_size) as usize;
         let write_batch = |batch: EncodedBatch| {
             block_offsets.extend(batch.block_ends.iter().map(|end| output.get_offset() + end));
             output.write_all(&batch.blocks)?;
-            for (runs, run) in runs_by_field.iter_mut().zip(batch.runs) {
-                runs.push(run.store_run(spill)?);
+            for (field_index, run) in batch.runs {
+                runs_by_field[field_index].push(run.store_run(spill)?);
             }
             Ok(())
         };
@@ -160,7 +169,8 @@ impl<'a> RowWriter<'a> {
         let mut blocks = Vec::with_capacity(indexes.iter().map(get_size).sum());
         let (mut block_ends, mut row_ends, mut ordinals) =
             (Vec::new(), Vec::new(), ordinals.clone());
-        let rows_per_block = self.rows_per_block as usize;
+        let (rows_per_block, mut runs) = (self.rows_per_block as usize, Vec::new());
+        let mut inverter_bytes = 0;
         for chunk in
             indexes.chunks(self.staged.get_read_row_count().next_multiple_of(rows_per_block))
         {
@@ -182,11 +192,25 @@ impl<'a> RowWriter<'a> {
                 block_ends.push(blocks.len() as u64);
             }
             for (row, ordinal) in rows.iter().zip(&mut ordinals) {
-                let document = row.decode_document(|id| inverted_ids.contains(&id))?;
-                inverters.iter_mut().for_each(|inverter| inverter.add_row(ordinal, &document));
+                let long_arrays = row.list_long_arrays(DECODED_LENGTH_MAX)?;
+                let is_long = |id| long_arrays.iter().any(|(other, _)| *other == id);
+                let document =
+                    row.decode_document(|id| inverted_ids.contains(&id) && !is_long(id))?;
+                for field_index in 0..inverters.len() {
+                    let inverter = &mut inverters[field_index];
+                    let earlier_bytes = inverter.estimate_memory();
+                    inverter.add_stored_row(ordinal, row, &document, &long_arrays)?;
+                    inverter_bytes += inverter.estimate_memory() - earlier_bytes;
+                    if inverter_bytes > INVERTER_BYTES_MAX {
+                        flush_inverters(&mut inverters, &mut runs)?;
+                        inverter_bytes = 0;
+                    }
+                }
             }
         }
-        let runs = inverters.into_iter().map(Inverter::encode_run).collect::<Result<_>>()?;
+        for (field_index, inverter) in inverters.into_iter().enumerate() {
+            runs.push((field_index, inverter.encode_run()?));
+        }
         Ok(EncodedBatch { blocks, block_ends, runs })
     }
 
@@ -202,4 +226,12 @@ impl<'a> RowWriter<'a> {
         })?;
         Ok(rows)
     }
+}
+
+/// Moves the postings of `inverters` to `runs`.
+fn flush_inverters(inverters: &mut [Inverter], runs: &mut Vec<(usize, RunWriter)>) -> Result<()> {
+    for (field_index, inverter) in inverters.iter_mut().enumerate() {
+        runs.extend(inverter.flush_run()?.map(|run| (field_index, run)));
+    }
+    Ok(())
 }

@@ -13,6 +13,7 @@ use super::scratch_timeout::{WaitBudget, monitor_reads};
 use crate::simd::prefetch_bytes;
 
 pub(super) const MEMORY_LIMIT: usize = 1 << 20;
+const WRITE_LENGTH_MAX: usize = 8 << 20;
 
 /// Ranges share a read across a gap that takes less time to copy than a system call.
 const READ_GAP_MAX: u64 = 6 << 10;
@@ -58,16 +59,19 @@ impl SpillBuffer {
         if let Some(directory) = &self.directory
             && self.memory.len() + record.len() > MEMORY_LIMIT
         {
-            let (file, scratch) = (self.file.take(), directory.clone());
-            let (memory, record) = (std::mem::take(&mut self.memory), record.to_vec());
-            (self.file, self.memory) =
-                directory.wait_budget.run_write(&directory.path, move || {
-                    let mut file = file.map_or_else(|| create_file(&scratch), Ok)?;
-                    file.write_all(&memory)?;
-                    file.write_all(&record)?;
-                    Ok((Some(file), memory))
-                })?;
-            self.memory.clear();
+            // The writing thread needs its own copy.
+            for chunk in record.chunks(WRITE_LENGTH_MAX) {
+                let (file, scratch) = (self.file.take(), directory.clone());
+                let (memory, chunk) = (std::mem::take(&mut self.memory), chunk.to_vec());
+                (self.file, self.memory) =
+                    directory.wait_budget.run_write(&directory.path, move || {
+                        let mut file = file.map_or_else(|| create_file(&scratch), Ok)?;
+                        file.write_all(&memory)?;
+                        file.write_all(&chunk)?;
+                        Ok((Some(file), memory))
+                    })?;
+                self.memory.clear();
+            }
         } else {
             self.memory.extend_from_slice(record);
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fsst::Compressor;
 
 use super::spill::SpillBuffer;
-use crate::model::{AttributeId, Document, Result, Value};
+use crate::model::{AttributeId, Result};
 use crate::segment::row::Row;
 
 const READ_SIZE: usize = 128 << 10;
@@ -120,10 +120,6 @@ impl StagedRows {
         READ_SIZE.div_ceil(self.get_mean_size().max(1))
     }
 
-    pub(super) fn read_document(&self, index: u32) -> Result<Document> {
-        self.read_rows(&[index])?[0].decode_document(|_| true)
-    }
-
     /// Calls `visit` with each of the rows `indexes`.
     pub(super) fn visit_rows(
         &self,
@@ -145,26 +141,14 @@ impl StagedRows {
         let stride = (self.get_row_count() as usize).div_ceil(SAMPLE_ROW_COUNT);
         let mut sample = Vec::new();
         for index in (0..self.get_row_count()).step_by(stride) {
-            for (id, value) in self.read_document(index)?.attributes {
-                if selected.is_none_or(|selected| selected == id) {
-                    collect_strings(&value, &mut sample);
-                }
-            }
+            self.read_rows(&[index])?[0].visit_strings(
+                |id| selected.is_none_or(|selected| selected == id),
+                SAMPLE_ROW_COUNT,
+                |text| sample.push(text[..text.len().min(SAMPLE_STRING_SIZE_MAX)].to_vec()),
+            )?;
         }
         let sample_size: usize = sample.iter().map(Vec::len).sum();
         Ok((sample_size * stride >= SAMPLE_SIZE_MIN)
             .then(|| Compressor::train(&sample.iter().map(Vec::as_slice).collect())))
-    }
-}
-
-fn collect_strings(value: &Value, sample: &mut Vec<Vec<u8>>) {
-    match value {
-        Value::String(text) => {
-            sample.push(text.as_bytes()[..text.len().min(SAMPLE_STRING_SIZE_MAX)].to_vec());
-        }
-        Value::Array(elements) => {
-            elements.iter().take(SAMPLE_ROW_COUNT).for_each(|value| collect_strings(value, sample));
-        }
-        _ => {}
     }
 }

@@ -42,6 +42,10 @@ impl TermTable {
         number
     }
 
+    pub(super) fn count_key_bytes(&self) -> usize {
+        self.key_bytes.len()
+    }
+
     pub(super) fn get_key(&self, number: u32) -> &[u8] {
         let start = number.checked_sub(1).map_or(0, |previous| self.key_ends[previous as usize]);
         &self.key_bytes[start..self.key_ends[number as usize]]

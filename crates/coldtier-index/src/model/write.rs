@@ -1,10 +1,12 @@
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
 use serde::Deserialize;
 
 use super::{
-    AttributeId, DistanceMetric, Document, ElementType, Filter, Id, Language, NamedValues,
+    AttributeId, DistanceMetric, Document, ElementType, Filter, Id, Language, NamedValues, Result,
     ScalarType, Value,
 };
 
@@ -21,6 +23,8 @@ pub struct WriteRequest {
     pub patches: Vec<UntypedRow>,
     /// Ids to delete.
     pub deletes: Vec<Value>,
+    /// Replaces `upserts`, `patches` and `deletes` if those are too large to hold.
+    pub deferred_rows: Option<DeferredRows>,
     /// Deletes matching rows, before every other operation.
     pub delete_by_filter: Option<Filter>,
     /// Deletes up to the row limit instead of failing above it.
@@ -41,6 +45,90 @@ pub struct WriteRequest {
     pub disable_backpressure: bool,
     /// The key of a new namespace. An existing one must have it already.
     pub encryption: Option<Arc<coldtier_crypto::TenantKey>>,
+}
+
+impl WriteRequest {
+    /// Returns the number of operations of `kind`.
+    pub fn count_rows(&self, kind: RowKind) -> usize {
+        match (&self.deferred_rows, kind) {
+            (Some(rows), _) => rows.0.count_rows(kind),
+            (None, RowKind::Upsert) => self.upserts.len(),
+            (None, RowKind::Patch) => self.patches.len(),
+            (None, RowKind::Delete) => self.deletes.len(),
+        }
+    }
+
+    /// Iterates over the operations of `kind`. A deletion has no attributes.
+    pub fn iter_rows(&self, kind: RowKind) -> RowIterator<'_> {
+        match (&self.deferred_rows, kind) {
+            (Some(rows), _) => rows.0.iter_rows(kind),
+            (None, RowKind::Upsert) => Box::new(self.upserts.iter().map(Cow::Borrowed).map(Ok)),
+            (None, RowKind::Patch) => Box::new(self.patches.iter().map(Cow::Borrowed).map(Ok)),
+            (None, RowKind::Delete) => {
+                Box::new(self.deletes.iter().map(|id| {
+                    Ok(Cow::Owned(UntypedRow { id: id.clone(), attributes: Vec::new() }))
+                }))
+            }
+        }
+    }
+
+    /// Like [`Self::iter_rows`], but removes the upserts or patches from an unshared `request`, and
+    /// frees each after its turn.
+    pub fn drain_rows(request: &mut Arc<Self>, kind: RowKind) -> RowIterator<'_> {
+        let rows = match (Arc::get_mut(request), kind) {
+            (Some(request), RowKind::Upsert) => std::mem::take(&mut request.upserts),
+            (Some(request), RowKind::Patch) => std::mem::take(&mut request.patches),
+            _ => Vec::new(),
+        };
+        Box::new(rows.into_iter().map(Cow::Owned).map(Ok).chain(request.iter_rows(kind)))
+    }
+}
+
+/// The kind of an operation by id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowKind {
+    /// Inserts or replaces a document.
+    Upsert,
+    /// Sets attributes of a document.
+    Patch,
+    /// Deletes a document.
+    Delete,
+}
+
+impl RowKind {
+    /// All kinds, in the order in which a write lists its operations.
+    pub const ALL: [Self; 3] = [Self::Upsert, Self::Patch, Self::Delete];
+}
+
+/// The operations of one [`RowKind`].
+pub type RowIterator<'a> = Box<dyn Iterator<Item = Result<Cow<'a, UntypedRow>>> + Send + 'a>;
+
+/// Decodes the operations by id of a request on each pass over them.
+pub trait RowSource: Send + Sync {
+    /// Returns the number of operations of `kind`.
+    fn count_rows(&self, kind: RowKind) -> usize;
+
+    /// Decodes the operations of `kind`, one at a time.
+    fn iter_rows<'a>(&self, kind: RowKind) -> RowIterator<'a>;
+
+    /// Returns the rows of a [`super::bind::TypeSample`] of the operations of `kind`, if there is one.
+    fn get_type_sample(&self, kind: RowKind) -> Option<&[UntypedRow]>;
+}
+
+/// A shared [`RowSource`], which equals only its clones.
+#[derive(Clone)]
+pub struct DeferredRows(pub Arc<dyn RowSource>);
+
+impl PartialEq for DeferredRows {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl fmt::Debug for DeferredRows {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} rows", RowKind::ALL.map(|kind| self.0.count_rows(kind)))
+    }
 }
 
 /// Conditions that an existing document must satisfy for an operation by id to apply.

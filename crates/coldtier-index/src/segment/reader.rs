@@ -386,23 +386,14 @@ impl Segment {
         schema: &Schema,
         ordinals: &[u32],
     ) -> Result<Vec<Document>> {
-        self.iter_documents(reader, schema, ordinals).await?.collect()
-    }
-
-    /// Like [`Self::read_documents`], but decodes one document at a time.
-    pub async fn iter_documents<'a>(
-        &'a self,
-        reader: &Reader,
-        schema: &'a Schema,
-        ordinals: &[u32],
-    ) -> Result<impl Iterator<Item = Result<Document>> + use<'a>> {
         let attribute_ids = collect_attribute_ids(schema);
-        Ok(self.read_rows(reader, ordinals).await?.into_iter().map(move |row| {
+        let decode_row = |row: Row| {
             let mut document =
                 row.decode_document(|id| attribute_ids.binary_search(&id).is_ok())?;
             document.widen_integers(schema);
             Ok(document)
-        }))
+        };
+        self.read_rows(reader, ordinals).await?.into_iter().map(decode_row).collect()
     }
 
     fn open_field<'a>(&'a self, reader: &'a Reader, layout: &'a FieldLayout) -> Field<'a> {

@@ -112,8 +112,45 @@ impl Row<'_> {
         let Some([tag::ARRAY, payload @ ..]) = self.find_value(attribute_id)? else {
             return Ok(None);
         };
-        let is_long = payload.len() > length_min && iter_slices(payload).nth(length_min).is_some();
-        Ok(is_long.then_some(payload))
+        Ok(is_long_array(payload, length_min).then_some(payload))
+    }
+
+    /// Returns the encoded elements of each array with over `length_min` of them.
+    pub(crate) fn list_long_arrays(&self, length_min: usize) -> Result<Vec<(AttributeId, &[u8])>> {
+        let (mut arrays, mut decoder) = (Vec::new(), self.open_attributes()?);
+        while decoder.remaining.len() > length_min
+            && let Some((attribute_id, bytes)) = read_attribute(&mut decoder)?
+        {
+            if let [tag::ARRAY, payload @ ..] = bytes
+                && is_long_array(payload, length_min)
+            {
+                arrays.push((attribute_id, payload));
+            }
+        }
+        Ok(arrays)
+    }
+
+    /// Decodes the first `element_count_max` strings of each attribute for which `is_selected` is true.
+    pub(crate) fn visit_strings(
+        &self,
+        is_selected: impl Fn(AttributeId) -> bool,
+        element_count_max: usize,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<()> {
+        let mut visit_element = |bytes| -> Result<()> {
+            let Some(string) = parse_string(bytes)? else { return Ok(()) };
+            string.decompress_string(self.symbols).map(|text| visit(&text))
+        };
+        let mut decoder = self.open_attributes()?;
+        while let Some((attribute_id, bytes)) = read_attribute(&mut decoder)? {
+            match bytes {
+                _ if !is_selected(attribute_id) => {}
+                [tag::ARRAY, payload @ ..] => (iter_slices(payload).take(element_count_max))
+                    .try_for_each(|element| visit_element(element?))?,
+                _ => visit_element(bytes)?,
+            }
+        }
+        Ok(())
     }
 
     /// Returns the table with which the row's strings are compressed.
@@ -204,6 +241,10 @@ impl Row<'_> {
             _ => return Err(create_corruption_error(format!("unexpected value tag {tag}"))),
         })
     }
+}
+
+fn is_long_array(payload: &[u8], length_min: usize) -> bool {
+    payload.len() > length_min && iter_slices(payload).nth(length_min).is_some()
 }
 
 /// Splits the `payload` of an array into its encoded elements.

@@ -3,10 +3,11 @@
 //! ```text
 //! bound: the configured cache size plus 512 MiB
 //! ├─ the minimum of the caches
-//! ├─ the process: code, stacks, connections and the allocator
+//! ├─ the process: code, stacks, the first connections and the allocator
 //! └─ reservations
 //!    ├─ the guarantee of each Budget
-//!    └─ a pool, from which each borrows up to its capacity; the caches use what is not borrowed
+//!    └─ a pool, from which each borrows up to its capacity; further connections take from it,
+//!       and the caches use the rest
 //! ```
 //!
 //! The capacities add up to more than the bound, but the guarantees and the pool do not. A budget
@@ -36,6 +37,8 @@ type Reclaimer = Box<dyn Fn(u64) + Send + Sync>;
 #[derive(Clone)]
 pub struct MemoryBudgets {
     queues: Arc<[Arc<FairQueue>]>,
+    pool: Arc<Pool>,
+    limits: MemoryLimits,
     reclaimer: Arc<OnceLock<Reclaimer>>,
 }
 
@@ -60,7 +63,17 @@ impl MemoryBudgets {
                 FairQueue::with_parent(sizes.resource_name, sizes.share, sizes.capacity, account)
             })
         });
-        Self { queues: queues.collect(), reclaimer: Arc::default() }
+        Self { queues: queues.collect(), pool, limits, reclaimer: Arc::default() }
+    }
+
+    /// Returns the limits that the budgets divide.
+    pub fn get_limits(&self) -> MemoryLimits {
+        self.limits
+    }
+
+    /// Withholds the `byte_count` bytes that connections occupy from what the budgets may borrow.
+    pub fn set_connection_bytes(&self, byte_count: u64) {
+        self.pool.set_connection_amount(byte_count);
     }
 
     /// Makes each request call `reclaim_memory` with the bytes of a large reservation, before it uses them.

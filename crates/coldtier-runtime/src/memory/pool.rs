@@ -16,7 +16,10 @@ pub(super) struct Pool {
 struct PoolState {
     /// The bytes that each account holds beyond its guarantee.
     borrowed_amounts: Vec<u64>,
-    /// Their sum. It exceeds the capacity only by requests that an unused budget has granted.
+    /// The bytes of the node's connections, which cannot wait for a permit.
+    connection_amount: u64,
+    /// The sum of both. It exceeds the capacity only by connections, and by requests that an unused
+    /// budget has granted.
     total_amount: u64,
     /// The queues that wait for the pool, by account index.
     waiting_queues: BTreeMap<usize, Weak<FairQueue>>,
@@ -33,6 +36,16 @@ pub(super) struct Account {
 impl Pool {
     pub(super) fn new(capacity: u64) -> Arc<Self> {
         Arc::new(Self { capacity, state: Mutex::default() })
+    }
+
+    pub(super) fn set_connection_amount(&self, amount: u64) {
+        let mut state = self.state.lock();
+        let previous_amount = std::mem::replace(&mut state.connection_amount, amount);
+        state.total_amount = state.total_amount - previous_amount + amount;
+        let waiting_queues = state.waiting_queues.values().filter(|_| amount < previous_amount);
+        let waiting_queues = Vec::from_iter(waiting_queues.filter_map(Weak::upgrade));
+        drop(state);
+        waiting_queues.iter().for_each(|queue| queue.grant_requests());
     }
 
     pub(super) fn open_account(

@@ -84,3 +84,15 @@ async fn release_in_one_budget_serves_a_waiter_of_another() {
     drop(responses);
     assert!(poll!(&mut waiter).is_ready());
 }
+
+#[tokio::test]
+async fn budgets_borrow_only_what_connections_leave() {
+    let (runtime, budgets) = (create_runtime(), MemoryBudgets::new(0));
+    budgets.set_connection_bytes(budgets.get_limits().get_reservable_bytes());
+    let permits = exhaust_budget(&budgets, Budget::LargeWrites, 32 * MIB);
+    assert_eq!(permits.len(), 1);
+    let mut waiter = pin!(budgets[Budget::LargeWrites].acquire_permit(&runtime, 0, 32 * MIB));
+    assert!(poll!(&mut waiter).is_pending());
+    budgets.set_connection_bytes(0);
+    assert!(poll!(&mut waiter).is_ready());
+}

@@ -182,9 +182,12 @@ impl FairQueue {
             state.get_usage()
         });
         drop(state);
-        for queue in waiting_queues {
-            queue.update_state(State::grant_requests);
-        }
+        waiting_queues.iter().for_each(|queue| queue.grant_requests());
         output.expect("the parent calls the update")
+    }
+
+    /// Grants the requests for which the parent has room now.
+    pub(crate) fn grant_requests(&self) {
+        self.update_state(State::grant_requests);
     }
 }

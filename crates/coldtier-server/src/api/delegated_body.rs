@@ -11,10 +11,10 @@ use coldtier_runtime::{BodyClass, BodyStage, Budget, Holder, Permit, RequestKind
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use super::body::{BufferedBody, run_body_work};
+use super::body::{BufferedBody, measure_write, run_body_work};
 use super::request_layer::READ_TIMEOUT;
-use super::wire::{ParsedWrite, parse_write};
-use super::{Api, ApiState, NamespaceOperation, Route, replace_lone_surrogates};
+use super::wire::{DECODED_BYTES_MAX, ParsedWrite, parse_sized_write};
+use super::{Api, ApiState, NamespaceOperation, Route};
 
 /// A node accepts no further body while it holds this much: what it parses and builds at once.
 const HELD_BYTES_MAX: u64 = 48 << 20;
@@ -112,9 +112,13 @@ impl UpsertParser {
         body: Bytes,
     ) -> Result<((WriteRequest, Permit), u64), String> {
         let (Self { api, route, ticket }, size) = (self, body.len());
-        let reserve = api.bodies.budgets.reserve_bytes(BodyStage::Parsed, size, route, ticket);
+        let decoded_size = measure_write(&api.runtime, &body).await;
+        if decoded_size > DECODED_BYTES_MAX {
+            return Err("the decoded write is too large for a job".into());
+        }
+        let reserve = api.bodies.budgets.reserve_parsed_write(size, decoded_size, route, ticket);
         let reservation = reserve.await.map_err(|error| error.to_string())?;
-        let parse = move || parse_write(&replace_lone_surrogates(&body));
+        let parse = move || parse_sized_write(&body, decoded_size);
         // The message of a parsing error may quote a tenant's data.
         match run_body_work(&api.runtime, route, size, parse).await {
             Ok(ParsedWrite::Rows(request, summary)) if summary.has_only_upserts() => {

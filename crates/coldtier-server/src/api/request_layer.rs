@@ -84,7 +84,14 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
         Ok((body, is_client_read.then(|| api.admission.admit_client_read(holder)).transpose()?))
     });
     let mut response = match result {
-        Ok((body, client_read)) => {
+        Ok((mut body, client_read)) => {
+            let ticket = parts.extensions.get::<Arc<Ticket>>();
+            let _decompression_permit =
+                (ticket.filter(|_| !is_read && !is_forwarded)).and_then(|ticket| {
+                    let permit = api.bodies.budgets.charge_decompressed_size(&body.bytes, ticket);
+                    body._reservation.iter_mut().for_each(|held| held.shrink_to(body_bytes as u64));
+                    permit
+                });
             // An operation holds its body, and with it the reservation, beyond this request.
             if let Some(permit) = body._reservation.as_ref().filter(|_| !is_read) {
                 parts.extensions.insert(BodyBudget(permit.get_queue().clone()));
@@ -97,10 +104,7 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
                 bytes
             };
             let _reservation = bytes.clone();
-            let ticket = parts.extensions.get::<Arc<Ticket>>();
-            let _decompression_permit = (ticket.filter(|_| !is_read && !is_forwarded))
-                .and_then(|ticket| api.bodies.budgets.charge_decompressed_size(&bytes, ticket));
-            let ticket = ticket.filter(|_| is_read).cloned();
+            let ticket = parts.extensions.get::<Arc<Ticket>>().filter(|_| is_read).cloned();
             client_read.iter().zip(&ticket).for_each(|(read, ticket)| read.attach_ticket(ticket));
             // Boxing keeps a request small while its body arrives, and if it is refused.
             let route = catch_panic(Box::pin(next(parts, bytes)));

@@ -18,12 +18,11 @@ use tokio::net::TcpStream;
 pub(crate) use client_probe::{ClientProbe, ProbedStream};
 use tcp_state::read_tcp_state;
 
+use crate::connection_memory::{CONNECTION_BYTES, CountedConnection};
+
 /// The descriptors for storage connections and cache files, besides an eighth of all for the
 /// probes of peers.
 const RESERVED_DESCRIPTOR_COUNT: usize = 2048;
-
-/// The memory of a connection whose request has stalled before any budget counts its body.
-const CONNECTION_BYTES: u64 = 32 << 10;
 
 /// A connection lets other tasks run after copying this many bytes, which takes about 0.2 ms.
 const YIELD_INTERVAL_BYTES: usize = 256 << 10;
@@ -84,12 +83,18 @@ impl ConnectionCounter {
 pub(crate) struct Socket {
     stream: Arc<Mutex<TcpStream>>,
     counter: ConnectionCounter,
+    _memory: CountedConnection,
     bytes_since_yield: usize,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, counter: ConnectionCounter) -> Self {
-        Self { stream: Arc::new(Mutex::new(stream)), counter, bytes_since_yield: 0 }
+        Self {
+            stream: Arc::new(Mutex::new(stream)),
+            counter,
+            _memory: CountedConnection::new(),
+            bytes_since_yield: 0,
+        }
     }
 
     /// Tokio counts operations and not bytes, so a large body would occupy a thread until its end.

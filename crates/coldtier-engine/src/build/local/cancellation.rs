@@ -32,7 +32,7 @@ impl<W: Write> Write for CancellableWriter<W> {
 }
 
 /// Fails if nobody waits for the result of [`run_cancellable`], and otherwise yields to reads.
-fn check_caller(caller: &Weak<Caller>) -> Result<(), IndexError> {
+pub(crate) fn check_caller(caller: &Weak<Caller>) -> Result<(), IndexError> {
     let Caller { runtime, pool } = &*caller.upgrade().ok_or(IndexError::Cancelled)?;
     runtime.yield_to_read_backlog(*pool);
     Ok(())

@@ -16,6 +16,7 @@ use coldtier_runtime::{BlockingClass, Runtime};
 use coldtier_storage::{BlockCache, RequestContext};
 
 use self::cancellation::run_cancellable;
+use self::documents::StagedDocuments;
 use super::cleanup::ObjectCleaner;
 use super::job::{BuildInputs, BuildJob, BuildOptions, BuildOutput, BuildRunner};
 use crate::environment::Environment;
@@ -67,9 +68,14 @@ impl BuildRunner for LocalBuildRunner {
                     .await
             }
             BuildInputs::Documents(documents, reservation) => {
-                let runner = self.clone();
                 let stage = run_cancellable(&self.runtime, pool, move |caller| {
-                    runner.stage_documents(&schema, documents, reservation, options, caller)
+                    StagedDocuments::from_documents(
+                        &schema,
+                        documents,
+                        reservation,
+                        options,
+                        caller,
+                    )
                 });
                 let staged = self.runtime.run_until(context.deadline, stage).await??;
                 self.store_documents(output_name, staged, context).await

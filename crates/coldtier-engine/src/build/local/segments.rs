@@ -1,9 +1,10 @@
 //! Builds a segment from the live rows of other segments.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use coldtier_index::build::SegmentBuilder;
+use coldtier_index::build::{CompactDocument, SegmentBuilder};
 use coldtier_index::model::{IndexError, Schema};
 use coldtier_index::plan::try_join_all;
 use coldtier_index::segment::Segment;
@@ -17,6 +18,7 @@ use crate::Result;
 use crate::build::job::{BuildOccasion, BuildOptions, BuildOutput, OutputName};
 use crate::head::{HeadSegment, SegmentDescriptor};
 use crate::snapshot::executor::Executor;
+use crate::snapshot::rows::ROW_BYTES_MIN;
 
 /// Together these bound the rows that a merge holds outside its builder: a batch for each task.
 const BATCH_BYTES: u64 = 3 << 20;
@@ -140,7 +142,7 @@ fn restore_input_order(
 fn split_batches(inputs: &[HeadSegment]) -> Vec<Batch> {
     let (mut batches, mut batch) = (Vec::new(), Batch::default());
     for input in inputs {
-        let row_bytes = input.get_stored_bytes() / input.count_rows();
+        let row_bytes = (input.get_stored_bytes() / input.count_rows()).max(ROW_BYTES_MIN);
         let ordinals: Vec<u32> = input.list_live_ordinals().iter().collect();
         for ordinals in ordinals.chunks(BATCH_BYTES.div_ceil(row_bytes) as usize) {
             let stored_bytes = row_bytes * ordinals.len() as u64;
@@ -166,12 +168,13 @@ async fn stage_batches(
     for batch in batches {
         let (schema, earlier_size) = (schema.clone(), builder.get_staged_size());
         let stage_rows = |reader| async move {
+            let attribute_ids = BTreeSet::from_iter(schema.attributes.values().map(|a| a.id));
             let reads =
                 batch.rows.iter().map(|(segment, ordinals)| segment.read_rows(&reader, ordinals));
             for row in try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().flatten() {
-                let mut document = row.decode_document(|_| true)?;
-                document.widen_integers(&schema);
-                builder.add_document(&document)?;
+                let is_selected = |id| attribute_ids.contains(&id);
+                let document = CompactDocument::from_row(&row, &schema, is_selected)?;
+                builder.add_compact_document(&document)?;
             }
             Ok(builder)
         };

@@ -7,14 +7,14 @@ pub(super) mod operations;
 pub(super) mod targets;
 pub(super) mod unchanged_rows;
 
-use std::collections::BTreeSet;
-
-use coldtier_index::model::{Document, Id, Patch, Result, Value};
+use coldtier_index::build::CompactDocument;
+use coldtier_index::model::{Id, Result, RowKind, Value};
 use coldtier_index::plan::Reader;
 use coldtier_index::query::Condition;
 use coldtier_index::segment::Snapshot;
+use roaring::RoaringBitmap;
 
-use self::operations::{Operation, RowOperations};
+use self::operations::RowOperations;
 use self::targets::Targets;
 use super::staging::PatchStaging;
 use crate::WriteOutcome;
@@ -22,11 +22,15 @@ use crate::snapshot::rows::{
     RowAddress, RowSet, count_rows, list_addresses, read_ids, visit_documents,
 };
 
+/// A prebuilt segment takes no further batch from this many rows on.
+const STAGED_ROW_COUNT_MAX: usize = 1 << 20;
+
 /// What a write without a partial patch does to a row whose document it needs. It depends on no
 /// other row.
 #[derive(Clone)]
 pub(super) struct RowEffect {
-    id: Id,
+    /// The id, if the response lists it as a match of `patch_by_filter`.
+    reported_id: Option<Box<Id>>,
     /// Whether the operation by id fails its condition.
     is_skipped: bool,
     /// Whether a new version of the row was staged.
@@ -40,7 +44,7 @@ pub(super) struct Resolution {
     /// The rows that are deleted, replaced or patched.
     pub(super) deleted_rows: RowSet,
     /// The indexes of the upserts that fail their condition.
-    pub(super) skipped_upserts: Vec<usize>,
+    pub(super) skipped_upserts: RoaringBitmap,
     /// Whether a patch sets a value that its row does not have.
     pub(super) has_changed_value: bool,
     pub(super) outcome: WriteOutcome,
@@ -104,7 +108,9 @@ pub(super) async fn stage_batches(
         visit_documents(snapshot, reader, batch, visit).await?;
         next_index += 1;
         let builder = resolver.staging.builder.as_ref();
-        if builder.is_some_and(|builder| builder.get_staged_size() >= staged_bytes_max) {
+        if effects.len() >= STAGED_ROW_COUNT_MAX
+            || builder.is_some_and(|builder| builder.get_staged_size() >= staged_bytes_max)
+        {
             break;
         }
     }
@@ -120,7 +126,7 @@ struct Resolver<'a> {
     /// In the order of [`RowOperations::list_conditions`].
     conditions: [Option<Condition<'a>>; 3],
     /// The operations by id that fail their condition.
-    skipped_indexes: BTreeSet<usize>,
+    skipped_indexes: RoaringBitmap,
     /// Whether a partial patch leaves some of its targets.
     is_truncated: bool,
     resolution: Resolution,
@@ -145,28 +151,35 @@ impl<'a> Resolver<'a> {
             targets,
             staging,
             conditions: [upsert?, patch?, delete?],
-            skipped_indexes: BTreeSet::new(),
+            skipped_indexes: RoaringBitmap::new(),
             is_truncated: false,
             resolution: Resolution::default(),
         })
     }
 
-    fn resolve_row(&mut self, address: RowAddress, document: Document) -> Result<()> {
+    fn resolve_row(&mut self, address: RowAddress, document: CompactDocument) -> Result<()> {
         let effect = self.stage_row(address, document)?;
         self.record_effect(address, &effect);
         Ok(())
     }
 
     /// Applies `patch_by_filter` and then the operation by id, and stages the result of a patch.
-    fn stage_row(&mut self, address: RowAddress, mut document: Document) -> Result<RowEffect> {
+    fn stage_row(
+        &mut self,
+        address: RowAddress,
+        mut document: CompactDocument,
+    ) -> Result<RowEffect> {
         let (mut is_rewritten, mut is_skipped) = (self.matches_patch_filter(address), false);
         let mut has_changed_value = is_rewritten && self.apply_filter_patch(&mut document);
-        if let Some(&index) = self.targets.operation_indexes.get(&address) {
-            let operation = self.operations.get_operation(index);
-            if !self.check_condition(&operation, &document)? {
+        let reported_id = (is_rewritten && self.operations.return_affected_ids)
+            .then(|| Box::new(document.get_id().clone()));
+        if let Some(index) = self.targets.find_operation(address) {
+            let (kind, incoming) =
+                (self.operations.get_kind(index), self.operations.rows.get_document(index));
+            if !self.check_condition(kind, &incoming, &document)? {
                 is_skipped = true;
-            } else if let Operation::Patch(_, patch) = operation {
-                has_changed_value |= apply_patch(&mut document, patch);
+            } else if kind == RowKind::Patch {
+                has_changed_value |= document.apply_patch(&incoming);
                 is_rewritten = true;
             } else {
                 is_rewritten = false;
@@ -175,16 +188,17 @@ impl<'a> Resolver<'a> {
         if is_rewritten {
             self.staging.add_document(&document)?;
         }
-        Ok(RowEffect { id: document.id, is_skipped, is_rewritten, has_changed_value })
+        Ok(RowEffect { reported_id, is_skipped, is_rewritten, has_changed_value })
     }
 
     fn record_effect(&mut self, address: RowAddress, effect: &RowEffect) {
         self.resolution.has_changed_value |= effect.has_changed_value;
         if self.matches_patch_filter(address) {
-            self.count_patched_row(&effect.id);
+            self.count_patched_row(effect.reported_id.as_deref().cloned());
         }
         if effect.is_skipped {
-            self.skipped_indexes.insert(self.targets.operation_indexes[&address]);
+            self.skipped_indexes
+                .extend(self.targets.find_operation(address).map(|index| index as u32));
         }
         if effect.is_rewritten {
             self.delete_row(address);
@@ -192,7 +206,11 @@ impl<'a> Resolver<'a> {
     }
 
     /// Resolves a row that only a partial `patch_by_filter` addresses.
-    fn resolve_optional_row(&mut self, address: RowAddress, mut document: Document) -> Result<()> {
+    fn resolve_optional_row(
+        &mut self,
+        address: RowAddress,
+        mut document: CompactDocument,
+    ) -> Result<()> {
         // The unchanged rows stay, or each repeat could spend its limit on the same ones.
         if self.apply_filter_patch(&mut document) {
             self.resolution.has_changed_value = true;
@@ -202,7 +220,9 @@ impl<'a> Resolver<'a> {
             }
             self.delete_row(address);
         }
-        self.count_patched_row(&document.id);
+        self.count_patched_row(
+            self.operations.return_affected_ids.then(|| document.get_id().clone()),
+        );
         Ok(())
     }
 
@@ -211,75 +231,68 @@ impl<'a> Resolver<'a> {
     }
 
     /// Returns whether `document` has changed.
-    fn apply_filter_patch(&self, document: &mut Document) -> bool {
-        let patch_by_filter = self.operations.bound.patch_by_filter.as_ref();
-        patch_by_filter.is_some_and(|(_, patch)| apply_patch(document, patch))
+    fn apply_filter_patch(&self, document: &mut CompactDocument) -> bool {
+        self.operations.filter_patch.as_ref().is_some_and(|patch| document.apply_patch(patch))
     }
 
-    fn check_condition(&self, operation: &Operation, document: &Document) -> Result<bool> {
-        match (operation, &self.conditions) {
-            (Operation::Upsert(incoming), [Some(condition), _, _]) => {
-                condition.matches_document(self.reader, document, Some(incoming))
-            }
-            (&Operation::Patch(id, patch), [_, Some(condition), _]) => {
-                let mut incoming = Document { id: id.clone(), attributes: Vec::new() };
-                apply_patch(&mut incoming, patch);
-                condition.matches_document(self.reader, document, Some(&incoming))
-            }
-            (Operation::Delete(_), [_, _, Some(condition)]) => {
-                condition.matches_document(self.reader, document, None)
-            }
-            _ => Ok(true),
+    /// Reports whether the operation of `kind` with the values `incoming` applies to `document`.
+    fn check_condition(
+        &self,
+        kind: RowKind,
+        incoming: &CompactDocument,
+        document: &CompactDocument,
+    ) -> Result<bool> {
+        let Some(condition) = &self.conditions[kind as usize] else { return Ok(true) };
+        let is_read = |id| self.operations.condition_ids.contains(&id);
+        let mut incoming = incoming.decode_arrays(is_read);
+        if incoming.attributes.iter().any(|(_, value)| *value == Value::Null) {
+            incoming.to_mut().attributes.retain(|(_, value)| *value != Value::Null);
         }
+        let incoming = (kind != RowKind::Delete).then_some(&*incoming);
+        condition.matches_document(self.reader, &document.decode_arrays(is_read), incoming)
     }
 
     fn delete_row(&mut self, address: RowAddress) {
         self.resolution.deleted_rows[address.0].insert(address.1);
     }
 
-    fn count_patched_row(&mut self, id: &Id) {
+    fn count_patched_row(&mut self, reported_id: Option<Id>) {
         let WriteOutcome { row_counts, affected_ids, .. } = &mut self.resolution.outcome;
         row_counts.patched += 1;
-        affected_ids.patched.extend(self.operations.return_affected_ids.then(|| id.clone()));
+        affected_ids.patched.extend(reported_id);
     }
 
     /// Records the effect of the operations by id, in the order of the request.
     fn finish(mut self) -> Resolution {
         let Self { operations, targets, .. } = self;
-        let report_id = |id: &Id| operations.return_affected_ids.then(|| id.clone());
-        for (index, &address) in targets.addresses.iter().enumerate() {
-            if self.skipped_indexes.contains(&index) {
+        let report_id =
+            |index| operations.return_affected_ids.then(|| operations.rows.get_id(index));
+        for (index, address) in targets.addresses.iter().enumerate() {
+            if self.skipped_indexes.contains(index as u32) {
                 continue;
             }
+            let address = address.map(|(index, ordinal)| (index as usize, ordinal));
             address.into_iter().for_each(|address| self.delete_row(address));
             let WriteOutcome { row_counts, affected_ids, .. } = &mut self.resolution.outcome;
-            match (operations.get_operation(index), address) {
-                (Operation::Upsert(document), _) => {
+            match (operations.get_kind(index), address) {
+                (RowKind::Upsert, _) => {
                     row_counts.upserted += 1;
-                    affected_ids.upserted.extend(report_id(&document.id));
+                    affected_ids.upserted.extend(report_id(index));
                 }
-                (Operation::Delete(id), Some(_)) => {
+                (RowKind::Delete, Some(_)) => {
                     row_counts.deleted += 1;
-                    affected_ids.deleted.extend(report_id(id));
+                    affected_ids.deleted.extend(report_id(index));
                 }
-                (Operation::Patch(id, _), Some(address)) if !self.matches_patch_filter(address) => {
-                    self.count_patched_row(id);
+                (RowKind::Patch, Some(address)) if !self.matches_patch_filter(address) => {
+                    self.count_patched_row(report_id(index));
                 }
                 _ => {}
             }
         }
-        let skipped_upserts = self.skipped_indexes.range(..operations.upserts.len());
-        self.resolution.skipped_upserts = skipped_upserts.copied().collect();
+        self.skipped_indexes.remove_range(operations.upsert_count as u32..);
+        self.resolution.skipped_upserts = self.skipped_indexes;
         self.resolution.outcome.row_counts.has_remaining =
             targets.has_remaining || self.is_truncated;
         self.resolution
     }
-}
-
-/// Returns whether `patch` sets a value that `document` does not have.
-fn apply_patch(document: &mut Document, patch: &Patch) -> bool {
-    let has_changed =
-        patch.iter().any(|(id, value)| document.get_value(*id).unwrap_or(&Value::Null) != value);
-    patch.iter().for_each(|(id, value)| document.set_value(*id, value.clone()));
-    has_changed
 }

@@ -1,10 +1,12 @@
 //! The operations of a bound write, and the threads that they need.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
+use coldtier_index::build::{CompactDocument, PackedRows, RowPacker};
 use coldtier_index::model::{
-    AttributeId, BoundWrite, Document, Filter, Id, Patch, Predicate, Schema, WriteConditions,
-    WriteRequest,
+    AttributeId, BoundWrite, Document, Filter, Id, Predicate, Result, RowKind, Schema,
+    WriteConditions, WriteRequest,
 };
 use coldtier_runtime::BlockingClass;
 
@@ -18,11 +20,80 @@ const INLINE_ID_COUNT_MAX: usize = 64;
 /// So does recording the effect of this many operations.
 const INLINE_OPERATION_COUNT_MAX: usize = 4096;
 
+/// Collects the operations by id of a write, in the order of [`RowKind::ALL`].
+pub(in crate::write) struct OperationPacker {
+    rows: RowPacker,
+    upsert_count: usize,
+    patch_count: usize,
+    /// The attributes that the condition of the upserts reads with `$ref_new`.
+    compared_ids: BTreeSet<AttributeId>,
+    condition_ids: BTreeSet<AttributeId>,
+}
+
+impl OperationPacker {
+    pub(in crate::write) fn new(request: &WriteRequest, schema: &Schema) -> Self {
+        let find_id = |name: &str| schema.attributes.get(name).map(|attribute| attribute.id);
+        let (mut compared_ids, mut condition_ids) = (BTreeSet::new(), BTreeSet::new());
+        let WriteConditions { upsert, patch, delete } = &request.conditions;
+        for (kind, condition) in RowKind::ALL.into_iter().zip([upsert, patch, delete]) {
+            let Some(condition) = condition else { continue };
+            visit_predicates(condition, &mut |name, predicate| {
+                condition_ids.extend(find_id(name));
+                if let Predicate::CompareWithNew(_, name) = predicate {
+                    condition_ids.extend(find_id(name));
+                    compared_ids.extend(find_id(name).filter(|_| kind == RowKind::Upsert));
+                }
+            });
+        }
+        let rows = RowPacker::default();
+        Self { rows, upsert_count: 0, patch_count: 0, compared_ids, condition_ids }
+    }
+
+    pub(in crate::write) fn add_operation(
+        &mut self,
+        kind: RowKind,
+        document: &Document,
+    ) -> Result<()> {
+        self.upsert_count += usize::from(kind == RowKind::Upsert);
+        self.patch_count += usize::from(kind == RowKind::Patch);
+        let is_selected = |id| kind == RowKind::Patch || self.compared_ids.contains(&id);
+        self.rows.add_document(document, is_selected)
+    }
+
+    /// `bound` has the filters and conditions of `request`.
+    pub(in crate::write) fn finish_operations(
+        self,
+        bound: BoundWrite,
+        request: &WriteRequest,
+    ) -> Result<RowOperations> {
+        let filter_patch = bound.patch_by_filter.as_ref().map(|(_, patch)| patch);
+        Ok(RowOperations {
+            rows: self.rows.finish_rows(),
+            upsert_count: self.upsert_count,
+            patch_count: self.patch_count,
+            condition_ids: self.condition_ids,
+            filter_patch: filter_patch.map(CompactDocument::from_patch).transpose()?,
+            bound,
+            allow_partial_delete: request.delete_by_filter_allow_partial,
+            allow_partial_patch: request.patch_by_filter_allow_partial,
+            return_affected_ids: request.return_affected_ids,
+            allow_missing_vectors: request.allow_missing_vectors,
+            disable_backpressure: request.disable_backpressure,
+        })
+    }
+}
+
 /// The operations of a write.
 pub(in crate::write) struct RowOperations {
-    /// These have only their ids, and the attributes that their condition reads with `$ref_new`.
-    pub(super) upserts: Vec<Document>,
-    /// Everything but the upserts.
+    /// The upserts, patches and deletes. An upsert has only the attributes that its condition reads.
+    pub(super) rows: PackedRows,
+    pub(super) upsert_count: usize,
+    patch_count: usize,
+    /// The attributes that any condition reads.
+    pub(super) condition_ids: BTreeSet<AttributeId>,
+    /// The values of `patch_by_filter`.
+    pub(super) filter_patch: Option<CompactDocument>,
+    /// The filters and conditions.
     pub(super) bound: BoundWrite,
     pub(super) allow_partial_delete: bool,
     pub(super) allow_partial_patch: bool,
@@ -32,37 +103,6 @@ pub(in crate::write) struct RowOperations {
 }
 
 impl RowOperations {
-    pub(in crate::write) fn new(
-        bound: BoundWrite,
-        upserts: &[Document],
-        request: &WriteRequest,
-        schema: &Schema,
-    ) -> Self {
-        let mut compared_ids = BTreeSet::new();
-        if let Some(condition) = &bound.conditions.upsert {
-            visit_predicates(condition, &mut |_, predicate| {
-                if let Predicate::CompareWithNew(_, name) = predicate {
-                    compared_ids.extend(schema.attributes.get(name).map(|attribute| attribute.id));
-                }
-            });
-        }
-        let copy_upsert = |document: &Document| {
-            let attributes = document.attributes.iter().filter(|(id, _)| compared_ids.contains(id));
-            let mut attributes = Vec::from_iter(attributes.cloned());
-            attributes.shrink_to_fit();
-            Document { id: document.id.clone(), attributes }
-        };
-        Self {
-            upserts: upserts.iter().map(copy_upsert).collect(),
-            bound,
-            allow_partial_delete: request.delete_by_filter_allow_partial,
-            allow_partial_patch: request.patch_by_filter_allow_partial,
-            return_affected_ids: request.return_affected_ids,
-            allow_missing_vectors: request.allow_missing_vectors,
-            disable_backpressure: request.disable_backpressure,
-        }
-    }
-
     /// Returns the pool of `find_targets` in a namespace of `row_count` rows and `stored_bytes`, if
     /// it needs one. On a busy node, each handoff to a pool delays the group by several queries.
     pub(in crate::write) fn select_lookup_pool(
@@ -89,19 +129,19 @@ impl RowOperations {
         let mut conditions = self.list_conditions().into_iter().flatten();
         let has_condition = conditions.clone().next().is_some();
         // A condition has no index, so each operator may read every byte of the documents.
-        let work_count = targets.addresses.len() as u64 + targets.document_bytes;
+        let work_count = self.count_ids() as u64 + targets.document_bytes;
         if targets.reported_id_bytes > 0
             || conditions.any(|filter| is_filter_expensive(filter, work_count))
         {
             return Some(BlockingClass::WriteScan);
         }
-        let has_many_ids = targets.addresses.len() > INLINE_OPERATION_COUNT_MAX;
+        let has_many_ids = self.count_ids() > INLINE_OPERATION_COUNT_MAX;
         (has_condition || has_many_ids || targets.document_bytes > 0)
             .then_some(BlockingClass::Foreground)
     }
 
     pub(in crate::write) fn has_many_ids(&self) -> bool {
-        self.list_ids().nth(INLINE_ID_COUNT_MAX).is_some()
+        self.count_ids() > INLINE_ID_COUNT_MAX
     }
 
     /// Returns the attributes that `delete_by_filter` and `patch_by_filter` read.
@@ -119,7 +159,7 @@ impl RowOperations {
     }
 
     pub(in crate::write) fn has_patches(&self) -> bool {
-        !self.bound.patches.is_empty() || self.bound.patch_by_filter.is_some()
+        self.patch_count > 0 || self.bound.patch_by_filter.is_some()
     }
 
     pub(in crate::write) fn has_partial_patch(&self) -> bool {
@@ -127,17 +167,20 @@ impl RowOperations {
     }
 
     /// Returns the ids whose value of `attribute` the write replaces or deletes without reading it.
-    pub(in crate::write) fn collect_replaced_ids(&self, attribute: AttributeId) -> BTreeSet<&Id> {
-        let BoundWrite { patches, deletes, conditions, delete_by_filter, .. } = &self.bound;
-        if delete_by_filter.is_some() || self.get_patch_filter().is_some() {
-            return BTreeSet::new();
-        }
-        let patches =
-            patches.iter().filter(|(_, patch)| patch.iter().any(|(id, _)| *id == attribute));
-        (self.upserts.iter().map(|row| &row.id).filter(|_| conditions.upsert.is_none()))
-            .chain(patches.map(|(id, _)| id).filter(|_| conditions.patch.is_none()))
-            .chain(deletes.iter().filter(|_| conditions.delete.is_none()))
-            .collect()
+    pub(in crate::write) fn list_replaced_ids(
+        &self,
+        attribute: AttributeId,
+    ) -> impl Iterator<Item = Id> {
+        let has_filter = self.bound.delete_by_filter.is_some() || self.get_patch_filter().is_some();
+        let sets_attribute =
+            move |index| self.rows.get_document(index).iter_sizes().any(|(id, ..)| id == attribute);
+        let is_replaced = move |&index: &usize| {
+            let kind = self.get_kind(index);
+            self.list_conditions()[kind as usize].is_none()
+                && (kind != RowKind::Patch || sets_attribute(index))
+        };
+        let indexes = 0..if has_filter { 0 } else { self.count_ids() };
+        indexes.filter(is_replaced).map(|index| self.rows.get_id(index))
     }
 
     pub(super) fn get_patch_filter(&self) -> Option<&Filter> {
@@ -149,31 +192,29 @@ impl RowOperations {
         [upsert, patch, delete].map(Option::as_ref)
     }
 
-    /// Lists the ids of the upserts, patches and deletes, in this order, each with whether its
-    /// operation needs the current document.
-    pub(super) fn list_ids(&self) -> impl Iterator<Item = (&Id, bool)> {
-        let BoundWrite { patches, deletes, conditions, .. } = &self.bound;
-        let upserts = self.upserts.iter().map(|row| (&row.id, conditions.upsert.is_some()));
-        let patches = patches.iter().map(|(id, _)| (id, true));
-        upserts.chain(patches).chain(deletes.iter().map(|id| (id, conditions.delete.is_some())))
+    /// Returns the number of operations by id.
+    pub(in crate::write) fn count_ids(&self) -> usize {
+        self.rows.count_rows()
     }
 
-    /// Returns the operation on id `index` of [`Self::list_ids`].
-    pub(super) fn get_operation(&self, index: usize) -> Operation<'_> {
-        let Some(index) = index.checked_sub(self.upserts.len()) else {
-            return Operation::Upsert(&self.upserts[index]);
-        };
-        match self.bound.patches.get(index) {
-            Some((id, patch)) => Operation::Patch(id, patch),
-            None => Operation::Delete(&self.bound.deletes[index - self.bound.patches.len()]),
+    /// Lists the ids of the operations `indexes`.
+    pub(in crate::write) fn list_ids(&self, indexes: Range<usize>) -> impl Iterator<Item = Id> {
+        indexes.map(|index| self.rows.get_id(index))
+    }
+
+    pub(super) fn get_kind(&self, index: usize) -> RowKind {
+        match index.checked_sub(self.upsert_count) {
+            None => RowKind::Upsert,
+            Some(offset) if offset < self.patch_count => RowKind::Patch,
+            Some(_) => RowKind::Delete,
         }
     }
-}
 
-pub(super) enum Operation<'a> {
-    Upsert(&'a Document),
-    Patch(&'a Id, &'a Patch),
-    Delete(&'a Id),
+    /// Reports whether operation `index` needs the current document of its id.
+    pub(super) fn needs_document(&self, index: usize) -> bool {
+        let kind = self.get_kind(index);
+        kind == RowKind::Patch || self.list_conditions()[kind as usize].is_some()
+    }
 }
 
 /// Calls `visit` with the attribute name and the predicate of each leaf of `filter`.

@@ -1,14 +1,12 @@
 //! Finds the stored rows that a write addresses.
 
-use std::collections::BTreeMap;
-
 use coldtier_index::model::{BoundWrite, Result, Value};
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 use futures::future::try_join;
 use roaring::RoaringBitmap;
 
-use super::lookups::{LiveMatches, Lookups};
+use super::lookups::{LiveMatches, Lookups, PackedAddress};
 use super::operations::RowOperations;
 use super::unchanged_rows::ChangeSearch;
 use crate::snapshot::rows::{RowAddress, RowSet, count_rows, limit_rows, split_rows};
@@ -32,10 +30,11 @@ pub(in crate::write) struct Targets {
     pub(super) has_remaining: bool,
     /// The matches that a partial patch skips because they have its values.
     pub(super) unchanged_rows: RowSet,
-    /// The current row of each id of [`RowOperations::list_ids`].
-    pub(super) addresses: Vec<Option<RowAddress>>,
-    /// The index in `addresses` of each row whose document is needed, and those rows in batches.
-    pub(super) operation_indexes: BTreeMap<RowAddress, usize>,
+    /// The current row of each operation by id.
+    pub(super) addresses: Vec<Option<PackedAddress>>,
+    /// The indexes in `addresses` of the rows whose documents are needed, in the order of those rows,
+    /// and the rows in batches.
+    operation_indexes: Vec<u32>,
     pub(super) id_batches: Vec<RowSet>,
     /// The other rows of `patched_rows`.
     pub(super) filter_batches: Vec<RowSet>,
@@ -49,6 +48,14 @@ pub(in crate::write) struct Targets {
 }
 
 impl Targets {
+    /// Returns the index of the operation by id that needs the document at `address`.
+    pub(super) fn find_operation(&self, (index, ordinal): RowAddress) -> Option<usize> {
+        let get_address = |&index: &u32| self.addresses[index as usize];
+        let address = Some((index as u32, ordinal));
+        let position = self.operation_indexes.binary_search_by_key(&address, get_address).ok()?;
+        Some(self.operation_indexes[position] as usize)
+    }
+
     /// Returns the rows that the operations by filter change, or find unchanged.
     pub(in crate::write) fn collect_matches(&self) -> RowSet {
         let rows = self.deleted_rows.iter().zip(&self.patched_rows).zip(&self.unchanged_rows);
@@ -84,8 +91,9 @@ pub(in crate::write) async fn find_targets(
         .min(PATCH_BY_FILTER_ROW_COUNT_MAX);
     let (allow_partial, mut unchanged_rows) =
         (operations.allow_partial_patch, patched_rows.clone());
-    let is_search_complete = match bound.patch_by_filter.as_ref().filter(|_| allow_partial) {
-        Some((_, patch)) => {
+    let patch = bound.patch_by_filter.as_ref().map(|(_, patch)| patch);
+    let is_search_complete = match patch.filter(|_| allow_partial) {
+        Some(patch) => {
             search
                 .remove_unchanged_rows(snapshot, reader, patch, &mut patched_rows, row_count_max)
                 .await?
@@ -97,19 +105,21 @@ pub(in crate::write) async fn find_targets(
     has_remaining |=
         limit_rows(&mut patched_rows, "patch_by_filter", row_count_max, allow_partial)?;
     for address in &mut addresses {
-        address.take_if(|&mut (index, ordinal)| deleted_rows[index].contains(ordinal));
+        address.take_if(|&mut (index, ordinal)| deleted_rows[index as usize].contains(ordinal));
     }
 
     let mut id_rows = vec![RoaringBitmap::new(); patched_rows.len()];
-    let mut operation_indexes = BTreeMap::new();
-    for (operation_index, (_, needs_document)) in operations.list_ids().enumerate() {
-        if let Some((index, ordinal)) = addresses[operation_index]
-            && (needs_document || patched_rows[index].contains(ordinal))
+    let mut operation_indexes = Vec::new();
+    for (operation_index, address) in addresses.iter().enumerate() {
+        if let Some((index, ordinal)) = *address
+            && (operations.needs_document(operation_index)
+                || patched_rows[index as usize].contains(ordinal))
         {
-            id_rows[index].insert(ordinal);
-            operation_indexes.insert((index, ordinal), operation_index);
+            id_rows[index as usize].insert(ordinal);
+            operation_indexes.push(operation_index as u32);
         }
     }
+    operation_indexes.sort_unstable_by_key(|&index| addresses[index as usize]);
     let mut filter_rows =
         Vec::from_iter(patched_rows.iter().zip(&id_rows).map(|(all, some)| all - some));
     let mut reused_rows = vec![RoaringBitmap::new(); patched_rows.len()];

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use coldtier_index::build::CompactDocument;
 use coldtier_index::model::{
     Comparison, Filter, IndexError, Patch, Predicate, Result, Schema, Value, ValueType,
 };
@@ -15,7 +16,6 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use twox_hash::XxHash3_128;
 
-use super::apply_patch;
 use crate::NamespaceName;
 use crate::snapshot::rows::{RowSet, count_rows, split_rows, truncate_rows, visit_documents};
 
@@ -97,13 +97,14 @@ impl ChangeSearch {
         rows: &mut RowSet,
         row_count_max: u64,
     ) -> Result<bool> {
+        let patch = &CompactDocument::from_patch(patch)?;
         while exceeds_limits(snapshot, rows, row_count_max) {
             let mut selected_rows = rows.clone();
             truncate_rows(&mut selected_rows, row_count_max);
             for batch in split_rows(snapshot, reader, &selected_rows).await? {
                 let mut has_changed_row = false;
                 visit_documents(snapshot, reader, &batch, |(index, ordinal), mut document| {
-                    if apply_patch(&mut document, patch) {
+                    if document.apply_patch(patch) {
                         has_changed_row = true;
                     } else {
                         rows[index].remove(ordinal);

@@ -1,19 +1,33 @@
 //! Infers the types of the id and of attributes that are neither known nor declared.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use super::value::coerce_attribute_value;
 use super::vector::read_vector_elements;
-use super::{add_context, check_name};
+use super::{add_context, check_limit, check_name};
 use crate::model::limits::ATTRIBUTE_COUNT_MAX;
 use crate::model::schema::{ANY_UNTYPED_NAME, compute_name_digest};
 use crate::model::{
-    Attribute, AttributeChange, DeclaredType, ElementType, ID_ATTRIBUTE, Result, ScalarType,
-    Schema, VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
+    Attribute, AttributeChange, DeclaredType, ElementType, ID_ATTRIBUTE, Result, RowKind,
+    ScalarType, Schema, VECTOR_ATTRIBUTE, Value, WriteRequest, quote_text,
 };
 
 /// The most entries of the untyped names. The digests among them take 224 KiB of the head.
 const UNTYPED_ENTRY_COUNT_MAX: usize = ATTRIBUTE_COUNT_MAX + (16 << 10);
+
+/// Bounds the names that one write collects. This many untyped ones fill the entries of any schema.
+const NAME_COUNT_MAX: usize = 2 * UNTYPED_ENTRY_COUNT_MAX;
+
+/// What the values of a write imply about its attributes.
+#[derive(Default)]
+pub(super) struct InferredTypes {
+    /// The type of each new attribute's first value that is neither null nor an empty array, and the
+    /// wider type of each inferred integer attribute that cannot hold a value.
+    pub(super) types: BTreeMap<String, DeclaredType>,
+    /// The new names that have a value without a type, each with the rank of its first occurrence.
+    pub(super) untyped_names: BTreeMap<String, usize>,
+}
 
 pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
     match id {
@@ -24,18 +38,25 @@ pub(super) fn infer_id_type(id: &Value) -> Result<ScalarType> {
     }
 }
 
-/// Returns the type of each new attribute's first value that is neither null nor an empty array,
-/// and the wider type of each inferred integer attribute that cannot hold a value.
-pub(super) fn infer_attribute_types<'a>(
+pub(super) fn infer_attribute_types(
     schema: &Schema,
-    request: &'a WriteRequest,
-) -> Result<BTreeMap<&'a str, DeclaredType>> {
-    let mut types = BTreeMap::new();
-    for (operation, rows) in [("upsert", &request.upserts), ("patch", &request.patches)] {
+    request: &WriteRequest,
+) -> Result<InferredTypes> {
+    let mut types = InferredTypes::default();
+    for (operation, kind) in [("upsert", RowKind::Upsert), ("patch", RowKind::Patch)] {
+        let sample = request.deferred_rows.as_ref().and_then(|rows| rows.0.get_type_sample(kind));
+        let rows = match sample {
+            Some(rows) => Box::new(rows.iter().map(Cow::Borrowed).map(Ok)),
+            None => request.iter_rows(kind),
+        };
         for row in rows {
+            let row = row?;
             add_inferred_types(&mut types, schema, request, &row.attributes).map_err(|error| {
                 add_context(error, format_args!("{operation} of id {}", row.id))
             })?;
+            if types.types.len() > NAME_COUNT_MAX {
+                check_limit("the attribute count", types.types.len(), ATTRIBUTE_COUNT_MAX)?;
+            }
         }
     }
     if let Some((_, patch)) = &request.patch_by_filter {
@@ -48,6 +69,7 @@ pub(super) fn infer_attribute_types<'a>(
 pub(super) fn update_inference_state(
     schema: &mut Schema,
     request: &WriteRequest,
+    untyped_names: &BTreeMap<String, usize>,
     first_new_id: u32,
 ) {
     let Schema { attributes, inference, .. } = schema;
@@ -59,10 +81,10 @@ pub(super) fn update_inference_state(
     inference.integer_ids = integers.map(|(_, attribute)| attribute.id).collect();
 
     let names = &mut inference.untyped_names;
-    let values = request.upserts.iter().chain(&request.patches).flat_map(|row| &row.attributes);
-    let patch = request.patch_by_filter.iter().flat_map(|(_, patch)| patch).map(|(name, _)| name);
-    let other_names = patch.chain(request.schema.keys()).map(String::as_str);
-    for name in values.map(|(name, _)| &**name).chain(other_names) {
+    let mut untyped_names = Vec::from_iter(untyped_names);
+    untyped_names.sort_unstable_by_key(|(_, rank)| **rank);
+    for name in untyped_names.into_iter().map(|(name, _)| name).chain(request.schema.keys()) {
+        let name = name.as_str();
         let is_declared = request.schema.get(name).is_some_and(|change| !change.is_inferred);
         if !(attributes.contains_key(name)
             || names.contains(name)
@@ -97,11 +119,11 @@ fn declares_type(change: &AttributeChange) -> bool {
     change.declared_type.is_some() && !change.is_inferred
 }
 
-fn add_inferred_types<'a>(
-    types: &mut BTreeMap<&'a str, DeclaredType>,
+fn add_inferred_types(
+    InferredTypes { types, untyped_names }: &mut InferredTypes,
     schema: &Schema,
     request: &WriteRequest,
-    values: &'a [(impl AsRef<str>, Value)],
+    values: &[(impl AsRef<str>, Value)],
 ) -> Result<()> {
     for (name, value) in values {
         let name = name.as_ref();
@@ -116,10 +138,20 @@ fn add_inferred_types<'a>(
         }
         let inferred = infer_value_type(name, value)
             .map_err(|error| add_context(error, format_args!("attribute {}", quote_text(name))))?;
-        if let Some(inferred) = inferred {
-            let initial = current.map_or(inferred, |current| current.value_type.into());
-            let first = types.entry(name).or_insert(initial);
-            *first = widen_type(*first, inferred);
+        match (inferred, types.get_mut(name)) {
+            (Some(inferred), Some(first)) => *first = widen_type(*first, inferred),
+            (Some(inferred), None) => {
+                let initial = current.map_or(inferred, |current| current.value_type.into());
+                types.insert(name.to_owned(), widen_type(initial, inferred));
+            }
+            (None, None)
+                if untyped_names.len() < NAME_COUNT_MAX
+                    && !untyped_names.contains_key(name)
+                    && check_name(name).is_ok() =>
+            {
+                untyped_names.insert(name.to_owned(), untyped_names.len());
+            }
+            (None, _) => {}
         }
     }
     Ok(())

@@ -19,6 +19,7 @@ mod schema;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod type_sample;
 mod vacuous_filter;
 mod value;
 mod vector;
@@ -31,10 +32,12 @@ pub use expression::ExpressionSize;
 pub(crate) use expression::bind_comparison;
 pub use number::WideningCheck;
 pub use query::{bind_filter, bind_query};
+pub use schema::evolve_schema;
+pub use type_sample::TypeSample;
 pub use vacuous_filter::check_token_filter;
 pub use value::{coerce_id, coerce_scalar};
 pub use vector::{decode_base64_vector, read_vector_elements};
-pub use write::{bind_write, bind_write_and_free_upserts, check_patched_document};
+pub use write::{RowBinder, bind_write, bind_write_filters, check_patched_size, check_unique_ids};
 
 use super::limits::{NAME_BYTES_MAX, check_limit};
 use super::{IndexError, Result, quote_text};

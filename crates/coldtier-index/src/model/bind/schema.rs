@@ -5,28 +5,31 @@ use std::sync::Arc;
 use coldtier_crypto::TenantKey;
 
 use super::full_text::{apply_full_text_change, check_full_text_options};
-use super::inference::{infer_attribute_types, infer_id_type, update_inference_state, widen_type};
+use super::inference::{
+    InferredTypes, infer_attribute_types, infer_id_type, update_inference_state, widen_type,
+};
 use super::{add_context, check_limit, check_name};
 use crate::format::FormatVersion;
 use crate::model::limits::{ATTRIBUTE_COUNT_MAX, DIMENSION_COUNT_MAX, VECTOR_COLUMN_COUNT_MAX};
 use crate::model::{
     Attribute, AttributeChange, AttributeId, DeclaredType, DistanceMetric, ID_ATTRIBUTE, Result,
-    ScalarType, Schema, VECTOR_ATTRIBUTE, ValueType, VectorType, WriteRequest, quote_text,
+    RowKind, ScalarType, Schema, VECTOR_ATTRIBUTE, ValueType, VectorType, WriteRequest, quote_text,
 };
 
 /// Returns the schema after `request`.
-pub(super) fn evolve_schema(
+pub fn evolve_schema(
     current: Option<&Schema>,
     request: &WriteRequest,
     version: FormatVersion,
 ) -> Result<Schema> {
     let mut schema = current.cloned().unwrap_or_default();
     schema.encryption = resolve_encryption(current, request, version)?;
-    let inferred_types = infer_attribute_types(&schema, request)?;
+    let InferredTypes { types: inferred_types, untyped_names } =
+        infer_attribute_types(&schema, request)?;
     let no_change = AttributeChange::default();
     let declared = request.schema.iter().map(|(name, change)| (name.as_str(), change));
-    let undeclared = inferred_types.keys().filter(|name| !request.schema.contains_key(**name));
-    let changes = declared.chain(undeclared.map(|name| (*name, &no_change)));
+    let undeclared = inferred_types.keys().filter(|name| !request.schema.contains_key(*name));
+    let changes = declared.chain(undeclared.map(|name| (name.as_str(), &no_change)));
 
     for (name, change) in changes.filter(|(name, _)| *name != ID_ATTRIBUTE) {
         let (inferred_type, is_new) =
@@ -50,7 +53,7 @@ pub(super) fn evolve_schema(
     check_limit("the attribute count", schema.attributes.len(), ATTRIBUTE_COUNT_MAX)?;
     check_vector_columns(&schema, request.distance_metric)?;
     let first_new_id = current.map_or(0, |current| current.next_attribute_id);
-    update_inference_state(&mut schema, request, first_new_id);
+    update_inference_state(&mut schema, request, &untyped_names, first_new_id);
     Ok(schema)
 }
 
@@ -84,7 +87,7 @@ fn resolve_id_type(
     request: &WriteRequest,
 ) -> Result<Option<ScalarType>> {
     let declared = request.schema.get(ID_ATTRIBUTE).map(read_id_declaration).transpose()?.flatten();
-    match (current, declared, request.upserts.first()) {
+    match (current, declared, request.iter_rows(RowKind::Upsert).next().transpose()?) {
         (Some(current), Some(declared), _) if current != declared => {
             reject!("the type of id cannot change from {current} to {declared}")
         }

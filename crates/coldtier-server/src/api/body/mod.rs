@@ -6,8 +6,10 @@ mod pending_responses;
 mod reader;
 mod unpolled;
 mod upload_progress;
+mod waiting_uploads;
 
 use axum::body::{Body, HttpBody};
+use bytes::Bytes;
 use coldtier_runtime::{BlockingClass, Runtime};
 
 use self::gzip::{decompress_gzip, get_declared_size};
@@ -15,7 +17,7 @@ pub(crate) use self::pending_responses::{get_current_request_kind, reserve_peer_
 pub(super) use self::reader::{BodyReader, BufferedBody};
 pub(crate) use self::unpolled::{CONTENDED_TIMEOUT, UnpolledBody};
 use super::Route;
-use super::wire::{ParsedWrite, parse_write};
+use super::wire::{ParsedWrite, estimate_decoded_size, parse_write};
 
 /// The largest body of a write, before and after decompression.
 pub const BODY_BYTES_MAX: usize = 256 << 20;
@@ -55,6 +57,15 @@ pub(super) async fn run_body_work<T: Send + 'static>(
         return runtime.run_blocking(BlockingClass::Bulk, function).await;
     }
     run_sized_work(runtime, body_bytes, function).await
+}
+
+/// Returns [`estimate_decoded_size`] of the write `body`, without waiting behind builds.
+pub(super) async fn measure_write(runtime: &Runtime, body: &Bytes) -> usize {
+    if body.len() <= SMALL_BODY_BYTES {
+        return estimate_decoded_size(body);
+    }
+    let body = body.clone();
+    runtime.run_blocking(BlockingClass::BulkDisk, move || estimate_decoded_size(&body)).await
 }
 
 /// Reports whether the `body` of a write, which may be compressed, asks for a copy or a branch.

@@ -19,10 +19,12 @@ use super::gzip::{GZIP_MAGIC, decompress_gzip, get_declared_size};
 use super::pending_responses::PendingResponses;
 use super::unpolled::UnpolledBodies;
 use super::upload_progress::{RECEIVE_TIMEOUT, UploadProgress};
+use super::waiting_uploads::WaitingUploads;
 use super::{SMALL_BODY_BYTES, is_large_body, run_body_work};
 use crate::api::Route;
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::{may_await_poll, parse_retry_count};
+use crate::connection_memory::estimate_connection_bytes;
 
 /// A body reserves memory when more than this has arrived, at its start and after a stall. If others
 /// wait for memory, one of a larger declared size does so before it is read.
@@ -53,11 +55,26 @@ impl AsRef<[u8]> for BufferedBody {
     }
 }
 
+/// Such a body reserves its predicted decompressed size, until that is known.
+fn is_compressed_bulk_write(
+    headers: &HeaderMap,
+    stage: BodyStage,
+    size: usize,
+    route: &Route,
+) -> bool {
+    size > SMALL_BODY_BYTES
+        && stage == BodyStage::FromClient
+        && route.is_write()
+        && (headers.get(header::CONTENT_ENCODING))
+            .is_some_and(|encoding| encoding.as_bytes().eq_ignore_ascii_case(b"gzip"))
+}
+
 /// Buffers and decompresses request bodies within the node's memory budgets.
 pub(in crate::api) struct BodyReader {
     runtime: Runtime,
     pub(in crate::api) budgets: BodyBudgets,
     pub(in crate::api) unpolled: UnpolledBodies,
+    waiting_uploads: WaitingUploads,
     discard_permits: Arc<Semaphore>,
     pub(in crate::api) responses: Arc<PendingResponses>,
     has_new_read: AtomicBool,
@@ -69,6 +86,7 @@ impl BodyReader {
         Self {
             budgets: BodyBudgets::new(runtime.clone(), memory.clone()),
             unpolled: UnpolledBodies::new(runtime.clone()),
+            waiting_uploads: WaitingUploads::new(memory.get_limits()),
             discard_permits: Arc::new(Semaphore::new(DISCARDED_BODY_COUNT_MAX)),
             responses: PendingResponses::new(runtime.clone(), memory).into(),
             has_new_read: AtomicBool::new(false),
@@ -86,7 +104,11 @@ impl BodyReader {
         route: &Route,
         ticket: &Ticket,
     ) -> Result<Permit> {
-        let reserve = pin!(self.budgets.reserve_bytes(stage, size, route, ticket));
+        let amount = match is_compressed_bulk_write(headers, stage, size, route) {
+            true => self.budgets.predict_decompressed_size(size),
+            false => size,
+        };
+        let reserve = pin!(self.budgets.reserve_amount(stage, size, amount, route, ticket));
         if !route.is_write() || !may_await_poll(headers) {
             return reserve.await;
         }
@@ -162,7 +184,11 @@ impl BodyReader {
                 Some(progress) => {
                     progress.wait_for_frame(&self.runtime, buffer.len(), body.frame()).await
                 }
-                None => Ok(body.frame().await),
+                // Few connections need no bound, whose lock every request would take.
+                None if estimate_connection_bytes() == 0 => Ok(body.frame().await),
+                // Without its body, the connection closes right after the response.
+                None => Ok((self.waiting_uploads.wait_for_frame(body.frame()).await)
+                    .inspect_err(|_| *body = Body::empty())?),
             };
             let frame = match frame {
                 Ok(Some(frame)) => frame.map_err(|error| {
@@ -210,7 +236,10 @@ impl BodyReader {
             Some(reservation) => reservation,
             None => reserve_bytes(buffer.len()).await?,
         };
-        reservation.shrink_to(buffer.len() as u64);
+        // Later uploads would take the surplus before the decompressed size is charged.
+        if !is_compressed_bulk_write(headers, stage, buffer.len(), route) {
+            reservation.shrink_to(buffer.len() as u64);
+        }
         Ok(BufferedBody { _reservation: Some(reservation), bytes: buffer.into() })
     }
 

@@ -9,7 +9,7 @@ use http::request::Parts;
 use crate::api::Api;
 use crate::api::body::SMALL_BODY_BYTES;
 use crate::api::body::gzip::{GZIP_MAGIC, decompress_gzip, get_declared_size};
-use crate::api::wire::{ParsedWrite, parse_write};
+use crate::api::wire::{ParsedWrite, estimate_decoded_size, parse_sized_write};
 
 /// The largest decompressed body that is parsed outside the budgets of request bodies.
 const EARLY_PARSE_BYTES_MAX: usize = 32 << 20;
@@ -25,7 +25,7 @@ pub(super) async fn parse_on_demand(
     let size = if is_compressed { get_declared_size(&body) } else { body.len() };
     let parse = move || {
         let json = if is_compressed { decompress_gzip(&body, size).ok()? } else { body };
-        match parse_write(&json) {
+        match parse_sized_write(&json, estimate_decoded_size(&json)) {
             Ok(ParsedWrite::Rows(request, _)) => Some(*request),
             _ => None,
         }

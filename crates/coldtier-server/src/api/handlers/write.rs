@@ -1,5 +1,6 @@
 //! The routes that commit.
 
+use bytes::Bytes;
 use coldtier_crypto::TenantKey;
 use std::time::Duration;
 
@@ -7,19 +8,18 @@ use coldtier_engine::{
     AffectedIds, CloneMode, DelegatedWrite, EngineError, Idempotency, MetadataChange,
     NamespaceMetadata, NamespaceName, Preparation, RequestAttempt, WriteOptions, WriteOutcome,
 };
-use coldtier_index::model::{Schema, WriteRequest};
-use coldtier_runtime::BodyStage;
+use coldtier_index::model::{RowKind, Schema, WriteRequest};
 use serde_json::json;
 
 use super::tenant::find_quota_error;
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
-use crate::api::body::{SMALL_BODY_BYTES, run_body_work};
+use crate::api::body::{SMALL_BODY_BYTES, measure_write, run_body_work};
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::retry::{estimate_operation_start, parse_fingerprints, parse_retry_count};
 use crate::api::wire::{
-    ParsedWrite, WriteSummary, encode_write_response, parse_metadata_update, parse_schema_update,
-    parse_write,
+    DECODED_BYTES_MAX, ParsedWrite, WriteSummary, encode_write_response, parse_metadata_update,
+    parse_schema_update, parse_sized_write,
 };
 use crate::api::{AuditEntry, BodyReservation, IDEMPOTENCY_KEY_HEADER, replace_lone_surrogates};
 use crate::rpc::Usage;
@@ -37,17 +37,19 @@ pub(super) async fn write_namespace(
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
     let options = identify_write(scope, name).await?;
-    let (mut outcome, mut summary) = match Box::pin(delegate_write(scope, name, &options)).await? {
+    let decoded_size = measure_write(&scope.api.runtime, &scope.body).await;
+    let delegation = Box::pin(delegate_write(scope, name, &options, decoded_size));
+    let (mut outcome, mut summary) = match delegation.await? {
         DelegatedWrite::Committed(outcome, logical_bytes, returns_ids) => {
             (outcome, WriteSummary::from_upserts(logical_bytes, returns_ids))
         }
         DelegatedWrite::NotApplied(preparation) => {
-            commit_body(scope, name, options, preparation, parse_write).await?
+            commit_body(scope, name, options, preparation, decoded_size, parse_sized_write).await?
         }
     };
     if summary.omits_ids(&outcome) {
         outcome.affected_ids =
-            Box::pin(infer_affected_ids(scope, &outcome)).await.unwrap_or_default();
+            Box::pin(infer_affected_ids(scope, &outcome, decoded_size)).await.unwrap_or_default();
     }
     // The SDKs would take a missing list for an empty one. Only a client with a key expects that.
     if summary.omits_ids(&outcome) && !scope.parts.headers.contains_key(IDEMPOTENCY_KEY_HEADER) {
@@ -74,15 +76,15 @@ pub(super) async fn write_namespace(
 async fn infer_affected_ids(
     scope: &RequestScope<'_>,
     outcome: &WriteOutcome,
+    decoded_size: usize,
 ) -> Option<AffectedIds> {
     let RequestScope { api, body, route, ticket, .. } = scope;
     let (body, body_size) = (body.clone(), body.len());
-    let reserve = api.bodies.budgets.reserve_bytes(BodyStage::Parsed, body_size, route, ticket);
+    let reserve = api.bodies.budgets.reserve_parsed_write(body_size, decoded_size, route, ticket);
     let _reservation = reserve.await.ok()?;
     let (counts, schema) = (outcome.row_counts, outcome.schema.clone());
     let infer = move || {
-        let ParsedWrite::Rows(request, _) = parse_write(&replace_lone_surrogates(&body)).ok()?
-        else {
+        let ParsedWrite::Rows(request, _) = parse_sized_write(&body, decoded_size).ok()? else {
             return None;
         };
         let counts = [counts.upserted, counts.patched, counts.deleted];
@@ -97,17 +99,19 @@ async fn identify_write(scope: &RequestScope<'_>, name: &NamespaceName) -> Resul
     scope.api.engine.run_until_moved(name, options, build_write_options(scope)).await?
 }
 
-/// Lets another node build a bulk write, unless its rows could exceed the key's quota.
+/// Lets another node build a bulk write, unless its rows stay in its body, or could exceed the key's quota.
 async fn delegate_write(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
     options: &WriteOptions,
+    decoded_size: usize,
 ) -> Result<DelegatedWrite> {
     let RequestScope { api, body, ticket, .. } = scope;
     let logical_bytes_max = LOGICAL_BYTES_PER_BODY_BYTE_MAX * body.len() as u64;
-    if scope.get_grant()?.max_stored_bytes.is_some()
-        && (body.len() <= SMALL_BODY_BYTES
-            || find_quota_error(scope, logical_bytes_max, None).await?.is_some())
+    if decoded_size > DECODED_BYTES_MAX
+        || scope.get_grant()?.max_stored_bytes.is_some()
+            && (body.len() <= SMALL_BODY_BYTES
+                || find_quota_error(scope, logical_bytes_max, None).await?.is_some())
     {
         return Ok(DelegatedWrite::NotApplied(Preparation::Concurrent));
     }
@@ -124,16 +128,20 @@ async fn commit_body(
     name: &NamespaceName,
     mut options: WriteOptions,
     mut preparation: Preparation,
-    parse_write: fn(&[u8]) -> Result<ParsedWrite>,
+    decoded_size: usize,
+    parse_write: fn(&Bytes, usize) -> Result<ParsedWrite>,
 ) -> Result<(WriteOutcome, WriteSummary)> {
     let engine = &scope.api.engine;
     // Parsing again is rare, and cheaper than keeping every parsed request until its commit.
     let (outcome, summary) = loop {
         options.refresh_deadline();
         let (bodies, body_size) = (&scope.api.bodies.budgets, scope.body.len());
-        let reserve = bodies.reserve_bytes(BodyStage::Parsed, body_size, scope.route, scope.ticket);
-        let parse =
-            async { Ok::<_, ApiError>((reserve.await?, scope.parse_body(parse_write).await?)) };
+        let reserve =
+            bodies.reserve_parsed_write(body_size, decoded_size, scope.route, scope.ticket);
+        let body = scope.body.clone();
+        let parse = move || parse_write(&body, decoded_size);
+        let parse = run_body_work(&scope.api.runtime, scope.route, body_size, parse);
+        let parse = async { Ok::<_, ApiError>((reserve.await?, parse.await?)) };
         let parse = scope.api.runtime.run_until(options.deadline, parse);
         let parse = engine.run_until_moved(name, &options, parse).await?;
         let (reservation, write) = parse.map_err(EngineError::from)??;
@@ -201,9 +209,8 @@ fn may_read(scope: &RequestScope<'_>, name: &NamespaceName) -> Result<bool> {
 }
 
 fn may_destroy_data(request: &WriteRequest) -> bool {
-    let WriteRequest { deletes, delete_by_filter, patches, patch_by_filter, schema, .. } = request;
-    !deletes.is_empty()
-        || !patches.is_empty()
+    let WriteRequest { delete_by_filter, patch_by_filter, schema, .. } = request;
+    request.count_rows(RowKind::Delete) + request.count_rows(RowKind::Patch) > 0
         || delete_by_filter.is_some()
         || patch_by_filter.is_some()
         || schema.values().any(|change| change.drop)
@@ -254,11 +261,12 @@ pub(super) async fn update_schema(
     scope: &RequestScope<'_>,
     name: &NamespaceName,
 ) -> Result<Vec<u8>> {
-    let parse = |body: &[u8]| {
-        Ok(ParsedWrite::Rows(Box::new(parse_schema_update(body)?), WriteSummary::default()))
+    let parse = |body: &Bytes, _| {
+        let request = parse_schema_update(&replace_lone_surrogates(body))?;
+        Ok(ParsedWrite::Rows(Box::new(request), WriteSummary::default()))
     };
     let options = identify_write(scope, name).await?;
-    let (outcome, _) = commit_body(scope, name, options, Preparation::Concurrent, parse).await?;
+    let (outcome, _) = commit_body(scope, name, options, Preparation::Concurrent, 0, parse).await?;
     if may_read(scope, name)? {
         return scope.encode_schema(&outcome.schema, outcome.snapshot_version);
     }

@@ -34,19 +34,37 @@ pub(in crate::api) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Resu
     if body.trim_ascii_start().starts_with(b"[") {
         return Err(ApiError::reject_shape("the body is an array, expected a JSON object"));
     }
-    STRUCTURE_BYTES.set(STRUCTURE_BYTES_MAX);
+    reset_structure_limit();
     let error = match serde_json::from_slice(body) {
         Ok(parsed) => return Ok(parsed),
         Err(error) => error,
     };
     // Tracking the path slows parsing, so only a second pass over invalid input does it.
-    STRUCTURE_BYTES.set(STRUCTURE_BYTES_MAX);
+    reset_structure_limit();
     let mut deserializer = serde_json::Deserializer::from_slice(body);
     let message = match serde_path_to_error::deserialize::<_, T>(&mut deserializer) {
         Err(error_with_path) => error_with_path.to_string(),
         Ok(_) => error.to_string(),
     };
     Err(classify_error(&error, message.chars().take(MESSAGE_LENGTH_MAX).collect()))
+}
+
+/// Starts to count toward [`STRUCTURE_BYTES_MAX`] anew.
+pub(super) fn reset_structure_limit() {
+    STRUCTURE_BYTES.set(STRUCTURE_BYTES_MAX);
+}
+
+/// Parses the array element at the start of `text`, and also returns its length. It counts toward the
+/// limit of the latest [`parse_json`] call.
+pub(super) fn parse_element<T: de::DeserializeOwned>(text: &[u8]) -> Result<(T, usize)> {
+    let mut values = serde_json::Deserializer::from_slice(text).into_iter();
+    let value = values.next().unwrap_or_else(|| Err(de::Error::custom("missing element")));
+    let value = value.and_then(|value| count_structure(size_of::<T>()).map(|()| value));
+    Ok((value.map_err(convert_error)?, values.byte_offset()))
+}
+
+pub(super) fn convert_error(error: serde_json::Error) -> ApiError {
+    classify_error(&error, error.to_string().chars().take(MESSAGE_LENGTH_MAX).collect())
 }
 
 fn classify_error(error: &serde_json::Error, message: String) -> ApiError {
@@ -90,7 +108,10 @@ pub(super) fn push_counted<T, E: de::Error>(items: &mut Vec<T>, item: T) -> Resu
         items.reserve_exact((STRUCTURE_BYTES.get() / size_of::<T>()).max(1));
     }
     items.push(item);
-    let size = (items.capacity() - previous_capacity) * size_of::<T>();
+    count_structure((items.capacity() - previous_capacity) * size_of::<T>())
+}
+
+fn count_structure<E: de::Error>(size: usize) -> Result<(), E> {
     let Some(remaining) = STRUCTURE_BYTES.get().checked_sub(size) else {
         return Err(E::custom(format_args!("{TOO_MANY_VALUES}; split the request")));
     };
@@ -317,11 +338,17 @@ impl Json {
         }
     }
 
-    /// Like [`Self::read_value`], without copying a string.
+    /// Like [`Self::read_value`], without a copy.
     pub(super) fn into_value(self) -> Result<Value> {
         match self {
             Self::Scalar(value) => Ok(value),
-            other => other.read_value(),
+            Self::Array(items) => {
+                let mut values: Vec<_> =
+                    items.into_iter().map(Self::into_value).collect::<Result<_>>()?;
+                values.shrink_to_fit();
+                Ok(Value::Array(values))
+            }
+            Self::Object(_) => self.read_value(),
         }
     }
 }

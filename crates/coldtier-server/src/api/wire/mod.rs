@@ -5,6 +5,8 @@
 
 mod aggregate;
 mod as_of;
+mod decoded_size;
+mod deferred_rows;
 mod encryption;
 mod filter;
 mod highlight;
@@ -21,6 +23,7 @@ mod vector;
 mod write;
 
 pub(super) use as_of::AsOf;
+pub(super) use decoded_size::estimate_decoded_size;
 pub(super) use filter::parse_token_filter;
 pub(super) use json::{deserialize_present, parse_json};
 pub(super) use query::{ParsedQuery, parse_query, parse_recall};
@@ -32,5 +35,6 @@ pub(super) use schema::{describe_metadata, describe_restore_schema, describe_sch
 pub use surrogates::replace_lone_surrogates;
 pub(super) use union::check_targets;
 pub(super) use write::{
-    ParsedWrite, WriteSummary, parse_metadata_update, parse_schema_update, parse_write,
+    DECODED_BYTES_MAX, ParsedWrite, WriteSummary, parse_metadata_update, parse_schema_update,
+    parse_sized_write, parse_write,
 };

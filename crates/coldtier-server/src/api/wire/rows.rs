@@ -20,8 +20,8 @@ pub(super) type Columns = Attributes<VectorColumn, List<Json>>;
 
 /// A JSON object whose member `vector` has type `V`, and whose other members have type `T`.
 pub(super) struct Attributes<V, T> {
-    vector: Option<V>,
-    others: Vec<(String, T)>,
+    pub(super) vector: Option<V>,
+    pub(super) others: Vec<(String, T)>,
 }
 
 impl<'de, V: Deserialize<'de>, T: Deserialize<'de>> Deserialize<'de> for Attributes<V, T> {
@@ -74,17 +74,21 @@ impl VectorColumn {
             Self::ByRow(vectors) => return Ok(vectors.into_iter().map(|field| field.0).collect()),
             Self::Concatenated(elements) => elements,
         };
-        if elements.is_empty() || !elements.len().is_multiple_of(row_count) {
-            return Err(ApiError::reject_value(format_args!(
-                "vector has {} elements, expected a multiple of the {row_count} ids",
-                elements.len()
-            )));
-        }
-        let vectors = elements.chunks(elements.len() / row_count);
+        let vectors = elements.chunks(count_vector_dimensions(elements.len(), row_count)?);
         Ok(vectors
             .map(|vector| Json::Scalar(Value::Vector(Vector::F32(vector.to_vec()))))
             .collect())
     }
+}
+
+/// Divides the `element_count` elements of concatenated vectors among `row_count` rows.
+pub(super) fn count_vector_dimensions(element_count: usize, row_count: usize) -> Result<usize> {
+    if element_count == 0 || !element_count.is_multiple_of(row_count) {
+        return Err(ApiError::reject_value(format_args!(
+            "vector has {element_count} elements, expected a multiple of the {row_count} ids"
+        )));
+    }
+    Ok(element_count / row_count)
 }
 
 /// Returns the documents of the fields `<operation>_rows` and `<operation>_columns`.
@@ -103,14 +107,14 @@ pub(super) fn parse_rows(
     Ok(parsed)
 }
 
-fn parse_row(mut row: Row) -> Result<UntypedRow> {
+pub(super) fn parse_row(mut row: Row) -> Result<UntypedRow> {
     let id = remove_id(&mut row.others)?.into_value().map_err(|error| error.add_context("id"))?;
     row.others.extend(row.vector.map(|vector| (VECTOR_ATTRIBUTE.to_owned(), vector.0)));
     let attributes = row.others.into_iter().map(|(name, value)| parse_value(name.into(), value));
     Ok(UntypedRow { id, attributes: attributes.collect::<Result<_>>()? })
 }
 
-fn remove_id<T>(members: &mut Vec<(String, T)>) -> Result<T> {
+pub(super) fn remove_id<T>(members: &mut Vec<(String, T)>) -> Result<T> {
     match members.iter().position(|(name, _)| name == ID_ATTRIBUTE) {
         Some(index) => Ok(members.swap_remove(index).1),
         None => Err(ApiError::reject_shape("missing field `id`")),
@@ -121,7 +125,7 @@ pub(super) fn parse_values(members: Vec<(String, Json)>) -> Result<NamedValues> 
     members.into_iter().map(|(name, value)| parse_value(name, value)).collect()
 }
 
-fn parse_value<N: AsRef<str>>(name: N, value: Json) -> Result<(N, Value)> {
+pub(super) fn parse_value<N: AsRef<str>>(name: N, value: Json) -> Result<(N, Value)> {
     match value.into_value() {
         Ok(value) => Ok((name, value)),
         Err(error) => {
@@ -136,7 +140,8 @@ fn transpose_columns(mut columns: Columns) -> Result<Vec<UntypedRow>> {
     if let Some(vectors) = columns.vector {
         columns.others.push((VECTOR_ATTRIBUTE.to_owned(), List(vectors.split_by_row(row_count)?)));
     }
-    check_columns(&columns.others, row_count)?;
+    let lengths = columns.others.iter().map(|(name, List(values))| (name.as_str(), values.len()));
+    check_columns(&Vec::from_iter(lengths), row_count)?;
     let rows = ids.into_iter().map(|id| {
         let id = id.into_value().map_err(|error| error.add_context("id"))?;
         Ok(UntypedRow { id, attributes: Vec::with_capacity(columns.others.len()) })
@@ -151,7 +156,8 @@ fn transpose_columns(mut columns: Columns) -> Result<Vec<UntypedRow>> {
     Ok(rows)
 }
 
-fn check_columns(columns: &[(String, List<Json>)], row_count: usize) -> Result<()> {
+/// Checks the name and the length of each column.
+pub(super) fn check_columns(columns: &[(&str, usize)], row_count: usize) -> Result<()> {
     let reject = |message| Err(ApiError::reject_value(message));
     if columns.len() > ATTRIBUTE_COUNT_MAX {
         let count = columns.len();
@@ -159,12 +165,11 @@ fn check_columns(columns: &[(String, List<Json>)], row_count: usize) -> Result<(
             "there are {count} columns, expected at most {ATTRIBUTE_COUNT_MAX}"
         ));
     }
-    for (name, List(values)) in columns {
+    for &(name, count) in columns {
         if name.len() > NAME_BYTES_MAX {
             return reject(format!("the name {} exceeds {NAME_BYTES_MAX} bytes", quote_text(name)));
         }
-        if values.len() != row_count {
-            let count = values.len();
+        if count != row_count {
             return reject(format!("column {name:?} has {count} values, expected {row_count}"));
         }
     }

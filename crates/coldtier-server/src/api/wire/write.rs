@@ -1,21 +1,32 @@
 //! The bodies of the routes that write rows, the schema or the metadata.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use coldtier_engine::{
     AffectedIds, CloneMode, MetadataChange, NamespaceName, RowCounts, WriteOutcome,
 };
 use coldtier_index::model::{
-    DistanceMetric, Filter, NamedValues, UntypedRow, WriteConditions, WriteRequest,
+    DeferredRows, DistanceMetric, Filter, NamedValues, RowKind, UntypedRow, WriteConditions,
+    WriteRequest,
 };
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use super::as_of::AsOf;
+use super::deferred_rows::{BodyRows, RawColumns};
 use super::encryption::{Encryption, parse_encryption};
 use super::filter::{parse_filter, parse_filter_field};
 use super::json::{Json, List, Members, Shorthand, deserialize_present, parse_json};
 use super::rows::{Columns, Row, parse_rows, parse_values};
 use super::schema::{SchemaBody, parse_schema};
+use super::surrogates::replace_lone_surrogates;
 use crate::api::error::{ApiError, Result};
 use crate::replication::REPLICA_COUNT_MAX;
+
+/// The rows of a write with a larger decoded size stay in its body.
+pub(in crate::api) const DECODED_BYTES_MAX: usize = 96 << 20;
 
 /// The operation of a write body.
 pub(in crate::api) enum ParsedWrite {
@@ -81,14 +92,15 @@ impl WriteSummary {
     }
 }
 
+/// Its lists of rows have type `R`, its columns type `C`, and its list of ids type `D`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a write object")]
-struct WriteBody {
-    upsert_rows: Option<List<Row>>,
-    upsert_columns: Option<Columns>,
-    patch_rows: Option<List<Row>>,
-    patch_columns: Option<Columns>,
-    deletes: Option<List<Json>>,
+struct WriteBody<R, C, D> {
+    upsert_rows: Option<R>,
+    upsert_columns: Option<C>,
+    patch_rows: Option<R>,
+    patch_columns: Option<C>,
+    deletes: Option<D>,
     delete_by_filter: Option<List<Json>>,
     delete_by_filter_allow_partial: Option<bool>,
     patch_by_filter: Option<PatchByFilter>,
@@ -139,12 +151,58 @@ struct CopySource {
     dest_encryption: Option<Encryption>,
 }
 
+/// Parses the write `body`, for which [`super::estimate_decoded_size`] has returned `decoded_size`.
+pub(in crate::api) fn parse_sized_write(body: &Bytes, decoded_size: usize) -> Result<ParsedWrite> {
+    match (replace_lone_surrogates(body), decoded_size) {
+        (json, ..=DECODED_BYTES_MAX) => parse_write(&json),
+        (Cow::Borrowed(_), _) => parse_deferred_write(body),
+        (Cow::Owned(json), _) => parse_deferred_write(&json.into()),
+    }
+}
+
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {
-    let mut body: WriteBody = parse_json(body)?;
+    let body: WriteBody<List<Row>, Columns, List<Json>> = parse_json(body)?;
+    convert_body(body, |body| {
+        let deletes = body.deletes.take().into_iter().flat_map(|ids| ids.0).map(Json::into_value);
+        let request = WriteRequest {
+            upserts: parse_rows("upsert", body.upsert_rows.take(), body.upsert_columns.take())?,
+            patches: parse_rows("patch", body.patch_rows.take(), body.patch_columns.take())?,
+            deletes: (deletes.collect::<Result<_>>())
+                .map_err(|error| error.add_context("deletes"))?,
+            ..WriteRequest::default()
+        };
+        let logical_bytes = request.upserts.iter().chain(&request.patches).map(get_row_size).sum();
+        Ok((request, logical_bytes))
+    })
+}
+
+fn parse_deferred_write(json: &Bytes) -> Result<ParsedWrite> {
+    let body: WriteBody<&RawValue, RawColumns, &RawValue> = parse_json(json)?;
+    convert_body(body, |body| {
+        let lists = [
+            (body.upsert_rows, body.upsert_columns.take()),
+            (body.patch_rows, body.patch_columns.take()),
+            (body.deletes, None),
+        ];
+        let (mut logical_bytes, mut has_rows) = (0, false);
+        let rows = BodyRows::parse_lists(json, lists, |kind, row| {
+            has_rows = true;
+            logical_bytes += if kind == RowKind::Delete { 0 } else { get_row_size(row) };
+        })?;
+        let deferred_rows = has_rows.then(|| DeferredRows(Arc::new(rows)));
+        Ok((WriteRequest { deferred_rows, ..WriteRequest::default() }, logical_bytes))
+    })
+}
+
+/// `take_rows` returns a request with only the operations by id, and their logical size.
+fn convert_body<R, C, D>(
+    mut body: WriteBody<R, C, D>,
+    take_rows: impl FnOnce(&mut WriteBody<R, C, D>) -> Result<(WriteRequest, usize)>,
+) -> Result<ParsedWrite> {
     let copy = body.copy_from_namespace.take().map(|source| (source, CloneMode::Copy));
     let branch = body.branch_from_namespace.take().map(|source| (source, CloneMode::Branch));
     let has_both = copy.is_some() && branch.is_some();
-    let (request, summary) = build_request(body)?;
+    let (request, summary) = build_request(body, take_rows)?;
     let Some((source, mode)) = copy.or(branch) else {
         return Ok(ParsedWrite::Rows(Box::new(request), summary));
     };
@@ -208,20 +266,21 @@ pub(in crate::api) fn parse_schema_update(body: &[u8]) -> Result<WriteRequest> {
     Ok(WriteRequest { schema, create_namespace: Some(false), ..WriteRequest::default() })
 }
 
-fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
+fn build_request<R, C, D>(
+    mut body: WriteBody<R, C, D>,
+    take_rows: impl FnOnce(&mut WriteBody<R, C, D>) -> Result<(WriteRequest, usize)>,
+) -> Result<(WriteRequest, WriteSummary)> {
     let has_upserts = body.upsert_rows.is_some() || body.upsert_columns.is_some();
     let has_patch_rows = body.patch_rows.is_some() || body.patch_columns.is_some();
     let has_id_fields = [has_upserts, has_patch_rows, body.deletes.is_some()];
     let has_patches = has_patch_rows || body.patch_by_filter.is_some();
     let has_deletes = body.deletes.is_some() || body.delete_by_filter.is_some();
-    let deletes = body.deletes.into_iter().flat_map(|ids| ids.0).map(Json::into_value);
+    let schema = body.schema.take().map(parse_schema).transpose()?.unwrap_or_default();
+    let (rows, logical_bytes) = take_rows(&mut body)?;
     let patch_by_filter = body.patch_by_filter.map(parse_patch_by_filter).transpose();
     let request = WriteRequest {
-        schema: body.schema.map(parse_schema).transpose()?.unwrap_or_default(),
+        schema,
         distance_metric: body.distance_metric,
-        upserts: parse_rows("upsert", body.upsert_rows, body.upsert_columns)?,
-        patches: parse_rows("patch", body.patch_rows, body.patch_columns)?,
-        deletes: deletes.collect::<Result<_>>().map_err(|error| error.add_context("deletes"))?,
         delete_by_filter: parse_filter_field("delete_by_filter", body.delete_by_filter)?,
         delete_by_filter_allow_partial: body.delete_by_filter_allow_partial == Some(true),
         patch_by_filter: patch_by_filter.map_err(|error| error.add_context("patch_by_filter"))?,
@@ -236,6 +295,7 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
         return_affected_ids: body.return_affected_ids == Some(true),
         disable_backpressure: body.disable_backpressure == Some(true),
         encryption: parse_encryption("encryption", body.encryption)?,
+        ..rows
     };
     check_condition_targets(&request, has_id_fields)?;
     let reads_rows = has_patches
@@ -258,13 +318,8 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
             || request.conditions != WriteConditions::default(),
         has_upsert_condition: request.conditions.upsert.is_some(),
         omits_counts: false,
-        logical_bytes: request
-            .upserts
-            .iter()
-            .chain(&request.patches)
-            .map(get_row_size)
-            .sum::<usize>() as u64,
-        patched_id_count: request.patches.len() as u64,
+        logical_bytes: logical_bytes as u64,
+        patched_id_count: request.count_rows(RowKind::Patch) as u64,
         patch_bytes: (request.patch_by_filter.iter().flat_map(|(_, values)| values))
             .map(|(_, value)| value.get_logical_size() as u64)
             .sum(),
@@ -275,11 +330,13 @@ fn build_request(body: WriteBody) -> Result<(WriteRequest, WriteSummary)> {
 /// Refuses a condition that applies to no id, beside an operation that it could be meant for.
 /// `has_id_fields` tells whether the body has upserts, patches and deletes by id, even empty ones.
 fn check_condition_targets(request: &WriteRequest, has_id_fields: [bool; 3]) -> Result<()> {
-    let WriteRequest { upserts, patches, deletes, conditions, .. } = request;
+    let [upsert_count, patch_count, delete_count] =
+        RowKind::ALL.map(|kind| request.count_rows(kind));
+    let conditions = &request.conditions;
     let kinds = [
-        ("upsert", &conditions.upsert, upserts.len(), false),
-        ("patch", &conditions.patch, patches.len(), request.patch_by_filter.is_some()),
-        ("delete", &conditions.delete, deletes.len(), request.delete_by_filter.is_some()),
+        ("upsert", &conditions.upsert, upsert_count, false),
+        ("patch", &conditions.patch, patch_count, request.patch_by_filter.is_some()),
+        ("delete", &conditions.delete, delete_count, request.delete_by_filter.is_some()),
     ];
     let has_unconditional_operation =
         (kinds.iter()).any(|&(_, condition, id_count, has_filter)| {
@@ -306,3 +363,6 @@ fn get_row_size(row: &UntypedRow) -> usize {
     let values = row.attributes.iter().map(|(_, value)| value).chain([&row.id]);
     values.map(|value| value.get_logical_size()).sum()
 }
+
+#[cfg(test)]
+mod deferred_tests;

@@ -1,0 +1,263 @@
+//! Decodes the operations of a write from its body on each pass, so that only one is in memory.
+
+use std::borrow::Cow;
+use std::iter;
+use std::sync::Arc;
+
+use base64::Engine as _;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use coldtier_index::model::bind::TypeSample;
+use coldtier_index::model::{
+    IndexError, RowIterator, RowKind, RowSource, UntypedRow, VECTOR_ATTRIBUTE, Value, Vector,
+};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::value::RawValue;
+
+use super::json::{Json, convert_error, parse_element, reset_structure_limit};
+use super::number::parse_number;
+use super::rows::{
+    Attributes, Row, check_columns, count_vector_dimensions, parse_row, parse_value, remove_id,
+};
+use super::vector::VectorField;
+use crate::api::error::{ApiError, Result};
+
+pub(super) type RawColumns<'a> = Attributes<&'a RawValue, &'a RawValue>;
+
+type Elements<T> = Box<dyn Iterator<Item = Result<T>> + Send>;
+
+/// The text of the upserts, patches and deletes, by [`RowKind`].
+pub(super) struct BodyRows([RowLists; 3]);
+
+/// The text of the operations of one kind.
+#[derive(Default)]
+struct RowLists {
+    columns: Option<ColumnTexts>,
+    /// A JSON array of rows, or of ids for deletes.
+    rows: Option<Bytes>,
+    row_count: usize,
+    type_sample: Option<Vec<UntypedRow>>,
+}
+
+/// JSON arrays of equal length.
+struct ColumnTexts {
+    ids: Bytes,
+    attributes: Vec<(Arc<str>, Bytes)>,
+    vectors: Option<VectorTexts>,
+}
+
+enum VectorTexts {
+    /// A JSON array with a vector for each row.
+    ByRow(Bytes),
+    /// A JSON array of all elements, with this many for each row.
+    Numbers(Bytes, usize),
+    /// Likewise, in base64 and without quotes.
+    Base64(Bytes, usize),
+}
+
+impl BodyRows {
+    /// Checks the `lists` of each kind, which are parts of `body`, and calls `visit` with each row.
+    pub(super) fn parse_lists(
+        body: &Bytes,
+        lists: [(Option<&RawValue>, Option<RawColumns>); 3],
+        mut visit: impl FnMut(RowKind, &UntypedRow),
+    ) -> Result<Self> {
+        let mut parsed = Self(Default::default());
+        for (kind, (rows, columns)) in RowKind::ALL.into_iter().zip(lists) {
+            let columns = (columns.map(|columns| ColumnTexts::new(body, columns)).transpose())
+                .map_err(|error| error.add_context(get_field_name(kind, "columns")))?;
+            let rows = rows.map(|rows| slice_text(body, rows));
+            let mut lists = RowLists { columns, rows, ..RowLists::default() };
+            let mut sample = TypeSample::default();
+            for row in lists.iter_rows(kind) {
+                let row = row?;
+                visit(kind, &row);
+                sample.add_row(&row);
+                lists.row_count += 1;
+            }
+            lists.type_sample = sample.into_rows();
+            parsed.0[kind as usize] = lists;
+        }
+        Ok(parsed)
+    }
+}
+
+impl RowSource for BodyRows {
+    fn count_rows(&self, kind: RowKind) -> usize {
+        self.0[kind as usize].row_count
+    }
+
+    fn get_type_sample(&self, kind: RowKind) -> Option<&[UntypedRow]> {
+        self.0[kind as usize].type_sample.as_deref()
+    }
+
+    fn iter_rows<'a>(&self, kind: RowKind) -> RowIterator<'a> {
+        let mut rows = self.0[kind as usize].iter_rows(kind);
+        Box::new(iter::from_fn(move || {
+            // The first pass has checked that limit, and this one may change threads.
+            reset_structure_limit();
+            let row = rows.next()?;
+            Some(row.map(Cow::Owned).map_err(|error| IndexError::InvalidRequest(error.to_string())))
+        }))
+    }
+}
+
+fn get_field_name(kind: RowKind, form: &str) -> String {
+    match kind {
+        RowKind::Upsert => format!("upsert_{form}"),
+        RowKind::Patch => format!("patch_{form}"),
+        RowKind::Delete => "deletes".into(),
+    }
+}
+
+impl RowLists {
+    fn iter_rows(&self, kind: RowKind) -> Elements<UntypedRow> {
+        let columns = self.columns.as_ref().map(ColumnTexts::iter_rows).into_iter().flatten();
+        let columns = columns.map(move |row| {
+            row.map_err(|error| error.add_context(get_field_name(kind, "columns")))
+        });
+        let rows: Elements<_> = match (self.rows.clone(), kind) {
+            (None, _) => Box::new(iter::empty()),
+            (Some(ids), RowKind::Delete) => Box::new(
+                iter_elements::<Json>(ids)
+                    .map(|id| Ok(UntypedRow { id: id?.into_value()?, attributes: Vec::new() })),
+            ),
+            (Some(rows), _) => Box::new(iter_elements::<Row>(rows).map(|row| parse_row(row?))),
+        };
+        Box::new(columns.chain(rows.enumerate().map(move |(index, row)| {
+            row.map_err(|error| {
+                error.add_context(format_args!("{}[{index}]", get_field_name(kind, "rows")))
+            })
+        })))
+    }
+}
+
+impl ColumnTexts {
+    fn new(body: &Bytes, mut columns: RawColumns) -> Result<Self> {
+        let ids = slice_text(body, remove_id(&mut columns.others)?);
+        let row_count = count_elements(&ids).map_err(|error| error.add_context("id"))?;
+        let (mut attributes, mut lengths) = (Vec::new(), Vec::new());
+        for (name, values) in &columns.others {
+            let values = slice_text(body, values);
+            lengths.push((name.as_str(), count_elements(&values)?));
+            attributes.push((name.as_str().into(), values));
+        }
+        let vectors =
+            columns.vector.map(|text| VectorTexts::new(slice_text(body, text), row_count));
+        let (vectors, vector_count) = vectors.transpose()?.unzip();
+        lengths.extend(vector_count.map(|count| (VECTOR_ATTRIBUTE, count)));
+        check_columns(&lengths, row_count)?;
+        Ok(Self { ids, attributes, vectors })
+    }
+
+    fn iter_rows(&self) -> Elements<UntypedRow> {
+        let iter_column = |(name, text): &(Arc<str>, Bytes)| {
+            (name.clone(), Box::new(iter_elements(text.clone())) as Elements<Json>)
+        };
+        let vectors =
+            self.vectors.iter().map(|text| (VECTOR_ATTRIBUTE.into(), text.iter_vectors()));
+        let mut columns = Vec::from_iter(self.attributes.iter().map(iter_column).chain(vectors));
+        Box::new(iter_elements::<Json>(self.ids.clone()).map(move |id| {
+            let id = id?.into_value().map_err(|error| error.add_context("id"))?;
+            let mut attributes = Vec::with_capacity(columns.len());
+            for (name, values) in &mut columns {
+                let value = values.next().expect("the columns have equal lengths")?;
+                attributes.push(parse_value(name.clone(), value)?);
+            }
+            Ok(UntypedRow { id, attributes })
+        }))
+    }
+}
+
+impl VectorTexts {
+    /// Also returns the number of vectors in `text`.
+    fn new(text: Bytes, row_count: usize) -> Result<(Self, usize)> {
+        if text.starts_with(b"\"") {
+            let text = text.slice(1..text.len() - 1);
+            let padding_length = text.iter().rev().take(2).filter(|&&byte| byte == b'=').count();
+            let byte_count = (text.len() / 4 * 3).saturating_sub(padding_length);
+            if !text.len().is_multiple_of(4) || !byte_count.is_multiple_of(size_of::<f32>()) {
+                return Err(create_base64_error());
+            }
+            let dimension_count =
+                count_vector_dimensions(byte_count / size_of::<f32>(), row_count)?;
+            return Ok((Self::Base64(text, dimension_count), row_count));
+        }
+        let element_count = count_elements(&text)?;
+        Ok(match text[1..].trim_ascii_start() {
+            [b'-' | b'0'..=b'9', ..] => {
+                (Self::Numbers(text, count_vector_dimensions(element_count, row_count)?), row_count)
+            }
+            _ => (Self::ByRow(text), element_count),
+        })
+    }
+
+    fn iter_vectors(&self) -> Elements<Json> {
+        let convert = |elements| Json::Scalar(Value::Vector(Vector::F32(elements)));
+        match *self {
+            Self::ByRow(ref text) => {
+                Box::new(iter_elements::<VectorField>(text.clone()).map(|field| Ok(field?.0)))
+            }
+            Self::Numbers(ref text, dimension_count) => {
+                let mut numbers = iter_array(text.clone(), |text| {
+                    parse_number(text).filter(|(number, _)| number.is_finite()).ok_or_else(|| {
+                        ApiError::reject_value("vector has an element that is no finite number")
+                    })
+                });
+                Box::new(iter::repeat_with(move || {
+                    numbers.by_ref().take(dimension_count).collect::<Result<_>>().map(convert)
+                }))
+            }
+            Self::Base64(ref text, dimension_count) => {
+                let (text, length) = (text.clone(), dimension_count * size_of::<f32>());
+                Box::new((0..).step_by(length).map(move |start: usize| {
+                    let digits = &text[start / 3 * 4..(start + length).div_ceil(3) * 4];
+                    let bytes = BASE64_STANDARD.decode(digits).unwrap_or_default();
+                    let bytes = bytes.get(start % 3..start % 3 + length);
+                    let elements = bytes.ok_or_else(create_base64_error)?.as_chunks().0;
+                    Ok(convert(elements.iter().copied().map(f32::from_le_bytes).collect()))
+                }))
+            }
+        }
+    }
+}
+
+fn create_base64_error() -> ApiError {
+    ApiError::reject_shape("vector is a string, expected base64 of 4 bytes for each element")
+}
+
+fn slice_text(body: &Bytes, value: &RawValue) -> Bytes {
+    body.slice_ref(value.get().as_bytes())
+}
+
+/// Returns the length of the valid JSON `text`, or fails if that is no array.
+fn count_elements(text: &[u8]) -> Result<usize> {
+    let elements: Vec<IgnoredAny> = serde_json::from_slice(text).map_err(convert_error)?;
+    Ok(elements.len())
+}
+
+fn iter_elements<T: DeserializeOwned>(text: Bytes) -> impl Iterator<Item = Result<T>> {
+    iter_array(text, parse_element)
+}
+
+/// Iterates over the valid JSON `text`, and fails if that is no array. `parse` returns the value at
+/// the start of its text, and its length.
+fn iter_array<T>(
+    text: Bytes,
+    parse: impl Fn(&[u8]) -> Result<(T, usize)>,
+) -> impl Iterator<Item = Result<T>> {
+    let mut offset = 0;
+    iter::from_fn(move || {
+        let element = match text[offset..].trim_ascii_start() {
+            [b'[' | b',', rest @ ..] => rest.trim_ascii_start(),
+            [b']'] | [] => return None,
+            _ => {
+                offset = text.len();
+                return count_elements(&text).err().map(Err);
+            }
+        };
+        let result = (element != b"]").then(|| parse(element))?;
+        offset = text.len() - result.as_ref().map_or(0, |(_, length)| element.len() - length);
+        Some(result.map(|(value, _)| value))
+    })
+}

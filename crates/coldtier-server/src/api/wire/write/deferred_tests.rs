@@ -1,0 +1,89 @@
+//! A write whose rows stay in its body has the same meaning as one that is decoded at once.
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::api::error::ErrorKind;
+use crate::api::wire::vector::encode_base64_vector;
+
+type Outcome = Result<(WriteRequest, [Vec<UntypedRow>; 3], WriteSummary), ErrorKind>;
+
+fn parse_body(body: &str, decoded_size: usize) -> Outcome {
+    let parsed = parse_sized_write(&Bytes::copy_from_slice(body.as_bytes()), decoded_size);
+    let ParsedWrite::Rows(request, summary) = parsed.map_err(|error| error.get_kind())? else {
+        panic!("{body} is a copy");
+    };
+    let rows = RowKind::ALL.map(|kind| {
+        let rows = Vec::from_iter(request.iter_rows(kind).map(|row| row.unwrap().into_owned()));
+        assert_eq!(rows.len(), request.count_rows(kind));
+        rows
+    });
+    let (upserts, patches, deletes, deferred_rows) = Default::default();
+    Ok((WriteRequest { upserts, patches, deletes, deferred_rows, ..*request }, rows, summary))
+}
+
+/// Returns whether `body` is valid.
+fn compare_parsers(body: &str) -> bool {
+    let (expected, actual) = (parse_body(body, 0), parse_body(body, usize::MAX));
+    assert!(actual == expected, "{body}: {:?}, expected {:?}", actual.err(), expected.err());
+    expected.is_ok()
+}
+
+#[test]
+fn valid_bodies_have_the_same_rows() {
+    for body in [
+        "\u{feff}{}",
+        r#"{"upsert_rows": [ ], "deletes": [], "patch_rows": null, "patch_columns": {"id": []}}"#,
+        r#"{"deletes":[1,-2 , "a],\"" ,3.5e1,null,[1,[]]
+            ]}"#,
+        r#"{"upsert_rows": [{"a": [true], "id": 1, "vector": [1, 2], "b": "\ud800"}, {"id": "x"}],
+            "upsert_columns": {"c": [null, []], "id": [2, 3], "vector": [null, "AACAPw=="]},
+            "patch_rows": [{"id": 4, "a": null}], "patch_columns": {"id": [5], "a": [[1]]},
+            "upsert_condition": ["a", "Eq", {"$ref_new": "a"}], "return_affected_ids": true}"#,
+        r#"{"upsert_columns": {"vector": [ -1, 2e0 ,3,4 ], "id": [1, 2]}}"#,
+    ] {
+        assert!(compare_parsers(body), "{body}");
+    }
+}
+
+#[test]
+fn invalid_bodies_have_the_same_error() {
+    for field in [
+        r#""upsert_rows": 1"#,
+        r#""upsert_rows": {"id": 1}"#,
+        r#""upsert_rows": [1]"#,
+        r#""upsert_rows": [{"a": 1}]"#,
+        r#""upsert_rows": [{"id": 1},]"#,
+        r#""upsert_rows": [{"id": 1, "a": {}}]"#,
+        r#""upsert_rows": [{"id": 1, "a": 1e999}]"#,
+        r#""upsert_rows": [{"id": 1, "vector": [1], "vector": [1]}]"#,
+        r#""deletes": "a""#,
+        r#""deletes": [{}]"#,
+        r#""deletes": [1], "patch_condition": ["a", "Eq", 1]"#,
+        r#""patch_columns": {"a": [1]}"#,
+        r#""patch_columns": {"id": 1}"#,
+        r#""patch_columns": {"id": [1], "a": null}"#,
+        r#""patch_columns": {"id": [1], "a": [1, 2]}"#,
+        r#""patch_columns": {"id": [1], "vector": []}"#,
+        r#""patch_columns": {"id": [], "vector": [1]}"#,
+        r#""patch_columns": {"id": [1, 2], "vector": [1, 2, 3]}"#,
+        r#""patch_columns": {"id": [1], "vector": ""}"#,
+        r#""patch_columns": {"id": [1], "vector": "AAAA"}"#,
+        r#""patch_columns": {"id": [1], "vector": "AA!APw=="}"#,
+        r#""deletes": [1], "copy_from_namespace": "a""#,
+    ] {
+        assert!(!compare_parsers(&format!("{{{field}}}")), "{field}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn concatenated_vectors_are_divided_alike(row_count in 1..8_usize, dimension_count in 1..8_usize) {
+        let elements = Vec::from_iter((0..row_count * dimension_count).map(|index| index as f32 / 7.0));
+        let ids = Vec::from_iter(0..row_count);
+        for vector in [format!("{elements:?}"), format!("{:?}", encode_base64_vector(&elements))] {
+            let body = format!(r#"{{"upsert_columns": {{"id": {ids:?}, "vector": {vector}}}}}"#);
+            prop_assert!(compare_parsers(&body));
+        }
+    }
+}
