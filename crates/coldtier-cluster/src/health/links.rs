@@ -44,6 +44,10 @@ const SEARCH_COUNT_MAX: usize = 8;
 const CHECK_MESSAGE_COUNT: usize = 5;
 const SEARCH_MESSAGE_COUNT: usize = CHECK_MESSAGE_COUNT + RANDOM_RELAY_COUNT;
 
+/// At this interval a node may start one check of a suspect link that it cannot pay for. Frequent
+/// attempts of a lower cost would otherwise keep it from ever finding a relay.
+const UNPAID_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+
 /// The parameters of one check.
 struct CheckPlan {
     started_at: Instant,
@@ -59,6 +63,7 @@ pub(crate) struct Links {
     peer_table: Arc<PeerTable>,
     /// The start times of the recent searches.
     search_times: Mutex<Vec<Instant>>,
+    unpaid_check_at: Mutex<Instant>,
 }
 
 impl Links {
@@ -67,7 +72,13 @@ impl Links {
         client: Arc<SigningClient>,
         peer_table: Arc<PeerTable>,
     ) -> Self {
-        Self { runtime, client, peer_table, search_times: Mutex::default() }
+        Self {
+            runtime,
+            client,
+            peer_table,
+            search_times: Mutex::default(),
+            unpaid_check_at: Mutex::default(),
+        }
     }
 
     fn get_route(&self, member: &Member) -> Route {
@@ -230,7 +241,9 @@ impl Links {
             let is_search = search_depth.is_some() && self.try_admit_search(now);
             let message_count = if is_search { SEARCH_MESSAGE_COUNT } else { CHECK_MESSAGE_COUNT };
             if requested_depth.is_some() && !is_search
-                || is_delayed && !budget.try_spend_attempts(message_count)
+                || is_delayed
+                    && !budget.try_spend_attempts(message_count)
+                    && !(health.is_link_suspect(now) && self.try_admit_unpaid_check(now))
             {
                 return None;
             }
@@ -260,6 +273,15 @@ impl Links {
         let (links, map, member) = (self.clone(), map.clone(), member.clone());
         let check = async move { links.check_link(&map, &member, &plan).await };
         self.runtime.spawn_scoped(TaskClass::Control, check).forget();
+    }
+
+    fn try_admit_unpaid_check(&self, now: Instant) -> bool {
+        let mut started_at = self.unpaid_check_at.lock();
+        let is_admitted = now - *started_at >= UNPAID_CHECK_INTERVAL;
+        if is_admitted {
+            *started_at = now;
+        }
+        is_admitted
     }
 
     fn try_admit_search(&self, now: Instant) -> bool {

@@ -93,6 +93,13 @@ impl PeerHealth {
             .is_none_or(|check| !check.is_running && now - check.started_at >= LINK_CHECK_INTERVAL)
     }
 
+    /// Returns whether the link needs a relay, or its probes have long been unanswered.
+    pub(super) fn is_link_suspect(&self, now: Instant) -> bool {
+        let is_silent = |probe: &Probe| now - probe.unanswered_since >= LEASE_DURATION;
+        self.get_route().relay.is_some()
+            || self.has_unanswered_probe() && self.probe.as_ref().is_some_and(is_silent)
+    }
+
     pub(super) fn is_search_due(&self, now: Instant) -> bool {
         matches!(self.link, LinkState::Unreachable { since, .. } if now - since >= SEARCH_DELAY)
     }

@@ -44,6 +44,11 @@ impl PeerTable {
         self.local_delay.write().record_round_trip(peer, duration, now);
     }
 
+    /// Records the `duration` of a successful poll of the map.
+    pub(crate) fn record_poll(&self, duration: Duration, now: Instant) {
+        self.local_delay.write().record_poll(duration, now);
+    }
+
     /// Returns the delay that all exchanges of this node have. It is zero on a healthy node.
     pub(crate) fn get_local_delay(&self, now: Instant) -> Duration {
         self.local_delay.read().get_delay(now)

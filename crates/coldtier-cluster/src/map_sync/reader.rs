@@ -49,6 +49,7 @@ impl MapSync {
             let (result, now) = (self.try_read_map(false).await, self.runtime.now());
             if result.is_ok() {
                 self.runtime.get_attempt_budget().record_success();
+                self.peers.peer_table.record_poll(now - sent_at, now);
                 let seconds = (now - sent_at).as_secs_f32();
                 self.view.write_state().delays.add_sample(SlowResource::StoreLink, seconds, now);
             }

@@ -283,7 +283,7 @@ impl<'a> Call<'a> {
         // The budget protects a failing store. The limiter paces the retries of a throttling one.
         let is_allowed = now + delay < self.context.deadline
             && (*error == BackendError::Throttled
-                || self.get_budgets().retries.try_spend(self.bucket_index));
+                || self.get_budgets().try_spend_retry(self.bucket_index, now));
         self.scheduler.metrics.lock().classes[class as usize].retry_count += u64::from(is_allowed);
         is_allowed.then_some(delay)
     }

@@ -492,6 +492,49 @@ async fn writes_resume_if_two_nodes_cannot_write_to_different_buckets() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn long_round_trips_do_not_delay_the_eviction_of_nodes_that_cannot_write() {
+    for round_trip in [120, 400].map(Duration::from_millis) {
+        let cluster = TestCluster::start(5).await;
+        let links =
+            (0..5).flat_map(|a| (0..5).map(move |b| (format_address(a), format_address(b))));
+        cluster.environment.link_delays.lock().extend(links.map(|link| (link, round_trip)));
+        cluster.assert_stable(Duration::from_secs(10)).await;
+        cluster.set_storage_fault(3..5, Some(StorageFault::RefuseWrites));
+        let eviction = cluster.wait_until(|| cluster.list_members() == [0, 1, 2]);
+        let (_, elapsed) = tokio::join!(write_all_namespaces(&cluster, 0), eviction);
+        assert!(elapsed < Duration::from_secs(13), "{round_trip:?}: {elapsed:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_passes_around_a_broken_link_while_cheap_attempts_empty_the_budget() {
+    let cluster = TestCluster::start(5).await;
+    let client = cluster.create_client(0, &cluster.find_namespace(4));
+    let keep_budget_empty = async {
+        for step in 0_u64.. {
+            let delay = Duration::from_millis(step / 30 % 2 * 150);
+            let links =
+                (0..5).flat_map(|a| (0..5).map(move |b| (format_address(a), format_address(b))));
+            cluster.environment.link_delays.lock().extend(links.map(|link| (link, delay)));
+            let node = cluster.get_cluster(0);
+            while node.is_congested() && node.admit_attempts(1) {}
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let write = async {
+        sleep(Duration::from_secs(10)).await;
+        assert!(cluster.get_cluster(0).is_congested());
+        break_link(&cluster, 0, 4);
+        sleep(Duration::from_secs(1)).await;
+        client.write_value(1).await
+    };
+    tokio::select! {
+        () = keep_budget_empty => {}
+        result = write => result.unwrap(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn shared_loss_of_some_writes_evicts_nobody() {
     for node_count in [2, 3] {
         let fault = StorageFault::LoseWrites { percent: 25 };
