@@ -34,6 +34,7 @@ pub use metrics::{ClassMetrics, OperationMetrics, StorageMetrics};
 pub use object::{ObjectCopier, PipeReader, PipeWriter, confirm_corruption, create_upload_pipe};
 pub use scheduler::StorageConfig;
 pub use setup::{
-    SetupError, StoreArgs, StoreLocation, check_existing_store, read_store_id, verify_store,
+    SetupError, StoreArgs, StoreLocation, check_existing_store, connect_store, read_store_id,
+    verify_store,
 };
 pub use storage::{GetOutcome, Storage, SwapOutcome};

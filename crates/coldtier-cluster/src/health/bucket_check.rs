@@ -1,6 +1,7 @@
 //! Sends test writes to a bucket after a storage request has failed. A lease shows only that this node
 //! can read the map.
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,6 +50,8 @@ pub(crate) struct BucketMonitor {
     /// By bucket index.
     buckets: Vec<Mutex<BucketHealth>>,
     map_bucket_index: usize,
+    /// The buckets to which, by the latest comparison, no majority can write either.
+    shared_outages: Mutex<BTreeSet<usize>>,
     /// The map's bucket is tested until this instant, even if no request fails.
     tests_requested_until: Mutex<Instant>,
 }
@@ -64,6 +67,7 @@ impl BucketMonitor {
         Self {
             buckets: (0..storage.count_buckets()).map(|_| Mutex::default()).collect(),
             map_bucket_index: storage.select_bucket(MAP_KEY),
+            shared_outages: Mutex::default(),
             tests_requested_until: Mutex::default(),
             runtime,
             storage,
@@ -97,6 +101,14 @@ impl BucketMonitor {
     /// Returns whether a bucket without the map has a fault. The view signals each change of this.
     pub(crate) fn has_data_bucket_fault(&self) -> bool {
         (0..self.buckets.len()).any(|index| index != self.map_bucket_index && self.has_fault(index))
+    }
+
+    /// Returns whether this node has started without a bucket that the members may reach. Its own options
+    /// may then be wrong, so it must not take slots.
+    pub(crate) fn lacks_reachable_bucket(&self) -> bool {
+        (0..self.buckets.len()).any(|index| {
+            !self.storage.is_bucket_verified(index) && !self.shared_outages.lock().contains(&index)
+        })
     }
 
     /// Returns whether this node can write to other buckets. It then stays ready: if the fault of the
@@ -134,7 +146,9 @@ impl BucketMonitor {
                     replace(&mut bucket_puts, self.storage.get_put_metrics(bucket_index));
                 self.check_map_bucket(has_put_failed, has_new_failure(&old_puts, &bucket_puts))
                     .await;
-            } else if (has_put_failed || has_new_failure(&old_totals.get, &totals.get))
+            } else if (has_put_failed
+                || has_new_failure(&old_totals.get, &totals.get)
+                || !self.storage.is_bucket_verified(bucket_index))
                 && self.links.admit_attempts(TEST_ATTEMPT_COUNT as usize)
             {
                 // A write does not get to its PUT if the read of its head fails.
@@ -184,7 +198,15 @@ impl BucketMonitor {
             if has_changed {
                 self.view.notify_change();
             }
+            let can_ask_members = {
+                let state = self.view.read_state();
+                state.leases.is_valid(self.runtime.now()) && !self.proofs.is_proof_missing(&state)
+            };
             let can_majority_write = self.can_majority_write(bucket_index).await;
+            match can_ask_members && !can_majority_write {
+                true => self.shared_outages.lock().insert(bucket_index),
+                false => self.shared_outages.lock().remove(&bucket_index),
+            };
             let is_confirmed =
                 bucket.lock().record_comparison(can_majority_write, self.runtime.now());
             self.runtime

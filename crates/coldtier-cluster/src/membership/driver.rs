@@ -38,6 +38,7 @@ impl MembershipDriver {
                 .wait_for(|state, now| {
                     select_change(state, self.buckets.has_data_bucket_fault(), now)
                         .filter(|_| !self.proofs.is_proof_missing(state))
+                        .filter(|_| state.is_member() || !self.buckets.lacks_reachable_bucket())
                 })
                 .await;
             let map = self.view.get_map();

@@ -36,6 +36,11 @@ pub trait Backend: Send + Sync + 'static {
         0
     }
 
+    /// Returns false while the bucket refuses all requests, because it was unreachable for the start-up check.
+    fn is_bucket_verified(&self, _bucket_index: usize) -> bool {
+        true
+    }
+
     /// Returns a lower and an upper bound of the store's Unix time in milliseconds, if it has told it.
     fn get_time_bounds(&self) -> Option<(i64, i64)> {
         None

@@ -53,6 +53,10 @@ impl Backend for BucketRouter {
         self.buckets.len()
     }
 
+    fn is_bucket_verified(&self, bucket_index: usize) -> bool {
+        self.buckets[bucket_index].is_bucket_verified(0)
+    }
+
     fn get_time_bounds(&self) -> Option<(i64, i64)> {
         self.buckets[0].get_time_bounds()
     }

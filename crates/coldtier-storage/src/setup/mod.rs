@@ -1,5 +1,6 @@
 //! Builds the backend from the command line and the `AWS_*` environment variables.
 
+mod deferred;
 mod error;
 mod verify;
 
@@ -9,9 +10,10 @@ use std::sync::Arc;
 use coldtier_runtime::Runtime;
 use url::Url;
 
+pub use self::deferred::connect_store;
 pub use self::error::SetupError;
 pub use self::verify::{check_existing_store, read_store_id, verify_store};
-use crate::backend::{Backend, BucketRouter, S3Backend, S3Config, S3Credentials};
+use crate::backend::{Backend, S3Backend, S3Config, S3Credentials};
 
 /// The buckets share these. An idle connection keeps a read buffer of up to 64 KiB.
 const IDLE_CONNECTIONS_MAX: usize = 768;
@@ -54,11 +56,9 @@ impl StoreLocation {
 }
 
 impl StoreArgs {
-    /// Builds the backend and checks it with [`verify_store`].
+    /// Builds the backend and checks it with [`connect_store`].
     pub async fn connect(&self, runtime: &Runtime) -> Result<Arc<dyn Backend>, SetupError> {
-        let buckets = self.open_buckets()?;
-        verify_store(&buckets, runtime).await?;
-        Ok(Arc::new(BucketRouter::new(buckets)))
+        connect_store(self.open_buckets()?, runtime).await
     }
 
     /// Builds the client of each bucket, without a request.

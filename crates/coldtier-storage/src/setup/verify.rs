@@ -16,12 +16,12 @@ use crate::{
     StorageConfig, StorageError, SwapOutcome,
 };
 
-const IDENTITY_KEY: &str = "store/identity";
+pub(super) const IDENTITY_KEY: &str = "store/identity";
 const INITIALIZED_KEY: &str = "store/initialized";
 const FORMAT: &str = "coldtier-1";
 const RACING_WRITE_COUNT: u8 = 3;
 /// The time after which a store that gives no answer is reported as unreachable.
-const VERIFY_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const VERIFY_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Checks that every bucket enforces conditional writes, and that `buckets` is the list that
@@ -44,6 +44,30 @@ pub async fn verify_store(
             result => return result.map(drop),
         }
     }
+}
+
+/// Checks only the bucket at `index` of a store that is completely initialized. Returns the store's id,
+/// which must be `store_id` if that is known.
+pub(super) async fn verify_bucket(
+    buckets: &[Arc<dyn Backend>],
+    index: usize,
+    mut store_id: Option<String>,
+    runtime: &Runtime,
+    deadline: Instant,
+) -> Result<String, SetupError> {
+    let mut bucket = open_buckets(&buckets[index..=index], runtime, deadline).remove(0);
+    bucket.position = index + 1;
+    let read_key = async |key| {
+        let text = bucket.read_text(key).await?;
+        text.ok_or_else(|| bucket.build_mismatch(format!("{key} is absent")))
+    };
+    // The id stems from a bucket whose marker covers this one.
+    if store_id.is_none() {
+        read_key(INITIALIZED_KEY).await?;
+    }
+    bucket.check_record(&read_key(IDENTITY_KEY).await?, buckets.len(), &mut store_id)?;
+    bucket.probe_conditions(runtime.generate_u128()).await?;
+    Ok(store_id.unwrap_or_default())
 }
 
 /// Checks that `buckets` is the list that initialized a store. It writes nothing.

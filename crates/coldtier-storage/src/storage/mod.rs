@@ -259,6 +259,11 @@ impl Storage {
         self.scheduler.backend.count_buckets()
     }
 
+    /// Returns [`Backend::is_bucket_verified`].
+    pub fn is_bucket_verified(&self, bucket_index: usize) -> bool {
+        self.scheduler.backend.is_bucket_verified(bucket_index)
+    }
+
     /// Returns the index of the bucket that holds `key`. Buckets fail independently.
     pub fn select_bucket(&self, key: &str) -> usize {
         self.scheduler.backend.select_bucket(key)

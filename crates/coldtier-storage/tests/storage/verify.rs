@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use coldtier_runtime::{Runtime, VirtualPlatform};
 use coldtier_storage::backend::{Operation, PutCondition};
-use coldtier_storage::{Backend, BackendError, SetupError, verify_store};
+use coldtier_storage::{Backend, BackendError, SetupError, connect_store, verify_store};
 use futures::future::join_all;
 
 use crate::model_store::{Behavior, LATENCY, ModelStore};
@@ -87,4 +87,35 @@ async fn one_corrupt_read_does_not_end_the_verification() {
         fault.take_if(|_| request.key == "store/identity").unwrap_or(Behavior::NORMAL)
     });
     assert_eq!(verify_buckets(&[&store]).await, Ok(()));
+}
+
+async fn connect_buckets(stores: &[&Arc<ModelStore>]) -> Result<Arc<dyn Backend>, SetupError> {
+    let buckets = stores.iter().map(|&store| store.clone() as Arc<dyn Backend>).collect();
+    connect_store(buckets, &Runtime::new(VirtualPlatform::new(0))).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_bucket_is_used_only_after_its_check() {
+    let [first, second, other_first, other_second] = &[(); 4].map(|()| ModelStore::new());
+    verify_buckets(&[first, second]).await.unwrap();
+    verify_buckets(&[other_first, other_second]).await.unwrap();
+    for (bucket, is_valid) in [(second, true), (other_second, false), (&ModelStore::new(), false)] {
+        bucket.set_script(|_| Behavior::HANG);
+        let backend = connect_buckets(&[first, bucket]).await.unwrap();
+        assert_eq!([0, 1].map(|index| backend.is_bucket_verified(index)), [true, false]);
+        bucket.set_script(|_| Behavior::NORMAL);
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        assert_eq!(backend.is_bucket_verified(1), is_valid);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_needs_the_bucket_of_the_map_and_an_initialized_store() {
+    let [first, second, empty] = &[(); 3].map(|()| ModelStore::new());
+    verify_buckets(&[first, second]).await.unwrap();
+    first.set_script(|_| Behavior::HANG);
+    let error = connect_buckets(&[first, second]).await.err();
+    assert!(matches!(error, Some(SetupError::Unreachable { position: 1, .. })), "{error:?}");
+    let error = connect_buckets(&[empty, first]).await.err();
+    assert!(matches!(error, Some(SetupError::Unreachable { position: 2, .. })), "{error:?}");
 }
