@@ -42,6 +42,9 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --long-ids",
 ]
 FIXED_SCRIPTS = [
+    "pin_survives_deploy.py",
+    "node_starts_during_bucket_outage.py",
+    "node_starts_during_bucket_outage.py --own-fault",
     "bucket_rollback_keeps_branch.py",
     "expired_idempotency_key_discards_write.py",
     "expired_idempotency_key_discards_write.py --lagging-node",

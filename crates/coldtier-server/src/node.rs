@@ -180,6 +180,7 @@ impl Node {
             block_cache: block_cache.clone(),
             slot_loads: Default::default(),
             standbys: Default::default(),
+            pin_holders: Default::default(),
             inherited_read_count: metrics.inherited_read_count.clone(),
         });
         let routing = Arc::new(Routing {

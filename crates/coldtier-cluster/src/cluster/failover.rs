@@ -70,6 +70,13 @@ impl Cluster {
         None
     }
 
+    /// Returns the member that would get the slot if its owner drained or failed now.
+    pub fn predict_successor(&self, key_slot: u16) -> Option<Member> {
+        let map = self.get_map();
+        let successor = self.components.successors.lock().predict_successor(&map, key_slot)?;
+        map.find_member(successor).cloned()
+    }
+
     /// Returns the available member that follows the slot's owner in `failed_map`, which may be this
     /// node. All nodes choose the same, and it becomes the owner unless further members fail.
     pub async fn find_successor(&self, failed_map: &RoutingMap, key_slot: u16) -> Option<Member> {

@@ -99,6 +99,13 @@ impl Cluster {
         Some(Predecessor { member: state.map.find_member(owner?)?.clone(), epoch, succeeded_at })
     }
 
+    /// Returns the member from which this node has last got the slot.
+    pub fn find_former_owner(&self, key_slot: u16) -> Option<Member> {
+        let state = self.components.view.read_state();
+        let owner = state.former_owners.get(&state.map.get_slot_index(key_slot))?;
+        state.map.find_member(*owner).cloned()
+    }
+
     /// Returns when this node activated the slot's term `epoch`, even if that has ended.
     pub fn get_past_activation(&self, key_slot: u16, epoch: u64) -> Option<Instant> {
         let state = self.components.view.read_state();

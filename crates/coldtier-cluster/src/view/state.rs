@@ -1,5 +1,6 @@
 //! This node's latest map, leases and phase. Callers supply the time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ pub(crate) struct ViewState {
     pub(crate) map: Arc<RoutingMap>,
     /// The version that `map` replaced on this node.
     pub(crate) previous_map: Option<Arc<RoutingMap>>,
+    /// By slot index: the owner from which this node has last got the slot.
+    pub(crate) former_owners: BTreeMap<usize, Incarnation>,
     pub(crate) etag: Option<ETag>,
     pub(crate) leases: LeaseTable,
     pub(crate) slot_pin: SlotPin,
@@ -112,6 +115,7 @@ impl ViewState {
             phase: Phase::Starting,
             map: Arc::new(map),
             previous_map: None,
+            former_owners: BTreeMap::new(),
             etag: None,
             leases: LeaseTable::default(),
             slot_pin: SlotPin::default(),
@@ -201,6 +205,12 @@ impl ViewState {
         let duration = map.estimate_propagation_duration(self.map.epoch).min(EDIT_DELAY_MAX);
         self.propagated_at = self.propagated_at.max(now + duration);
         self.installed_at = now;
+        let own = Some(self.identity.incarnation);
+        for (index, (old, new)) in self.map.slots.iter().zip(&map.slots).enumerate() {
+            if new.owner == own && old.owner != own {
+                self.former_owners.extend(old.owner.map(|owner| (index, owner)));
+            }
+        }
         self.leases.apply_map(&map, self.identity.incarnation, now);
         self.previous_map = Some(std::mem::replace(&mut self.map, Arc::new(map)));
     }

@@ -1,8 +1,10 @@
 //! This node's leases. Durability never depends on them: only the freshness of cached heads does.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use coldtier_runtime::Instant;
 use coldtier_storage::keys::SLOT_COUNT;
 
@@ -37,6 +39,17 @@ pub trait Ownership: Send + Sync {
         slot: u16,
         deadline: Instant,
     ) -> Result<Box<dyn CommitPermit>, OwnershipError>;
+
+    /// Returns the result of [`crate::Engine::export_order_history`] on the previous owner of
+    /// `name`, if that answers by `deadline`.
+    async fn request_order_history(
+        &self,
+        _name: &NamespaceName,
+        _age: Duration,
+        _deadline: Instant,
+    ) -> Option<Bytes> {
+        None
+    }
 
     /// Returns whether another node has run [`crate::Engine::recommit_head`] on `name` by `deadline`.
     async fn request_recommit(&self, _name: &NamespaceName, _deadline: Instant) -> bool {

@@ -1,5 +1,8 @@
 //! Orders writes before their commit.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use coldtier_runtime::Instant;
 
 use crate::{Engine, NamespaceName, OrderRegistration, Result, WriteArrival, WriteFraming};
@@ -19,6 +22,11 @@ impl Engine {
         framing: WriteFraming,
     ) -> OrderRegistration {
         self.write_order.register_write(name, arrival, framing)
+    }
+
+    /// Describes this node's recent commits to namespace `name`, for the next owner of a write of `age`.
+    pub fn export_order_history(&self, name: &NamespaceName, age: Duration) -> Option<Bytes> {
+        self.write_order.export_history(name, age)
     }
 
     /// Returns the arrival of the oldest write in progress whose slot `is_selected`.

@@ -120,7 +120,7 @@ impl Collector {
         }
         self.segment_writer.wait_for_cleanups(namespace, deadline).await?;
         let name = &namespace.name;
-        self.retention.snapshot_pins.remove_pins(name);
+        self.retention.end_pins(namespace).await?;
         let is_shared = |garbage: &Garbage| {
             matches!(garbage.object, ObjectName::Shared(..))
                 && garbage.replaced_at_ms != PURGED_TIME_MS

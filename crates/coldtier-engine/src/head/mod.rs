@@ -111,6 +111,8 @@ pub(crate) struct LogExtensionV5 {
     /// The last rotation of the key, or 0. It orders the keys of a head and its diverged copy.
     pub(crate) key_rotated_at_ms: i64,
     pub(crate) lost_copy: Option<LostCopy>,
+    /// The sequence of the last purge, which has ended the pins of all earlier heads.
+    pub(crate) purge_sequence: u64,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.

@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use coldtier_runtime::{Instant, Runtime};
 use parking_lot::Mutex;
 
@@ -40,6 +41,9 @@ const CONFIRMATION_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The longest wait of a returned write for a swap. The next ownership term waits longer for that swap.
 const SWAP_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The longest wait for the history of a former owner.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct AppliedWrites {
@@ -156,7 +160,29 @@ impl WriteOrder {
         let proof =
             proof.ok_or_else(|| EngineError::WriteSuperseded(position.order.name.clone()))?;
         position.update_state(|state, key| state.record_proof(key, proof));
+        if position.order.locked.lock().state.needs_history(position.key) {
+            Box::pin(self.load_history(position, options.deadline)).await;
+        }
         Ok(())
+    }
+
+    /// Compares the write at `position` with the commits of the namespace's former owner.
+    async fn load_history(&self, WritePosition { order, key }: &WritePosition, deadline: Instant) {
+        let now = self.runtime.now();
+        let age = now - order.locked.lock().state.get_arrival_time(*key);
+        let deadline = deadline.min(now + HISTORY_TIMEOUT);
+        if let Some(bytes) = self.ownership.request_order_history(&order.name, age, deadline).await
+            && let Ok(history) = postcard::from_bytes(&bytes)
+        {
+            order.locked.lock().state.apply_history(*key, &history, self.runtime.now());
+        }
+    }
+
+    /// Implements [`crate::Engine::export_order_history`].
+    pub(crate) fn export_history(&self, name: &NamespaceName, age: Duration) -> Option<Bytes> {
+        let order = self.namespaces.lock().get(name).and_then(Weak::upgrade)?;
+        let history = order.locked.lock().state.export_history(age, self.runtime.now());
+        postcard::to_stdvec(&history).ok().map(Bytes::from)
     }
 
     /// Fails unless the write at `position` may be the next one that a group applies to `base`.
@@ -235,6 +261,8 @@ impl OrderRegistration {
         let WritePosition { order, key } = &self.0;
         let state = &order.locked.lock().state;
         match state.is_superseded(*key) {
+            // The next owner learns its rows, and compares them with this node's history.
+            true if state.get_write_set(*key).is_none() => Ok(0),
             true => Err(EngineError::WriteSuperseded(order.name.clone())),
             false => Ok(state.get_checked_version(*key).unwrap_or_default()),
         }

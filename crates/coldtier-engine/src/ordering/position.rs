@@ -198,9 +198,12 @@ impl WritePosition {
 
     /// Reports whether an earlier write may address the rows that the filters of this one match.
     pub(crate) fn needs_matches(&self) -> bool {
+        self.has_filter() && self.has_earlier_write()
+    }
+
+    pub(crate) fn has_filter(&self) -> bool {
         let state = &self.order.locked.lock().state;
         state.get_write_set(self.key).is_some_and(|write_set| write_set.has_filter())
-            && state.has_earlier_write(self.key)
     }
 
     /// Fails if the write must wait because its filters match `ids`. `None` stands for any ids.

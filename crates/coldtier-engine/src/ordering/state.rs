@@ -14,6 +14,7 @@
 //! is also refused if an overlapping one that arrived over [`REORDERING_TOLERANCE`] later has
 //! committed. Only this best effort uses times, and all are on the owner's monotonic clock.
 
+mod history;
 #[cfg(test)]
 mod model_tests;
 

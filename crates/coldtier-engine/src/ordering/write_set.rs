@@ -7,6 +7,7 @@ use coldtier_index::model::{
     Predicate, RowKind, Schema, UntypedRow, Value, WriteConditions, WriteRequest,
 };
 use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use twox_hash::XxHash3_64;
 
 use crate::cluster::builders::UpsertHashes;
@@ -15,7 +16,7 @@ use crate::cluster::builders::UpsertHashes;
 const HASHED_BYTES_MAX: usize = 256;
 
 /// A superset of the effects of a write. The lists hold hashes in ascending order.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct WriteSet {
     /// The write changes the namespace itself, or one of its attributes.
     is_global: bool,
@@ -24,6 +25,7 @@ pub(crate) struct WriteSet {
     /// The ids of its operations, and the attributes that it declares first.
     keys: Vec<u64>,
     /// Its declarations by the hash of their name, if it creates the namespace.
+    #[serde(skip)]
     declarations: BTreeMap<u64, AttributeChange>,
     /// The values of its upserts.
     values: Vec<u64>,
@@ -35,7 +37,21 @@ pub(crate) struct WriteSet {
     has_filter_patch: bool,
     /// For each operation by filter, values of which every match has one; `None` for any row.
     filters: Vec<Option<Vec<u64>>>,
+    #[serde(serialize_with = "serialize_matches", deserialize_with = "deserialize_matches")]
     matches: Mutex<FilterMatches>,
+}
+
+fn serialize_matches<S: Serializer>(
+    matches: &Mutex<FilterMatches>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    matches.lock().serialize(serializer)
+}
+
+fn deserialize_matches<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Mutex<FilterMatches>, D::Error> {
+    FilterMatches::deserialize(deserializer).map(Mutex::new)
 }
 
 impl From<UpsertHashes> for WriteSet {
@@ -45,7 +61,7 @@ impl From<UpsertHashes> for WriteSet {
 }
 
 /// The rows that the filters of a write matched when a group last applied it.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 enum FilterMatches {
     /// The group compares them with the earlier writes when it finds them.
     #[default]
@@ -175,6 +191,11 @@ impl WriteSet {
             || (self.has_filter_patch
                 && earlier.has_filter_patch
                 && have_common_hash(&self.patched_names, &earlier.patched_names))
+    }
+
+    /// Reports whether its serialized form is complete.
+    pub(super) fn is_serializable(&self) -> bool {
+        self.declarations.is_empty()
     }
 
     pub(crate) fn has_filter(&self) -> bool {

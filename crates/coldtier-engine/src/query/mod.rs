@@ -221,7 +221,7 @@ impl QueryService {
     ) -> Result<QueryAttempt> {
         let name = &namespace.name;
         let stored = match pinned_version {
-            Some(version) => self.retention.renew_pin(name, version, visible.clone())?,
+            Some(version) => self.retention.load_pin(name, version, visible.clone()).await?,
             None => visible.clone(),
         };
         let mut statistics = ReadStatistics::default();

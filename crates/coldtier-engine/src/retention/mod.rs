@@ -39,6 +39,7 @@ mod creation;
 mod graph;
 pub(crate) mod holder_list;
 mod pages;
+pub(crate) mod pin_copies;
 mod recovery;
 mod reference_index;
 pub(crate) mod references;

@@ -1,14 +1,17 @@
 //! Keeps a snapshot readable across requests, while later writes and compactions replace it.
 //!
 //! A pin is a head in the owner's memory, whose objects the owner does not collect. Losing it fails
-//! the next query and never changes an answer. See `journal/export.md`.
+//! the next query and never changes an answer. See `journal/export.md`. It is valid in one ownership term,
+//! and [`super::pin_copies`] passes it to the next.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::Instant;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::Retention;
 use crate::context::compute_remaining_time;
@@ -18,7 +21,7 @@ use crate::{EngineError, NamespaceName, OwnershipError, Result};
 /// A pin expires this long after its last use.
 const PIN_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Above this size of all pinned heads, the least recently used ones are evicted.
+/// Above this size of all pinned heads, the least recently used ones are evicted. Likewise for copies.
 const PINNED_BYTES_MAX: u64 = 32 << 20;
 
 /// The least size that a pin is charged, which limits the list to 1,024 entries.
@@ -26,16 +29,33 @@ const PIN_BYTES_MIN: u64 = 32 << 10;
 
 /// The pinned heads of a node, the most recently used last.
 #[derive(Default)]
-pub(crate) struct SnapshotPins(Mutex<VecDeque<SnapshotPin>>);
+pub(crate) struct SnapshotPins(pub(super) Mutex<VecDeque<SnapshotPin>>, pub(super) Notify);
 
-struct SnapshotPin {
-    name: NamespaceName,
-    stored: Arc<StoredHead>,
-    /// The activation of the pin's ownership term. Before a later ownership term, another owner may have purged.
-    activated_at: Instant,
-    expires_at: Instant,
+pub(super) struct SnapshotPin {
+    pub(super) name: NamespaceName,
+    pub(super) stored: Arc<StoredHead>,
+    /// The activation of the pin's ownership term, or `None` in a copy from another node.
+    pub(super) activated_at: Option<Instant>,
+    pub(super) expires_at: Instant,
     /// The latest expiry that the erasure deadline allows, once a newer head has replaced `stored`.
-    expires_at_max: Option<Instant>,
+    pub(super) expires_at_max: Option<Instant>,
+    /// The same for another ownership term, which does not know when that happened. `None` while heads do
+    /// not record purges.
+    pub(super) transferable_until: Option<Instant>,
+}
+
+/// Appends `pin`, after evicting the least recently used ones of its kind.
+pub(super) fn push_pin(pins: &mut VecDeque<SnapshotPin>, pin: SnapshotPin) {
+    let is_same_kind =
+        |other: &SnapshotPin| other.activated_at.is_some() == pin.activated_at.is_some();
+    let mut byte_count: u64 =
+        pins.iter().filter(|other| is_same_kind(other)).map(SnapshotPin::count_bytes).sum();
+    pins.retain(|other| {
+        let is_evicted = byte_count >= PINNED_BYTES_MAX && is_same_kind(other);
+        byte_count -= if is_evicted { other.count_bytes() } else { 0 };
+        !is_evicted
+    });
+    pins.push_back(pin);
 }
 
 impl SnapshotPins {
@@ -55,6 +75,7 @@ impl SnapshotPins {
         version: u64,
         current: Arc<StoredHead>,
         activated_at: Instant,
+        find_transfer_limit: impl FnOnce(&Head, Option<Instant>) -> Option<Instant>,
         now: Instant,
     ) -> Option<Arc<StoredHead>> {
         let mut pins = self.0.lock();
@@ -63,7 +84,7 @@ impl SnapshotPins {
                 && pin.expires_at > now
                 && pin.stored.head.log.incarnation == current.head.log.incarnation
                 // A release by the previous owner makes an activation earlier.
-                && pin.activated_at >= activated_at
+                && pin.activated_at >= Some(activated_at)
         };
         // The heads of one version give the same answers, and the current one retains no garbage.
         let stored = match current.head.log.snapshot_version == version {
@@ -76,13 +97,17 @@ impl SnapshotPins {
         let expires_at_max = pins.iter().find(is_same_head).and_then(|pin| pin.expires_at_max);
         let expires_at = expires_at_max.unwrap_or(now + PIN_TIMEOUT).min(now + PIN_TIMEOUT);
         pins.retain(|pin| !pin.has_snapshot(name, version) && pin.expires_at > now);
-        let mut byte_count: u64 = pins.iter().map(SnapshotPin::count_bytes).sum();
-        while let Some(evicted) = pins.pop_front_if(|_| byte_count >= PINNED_BYTES_MAX) {
-            byte_count -= evicted.count_bytes();
-        }
-        let (name, pinned) = (name.clone(), stored.clone());
-        pins.push_back(SnapshotPin { name, stored, activated_at, expires_at, expires_at_max });
-        Some(pinned)
+        let pin = SnapshotPin {
+            name: name.clone(),
+            stored: stored.clone(),
+            activated_at: Some(activated_at),
+            expires_at,
+            expires_at_max,
+            transferable_until: find_transfer_limit(&stored.head, expires_at_max),
+        };
+        push_pin(&mut pins, pin);
+        self.1.notify_one();
+        Some(stored)
     }
 
     /// Returns the objects that pins on the given `incarnation` of namespace `name` protect.
@@ -102,7 +127,7 @@ impl SnapshotPins {
 }
 
 impl SnapshotPin {
-    fn has_snapshot(&self, name: &NamespaceName, version: u64) -> bool {
+    pub(super) fn has_snapshot(&self, name: &NamespaceName, version: u64) -> bool {
         self.stored.head.log.snapshot_version == version && self.name == *name
     }
 
@@ -121,17 +146,21 @@ impl Retention {
                 && pin.name == *name
                 && head.log.sequence < current.log.sequence
             {
-                let age_max = self.config.get_pin_age_max();
-                let times_ms = head.contents.iter().flat_map(|c| c.deletion_times_ms.values());
-                let lifetime =
-                    times_ms.map(|&ms| compute_remaining_time(&self.runtime, ms, age_max)).min();
-                // Rows that are overdue already would otherwise fail every export until their sweep.
-                let lifetime_min = (age_max - self.config.get_rewrite_delay()) / 2;
-                let expires_at = self.runtime.now() + lifetime.unwrap_or(age_max).max(lifetime_min);
+                let expires_at = self.compute_pin_limit(head);
                 pin.expires_at_max = Some(expires_at);
                 pin.expires_at = pin.expires_at.min(expires_at);
             }
         }
+    }
+
+    /// Returns when a pin of `head` must end if a newer head replaces that now.
+    fn compute_pin_limit(&self, head: &Head) -> Instant {
+        let age_max = self.config.get_pin_age_max();
+        let times_ms = head.contents.iter().flat_map(|c| c.deletion_times_ms.values());
+        let lifetime = times_ms.map(|&ms| compute_remaining_time(&self.runtime, ms, age_max)).min();
+        // Rows that are overdue already would otherwise fail every export until their sweep.
+        let lifetime_min = (age_max - self.config.get_rewrite_delay()) / 2;
+        self.runtime.now() + lifetime.unwrap_or(age_max).max(lifetime_min)
     }
 
     /// Implements [`crate::Engine::list_pinned_keys`].
@@ -165,7 +194,12 @@ impl Retention {
             Err(_) if current.head.log.snapshot_version == version => return Ok(current),
             result => result?,
         };
-        (self.snapshot_pins.insert_pin(name, version, current, activated_at, self.runtime.now()))
+        let records_purges = self.format.get_write_version() >= FormatVersion::V5;
+        let find_limit = |head: &Head, limit: Option<Instant>| {
+            records_purges.then(|| limit.unwrap_or_else(|| self.compute_pin_limit(head)))
+        };
+        let now = self.runtime.now();
+        (self.snapshot_pins.insert_pin(name, version, current, activated_at, find_limit, now))
             // Without a lease, a later owner may have the pin.
             .ok_or_else(|| match self.ownership.get_activation_time(name.compute_slot()) {
                 Some(_) => EngineError::SnapshotExpired(version),

@@ -7,6 +7,7 @@ use coldtier_index::model::IndexError;
 use coldtier_index::plan::Reader;
 use coldtier_index::segment::Snapshot;
 use coldtier_runtime::{BlockingClass, Instant};
+use futures::FutureExt;
 
 use super::resolve::operations::RowOperations;
 use super::resolve::targets::{Targets, find_targets};
@@ -38,6 +39,9 @@ const BUILD_TIME_SHARE: f64 = 0.6;
 
 /// Above this many matches, a filter waits for every earlier write that reads rows.
 const COMPARED_MATCH_COUNT_MAX: u64 = 4096;
+
+/// Up to this many, their ids are kept also without an earlier write, if they are cached.
+const CACHED_MATCH_COUNT_MAX: u64 = 256;
 
 /// The effect of a write, and the segment of its patched rows.
 type Rewrite = (Resolution, Option<HeadSegment>);
@@ -77,6 +81,7 @@ impl PreparedWrite {
         let pool = self.select_lookup_pool(segments);
         let lookups = self.lookups.get().cloned().unwrap_or_default();
         let prebuilt = self.view_prebuilt_rows(segments);
+        let has_filter = scope.position.is_some_and(|position| position.has_filter());
         let needs_matches = scope.position.is_some_and(|position| position.needs_matches());
         let search = ChangeSearch {
             runtime: self.writer.runtime.clone(),
@@ -88,10 +93,16 @@ impl PreparedWrite {
         let find = |snapshot, reader, operations: Arc<_>| async move {
             let targets =
                 find_targets(&snapshot, &reader, &operations, &lookups, prebuilt, &search).await?;
-            let matches = needs_matches.then(|| targets.collect_matches());
-            let ids = match matches.filter(|rows| count_rows(rows) <= COMPARED_MATCH_COUNT_MAX) {
-                Some(rows) => Some(read_ids(&snapshot, &reader, &rows).await?),
-                None => None,
+            let matches = has_filter.then(|| targets.collect_matches());
+            let ids = match matches.map(|rows| (count_rows(&rows), rows)) {
+                Some((..=COMPARED_MATCH_COUNT_MAX, rows)) if needs_matches => {
+                    Some(read_ids(&snapshot, &reader, &rows).await?)
+                }
+                // An earlier write may still be in its entry node. That is not worth a storage round.
+                Some((..=CACHED_MATCH_COUNT_MAX, rows)) => {
+                    read_ids(&snapshot, &reader, &rows).now_or_never().and_then(Result::ok)
+                }
+                _ => None,
             };
             Ok((Arc::new(targets), ids))
         };

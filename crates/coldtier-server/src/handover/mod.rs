@@ -1,6 +1,6 @@
 //! Fills the caches of a slot's next owner before the slot moves. See `journal/handover.md`.
 //!
-//! Nothing here affects an answer: if a message is lost, the first queries are cold. Other joins
+//! Nothing here affects an answer: if a message is lost, the first queries are cold, or a pin expires. Other joins
 //! and drains change which slots move, so a node repeats its prediction until the map is unchanged.
 //!
 //! Besides joins and drains, slots move away from a node that is slow ([`slowness`]), has failed
@@ -8,6 +8,7 @@
 
 mod exchange;
 mod inheritance;
+mod pins;
 mod slot_loads;
 mod slow_writes;
 mod slowness;
@@ -27,6 +28,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 
+use self::pins::PinHolders;
 use self::slot_loads::SlotLoads;
 use self::standby::StandbyTable;
 use crate::rpc::{PeerClient, PeerMessage};
@@ -70,6 +72,7 @@ pub(crate) struct Handover {
     pub(crate) block_cache: BlockCache,
     pub(crate) slot_loads: Mutex<SlotLoads>,
     pub(crate) standbys: Mutex<StandbyTable>,
+    pub(crate) pin_holders: Mutex<PinHolders>,
 }
 
 impl Handover {
@@ -86,6 +89,7 @@ impl Handover {
             self.clone().adopt_standby_namespaces().boxed(),
             self.clone().measure_slot_loads().boxed(),
             self.clone().exchange_slots().boxed(),
+            self.clone().copy_pins().boxed(),
         ];
         FuturesUnordered::from_iter(tasks).collect().await
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use coldtier_cluster::{
     Cluster, Member, PermitError, WriteRefusal, create_peer_request, extract_reply,
 };
@@ -98,6 +99,21 @@ impl Ownership for ClusterOwnership {
             Err(PermitError::NotOwner) => Err(OwnershipError::NotOwner),
             Err(error) => Err(OwnershipError::Unavailable(error.to_string())),
         }
+    }
+
+    async fn request_order_history(
+        &self,
+        name: &NamespaceName,
+        age: Duration,
+        deadline: Instant,
+    ) -> Option<Bytes> {
+        let former_owner = self.cluster.find_former_owner(name.compute_slot())?;
+        let peers = PeerClient { runtime: self.runtime.clone(), cluster: self.cluster.clone() };
+        let message = PeerMessage::GetOrderHistory { name: name.clone(), age };
+        self.runtime
+            .run_until(deadline, peers.fetch_reply(&former_owner, &message))
+            .await
+            .ok()??
     }
 
     async fn request_recommit(&self, name: &NamespaceName, deadline: Instant) -> bool {

@@ -145,6 +145,12 @@ async fn answer_message(
         PeerMessage::CheckMerge { nonce } => {
             encode_message(&routing.builders.running_merges.lock().contains(&nonce))
         }
+        PeerMessage::KeepPin(copy) => {
+            encode_message(&Box::pin(routing.handover.keep_pin(*copy)).await)
+        }
+        PeerMessage::GetOrderHistory { name, age } => {
+            encode_message(&routing.engine.export_order_history(&name, age))
+        }
         PeerMessage::GetLoad => encode_message(&routing.replicator.estimate_node_load()),
         PeerMessage::Replicate { name } => encode_message(&routing.replicator.start_follower(name)),
         PeerMessage::CheckHead(check) => {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use coldtier_cluster::Incarnation;
 use coldtier_engine::{
-    ActiveNamespace, CheckpointRequest, HeadVersion, MergeJob, NamespaceName, UnitReference,
-    UpsertJob,
+    ActiveNamespace, CheckpointRequest, HeadVersion, MergeJob, NamespaceName, PinCopy,
+    UnitReference, UpsertJob,
 };
 use coldtier_index::plan::SegmentName;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -89,6 +89,12 @@ pub(crate) enum PeerMessage {
     WaitForSlowWrites { slot_indexes: BTreeSet<usize> },
     /// Asks whether the receiver is running the merge whose output has `nonce`. The reply is a `bool`.
     CheckMerge { nonce: u128 },
+    /// Passes a pin to the present or next owner of its namespace. The reply is `true` if that keeps it.
+    /// Since format version 5.
+    KeepPin(Box<PinCopy>),
+    /// Asks a former owner for the commits that may supersede a write of `age`. The reply is an
+    /// `Option<Bytes>`. Since protocol version 5.
+    GetOrderHistory { name: NamespaceName, age: Duration },
 }
 
 /// A replica's request for the current head.

@@ -222,6 +222,37 @@ async fn delayed_write_does_not_follow_a_newer_one_after_two_moves() {
     assert_eq!(other.read_value().await, Ok(2));
 }
 
+#[tokio::test(start_paused = true)]
+async fn move_fails_a_delayed_write_only_if_a_newer_one_overlaps_it() {
+    for (newer_id, newer_path, expected) in
+        [(2, "b", Ok(())), (1, "b", Err("overloaded".into())), (2, "a", Err("overloaded".into()))]
+    {
+        let (cluster, clients) = start_cluster().await;
+        *cluster.environment.forwarding_delay.lock() = Duration::from_millis(1400);
+        let older = start_write(&clients[1], build_file_save(1, "a"));
+        sleep(Duration::from_millis(600)).await;
+        *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+        clients[0].send_write(build_file_save(newer_id, newer_path)).await.unwrap();
+        cluster.get_node(0).drain().await;
+        assert_eq!(older.await.unwrap().map(drop), expected, "id {newer_id}, path {newer_path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_save_is_refused_only_after_a_save_that_has_matched_its_row() {
+    for (stored_path, expected) in [("a", Ok(())), ("b", Err("overloaded".into()))] {
+        let (cluster, clients) = start_cluster().await;
+        let rows = json!([{"id": 1, "path": stored_path}, {"id": 3, "path": "b"}]);
+        clients[0].send_write(json!({"upsert_rows": rows})).await.unwrap();
+        *cluster.environment.forwarding_delay.lock() = Duration::from_millis(1400);
+        let older = start_write(&clients[1], build_file_save(1, "a"));
+        sleep(Duration::from_millis(600)).await;
+        *cluster.environment.forwarding_delay.lock() = Duration::ZERO;
+        clients[0].send_write(build_file_save(2, "b")).await.unwrap();
+        assert_eq!(older.await.unwrap().map(drop), expected, "row 1 had the path {stored_path}");
+    }
+}
+
 /// Returns the result of a write that waits in node 3 while its namespace moves from node 0 through
 /// nodes 1 and 2 to node 4, which starts only then. The second owner may commit a newer write.
 async fn delay_write_until_new_node(
