@@ -12,6 +12,6 @@
 
 **Cost.** One more message for each overlay of such a query. Cold overlays at their limit take their storage rounds six at a time.
 
-**Limit.** A scattered base still keeps the filter for its workers, so over about 30 of them with such overlays are refused.
+**Limit.** A scattered base still keeps the filter for its workers, so over about 30 of them on one node, with such overlays, are refused. That has an expected failure.
 
 **Test.** `each_of_128_overlays_has_the_most_values`.

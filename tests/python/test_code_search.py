@@ -5,6 +5,7 @@ import re
 import sys
 import zlib
 from pathlib import Path
+from typing import Any
 from unittest.mock import Mock, call
 
 import pytest
@@ -241,6 +242,24 @@ def test_edits_are_searched_with_the_current_base_and_other_repositories(
     assert sync_and_search() == kept | {(namespace_name, "edited.py")}
     checkout.run_git(tmp_path, "checkout", ".")
     assert sync_and_search() == kept | {(base_name, "edited.py"), (base_name, "removed.py")}
+
+
+def test_overlay_has_the_text_options_of_an_earlier_base(
+    cluster: Cluster, namespace_name: str
+) -> None:
+    client, base_name = cluster.create_client(), f"{namespace_name}-main"
+    namespace, base = client.namespace(namespace_name), client.namespace(base_name)
+    options = {"tokenizer": "code_v2", "unicode_normalization": False}
+    schema: Any = {"id": "string", "text": {"type": "string", "full_text_search": options}}
+    base.write(schema=schema, extra_body={"create_namespace": True})
+    for target, path in [(base, "kept.py"), (namespace, "new.py")]:
+        if target is namespace:
+            index.create_overlay(namespace, base)
+        changes = index.Changes([checkout.SourceFile(path, "def open_socket()")], [], 0)
+        index.apply_changes(target, changes, embed_texts, lambda file_count: None)
+    [vector], scope = embed_texts(["socket"]), index.Scope(client, namespace_name, base_name, ())
+    answer = index.search_chunks(namespace, "socket", vector, 100, None, scope)
+    assert {match.path for match in answer.matches} == {"kept.py", "new.py"}
 
 
 def create_repository(root: Path, *paths: str) -> None:

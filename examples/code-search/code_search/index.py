@@ -78,7 +78,7 @@ def create_overlay(namespace: Namespace, base: Namespace) -> None:
     types = {name: {"type": config.type} for name, config in base_schema.items()}
     schema = types | SCHEMA | {"is_deleted": {"type": "bool"}}
     # A base of an earlier release has other full-text options, which BM25 needs in both.
-    schema["text"] = base_schema["text"].to_dict(exclude_none=True)
+    schema["text"] = base_schema["text"].to_dict(exclude_none=True, warnings=False)
     schema["vector"]["ann"] = True
     extra_body = {"create_namespace": True}
     namespace.write(schema=schema, distance_metric="cosine_distance", extra_body=extra_body)

@@ -24,27 +24,41 @@ async fn create_branches(
     names
 }
 
-#[tokio::test(start_paused = true)]
-async fn each_of_128_overlays_has_the_most_values() {
-    let fixture = Fixture::start(1, |_| ()).await;
-    let create_write = |ids: &[usize]| {
-        let paths = Vec::from_iter(ids.iter().map(|id| format!("{id:0104}")));
-        json!({"upsert_columns": {"id": ids, "path": paths}})
-    };
-    let count = NAMESPACE_COUNT_MAX / 2;
-    let bases = create_branches(&fixture, "base", create_write(&[9_999, 10_000]), count).await;
-    let edits = create_write(&Vec::from_iter(0..10_000));
-    let overlays = create_branches(&fixture, "edits", edits, count).await;
+fn create_paths(ids: &[usize]) -> Value {
+    let paths = Vec::from_iter(ids.iter().map(|id| format!("{id:0104}")));
+    json!({"upsert_columns": {"id": ids, "path": paths}})
+}
+
+/// Returns a query that counts the rows of `count` bases with `base_ids`, whose overlays are at the limit.
+async fn create_largest_overlays(fixture: &Fixture, base_ids: &[usize], count: usize) -> Request {
+    let bases = create_branches(fixture, "base", create_paths(base_ids), count).await;
+    let edits = create_paths(&Vec::from_iter(0..10_000));
+    let overlays = create_branches(fixture, "edits", edits, count).await;
     let targets = bases.iter().zip(&overlays);
     let targets =
         targets.map(|(base, name)| json!({"namespace": base, "overlay": create_overlay(name)}));
     let query =
         json!({"namespaces": Vec::from_iter(targets), "aggregate_by": {"count": ["Count"]}});
-    let request = Request::post("/v2/query", query);
+    Request::post("/v2/query", query)
+}
+
+/// A known issue: the session of a scattered base keeps the values for its workers.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the queue for sessions is too long")]
+async fn each_of_40_scattered_bases_on_one_node_has_the_largest_overlay() {
+    let fixture = Fixture::start(1, |config| config.engine.scattered_row_count_min = 20_000).await;
+    let request = create_largest_overlays(&fixture, &Vec::from_iter(0..20_000), 40).await;
+    fixture.expect_json(&request).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_128_overlays_has_the_most_values() {
+    let (fixture, count) = (Fixture::start(1, |_| ()).await, NAMESPACE_COUNT_MAX / 2);
+    let request = create_largest_overlays(&fixture, &[9_999, 10_000], count).await;
     fixture.check_accepted("shadowed values", &request).await;
     fixture.assert_no_failure();
     assert_eq!(fixture.expect_json(&request).await["aggregations"]["count"], count * 10_001);
-    fixture.write_rows(&overlays[0], create_write(&[10_000])).await;
+    fixture.write_rows("edits-000", create_paths(&[10_000])).await;
     fixture.check_refused("shadowed values", &request, 10_000).await;
     fixture.assert_no_failure();
 }

@@ -11,6 +11,7 @@ mod cases;
 mod fixture;
 mod large_data;
 
+use coldtier_server::NodeConfig;
 use serde_json::{Value, json};
 
 use self::cases::{Case, list_filter_cases, list_query_cases};
@@ -266,4 +267,36 @@ async fn token_query_of_scattered_namespaces_with_an_overlay() {
     };
     check_cases(&fixture, list_cases(), create_request).await;
     fixture.assert_no_failure();
+}
+
+/// From format version 5 on, the sessions of many overlays keep rows instead of filters.
+#[tokio::test(start_paused = true)]
+async fn token_query_of_many_overlays_has_the_answers_of_format_version_4() {
+    let mut answers = Vec::new();
+    let configure_version_4 = |config: &mut NodeConfig| config.cluster.format_version_max = 4;
+    for fixture in [Fixture::start(3, |_| ()).await, Fixture::start(3, configure_version_4).await] {
+        let mut targets = Vec::new();
+        for index in 0..6 {
+            let (base, edits) = (format!("base-{index}"), format!("edits-{index}"));
+            fixture.write_rows(&base, create_rows(index * 100..index * 100 + 200)).await;
+            fixture.write_rows(&edits, create_rows(index * 110 + 100..index * 120 + 150)).await;
+            targets.push(json!({"namespace": base, "overlay": create_overlay(&edits)}));
+        }
+        let (token, mut responses) = (create_token(&fixture).await, Vec::new());
+        for Case { mut accepted, .. } in
+            list_query_cases().into_iter().filter(|c| !is_large(&c.accepted))
+        {
+            accepted["namespaces"] = targets.clone().into();
+            for key in ["first", &token] {
+                let request =
+                    Request { key: key.into(), ..Request::post("/v2/query", accepted.clone()) };
+                let mut response = fixture.expect_json(&request).await;
+                let fields = ["rows", "results", "aggregations", "aggregation_groups"];
+                responses.push(fields.map(|field| response[field].take()));
+            }
+        }
+        answers.push(responses);
+    }
+    assert!(answers[0] == answers[1]);
+    assert!(answers[0].chunks(2).any(|pair| pair[0] != pair[1]), "the token hides no row");
 }
