@@ -241,7 +241,10 @@ impl PendingWrite {
     /// Reports whether `later`, at `later_key`, arrived long after this write or stopped waiting for
     /// it, and may overlap it.
     fn is_superseded_by(&self, key: OrderKey, later_key: OrderKey, later: &AppliedWrite) -> bool {
-        (later.arrived_at - self.arrival.arrived_at > REORDERING_TOLERANCE
+        let WriteArrival { arrived_at, checked_version } = self.arrival;
+        // The highest version stands for an entry node that has checked none.
+        let is_checked = (later.snapshot_version..u64::MAX).contains(&checked_version);
+        ((later.arrived_at - arrived_at > REORDERING_TOLERANCE && !is_checked)
             || (later_key > key && later.admission_number > self.unresolved_since))
             && self.may_undo_write(&later.write_set)
     }

@@ -88,7 +88,11 @@ async fn answer_message(
             encode_message(&routing.answer_poll(commit_id, reply).await)
         }
         PeerMessage::FinishOperation { id, name, result } => {
-            routing.finish_operation(id, name, result);
+            routing.finish_operation(id, name, result, None);
+            encode_message(&())
+        }
+        PeerMessage::FinishSchemaUpdate { id, name, body, snapshot_version } => {
+            routing.finish_operation(id, name, Some((200, body)), Some(snapshot_version));
             encode_message(&())
         }
         PeerMessage::GetLeasedVersion { name } => {

@@ -95,6 +95,8 @@ pub(crate) enum PeerMessage {
     /// Asks a former owner for the commits that may supersede a write of `age`. The reply is an
     /// `Option<Bytes>`. Since protocol version 5.
     GetOrderHistory { name: NamespaceName, age: Duration },
+    /// Like `FinishOperation`, for a success whose version is in a header. Since format version 5.
+    FinishSchemaUpdate { id: u128, name: NamespaceName, body: Vec<u8>, snapshot_version: u64 },
 }
 
 /// A replica's request for the current head.

@@ -103,7 +103,7 @@ impl Routing {
         std::future::pending().await
     }
 
-    async fn read_snapshot_version(&self, request: &NamespaceRequest) -> Option<u64> {
+    pub(super) async fn read_snapshot_version(&self, request: &NamespaceRequest) -> Option<u64> {
         let (map, name) = (self.cluster.get_map(), &request.name);
         let owner = map.get_slot(request.key_slot).owner.and_then(|owner| map.find_member(owner));
         let version =

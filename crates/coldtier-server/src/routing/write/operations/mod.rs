@@ -278,9 +278,10 @@ impl Routing {
         id: u128,
         name: NamespaceName,
         result: Option<(u16, Vec<u8>)>,
+        header_version: Option<u64>,
     ) {
         let result = result.and_then(|(status, body)| {
-            Some(create_result(StatusCode::from_u16(status).ok()?, body.into(), None))
+            Some(create_result(StatusCode::from_u16(status).ok()?, body.into(), header_version))
         });
         let event = result.map_or(OperationEvent::Release, OperationEvent::Finish);
         self.operations.send_event(&(id, name), event);

@@ -11,13 +11,16 @@ use axum::body::to_bytes;
 use axum::response::{IntoResponse, Response};
 use coldtier_cluster::Incarnation;
 use coldtier_engine::{EngineError, REORDERING_TOLERANCE};
+use coldtier_index::format::FormatVersion;
 use coldtier_runtime::{Instant, catch_panic};
 use futures::FutureExt;
 use http::{StatusCode, header};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
-use super::table::{OperationEvent, OperationKey, OperationResult, Waiter, is_final};
+use super::table::{
+    OperationEvent, OperationKey, OperationResult, Waiter, is_final, parse_header_version,
+};
 use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
 use crate::api::NamespaceOperation::{Purge, RestoreFromBackup};
@@ -45,6 +48,9 @@ const RETRIED_DEPTH_MAX: u8 = 5;
 
 /// A client that repeats its poll after this many further 202s follows only the first one.
 const IGNORED_CHALLENGE_COUNT_MAX: u8 = 2;
+
+/// The longest delay of such a client's write by the read of its initial version.
+const VERSION_READ_TIMEOUT: Duration = Duration::from_millis(200);
 
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -111,6 +117,8 @@ pub(super) struct OperationTask {
     backup_nodes: BTreeSet<Incarnation>,
     /// The nonce of the latest poll that got a challenge, and the challenges that it has got.
     outdated_poll: (u64, u8),
+    /// A snapshot version from before the first 202, or 0. No write up to it is newer than this one.
+    initial_version: u64,
     /// Set while this node has asked the client for a poll.
     unpolled_body: Option<UnpolledBody>,
 }
@@ -180,6 +188,7 @@ impl OperationTask {
             started_at,
             backup_nodes,
             outdated_poll,
+            initial_version: 0,
             unpolled_body: None,
         };
         runtime.spawn(task.run().map(move |()| drop(permit)));
@@ -194,9 +203,18 @@ impl OperationTask {
         routing.operations.remove_operation(&key, result.as_ref());
         drop((request, events));
         let result = result.filter(|result| result.body().len() <= SHARED_RESULT_BYTES_MAX);
-        let result = result.map(|result| (result.status().as_u16(), result.body().to_vec()));
-        let message = PeerMessage::FinishOperation { id: key.0, name: key.1, result };
         let (map, deadline) = (routing.cluster.get_map(), routing.runtime.now() + FINISH_TIMEOUT);
+        let version = result.as_ref().and_then(parse_header_version);
+        let version =
+            version.filter(|_| map.get_format_version() >= FormatVersion::V5.get_number());
+        let result = result.map(|result| (result.status().as_u16(), result.body().to_vec()));
+        let (id, name) = key;
+        let message = match (result, version) {
+            (Some((_, body)), Some(snapshot_version)) => {
+                PeerMessage::FinishSchemaUpdate { id, name, body, snapshot_version }
+            }
+            (result, _) => PeerMessage::FinishOperation { id, name, result },
+        };
         for member in backup_nodes.into_iter().filter_map(|node| map.find_member(node)) {
             routing.peers.send_message::<()>(member, &message, deadline).boxed().await;
         }
@@ -235,6 +253,12 @@ impl OperationTask {
         scopeguard::defer!(attempt_count.send_modify(|count| *count -= 1));
         if self.history == OperationHistory::Backup {
             self.history = OperationHistory::MayHaveApplied;
+        }
+        if self.history == OperationHistory::New && self.may_ignore_challenges(&waiter) {
+            let read = routing.read_snapshot_version(&self.request).boxed();
+            let read =
+                routing.runtime.run_until(routing.runtime.now() + VERSION_READ_TIMEOUT, read);
+            self.initial_version = read.await.ok().flatten().unwrap_or(0);
         }
         let mut clients =
             AttemptClients { waiter: None, challenge: None, connection: Arc::default() };
@@ -340,7 +364,7 @@ impl OperationTask {
             // the write after any overlapping one that has arrived since, even if its clock is fast.
             let age =
                 (self.routing.runtime.now() - self.started_at + REORDERING_TOLERANCE).mul_f64(1.25);
-            ReportedProof::Acknowledgement { age, checked_version: 0 }
+            ReportedProof::Acknowledgement { age, checked_version: self.initial_version }
         } else {
             self.outdated_poll = (waiter.nonce, ignored_count.saturating_add(1));
             let message =

@@ -169,9 +169,7 @@ async fn poll_first_location(fixture: &Fixture, path: &str) -> Option<Response<B
     None
 }
 
-/// A known issue: the margin of a proof's age covers the writes just before the operation.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deletion never finishes")]
 async fn client_that_polls_only_its_first_location_finishes_a_deletion() {
     let fixture = Fixture::start().await;
     let path = fixture.start_operation(1, "DELETE", "/v2/namespaces/{}", json!({})).await;
@@ -229,4 +227,15 @@ async fn repeated_poll_of_a_schema_update_states_its_version() {
             assert_eq!(response.headers()["x-snapshot-version"], "2");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_node_states_the_version_of_a_schema_update() {
+    let mut fixture = Fixture::start().await;
+    let (path, body) = ("/v1/namespaces/{}/schema", json!({"added": "int"}));
+    let path = fixture.start_operation(0, "POST", path, body).await;
+    fixture.poll_result(0, &path).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    fixture.cluster.kill_node(0);
+    assert_eq!(fixture.send_poll(2, &path).await.unwrap().headers()["x-snapshot-version"], "2");
 }
