@@ -3,7 +3,7 @@
 **Found by** the independent test of outside services, with a real Prometheus.
 
 **Cause.** The rule selected the route `write`, where a confirmed write is a 202. Its outcome is under `poll_write`. Both rules for failed requests also ignored every other route that writes or queries.
-An error that a 200 carries, for the Java SDK, was counted as a success.
+An error that a 200 carries, for the Java SDK or a copy, was counted as a success.
 
 **Fix.** The rules select all those routes, and challenges do not count as writes. The metric has the status of a wrapped error. The dashboard shows the latency of polls.
 

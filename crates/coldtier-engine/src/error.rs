@@ -122,6 +122,7 @@ impl EngineError {
                 | Self::ReadOnly(_)
                 | Self::QuotaExceeded(_)
                 | Self::Key(KeyError::Refused(_))
+                | Self::Index(IndexError::RefusedByRows { .. })
                 | Self::Index(IndexError::InvalidRequest(_) | IndexError::IndexNotReady { .. })
         )
     }

@@ -22,6 +22,14 @@ pub enum IndexError {
     /// The caller has dropped the plan.
     #[error("the query was cancelled")]
     Cancelled,
+    /// The write is invalid for the stored rows.
+    #[error("{message}")]
+    RefusedByRows {
+        /// It quotes their ids, values, sizes or number.
+        message: String,
+        /// The same without those, for a client that may not read rows.
+        summary: String,
+    },
 }
 
 impl From<std::io::Error> for IndexError {

@@ -101,6 +101,8 @@ pub(crate) struct ApiError {
     message: String,
     /// The key of the storage request that failed with [`StorageError::Unavailable`].
     unavailable_key: Option<Box<str>>,
+    /// The message without what it says about stored rows.
+    summary: Option<Box<str>>,
     /// Replaces the usual `Retry-After`.
     retry_delay_seconds: Option<u16>,
 }
@@ -108,7 +110,19 @@ pub(crate) struct ApiError {
 impl ApiError {
     /// Creates an error. `message` must not name another tenant's namespace.
     pub(crate) fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), unavailable_key: None, retry_delay_seconds: None }
+        Self {
+            kind,
+            message: message.into(),
+            unavailable_key: None,
+            summary: None,
+            retry_delay_seconds: None,
+        }
+    }
+
+    /// Returns the error for a client that may not read the namespace.
+    pub(super) fn omit_stored_rows(mut self) -> Self {
+        self.message = self.summary.take().map_or(self.message, String::from);
+        self
     }
 
     /// Asks for a retry after `seconds`.
@@ -178,7 +192,8 @@ impl ApiError {
 
     /// Prefixes the message with the field that caused the error.
     pub(super) fn add_context(self, field: impl Display) -> Self {
-        Self::new(self.kind, format!("{field}: {}", self.message))
+        let summary = self.summary.map(|summary| format!("{field}: {summary}").into());
+        Self { summary, ..Self::new(self.kind, format!("{field}: {}", self.message)) }
     }
 }
 
@@ -199,7 +214,9 @@ impl From<EngineError> for ApiError {
         let kind = match &error {
             EngineError::InvalidRequest(_)
             | EngineError::VersionNotReached { .. }
-            | EngineError::Index(IndexError::InvalidRequest(_)) => ErrorKind::InvalidRequest,
+            | EngineError::Index(
+                IndexError::InvalidRequest(_) | IndexError::RefusedByRows { .. },
+            ) => ErrorKind::InvalidRequest,
             EngineError::SnapshotExpired(_)
             | EngineError::NoRestorePoint(_)
             | EngineError::SnapshotLacksIndex(..) => ErrorKind::SnapshotExpired,
@@ -238,7 +255,13 @@ impl From<EngineError> for ApiError {
             }
             _ => None,
         };
-        Self { unavailable_key, ..Self::new(kind, error.to_string()) }
+        let summary = match &error {
+            EngineError::Index(IndexError::RefusedByRows { summary, .. }) => {
+                Some(summary.as_str().into())
+            }
+            _ => None,
+        };
+        Self { unavailable_key, summary, ..Self::new(kind, error.to_string()) }
     }
 }
 

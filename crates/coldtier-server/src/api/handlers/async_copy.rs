@@ -10,6 +10,7 @@ use subtle::ConstantTimeEq;
 use super::tenant::find_quota_error;
 use super::write::build_write_options;
 use super::{RequestScope, encode_json, report_internal_error};
+use crate::api::WrappedStatus;
 use crate::api::auth::Permission;
 use crate::api::error::{ApiError, ErrorKind, Result};
 use crate::api::route::COPY_TOKEN_PREFIX;
@@ -64,7 +65,11 @@ pub(super) async fn poll_copy(scope: &RequestScope<'_>, name: &NamespaceName) ->
                         .and_then(|json| serde_json::from_slice::<serde_json::Value>(&json));
                     json!({"success": response.map_err(report_internal_error)?})
                 }
-                Err(error) => json!({"error": ApiError::from(error).describe_operation_error()}),
+                Err(error) => {
+                    let error = ApiError::from(error);
+                    scope.operation_status.get_or_init(|| WrappedStatus(error.get_status()));
+                    json!({"error": error.describe_operation_error()})
+                }
             };
             let finish_time = format_datetime(finished_at_ms);
             json!({"status": "finished", "finish_time": finish_time, "result": result})

@@ -24,13 +24,14 @@ use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::auth::Grant;
+use super::auth::{Grant, Permission};
 use super::body::gzip::{COMPRESSED_BYTES_MIN, accepts_gzip, compress_gzip};
 use super::body::{run_body_work, run_sized_work};
 use super::error::{ApiError, ErrorKind, Result};
 use super::wire::describe_schema;
 use super::{
-    Api, ApiState, NamespaceOperation, Route, SNAPSHOT_VERSION_HEADER, replace_lone_surrogates,
+    Api, ApiState, NamespaceOperation, Route, SNAPSHOT_VERSION_HEADER, WrappedStatus,
+    replace_lone_surrogates,
 };
 
 pub(super) use slow_query::SlowQueryLog;
@@ -52,6 +53,8 @@ struct RequestScope<'a> {
     header_version: OnceLock<u64>,
     /// The URL of the operation that the request has started, which makes the response a 202.
     operation_location: OnceLock<String>,
+    /// The status of the failed operation that a successful poll describes.
+    operation_status: OnceLock<WrappedStatus>,
 }
 
 /// Answers a request on this node. It needs the extensions of [`super::process_request`] and, for a
@@ -100,6 +103,7 @@ async fn execute_request(
         confirmed_sequence,
         header_version: OnceLock::new(),
         operation_location: OnceLock::new(),
+        operation_status: OnceLock::new(),
     };
     let json = match route {
         Route::GetMetrics => return node::get_metrics(api),
@@ -118,11 +122,22 @@ async fn execute_request(
         Route::QueryNamespaces => {
             ticket.run_handler(query::execute_query(&scope, None, None).boxed()).await?
         }
-        Route::Namespace(name, operation) => dispatch_operation(&scope, name, *operation).await,
+        Route::Namespace(name, operation) => {
+            let result = dispatch_operation(&scope, name, *operation).await;
+            let check_read =
+                |grant: &Arc<Grant>| grant.check_permission(Permission::Read, Some(name));
+            result.map_err(|error| match scope.get_grant().and_then(check_read) {
+                Ok(()) => error,
+                Err(_) => error.omit_stored_rows(),
+            })
+        }
     };
     let mut response = scope.build_response(json?).await?;
     if let Some(&version) = scope.header_version.get() {
         response.headers_mut().insert(SNAPSHOT_VERSION_HEADER, version.into());
+    }
+    if let Some(&status) = scope.operation_status.get() {
+        response.extensions_mut().insert(status);
     }
     if let Some(location) = scope.operation_location.get() {
         *response.status_mut() = StatusCode::ACCEPTED;

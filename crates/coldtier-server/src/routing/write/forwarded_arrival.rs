@@ -53,7 +53,7 @@ impl Routing {
         request.extensions_mut().insert(forwarded);
         // The held body of an earlier attempt may occupy the memory that this one needs.
         if write.is_polled && body_size > SMALL_BODY_BYTES as u64 {
-            self.finish_operation(write.commit_id, name, None);
+            self.finish_operation(write.commit_id, name, None, None);
         }
     }
 }

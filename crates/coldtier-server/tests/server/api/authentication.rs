@@ -205,3 +205,33 @@ async fn key_file_with_a_byte_order_mark_revokes_a_key() {
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert_eq!(send_with_key(&node, "acme", "GET /v1/namespaces", json!({})).await.status, 401);
 }
+
+#[tokio::test(start_paused = true)]
+async fn errors_quote_stored_rows_only_to_a_key_with_read() {
+    const ROUTE: &str = "POST /v2/namespaces/acme-3";
+    let ((node, _file), value) = (start_node().await, "x".repeat(8 << 20));
+    let names = Vec::from_iter((0..8).map(|index| format!("a{index}")));
+    let config = json!({"type": "string", "filterable": false});
+    let mut schema = Value::from_iter(names.iter().map(|name| (name, config.clone())));
+    schema["second"] = json!({"type": "[1]f32", "ann": true});
+    let mut rows = Vec::from_iter((7701..7778).map(|id| json!({"id": id, "vector": [1]})));
+    rows[0]["account"] = 9_007_199_254_753_337u64.into();
+    names[1..].iter().for_each(|name| rows[0][name] = value.as_str().into());
+    let write =
+        json!({"schema": schema, "upsert_rows": rows, "distance_metric": "cosine_distance"});
+    send_with_key(&node, "acme", ROUTE, write).await.expect_json();
+    let build_patch =
+        |filter| json!({"patch_by_filter": {"filters": filter, "patch": {"a0": value}}});
+    for (write, cause, stored_data) in [
+        (build_patch(json!(["id", "NotEq", null])), "above the limit of 32", "77"),
+        (build_patch(json!(["account", "Gt", 0])), "size", "7701"),
+        (json!({"patch_rows": [{"id": 7702, "account": 0.5}]}), "cannot widen", "753337"),
+        (json!({"schema": {"vector": {"drop": true}}}), "last vector", "77"),
+    ] {
+        send_with_key(&node, "acme", ROUTE, write.clone()).await.assert_error(400, stored_data);
+        let reply = send_with_key(&node, "acme-writer", ROUTE, write).await;
+        reply.assert_error(400, cause);
+        let text = String::from_utf8_lossy(&reply.body);
+        assert!(!text.contains("77") && !text.contains(stored_data), "{text}");
+    }
+}

@@ -102,6 +102,9 @@ async fn copy_does_not_undo_a_later_write_and_deletion() {
     copy.client.delete_namespace().await.unwrap();
     copy.cluster.run_for(Duration::from_secs(20)).await;
     assert_eq!(copy.wait_for_result().await["error"]["status_code"], 400);
+    let labels = r#"route="poll_copy",source="peer",status="400""#;
+    let series = format!("http_request_duration_seconds_count{{{labels}}}");
+    assert_eq!(copy.cluster.get_sample(0, &series).await, 1);
     assert_eq!(copy.client.read_value().await.unwrap_err(), "not_found");
 }
 

@@ -26,11 +26,18 @@ impl<const CAPACITY: usize> KeyLimit<CAPACITY> {
     pub(super) fn acquire_permit(&self, api_key: u64) -> Option<KeyPermit> {
         let mut usage = self.0.lock();
         let own_count = usage.counts_by_key.get(&api_key).copied().unwrap_or(0);
-        (usage.total_count + own_count < CAPACITY).then(|| {
-            usage.total_count += 1;
-            usage.counts_by_key.insert(api_key, own_count + 1);
-            KeyPermit { usage: self.0.clone(), api_key }
-        })
+        (usage.total_count + own_count < CAPACITY).then(|| self.issue_permit(&mut usage, api_key))
+    }
+
+    /// Returns a permit even beyond the share, for a request that has passed the limit on arrival.
+    pub(super) fn force_permit(&self, api_key: u64) -> KeyPermit {
+        self.issue_permit(&mut self.0.lock(), api_key)
+    }
+
+    fn issue_permit(&self, usage: &mut Usage, api_key: u64) -> KeyPermit {
+        usage.total_count += 1;
+        *usage.counts_by_key.entry(api_key).or_default() += 1;
+        KeyPermit { usage: self.0.clone(), api_key }
     }
 }
 

@@ -29,7 +29,9 @@ use http::StatusCode;
 use tokio::sync::oneshot;
 
 pub(crate) use self::table::OperationTable;
-use self::table::{OperationEvent, OperationKey, Waiter, create_result, is_final};
+use self::table::{
+    OperationEvent, OperationKey, Waiter, create_limit_error, create_result, is_final,
+};
 use self::task::{OperationHistory, OperationTask, buffer_response};
 use self::token::{
     OperationToken, encode_result, format_location_prefix, needs_error_envelope, parse_preferences,
@@ -47,6 +49,9 @@ use crate::routing::{FIRST_MAP_TIMEOUT, NamespaceRequest, Routing};
 
 /// The longest wait for a second holder of a body, plus a tenth of its staging time.
 const BACKUP_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The answer of a backup node that has too many operations of the API key.
+const LIMIT_STATUS: StatusCode = StatusCode::INSUFFICIENT_STORAGE;
 
 /// The wait of a poll for the map of its token.
 const MAP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -73,11 +78,17 @@ impl Routing {
         };
         match header.operation {
             Some(OperationRole::EntryNode(format)) => self.start_operation(request, format).await,
-            Some(OperationRole::BackupNode(id)) => {
+            Some(OperationRole::BackupNode(id)) if self.may_hold_operation(id, &request) => {
                 self.hold_operation(id, &request);
                 StatusCode::OK.into_response()
             }
-            None => self.serve_forwarded_write(request, header).boxed().await,
+            Some(OperationRole::BackupNode(_)) => LIMIT_STATUS.into_response(),
+            None => match header.write.filter(|write| write.is_polled) {
+                Some(write) if !self.may_hold_operation(write.commit_id, &request) => {
+                    create_limit_error()
+                }
+                _ => self.serve_forwarded_write(request, header).boxed().await,
+            },
         }
     }
 
@@ -120,10 +131,11 @@ impl Routing {
         format: ResponseFormat,
     ) -> Response {
         let key = (self.runtime.generate_u128(), request.name.clone());
-        if !OperationTask::start(self, key.0, &request, OperationHistory::New) {
-            let message = "the node is overloaded: too many writes of the API key await their poll";
-            return ApiError::new(ErrorKind::Overloaded, message).into_response();
-        }
+        let api_key = request.get_ticket().get_holder().api_key;
+        let Some(permit) = self.operations.operation_limit.acquire_permit(api_key) else {
+            return create_limit_error();
+        };
+        OperationTask::start(self, key.0, &request, OperationHistory::New, permit);
         let response = self.wait_for_operation(&key, &request, format, 0, 0).await;
         response.unwrap_or_else(|| create_refusal_error("its task has stopped"))
     }
@@ -230,15 +242,26 @@ impl Routing {
         }
     }
 
-    /// Keeps `request` for the polls that its entry node does not answer, unless its key
-    /// has too many operations.
+    /// Reports whether this node knows operation `id`, or the key of its `request` may have another.
+    fn may_hold_operation(&self, id: u128, request: &NamespaceRequest) -> bool {
+        let (operations, key) = (&self.operations, &(id, request.name.clone()));
+        let api_key = request.get_ticket().get_holder().api_key;
+        operations.operation_limit.acquire_permit(api_key).is_some()
+            || operations.has_task(key)
+            || operations.get_result(key).is_some()
+    }
+
+    /// Keeps `request`, which has passed [`Self::may_hold_operation`], for the polls that its entry
+    /// node does not answer.
     pub(super) fn hold_operation(self: &Arc<Self>, id: u128, request: &NamespaceRequest) {
-        OperationTask::start(self, id, request, OperationHistory::Backup);
+        let api_key = request.get_ticket().get_holder().api_key;
+        let permit = self.operations.operation_limit.force_permit(api_key);
+        OperationTask::start(self, id, request, OperationHistory::Backup, permit);
     }
 
     /// Sends the body of an operation that this node owns to another one, and returns that, since it
-    /// may hold the body even after a timeout. Without a copy, the write goes on: only a failure of
-    /// this node before the poll would fail its call.
+    /// may hold the body even after a timeout. The write then goes on: only a failure of this node
+    /// before the poll would fail its call. The limit of that node ends the attempt.
     pub(super) async fn store_backup(
         &self,
         id: u128,
@@ -248,7 +271,11 @@ impl Routing {
         let deadline =
             self.runtime.now() + BACKUP_TIMEOUT + compute_staging_time(&request.body) / 10;
         let store = self.ask_peer(request, &peer, Some(OperationRole::BackupNode(id)));
-        drop(self.runtime.run_until(deadline, store).await);
+        let response = self.runtime.run_until(deadline, store).await.ok().flatten();
+        if response.is_some_and(|response| response.status() == LIMIT_STATUS) {
+            self.operations.send_event(&(id, request.name.clone()), OperationEvent::BackupRefusal);
+            return std::future::pending().await;
+        }
         Some(peer.incarnation)
     }
 

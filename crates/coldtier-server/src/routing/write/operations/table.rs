@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::AtomicBool;
 
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use coldtier_engine::NamespaceName;
 use http::StatusCode;
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::key_limit::KeyLimit;
-use crate::api::{SNAPSHOT_VERSION_HEADER, is_retry_forbidden};
+use crate::api::{ApiError, ErrorKind, SNAPSHOT_VERSION_HEADER, is_retry_forbidden};
 use crate::routing::forward::ResponseFormat;
 
 /// The oldest results are dropped above this size. A poll for one of them has an unknown outcome.
@@ -47,6 +47,8 @@ pub(super) enum OperationEvent {
     Finish(OperationResult),
     /// Another node has challenged the client, so its attempt may apply.
     ForeignAttempt,
+    /// The backup node has refused the body, so the running attempt must not challenge its client.
+    BackupRefusal,
     /// The entry node no longer needs this node's copy of the body.
     Release,
 }
@@ -72,6 +74,11 @@ struct TableState {
     /// The keys of `results`, oldest first.
     result_keys: VecDeque<OperationKey>,
     result_bytes: usize,
+}
+
+pub(super) fn create_limit_error() -> Response {
+    let message = "the node is overloaded: too many writes of the API key await their poll";
+    ApiError::new(ErrorKind::Overloaded, message).into_response()
 }
 
 /// Reports whether a client would not repeat the request that gets `result`.

@@ -18,8 +18,10 @@ use http::{StatusCode, header};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
+use super::key_limit::KeyPermit;
 use super::table::{
-    OperationEvent, OperationKey, OperationResult, Waiter, is_final, parse_header_version,
+    OperationEvent, OperationKey, OperationResult, Waiter, create_limit_error, is_final,
+    parse_header_version,
 };
 use super::token::{OperationToken, encode_result};
 use crate::ClientConnection;
@@ -159,20 +161,17 @@ impl AttemptClients {
 }
 
 impl OperationTask {
-    /// Starts the task, unless this node knows the operation already. Returns `false` if the API key
-    /// has too many operations.
+    /// Starts the task, unless this node knows the operation already.
     pub(super) fn start(
         routing: &Arc<Routing>,
         id: u128,
         request: &NamespaceRequest,
         history: OperationHistory,
-    ) -> bool {
+        permit: KeyPermit,
+    ) {
         let api_key = request.get_ticket().get_holder().api_key;
-        let Some(permit) = routing.operations.operation_limit.acquire_permit(api_key) else {
-            return false;
-        };
         let key = (id, request.name.clone());
-        let Some(events) = routing.operations.add_operation(&key) else { return true };
+        let Some(events) = routing.operations.add_operation(&key) else { return };
         let (routing, request) = (routing.clone(), copy_request(request));
         let (runtime, backup_nodes) = (routing.runtime.clone(), BTreeSet::new());
         let now = runtime.now();
@@ -192,7 +191,6 @@ impl OperationTask {
             unpolled_body: None,
         };
         runtime.spawn(task.run().map(move |()| drop(permit)));
-        true
     }
 
     async fn run(mut self) {
@@ -239,7 +237,7 @@ impl OperationTask {
                 },
                 OperationEvent::Finish(result) => return Some(result),
                 OperationEvent::Release if self.history == OperationHistory::Backup => return None,
-                OperationEvent::Release => {}
+                OperationEvent::Release | OperationEvent::BackupRefusal => {}
                 OperationEvent::ForeignAttempt if self.history == OperationHistory::Backup => {}
                 OperationEvent::ForeignAttempt => self.history = OperationHistory::MayHaveApplied,
             }
@@ -290,6 +288,10 @@ impl OperationTask {
                     OperationEvent::Finish(result) if result.status().is_success() => {
                         clients.send_result(&result);
                         return AttemptEnd::Finished(result);
+                    }
+                    OperationEvent::BackupRefusal => {
+                        let result = buffer_response(create_limit_error()).await;
+                        break self.qualify_refusal(result, clients.waiter.as_ref());
                     }
                     // The refusal of another node's attempt does not show that this one cannot apply.
                     OperationEvent::Finish(_) | OperationEvent::Release => {}

@@ -28,3 +28,21 @@ async fn few_attempts_await_their_polls_and_every_polled_write_applies() {
         assert_eq!(count.await.unwrap()["aggregations"]["n"], WRITE_COUNT + 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_gets_no_challenge_unless_a_second_node_holds_its_body() {
+    const OPERATION_COUNT_MAX: usize = 8192;
+    let fixture = &Fixture::start().await;
+    for first_id in (2..2 + OPERATION_COUNT_MAX).step_by(256) {
+        let start_write = |id| fixture.start_write(1, json!({"upsert_rows": [{"id": id}]}));
+        join_all((first_id..first_id + 256).map(start_write)).await;
+    }
+    // Nodes 0 and 1 are at their limits. The first is the owner, and then either is the backup node.
+    for namespace in [fixture.namespace.clone(), fixture.cluster.find_namespace(2)] {
+        let request = Request::post(format!("/v2/namespaces/{namespace}"));
+        let request = request.header("prefer", "respond-async");
+        let request = request.body(build_upsert(1).to_string().into()).unwrap();
+        let response = fixture.send_request(2, request).await.unwrap();
+        assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS, "{namespace}");
+    }
+}
