@@ -69,6 +69,7 @@ FIXED_SCRIPTS = [
     "query_of_several_namespaces_refuses_itself.py",
     "mixed_overload_exceeds_memory_bound.py",
     "write_key_reads_rows_through_filter.py",
+    "write_key_reads_rows_through_errors.py",
     "sweep_restarts_copy_with_replace.py",
     "restore_exceeds_storage_quota.py",
     "prefix_restore_times_out_on_shared_link.py",

@@ -40,10 +40,17 @@ pub(crate) fn limit_rows(
 ) -> Result<bool> {
     let row_count = count_rows(rows);
     if row_count > row_count_max && !allow_partial {
-        return Err(IndexError::InvalidRequest(format!(
-            "{field} matches {row_count} rows, above the limit of {row_count_max}; \
-             set {field}_allow_partial and repeat the write while rows_remaining is true"
-        )));
+        let format_message = |matches: &str| {
+            format!(
+                "{field} matches {matches} rows, above the limit of {row_count_max}; \
+                 set {field}_allow_partial and repeat the write while rows_remaining is true"
+            )
+        };
+        return Err(IndexError::reject_for_rows(
+            format_message,
+            &row_count.to_string(),
+            "too many",
+        ));
     }
     truncate_rows(rows, row_count_max);
     Ok(row_count > row_count_max)

@@ -54,12 +54,16 @@ impl VectorDrop {
         truncate_rows(&mut rows, 1);
         let Some(id) = read_ids(snapshot, reader, &rows).await?.pop() else { return Ok(()) };
         let dropped_names = Vec::from_iter(self.dropped.iter().map(|(name, _)| name));
-        Err(IndexError::InvalidRequest(format!(
-            "dropping {dropped_names:?} would remove the last vector of {row_count} rows, such as id \
-             {id}; patch or delete them first, using the filter [{:?}, \"Eq\", null], or send the \
-             schema in a write with allow_missing_vectors",
-            self.remaining[0].0
-        )))
+        let format_message = |rows: &str| {
+            format!(
+                "dropping {dropped_names:?} would remove the last vector of {rows}; patch or delete \
+                 them first, using the filter [{:?}, \"Eq\", null], or send the schema in a write \
+                 with allow_missing_vectors",
+                self.remaining[0].0
+            )
+        };
+        let rows = format!("{row_count} rows, such as id {id}");
+        Err(IndexError::reject_for_rows(format_message, &rows, "some rows"))
     }
 }
 

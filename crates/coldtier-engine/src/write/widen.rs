@@ -52,12 +52,18 @@ pub(super) async fn check_stored_values(
                 if !replaced_ids.contains(&document.id)
                     && let Some(integer) = check.find_inexact_integer(value)
                 {
-                    return Err(IndexError::InvalidRequest(format!(
-                        "the inferred type of attribute {name:?} cannot widen to {scalar_type}: \
-                         value {integer} of id {} would be rounded or clamped; change that row, or \
-                         use a new attribute",
-                        document.id
-                    )));
+                    let format_message = |value: &str| {
+                        format!(
+                            "the inferred type of attribute {name:?} cannot widen to {scalar_type}: \
+                             {value} would be rounded or clamped; change that row, or use a new attribute"
+                        )
+                    };
+                    let value = format!("value {integer} of id {}", document.id);
+                    return Err(IndexError::reject_for_rows(
+                        format_message,
+                        &value,
+                        "a row's value",
+                    ));
                 }
             }
         }

@@ -32,6 +32,20 @@ pub enum IndexError {
     },
 }
 
+impl IndexError {
+    /// Returns the refusal whose message has `stored_data`, and whose summary has `placeholder` instead.
+    pub fn reject_for_rows(
+        format_message: impl Fn(&str) -> String,
+        stored_data: &str,
+        placeholder: &str,
+    ) -> Self {
+        Self::RefusedByRows {
+            message: format_message(stored_data),
+            summary: format_message(placeholder),
+        }
+    }
+}
+
 impl From<std::io::Error> for IndexError {
     fn from(error: std::io::Error) -> Self {
         Self::Io(error.to_string())

@@ -58,8 +58,10 @@ pub fn bind_write_filters(
 /// Checks the `logical_size` of the result of a patch of `id`, which may be larger than the patch and
 /// the earlier document.
 pub fn check_patched_size(id: &Id, logical_size: usize) -> Result<()> {
-    check_document_size(logical_size)
-        .map_err(|error| add_context(error, format_args!("patch of id {id}")))
+    check_document_size(logical_size).map_err(|error| crate::model::IndexError::RefusedByRows {
+        message: format!("patch of id {id}: {error}"),
+        summary: format!("the size of a patched document exceeds {DOCUMENT_BYTES_MAX} bytes"),
+    })
 }
 
 fn check_document_size(logical_size: usize) -> Result<()> {
