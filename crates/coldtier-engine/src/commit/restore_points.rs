@@ -226,7 +226,7 @@ impl Committer {
         let interval_ms = self.config.get_restore_point_interval().as_millis() as i64;
         if version >= FormatVersion::V5 {
             if !guards.is_empty() {
-                guards.extend(self.store_page(scope, base, head, interval_ms).await);
+                guards.extend(self.store_page(scope, base, head).await);
             }
         } else if let Some(excess) =
             select_excess_point(head.log.get_restore_points().get_points(), interval_ms)
@@ -243,8 +243,10 @@ impl Committer {
         scope: &CommitScope<'_>,
         base: &Head,
         head: &mut Head,
-        interval_ms: i64,
     ) -> Option<RecordGuard> {
+        // A page expires with its last point.
+        let interval = self.config.restore_point_retention / 8;
+        let interval_ms = interval.min(self.config.get_restore_point_interval()).as_millis() as i64;
         let table = head.log.get_restore_points();
         let older_count = table.get_points().len().saturating_sub(INLINE_POINT_COUNT);
         if older_count < PAGED_POINT_COUNT_MIN.max(table.get_pages().len()) {

@@ -322,11 +322,11 @@ impl Mutation for GarbageExpiry {
         }
         let record = |key| scope.committer.record_purge(scope.namespace.slot, &mut head.log, key);
         let purged_version = self.idempotency.map_or(u64::MAX, record);
-        let kept_version = head.get_unpurgeable_version();
+        let is_kept = head.select_unpurgeable_points();
         head.remove_restore_points(PURGED_TIME_MS, |point| {
             self.points.contains(point)
                 && point.snapshot_version < purged_version
-                && Some(point.snapshot_version) != kept_version
+                && !is_kept(point)
         });
         head.log.garbage.iter_mut().for_each(|garbage| garbage.replaced_at_ms = PURGED_TIME_MS);
         Ok(WriteOutcome::default())

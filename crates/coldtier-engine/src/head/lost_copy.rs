@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Head, Log};
+use super::{Head, Log, RestorePoint};
 use crate::RestorePointReason;
 
 /// Records that the head has superseded a copy with lost commits, about which no operator has decided.
@@ -35,6 +35,12 @@ impl Head {
     pub(crate) fn get_unpurgeable_version(&self) -> Option<u64> {
         let lost = self.get_lost_copy()?;
         lost.snapshot_version.filter(|_| !(lost.is_deleted && self.contents.is_none()))
+    }
+
+    /// Returns a test for the restore points that a purge keeps: that one, and those of earlier losses.
+    pub(crate) fn select_unpurgeable_points(&self) -> impl Fn(&RestorePoint) -> bool + use<> {
+        let has_lost_rows = self.get_unpurgeable_version().is_some();
+        move |point| has_lost_rows && point.reason == RestorePointReason::LostCommits
     }
 
     /// Records that the next commit carries a client's deletion of the namespace. Other commits can

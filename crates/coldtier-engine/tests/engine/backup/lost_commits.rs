@@ -158,3 +158,17 @@ async fn restore_repeats_a_lost_deletion_after_later_writes() {
     let result = node.query_ids(Consistency::default()).await;
     assert!(matches!(result, Err(EngineError::NamespaceNotFound(_))), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_keeps_the_commits_of_both_of_two_losses() {
+    let mut fixture = start_after_rollback().await;
+    let node = fixture.node.clone();
+    node.write_rows(create_upsert(7000..7001)).await.unwrap();
+    fixture.wait_for_backup().await;
+    let first_version = find_lost_version(&node).await.unwrap();
+    fixture.roll_back_head(&node, node.write_rows(create_upsert(7001..7002))).await;
+    let node = &fixture.node;
+    node.engine.purge_namespace(&node.name).await.unwrap();
+    let ids = node.query_earlier_ids(SnapshotSelector::Version(first_version)).await;
+    assert_eq!(ids.expect("the first loss is erased"), Vec::from_iter(0..3000));
+}

@@ -81,7 +81,7 @@ async fn point_that_moves_to_a_page_during_an_import_does_not_shadow_the_lost_co
 async fn pin_keeps_the_segment_of_an_expired_page() {
     for has_branch in [false, true] {
         let mut fixture = Fixture::start().await;
-        fixture.config.restore_point_retention = Duration::from_secs(200);
+        fixture.config.restore_point_retention = Duration::from_secs(800);
         fixture.config.restore_point_interval = Some(Duration::from_hours(1));
         fixture.fail_over().await;
         let (node, branch) = (&fixture.node, fixture.node.select_namespace("branch"));
@@ -92,10 +92,10 @@ async fn pin_keeps_the_segment_of_an_expired_page() {
             branch.clone_namespace(node, CloneMode::Branch).await.unwrap();
         }
         node.replace_rows(1..200).await;
-        for round in 0..4 {
+        for round in 0..7 {
             sweep_and_collect(&[node]).await;
             assert_eq!(node.query_ids(pinned).await.unwrap(), Vec::from_iter(0..200));
-            if has_branch && round == 1 {
+            if has_branch && round == 2 {
                 branch.delete_namespace().await.unwrap();
             }
         }
@@ -208,4 +208,22 @@ async fn lost_page_stops_neither_the_backup_nor_the_purge_of_a_branch() {
     fixture.wait_for_backup().await;
     fixture.verify_store(false, true).await;
     node.assert_snapshots(&snapshots, 29).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_interval_does_not_let_a_page_extend_the_retention_of_its_points() {
+    let mut fixture = Fixture::start().await;
+    fixture.config.erasure_deadline = Duration::from_secs(16_000);
+    fixture.config.restore_point_retention = Duration::from_secs(8000);
+    fixture.config.restore_point_interval = Some(Duration::from_hours(24));
+    fixture.fail_over().await;
+    let node = &fixture.node;
+    let snapshots = node.replace_rows(0..2).await;
+    sleep_seconds(7500).await;
+    node.replace_rows(2..150).await;
+    sleep_seconds(2000).await;
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    let selector = SnapshotSelector::Version(*snapshots.keys().next().unwrap());
+    let result = node.query_earlier_ids(selector).await.map(|ids| ids.len());
+    assert!(matches!(result, Err(EngineError::NoRestorePoint(_))), "{result:?}");
 }

@@ -11,7 +11,7 @@ use coldtier_engine::{
 use coldtier_index::model::{RowKind, Schema, WriteRequest};
 use serde_json::json;
 
-use super::tenant::find_quota_error;
+use super::tenant::{find_quota_error, find_snapshot_quota_error};
 use super::{RequestScope, encode_json, get_extension, namespace, report_internal_error};
 use crate::api::auth::Permission;
 use crate::api::body::{SMALL_BODY_BYTES, measure_write, run_body_work};
@@ -175,8 +175,12 @@ async fn commit_body(
             ParsedWrite::CloneFrom { source, mode, replaces_rows } => {
                 drop(reservation);
                 scope.get_grant()?.check_permission(Permission::Read, Some(&source))?;
-                let outcome = if let Some(error) = find_quota_error(scope, 0, Some(&source)).await?
-                {
+                let selector = match mode {
+                    CloneMode::BranchAsOf(selector) => Some(selector),
+                    _ => None,
+                };
+                let refusal = find_snapshot_quota_error(scope, &source, selector, false, name);
+                let outcome = if let Some(error) = refusal.await? {
                     Box::pin(engine.refuse_write(name, error, options)).await?
                 } else if replaces_rows {
                     let audit_entry = AuditEntry::new(scope.parts);

@@ -24,8 +24,9 @@ async fn restore_is_charged_the_bytes_that_it_adds() {
     let restores = [
         ("acme-0/restore", json!({"as_of": version})),
         ("acme-0/restore_from_backup", json!({"as_of": version})),
-        ("acme-2/restore_from_backup", snapshot),
+        ("acme-2/restore_from_backup", snapshot.clone()),
         ("acme-2/restore_from_backup", json!({"source_namespace": "acme-1"})),
+        ("acme-2", json!({"branch_from_namespace": snapshot})),
     ];
     for (path, body) in &restores {
         let route = format!("POST /v2/namespaces/{path}");
