@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::value::coerce_attribute_value;
 use super::vector::read_vector_elements;
 use super::{add_context, check_limit, check_name};
+use crate::format::FormatVersion;
 use crate::model::limits::ATTRIBUTE_COUNT_MAX;
 use crate::model::schema::{ANY_UNTYPED_NAME, compute_name_digest};
 use crate::model::{
@@ -71,6 +72,7 @@ pub(super) fn update_inference_state(
     request: &WriteRequest,
     untyped_names: &BTreeMap<String, usize>,
     first_new_id: u32,
+    version: FormatVersion,
 ) {
     let Schema { attributes, inference, .. } = schema;
     let integers = attributes.iter().filter(|(name, attribute)| {
@@ -94,8 +96,12 @@ pub(super) fn update_inference_state(
         {
             if names.len() < ATTRIBUTE_COUNT_MAX {
                 names.insert(name.to_owned());
-            } else if names.len() < UNTYPED_ENTRY_COUNT_MAX {
-                names.extend([ANY_UNTYPED_NAME.to_owned(), compute_name_digest(name)]);
+                continue;
+            }
+            names.insert(ANY_UNTYPED_NAME.to_owned());
+            // An earlier node would export a digest as a name.
+            if version >= FormatVersion::V5 && names.len() < UNTYPED_ENTRY_COUNT_MAX {
+                names.insert(compute_name_digest(name));
             }
         }
     }

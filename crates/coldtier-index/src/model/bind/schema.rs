@@ -53,7 +53,7 @@ pub fn evolve_schema(
     check_limit("the attribute count", schema.attributes.len(), ATTRIBUTE_COUNT_MAX)?;
     check_vector_columns(&schema, request.distance_metric)?;
     let first_new_id = current.map_or(0, |current| current.next_attribute_id);
-    update_inference_state(&mut schema, request, &untyped_names, first_new_id);
+    update_inference_state(&mut schema, request, &untyped_names, first_new_id, version);
     Ok(schema)
 }
 

@@ -204,6 +204,21 @@ async fn a_write_filter_accepts_an_untyped_attribute_beyond_the_first_1024() {
     node.post("/v2/namespaces/restored", restoration).await.expect_json();
 }
 
+#[tokio::test(start_paused = true)]
+async fn format_version_4_has_no_digests_of_untyped_names() {
+    let node = TestNode::start_on_store(Default::default(), |config, _| {
+        config.cluster.format_version_max = 4;
+    });
+    let node = node.await;
+    let mut row = Value::from_iter((0..1024).map(|index| (format!("name{index}"), Value::Null)));
+    row["id"] = json!(1);
+    for row in [row, json!({"id": 2, "last": null})] {
+        node.write(json!({"upsert_rows": [row]})).await;
+    }
+    let reply = node.post(NAMESPACE_PATH, json!({"delete_by_filter": ["last", "Eq", null]})).await;
+    reply.assert_error(400, "not in the schema");
+}
+
 /// A known issue: the head cannot tell such a name from a misspelled one.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "not in the schema")]
