@@ -71,11 +71,10 @@ impl PreparedWrite {
         let Some(Contents { schema, segments, .. }) = &head.contents else { return Ok(()) };
         for (name, scalar_type) in widen::list_widened_types(schema, &self.schema) {
             let snapshot = create_snapshot(schema, segments);
-            let (operations, version) =
-                (self.operations.clone(), self.writer.format.get_write_version());
+            let operations = self.operations.clone();
             let check = |reader| async move {
-                let target = (name.as_str(), scalar_type);
-                widen::check_stored_values(&snapshot, &reader, &operations, target, version).await
+                widen::check_stored_values(&snapshot, &reader, &operations, &name, scalar_type)
+                    .await
             };
             let pool = Some(BlockingClass::WriteScan);
             self.writer

@@ -1,11 +1,10 @@
 //! Checks that the stored values of an attribute fit the type to which a write widens it. Nothing is
 //! rewritten: readers and compaction convert them. See `journal/inferred-types.md`.
 
-use coldtier_index::format::FormatVersion;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use coldtier_index::model::bind::WideningCheck;
+use coldtier_index::model::bind::find_inexact_integer;
 use coldtier_index::model::{
     Attribute, Comparison, Filter, IndexError, Predicate, Result, ScalarType, Schema, Value,
 };
@@ -33,10 +32,9 @@ pub(super) async fn check_stored_values(
     snapshot: &Snapshot,
     reader: &Reader,
     operations: &RowOperations,
-    (name, scalar_type): (&str, ScalarType),
-    version: FormatVersion,
+    name: &str,
+    scalar_type: ScalarType,
 ) -> Result<()> {
-    let mut check = WideningCheck::new(scalar_type, version);
     let attribute = &snapshot.schema.attributes[name];
     let filter = create_candidate_filter(name, attribute, scalar_type);
     let replaced_ids =
@@ -49,8 +47,8 @@ pub(super) async fn check_stored_values(
             for row in live.segment.read_rows(reader, ordinals).await? {
                 let document = row.decode_document(|id| id == attribute.id)?;
                 let value = document.get_value(attribute.id).unwrap_or(&Value::Null);
-                if !replaced_ids.contains(&document.id)
-                    && let Some(integer) = check.find_inexact_integer(value)
+                if let Some(integer) = find_inexact_integer(value, scalar_type)
+                    && !replaced_ids.contains(&document.id)
                 {
                     let format_message = |value: &str| {
                         format!(

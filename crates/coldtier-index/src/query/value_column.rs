@@ -103,11 +103,6 @@ impl<T: Number> ValueColumn<T> {
         Ok(self)
     }
 
-    /// Treats the stored integers as the floats to which their attribute was widened.
-    pub(super) fn round_integers(self) -> Self {
-        Self { remainders_by_element: None, ..self }
-    }
-
     fn detect_large_integers(&mut self, extreme_elements: [u32; 2]) -> Result<()> {
         self.remainders_by_element = None;
         for element in extreme_elements {

@@ -79,23 +79,15 @@ impl KeyConversion {
         Ok(encode_key(&value).unwrap_or_default())
     }
 
-    /// Returns the stored keys of the integers that denote `key`, in ascending order: its value, and the
-    /// shortest decimal form of a float.
-    pub(crate) fn narrow_key(self, key: &[u8]) -> Vec<Vec<u8>> {
-        let integers: [Option<i128>; 2] = match decode_key(self.widened_type, key) {
-            Ok(Value::Float(value)) => [Some(value as i128), value.to_string().parse().ok()],
-            Ok(Value::Uint(value)) => [Some(value.into()), None],
-            _ => [None; 2],
+    /// Returns the stored key of the integer that equals `key`, if there is one.
+    pub(crate) fn narrow_key(self, key: &[u8]) -> Option<Vec<u8>> {
+        let integer = match (decode_key(self.widened_type, key).ok()?, self.stored_type) {
+            (Value::Float(value), ScalarType::Uint) => Value::Uint(value as u64),
+            (Value::Float(value), _) => Value::Int(value as i64),
+            (Value::Uint(value), _) => Value::Int(value.try_into().ok()?),
+            _ => return None,
         };
-        let encode_integer = |integer: i128| match self.stored_type {
-            ScalarType::Uint => encode_key(&Value::Uint(integer.try_into().ok()?)),
-            _ => encode_key(&Value::Int(integer.try_into().ok()?)),
-        };
-        let mut keys = Vec::from_iter(integers.into_iter().flatten().filter_map(encode_integer));
-        keys.retain(|stored_key| self.widen_key(stored_key).is_ok_and(|widened| widened == key));
-        keys.sort_unstable();
-        keys.dedup();
-        keys
+        encode_key(&integer).filter(|stored_key| self.widen_key(stored_key).is_ok_and(|k| k == key))
     }
 
     /// Returns the stored keys whose widened keys are in `range`.

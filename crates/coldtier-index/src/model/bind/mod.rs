@@ -30,7 +30,7 @@ use std::fmt::Display;
 pub(crate) use aggregate::find_expression_type;
 pub use expression::ExpressionSize;
 pub(crate) use expression::bind_comparison;
-pub use number::WideningCheck;
+pub use number::find_inexact_integer;
 pub use query::{bind_filter, bind_query};
 pub use schema::evolve_schema;
 pub use type_sample::TypeSample;

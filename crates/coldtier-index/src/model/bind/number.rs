@@ -1,56 +1,21 @@
 //! Numbers that a numeric type cannot hold.
 
-use crate::format::FormatVersion;
 use crate::model::{Comparison, ScalarType, Value};
 
-/// Finds the stored integers that a wider type would change.
-pub struct WideningCheck {
-    scalar_type: ScalarType,
-    accepts_shortest_forms: bool,
-    /// Whether an integer was only the shortest form of its float, and whether one only equaled it.
-    has_shortest_form: bool,
-    has_long_form: bool,
-}
-
-impl WideningCheck {
-    /// Checks the values of one attribute for `scalar_type`. A node from before format version 5 would not
-    /// find the shortest form of a float by that float.
-    pub fn new(scalar_type: ScalarType, version: FormatVersion) -> Self {
-        let accepts_shortest_forms =
-            scalar_type == ScalarType::Float && version >= FormatVersion::V5;
-        Self { scalar_type, accepts_shortest_forms, has_shortest_form: false, has_long_form: false }
-    }
-
-    /// Returns the first integer in `value` that the type cannot hold.
-    ///
-    /// The shortest form of a float denotes it, unless the attribute also has a float in all its digits.
-    /// Its client then writes exact integers, two of which could become one float.
-    pub fn find_inexact_integer<'a>(&mut self, value: &'a Value) -> Option<&'a Value> {
-        value.get_elements().iter().find(|&element| {
-            let mut widened = element.clone();
-            widened.widen_integers(self.scalar_type);
-            let Some(integer) = compute_floor(element) else { return false };
-            let is_exact = Some(integer) == compute_floor(&widened);
-            if !self.accepts_shortest_forms || integer.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS {
-                return !is_exact;
-            }
-            let is_shortest = is_shortest_form(integer);
-            self.has_shortest_form |= !is_exact;
-            self.has_long_form |= !is_shortest;
-            self.has_shortest_form && self.has_long_form
-        })
-    }
-}
-
-fn is_shortest_form(integer: i128) -> bool {
-    (integer as f64).to_string() == integer.to_string()
+/// Returns the first integer in `value` that the wider `scalar_type` cannot hold exactly.
+pub fn find_inexact_integer(value: &Value, scalar_type: ScalarType) -> Option<&Value> {
+    value.get_elements().iter().find(|&integer| {
+        let mut widened = integer.clone();
+        widened.widen_integers(scalar_type);
+        compute_floor(integer) != compute_floor(&widened)
+    })
 }
 
 /// Returns the float that equals `integer`, or whose shortest decimal form does: JavaScript writes
 /// floats below 1e21 without an exponent.
 pub(super) fn convert_to_float(integer: i128) -> Option<f64> {
     let float = integer as f64;
-    (float as i128 == integer || is_shortest_form(integer)).then_some(float)
+    (float as i128 == integer || float.to_string() == integer.to_string()).then_some(float)
 }
 
 /// If `operand` is a number that needs rounding to `scalar_type`, returns a comparison with an

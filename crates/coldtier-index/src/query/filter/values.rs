@@ -66,7 +66,7 @@ impl ValueCondition {
     pub(super) fn narrow_keys(&self, conversion: KeyConversion) -> Result<Self> {
         let keys = match &self.keys {
             KeySet::List(keys) => {
-                KeySet::List(keys.iter().flat_map(|key| conversion.narrow_key(key)).collect())
+                KeySet::List(keys.iter().filter_map(|key| conversion.narrow_key(key)).collect())
             }
             KeySet::Range(range, _) => KeySet::Range(conversion.narrow_range(range)?, None),
         };

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 
 use super::Scorer;
 use super::bm25::TermInputs;
-use crate::model::{Result, ScalarType, Score};
+use crate::model::{Result, Score};
 use crate::plan::try_join_all;
 use crate::query::context::Context;
 use crate::query::filter::read_matches;
@@ -124,10 +124,7 @@ async fn read_columns(context: Context<'_>, name: &str) -> Result<Arc<[ValueColu
     let columns = context.join_segments(|live| async move {
         let field = attribute.open_value_field(&live.segment, context.reader)?;
         let column = ValueColumn::read(field, attribute.get_key_type(&live.segment)?).await?;
-        match attribute.get_scalar_type()? {
-            ScalarType::Float => Ok(column.round_integers()),
-            _ => column.ignore_deleted_integers(live),
-        }
+        column.ignore_deleted_integers(live)
     });
     let columns = columns.await?;
     // Another operand may have read the attribute in the same round.
