@@ -114,6 +114,7 @@ FIXED_SCRIPTS = [
     "memory_bound_has_exceptions.py --body-without-scratch-disk",
     "memory_bound_has_exceptions.py --large-body",
     "stalled_connections_exceed_memory_bound.py",
+    "merge_of_large_surviving_rows_always_fails.py",
     "memory_bound_has_exceptions.py --conditional-body",
     "memory_bound_has_exceptions.py --small-cache",
     "memory_bound_has_exceptions.py --small-values",

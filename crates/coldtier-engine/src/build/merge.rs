@@ -18,7 +18,8 @@ use crate::head::{Head, HeadSegment};
 use crate::namespace::Namespace;
 use crate::{EngineError, Result};
 
-/// Rows are at most eight times their stored size, so parts fit in memory after this many halvings.
+/// Rows are at most eight times their stored size, which this many halvings of all parts make up for.
+/// A part that is still too large has rows above the mean size, and is divided alone.
 const HALVING_COUNT_MAX: u32 = 3;
 
 /// The inputs of a merge, as they were when it began, and its outputs.
@@ -43,8 +44,9 @@ impl SegmentWriter {
         pool: BlockingClass,
         context: &RequestContext,
     ) -> Result<Merge> {
-        let may_spill = self.config.scratch_directory.is_some()
-            && count_live_bytes(&inputs) > MEMORY_OUTPUT_BYTES_MAX;
+        let has_scratch_directory = self.config.scratch_directory.is_some();
+        let mut may_spill =
+            has_scratch_directory && count_live_bytes(&inputs) > MEMORY_OUTPUT_BYTES_MAX;
         let run_merge = |inputs: &[HeadSegment], may_spill| {
             let descriptors = inputs.iter().map(|input| input.create_descriptor(&namespace.name));
             let (inputs, options) = (
@@ -53,7 +55,13 @@ impl SegmentWriter {
             );
             self.build_segment(namespace, inputs, schema.clone(), options, pool, context)
         };
-        let error = match run_merge(&inputs, may_spill).await {
+        let mut result = run_merge(&inputs, may_spill).await;
+        // The live rows can be far larger than the mean row, from which their size is estimated.
+        if has_scratch_directory && !may_spill && result.as_ref().is_err_and(exceeds_memory) {
+            may_spill = true;
+            result = run_merge(&inputs, may_spill).await;
+        }
+        let error = match result {
             Err(error) if may_spill && is_scratch_failure(&error) => error,
             result => {
                 let outputs = vec![result?];
@@ -76,17 +84,23 @@ impl SegmentWriter {
             let mut outputs = scopeguard::guard(Vec::new(), |outputs| {
                 self.discard_new_segments(&namespace.name, outputs);
             });
+            let may_halve = bytes_max > self.config.memory_merge_bytes_max >> HALVING_COUNT_MAX;
             let build_parts = async {
-                for part in partition_rows(&inputs, live_bytes.div_ceil(bytes_max)) {
+                let mut parts = partition_rows(&inputs, live_bytes.div_ceil(bytes_max));
+                parts.reverse();
+                while let Some(part) = parts.pop() {
                     let _guard = self.memory_build_lock.lock().await;
-                    outputs.push(run_merge(&part, false).await?);
+                    match run_merge(&part, false).await {
+                        Err(error) if exceeds_memory(&error) && !may_halve => {
+                            parts.extend(bisect_rows(part).ok_or(error)?.into_iter().rev());
+                        }
+                        result => outputs.push(result?),
+                    }
                 }
                 Ok(())
             };
             match build_parts.await {
-                Err(EngineError::Index(IndexError::Io(_)))
-                    if bytes_max > self.config.memory_merge_bytes_max >> HALVING_COUNT_MAX =>
-                {
+                Err(error) if exceeds_memory(&error) && may_halve => {
                     bytes_max /= 2;
                 }
                 result => {
@@ -142,6 +156,25 @@ fn partition_rows(inputs: &[HeadSegment], part_count: u64) -> Vec<Vec<HeadSegmen
         }
     }
     parts.into_values().collect()
+}
+
+/// Divides `part` into two consecutive ones, unless it has only one row.
+fn bisect_rows(mut part: Vec<HeadSegment>) -> Option<[Vec<HeadSegment>; 2]> {
+    let [input] = &part[..] else {
+        let second = part.split_off(part.len() / 2);
+        return Some([part, second]);
+    };
+    let (mut first, mut second, mut ordinals) =
+        (input.clone(), input.clone(), input.list_live_ordinals());
+    ordinals.remove_smallest(ordinals.len() / 2);
+    first.delete_rows(&ordinals);
+    second.delete_rows(&first.list_live_ordinals());
+    (first.count_live_rows() > 0).then(|| [vec![first], vec![second]])
+}
+
+/// Reports whether a merge that may not spill has failed for the size of its rows.
+fn exceeds_memory(error: &EngineError) -> bool {
+    matches!(error, EngineError::Index(IndexError::Io(_)))
 }
 
 fn is_scratch_failure(error: &EngineError) -> bool {

@@ -60,11 +60,9 @@ impl LocalBuildRunner {
         let is_limited = scratch_directory.is_none()
             && self.config.scratch_directory.is_some()
             && inputs.iter().map(HeadSegment::count_live_rows).sum::<u64>() > 1;
-        let staged_bytes_max = match is_limited {
-            true => (STAGED_SIZE_FACTOR * self.config.memory_merge_bytes_max).max(STAGED_BYTES_MIN),
-            false => u64::MAX,
-        };
-        let remaining_bytes = Arc::new(AtomicU64::new(staged_bytes_max));
+        let staged_bytes_max =
+            (STAGED_SIZE_FACTOR * self.config.memory_merge_bytes_max).max(STAGED_BYTES_MIN);
+        let remaining_bytes = is_limited.then(|| Arc::new(AtomicU64::new(staged_bytes_max)));
         let task_count =
             (batches.len() / READ_AHEAD_DIVISOR).clamp(READ_TASK_COUNT_MIN, READ_TASK_COUNT_MAX);
         // The tasks take turns, so that they share any range that is not cached.
@@ -163,10 +161,10 @@ async fn stage_batches(
     schema: Arc<Schema>,
     mut builder: SegmentBuilder,
     batches: Vec<Batch>,
-    remaining_bytes: Arc<AtomicU64>,
+    remaining_bytes: Option<Arc<AtomicU64>>,
 ) -> Result<SegmentBuilder> {
     for batch in batches {
-        let (schema, earlier_size) = (schema.clone(), builder.get_staged_size());
+        let (schema, remaining_bytes) = (schema.clone(), remaining_bytes.clone());
         let stage_rows = |reader| async move {
             let attribute_ids = BTreeSet::from_iter(schema.attributes.values().map(|a| a.id));
             let reads =
@@ -174,17 +172,19 @@ async fn stage_batches(
             for row in try_join_all(reads.collect::<Vec<_>>()).await?.into_iter().flatten() {
                 let is_selected = |id| attribute_ids.contains(&id);
                 let document = CompactDocument::from_row(&row, &schema, is_selected)?;
+                let earlier_size = builder.get_staged_size();
                 builder.add_compact_document(&document)?;
+                let size = builder.get_staged_size() - earlier_size;
+                if (remaining_bytes.as_ref())
+                    .is_some_and(|remaining| remaining.fetch_sub(size, Ordering::Relaxed) < size)
+                {
+                    let message = "the rows of a merge exceed its memory without scratch files";
+                    return Err(IndexError::Io(message.into()));
+                }
             }
             Ok(builder)
         };
         builder = executor.run_plan(stage_rows).await?;
-        let size = builder.get_staged_size() - earlier_size;
-        if remaining_bytes.fetch_sub(size, Ordering::Relaxed) < size {
-            let message =
-                "the decompressed rows of a merge exceed its memory without scratch files";
-            return Err(IndexError::Io(message.into()).into());
-        }
     }
     Ok(builder)
 }

@@ -322,3 +322,18 @@ async fn rebuild_without_scratch_files_limits_its_decompressed_rows() {
     assert_eq!(node.get_metadata().await.segments.len(), 2);
     node.assert_ids(0..1000).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_succeeds_if_the_live_rows_are_far_larger_than_the_mean() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let node = start_with_merge_limit(&file, 40 << 20, create_config()).await;
+    let mut write = create_upsert(0..8000);
+    let payload = Value::Bytes(vec![7; 1 << 20]);
+    for row in &mut write.upserts[..100] {
+        row.attributes.push(("payload".into(), payload.clone()));
+    }
+    node.write_rows(write).await.unwrap();
+    node.write_rows(create_delete(100..8000)).await.unwrap();
+    node.engine.purge_namespace(&node.name).await.unwrap();
+    node.assert_ids(0..100).await;
+}
