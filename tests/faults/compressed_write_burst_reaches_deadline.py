@@ -1,7 +1,6 @@
 """Promise: an overload delays writes or refuses them with a 429.
 
 Trigger: 300 clients at once, each with 4.4 MB of rows as gzip, and three nodes on four cores. The control does not compress.
-Cause: bodies that are admitted in the same instant are charged for their decompressed size only when they have arrived.
 """
 
 import gzip

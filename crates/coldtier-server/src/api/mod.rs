@@ -39,8 +39,8 @@ pub(crate) use audit::AuditEntry;
 pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
 pub(crate) use body::{
-    CONTENDED_TIMEOUT, SMALL_BODY_BYTES, UnpolledBody, get_current_request_kind, is_clone_request,
-    reserve_peer_response,
+    CONTENDED_TIMEOUT, SMALL_BODY_BYTES, UnpolledBody, get_current_request_kind,
+    get_decompressed_size, is_clone_request, reserve_peer_response,
 };
 pub(crate) use delegated_body::{AcceptedBody, BodyReservation};
 pub(crate) use error::{ApiError, ErrorKind, forbid_retry, is_retry_forbidden};

@@ -28,7 +28,10 @@ use super::forward::{
 };
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
-use crate::api::{ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, is_clone_request};
+use crate::api::{
+    ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, get_decompressed_size,
+    is_clone_request,
+};
 use crate::net::socket::ClientProbe;
 
 /// The time in which a write gets its response, plus one second per `BODY_BYTES_PER_SECOND` up
@@ -392,7 +395,8 @@ impl NamespaceRequest {
 }
 
 fn compute_staging_time(body: &[u8]) -> Duration {
-    Duration::from_secs_f64(body.len() as f64 / BODY_BYTES_PER_SECOND).min(STAGING_TIME_MAX)
+    let body_size = get_decompressed_size(body);
+    Duration::from_secs_f64(body_size as f64 / BODY_BYTES_PER_SECOND).min(STAGING_TIME_MAX)
 }
 
 fn convert_error(error: OwnershipError) -> ApiError {

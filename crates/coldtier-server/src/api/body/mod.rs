@@ -12,7 +12,7 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use coldtier_runtime::{BlockingClass, Runtime};
 
-use self::gzip::{decompress_gzip, get_declared_size};
+use self::gzip::{GZIP_MAGIC, decompress_gzip, get_declared_size};
 pub(crate) use self::pending_responses::{get_current_request_kind, reserve_peer_response};
 pub(super) use self::reader::{BodyReader, BufferedBody};
 pub(crate) use self::unpolled::{CONTENDED_TIMEOUT, UnpolledBody};
@@ -66,6 +66,11 @@ pub(super) async fn measure_write(runtime: &Runtime, body: &Bytes) -> usize {
     }
     let body = body.clone();
     runtime.run_blocking(BlockingClass::BulkDisk, move || estimate_decoded_size(&body)).await
+}
+
+/// Returns the size of a write's `body`, or its declared size if it is compressed and that is larger.
+pub(crate) fn get_decompressed_size(body: &[u8]) -> usize {
+    body.len().max(if body.starts_with(&GZIP_MAGIC) { get_declared_size(body) } else { 0 })
 }
 
 /// Reports whether the `body` of a write, which may be compressed, asks for a copy or a branch.
