@@ -65,26 +65,6 @@ pub(crate) fn score_blocks(bytes: &[u8], bit_count: usize, tables: &LookupTables
     scores.into_flattened()
 }
 
-/// Returns the estimate of each row of the block `bytes`, whose centroid is at the squared `centroid_distance`.
-pub(crate) fn score_block(
-    bytes: &[u8],
-    tables: &LookupTables,
-    centroid_distance: f32,
-) -> [f32; BLOCK_ROW_COUNT] {
-    let (coefficients, mut scores) =
-        (tables.get_coefficients(centroid_distance, 0.0), [0.0; BLOCK_ROW_COUNT]);
-    let (block, upcoming) = (open_block(bytes), UpcomingBlocks::find(0, |_| Some(bytes)));
-    Simd::detect().score_block(
-        block,
-        upcoming,
-        tables.get_groups(),
-        &coefficients,
-        0.0,
-        &mut scores,
-    );
-    scores
-}
-
 /// Copies row `source_index` of `source` to row `target_index` of the block `target`, and adds
 /// `addend` to its estimates.
 pub(crate) fn copy_code(

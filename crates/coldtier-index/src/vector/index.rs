@@ -9,12 +9,11 @@
 //! root part = header (type, counts, bits, probe model, center, error sample),
 //!             in version 2 its extensions (packed axes, replica blocks, their temperature, copy layout),
 //!             in version 3 the offset, entry count and greatest deviation of each digest table,
-//!             in version 4 the optional header of the routing, in version 5 with that of the principal axes,
-//!             directory if at most 768 KiB
+//!             in version 4 the optional header of the routing, directory if at most 768 KiB
 //! data      = clusters, ordinal of each position (u32; further columns only), directory if larger, ordered copies,
 //!             residual lists, digest tables
 //! directory = (first position u32, first block u32) x (clusters + 1), blocks of centroid codes, projection,
-//!             first replica block u32 x (clusters + 1) if there are replicas, routing, principal axes
+//!             first replica block u32 x (clusters + 1) if there are replicas, routing
 //! cluster   = centroid step f32, centroid i8 x width, blocks of row codes, replica blocks
 //! replica block = position u32 x 16, block
 //! block     = offset f32 x 16, scale f32 x 16, then each code byte for all 16 rows in turn
@@ -50,7 +49,6 @@ use super::digests::DigestTables;
 use super::directory::{Directory, get_clusters_length, get_directory_length};
 use super::extents::REQUEST_COST;
 use super::ordered_copy::{CopyLayout, get_copy_block_length};
-use super::principal_axes::AxesHeader;
 use super::rotation::rotate_vector;
 use super::routing::{Routing, RoutingHeader};
 use super::space::{add_scaled, get_padded_dimension_count};
@@ -94,17 +92,6 @@ pub(crate) struct Header {
     /// It follows those from version 4 on. A column without it is scanned whole.
     #[serde(skip)]
     pub(crate) routing: Option<RoutingHeader>,
-    /// Only a routed column has them, from version 5 on.
-    #[serde(skip)]
-    pub(crate) axes: Option<AxesHeader>,
-}
-
-/// The stored form of [`Header::routing`] and [`Header::axes`]. Version 4 has the first two variants.
-#[derive(Serialize, Deserialize)]
-enum RoutingRecord {
-    Unrouted,
-    Routed(RoutingHeader),
-    RoutedWithAxes(RoutingHeader, AxesHeader),
 }
 
 /// The depths and the optional temperature and norm by which releases up to 0.3 choose their first
@@ -135,12 +122,7 @@ impl Header {
     pub(crate) fn encode_header(&self, version: FormatVersion) -> postcard::Result<Vec<u8>> {
         let bytes = postcard::to_stdvec(&(self, &self.extensions, &self.digest_tables))?;
         if version >= FormatVersion::V4 {
-            let record = match (self.routing, self.axes) {
-                (None, _) => RoutingRecord::Unrouted,
-                (Some(routing), None) => RoutingRecord::Routed(routing),
-                (Some(routing), Some(axes)) => RoutingRecord::RoutedWithAxes(routing, axes),
-            };
-            postcard::to_extend(&record, bytes)
+            postcard::to_extend(&self.routing, bytes)
         } else {
             Ok(bytes)
         }
@@ -156,13 +138,7 @@ impl Header {
             (header.digest_tables, rest) = postcard::take_from_bytes(rest)?;
         }
         if version >= FormatVersion::V4 {
-            let record;
-            (record, rest) = postcard::take_from_bytes(rest)?;
-            (header.routing, header.axes) = match record {
-                RoutingRecord::Unrouted => (None, None),
-                RoutingRecord::Routed(routing) => (Some(routing), None),
-                RoutingRecord::RoutedWithAxes(routing, axes) => (Some(routing), Some(axes)),
-            };
+            (header.routing, rest) = postcard::take_from_bytes(rest)?;
         }
         Ok((header, rest))
     }
@@ -218,7 +194,6 @@ impl VectorIndex {
         if !(64..=bit_count_max).contains(&bit_count) || !bit_count.is_multiple_of(64) {
             return Err(format!("codes of {dimension_count} dimensions have {bit_count} bits"));
         }
-        self.header.axes.map_or(Ok(()), |axes| axes.validate_header(bit_count_max))?;
         let center_length = self.header.center.len();
         if cluster_count > 0 && center_length != dimension_count {
             return Err(format!("center has {center_length} elements, expected {dimension_count}"));
@@ -271,12 +246,6 @@ impl VectorIndex {
         let has_replicas = self.header.extensions.replica_block_count > 0;
         get_directory_length(self.header.cluster_count as usize, has_replicas, self.get_code_size())
             + self.get_routing_length()
-            + self.get_axes_length()
-    }
-
-    fn get_axes_length(&self) -> usize {
-        let dimension_count = self.get_code_size().dimension_count;
-        self.header.axes.map_or(0, |axes| axes.get_axes_length(dimension_count))
     }
 
     fn get_routing_length(&self) -> usize {
@@ -360,7 +329,6 @@ impl VectorIndex {
 
     /// Wraps the result of [`Self::read_directory`].
     pub(crate) fn open_directory<'a>(&self, bytes: &'a [u8]) -> Directory<'a> {
-        let bytes = self.split_axes(bytes).0;
         let bytes = &bytes[..bytes.len() - self.get_routing_length()];
         Directory::new(bytes, self.header.cluster_count as usize, self.get_code_size())
     }
@@ -368,14 +336,8 @@ impl VectorIndex {
     /// Wraps the routing in the result of [`Self::read_directory`].
     pub(crate) fn open_routing<'a>(&self, bytes: &'a [u8]) -> Option<Routing<'a>> {
         let Header { routing, cluster_count, bit_count, .. } = self.header;
-        let bytes = self.split_axes(bytes).0;
         let bytes = &bytes[bytes.len() - self.get_routing_length()..];
         Some(Routing::new(routing?, bytes, cluster_count as usize, bit_count as usize))
-    }
-
-    /// Splits the result of [`Self::read_directory`] before the principal axes.
-    pub(super) fn split_axes<'a>(&self, bytes: &'a [u8]) -> (&'a [u8], &'a [u8]) {
-        bytes.split_at(bytes.len() - self.get_axes_length())
     }
 
     pub(crate) async fn read_directory(&self, reader: SegmentReader<'_>) -> Result<Bytes> {

@@ -1,14 +1,10 @@
 //! A query in the space of one segment's codes.
 
-use std::sync::OnceLock;
-
 use bytes::Bytes;
 
 use super::codes::LookupTables;
-use super::denoised_query::DenoisedQuery;
 use super::directory::Directory;
 use super::index::VectorIndex;
-use super::principal_axes::remove_axes;
 use super::routing::Routing;
 use crate::simd::{BLOCK_ROW_COUNT, Simd};
 
@@ -23,7 +19,6 @@ pub(crate) struct PreparedQuery<'a> {
     pub(crate) error_factor: Option<f32>,
     /// The result of [`Directory::score_clusters`].
     pub(crate) cluster_scores: Vec<f32>,
-    denoised: OnceLock<Option<DenoisedQuery>>,
 }
 
 impl<'a> PreparedQuery<'a> {
@@ -40,7 +35,6 @@ impl<'a> PreparedQuery<'a> {
             directory,
             rotated,
             tables,
-            denoised: OnceLock::new(),
         }
     }
 
@@ -79,16 +73,6 @@ impl<'a> PreparedQuery<'a> {
     /// Returns about the squared distance from its centroid of a row whose code has `scale`.
     pub(crate) fn estimate_squared_residual(&self, scale: f32) -> f32 {
         scale * scale * self.rotated.len() as f32 / std::f32::consts::TAU
-    }
-
-    /// Returns the part of the query that the principal axes do not span.
-    pub(super) fn remove_principal_axes(&self) -> Vec<f32> {
-        remove_axes(self.index.split_axes(&self.directory).1, &self.rotated)
-    }
-
-    /// Returns the filtered query, if that lowers the errors.
-    pub(crate) fn get_denoised(&self) -> Option<&DenoisedQuery> {
-        self.denoised.get_or_init(|| DenoisedQuery::new(self)).as_ref()
     }
 
     pub(crate) fn get_routing(&self) -> Option<Routing<'_>> {

@@ -74,9 +74,6 @@ const LEADING_CANDIDATE_COUNT: usize = 512;
 const EXCESSIVE_CANDIDATE_RATIO: usize = 400;
 const EXCESSIVE_ERROR_COUNT: f32 = 1.7;
 
-/// With denoised estimates, this many first candidates usually include all neighbors.
-const DENOISED_CANDIDATE_COUNT_MAX: usize = 1024;
-
 /// A storage request for one row costs about as much as this many consecutive rows.
 const ROWS_PER_REQUEST: u32 = 64;
 
@@ -214,8 +211,6 @@ struct Progress {
     error_factor: f32,
     are_projections_checked: bool,
     are_estimates_uninformative: bool,
-    /// Until a neighbor refutes its [denoised](crate::vector::denoised_query) estimate.
-    may_denoise: bool,
     /// The unscored candidates of other units, until this one has compared its own with the neighbors.
     foreign_candidates: Vec<Candidate>,
 }
@@ -250,7 +245,6 @@ impl<'a> ApproximateSearch<'a> {
             error_factor: 1.0,
             are_projections_checked: false,
             are_estimates_uninformative: search.depth == SearchDepth::WHOLE_SCAN,
-            may_denoise: search.depth <= SearchDepth::DEFAULT,
             foreign_candidates: Vec::new(),
         };
         // Until the units have exchanged their distances.
@@ -335,9 +329,8 @@ impl<'a> ApproximateSearch<'a> {
                 self.add_equal_vectors(&probes, &mut progress, None).await?;
             }
             progress.foreign_candidates.clear();
-            let is_refuted = self.refute_denoising(&mut progress);
             if let Some(shared) = shared {
-                let is_complete = !(is_extended || is_threshold_pending || is_refuted);
+                let is_complete = !(is_extended || is_threshold_pending);
                 let thresholds = is_complete.then_some([threshold, own_threshold]);
                 self.share_distances(shared, &mut probes, &mut progress, &dropped, thresholds)
                     .await?;
@@ -345,7 +338,7 @@ impl<'a> ApproximateSearch<'a> {
                 continue;
             }
 
-            let is_verified = !(is_extended || is_threshold_pending || is_refuted)
+            let is_verified = !(is_extended || is_threshold_pending)
                 && (is_unchanged
                     || self.compute_distance_bound(&progress) < threshold
                         && self.are_negligible(&dropped, &progress));
@@ -476,11 +469,6 @@ impl<'a> ApproximateSearch<'a> {
             && !progress.neighbors.iter().any(Neighbor::is_foreign);
         let mut limits = if is_first { CollectorLimits::FIRST } else { CollectorLimits::FURTHER };
         limits.lower_error_count = progress.widen_bound(limits.lower_error_count);
-        limits.may_denoise = progress.may_denoise && progress.trusts_estimates();
-        let is_denoised = |probe: &Probe<'_>| probe.query.get_denoised().is_some();
-        if is_first && limits.may_denoise && probes.iter().flatten().any(is_denoised) {
-            limits.extra_count_max = DENOISED_CANDIDATE_COUNT_MAX;
-        }
         let bound = self.compute_distance_bound(progress);
         let scan_probes = |limits| {
             let mut collector =
@@ -492,9 +480,7 @@ impl<'a> ApproximateSearch<'a> {
         };
         let (mut candidates, mut threshold) = scan_probes(limits);
         let extra_count = compute_dense_error_count(candidates.len(), progress.neighbor_count);
-        // A greater threshold cannot add to a full collector.
-        let is_full = candidates.len() == limits.get_capacity(progress.neighbor_count);
-        if is_first && extra_count > 0.0 && !progress.is_strict() && !is_full {
+        if is_first && extra_count > 0.0 && !progress.is_strict() {
             limits.upper_error_count += extra_count;
             (candidates, threshold) = scan_probes(limits);
         }
@@ -504,16 +490,11 @@ impl<'a> ApproximateSearch<'a> {
         (candidates, threshold)
     }
 
-    /// Reports whether `candidate_count` is so great that only the nearer candidates are scored.
-    fn is_excessive(&self, candidate_count: usize, progress: &Progress) -> bool {
-        let count_max =
-            (EXCESSIVE_CANDIDATE_RATIO * progress.neighbor_count) as f32 * self.search.depth.0;
-        progress.trusts_estimates() && candidate_count as f32 > count_max
-    }
-
     /// Narrows the bounds of `candidates` if they are very many, as for a query unlike any row.
     fn drop_excessive_candidates(&self, candidates: &mut Vec<Candidate>, progress: &Progress) {
-        if self.is_excessive(candidates.len(), progress) {
+        let count_max =
+            (EXCESSIVE_CANDIDATE_RATIO * progress.neighbor_count) as f32 * self.search.depth.0;
+        if progress.trusts_estimates() && candidates.len() as f32 > count_max {
             let bound = self.compute_distance_bound(progress);
             let error_count = progress.widen_bound(EXCESSIVE_ERROR_COUNT);
             candidates.retain(|c| c.estimate - error_count * c.error <= bound);
@@ -577,7 +558,6 @@ impl<'a> ApproximateSearch<'a> {
             let mut projection_limits =
                 bound_omitted_error(query).map(CollectorLimits::create_one_sided);
             loop {
-                limits.may_denoise = progress.may_denoise && progress.trusts_estimates();
                 // A row and its replica count separately if their batches differ.
                 let (count, bound) =
                     (2 * progress.neighbor_count, self.compute_distance_bound(progress));
@@ -588,17 +568,13 @@ impl<'a> ApproximateSearch<'a> {
                 scan_batches(query, &batches, rows, column_index as u32, &mut collectors).await?;
                 let (candidate_lists, thresholds): (Vec<_>, Vec<_>) =
                     collectors.into_iter().map(CandidateCollector::into_candidates).unzip();
-                // A further pass would otherwise fill its capacity with the rows that this one drops.
-                if self.is_excessive(candidate_lists[0].len(), progress) {
-                    limits.lower_error_count = progress.widen_bound(EXCESSIVE_ERROR_COUNT);
-                }
                 let scored_count = progress.scored[column_index].len();
                 for candidates in candidate_lists {
                     self.score_leading_candidates_first(progress, candidates).await?;
                 }
-                let is_complete = self.compute_distance_bound(progress) <= thresholds[0]
-                    || progress.scored[column_index].len() == scored_count;
-                if !self.refute_denoising(progress) && is_complete {
+                if self.compute_distance_bound(progress) <= thresholds[0]
+                    || progress.scored[column_index].len() == scored_count
+                {
                     break;
                 }
                 self.add_equal_vectors(probes, progress, None).await?;
@@ -712,19 +688,7 @@ impl<'a> ApproximateSearch<'a> {
     fn square_error(&self, (neighbor, candidate): &(Neighbor, Candidate)) -> f32 {
         let distance = convert_to_squared_distance(self.search.metric, neighbor.distance);
         let error = candidate.error + self.compute_rounding_error(distance);
-        // A denoised estimate has a check of its own, and may include a penalty.
-        let count_max = if candidate.denoised_bound > 0.0 { 1.0 } else { ERROR_FACTOR_MAX };
-        ((candidate.estimate - distance) / error).abs().min(count_max).powi(2)
-    }
-
-    /// Reports whether a neighbor is the first to be much nearer than its denoised estimate. Others may share
-    /// its feature, so the search then continues with plain estimates.
-    fn refute_denoising(&self, progress: &mut Progress) -> bool {
-        let is_refuting = |(neighbor, candidate): &(Neighbor, Candidate)| {
-            convert_to_squared_distance(self.search.metric, neighbor.distance)
-                < candidate.denoised_bound
-        };
-        progress.estimates.iter().any(is_refuting) && std::mem::take(&mut progress.may_denoise)
+        ((candidate.estimate - distance) / error).abs().min(ERROR_FACTOR_MAX).powi(2)
     }
 
     /// Compares the estimates of the neighbors with their exact distances, and reports whether that

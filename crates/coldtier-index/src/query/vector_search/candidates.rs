@@ -16,30 +16,19 @@ pub(super) struct CollectorLimits {
     pub(super) lower_error_count: f32,
     pub(super) upper_error_count: f32,
     /// The most candidates beyond four per neighbor. Dropping others lowers the threshold.
-    pub(super) extra_count_max: usize,
-    /// Whether a scan may use [denoised](crate::vector::denoised_query) estimates.
-    pub(super) may_denoise: bool,
+    extra_count_max: usize,
 }
 
 impl CollectorLimits {
     /// The first round predicts the last neighbor's distance from the estimates alone.
-    pub(super) const FIRST: Self = Self {
-        lower_error_count: 2.1,
-        upper_error_count: 0.4,
-        extra_count_max: 4096,
-        may_denoise: false,
-    };
+    pub(super) const FIRST: Self =
+        Self { lower_error_count: 2.1, upper_error_count: 0.4, extra_count_max: 4096 };
     /// A further round starts from an exact distance, which only certainly nearer rows lower.
     pub(super) const FURTHER: Self = Self {
         lower_error_count: 2.4,
         upper_error_count: 4.0,
         extra_count_max: FURTHER_CANDIDATE_COUNT_MAX,
-        may_denoise: false,
     };
-
-    pub(super) fn get_capacity(self, neighbor_count: usize) -> usize {
-        neighbor_count * 4 + self.extra_count_max
-    }
 
     /// Like [`Self::create_unlimited`], with the capacity of a first round.
     pub(super) fn create_one_sided(lower_error_count: f32) -> Self {
@@ -52,7 +41,6 @@ impl CollectorLimits {
             lower_error_count,
             upper_error_count: f32::INFINITY,
             extra_count_max: u32::MAX as usize,
-            may_denoise: false,
         }
     }
 }
@@ -65,8 +53,6 @@ pub(super) struct Candidate {
     pub(super) error: f32,
     /// The scale of the code, which is proportional to the row's distance from its centroid.
     pub(super) scale: f32,
-    /// A lesser squared distance refutes its denoised estimate. It is 0 without one.
-    pub(super) denoised_bound: f32,
     pub(super) column_index: u32,
     pub(super) position: u32,
 }
@@ -93,7 +79,7 @@ impl<'a> CandidateCollector<'a> {
     ) -> Self {
         Self {
             neighbor_count,
-            candidate_count_max: limits.get_capacity(neighbor_count),
+            candidate_count_max: neighbor_count * 4 + limits.extra_count_max,
             limits,
             scored,
             upper_bounds: BinaryHeap::with_capacity(neighbor_count.min(1024)),
@@ -104,10 +90,6 @@ impl<'a> CandidateCollector<'a> {
 
     pub(super) fn get_error_count(&self) -> f32 {
         self.limits.lower_error_count
-    }
-
-    pub(super) fn may_denoise(&self) -> bool {
-        self.limits.may_denoise
     }
 
     /// Returns the greatest lower bound that a candidate can have.

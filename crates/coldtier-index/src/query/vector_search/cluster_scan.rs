@@ -11,10 +11,7 @@ use rustc_hash::FxHashSet;
 use super::candidates::{Candidate, CandidateCollector};
 use super::column::MatchingRows;
 use crate::simd::{BLOCK_ROW_COUNT, Simd, UpcomingBlocks, iterate_set_bits, prefetch_far_bytes};
-use crate::vector::codes::{
-    find_greatest_scale, get_block_length, get_scale, open_block, score_block,
-};
-use crate::vector::denoised_query::DenoisedQuery;
+use crate::vector::codes::{find_greatest_scale, get_block_length, get_scale, open_block};
 use crate::vector::directory::{
     POSITIONS_LENGTH, compute_centroid_distance, split_cluster, subtract_centroid,
 };
@@ -32,16 +29,6 @@ const ROUNDING_MARGIN: f32 = 1e-4;
 
 /// A further pass compares this many blocks at once with its threshold.
 const RESCAN_BATCH_LENGTH: usize = 64;
-
-/// The filter removes a part of what has made a row a neighbor, which is worth this many standard errors.
-const DENOISED_BIAS_ERROR_COUNT: f32 = 1.0;
-
-/// A plain estimate plus this many standard errors replaces a denoised one whose bound is farther. It finds the
-/// rows that share a feature with the query outside the principal axes.
-const PLAIN_PENALTY_ERROR_COUNT: f32 = 1.9;
-
-/// Such a row is nearer than its denoised estimate by over this many standard errors.
-const REFUTING_ERROR_COUNT: f32 = 3.0;
 
 pub(super) struct ProbedCluster {
     pub(super) cluster_index: u32,
@@ -91,7 +78,6 @@ struct ClusterScan<'a, 'b> {
     block_length: usize,
     /// The offered positions, if the segment has replicas.
     offered: Option<FxHashSet<u32>>,
-    denoised: Option<&'a DenoisedQuery>,
 }
 
 /// Estimates the distance of every match in `clusters`, and offers the near ones to `collector`.
@@ -122,7 +108,6 @@ pub(super) fn scan_clusters(
         clusters,
         rows,
         column_index,
-        denoised: collector.may_denoise().then(|| query.get_denoised()).flatten(),
         collector,
         error_count,
         error_factor,
@@ -223,8 +208,7 @@ impl<'a> ClusterScan<'a, '_> {
                     let near_bits =
                         simd.compare_lanes(lower_bounds, self.collector.get_threshold());
                     if near_bits & current.stored_bits != 0 {
-                        let distance = centroid_distances[list_index as usize];
-                        self.offer_rows(&current, near_bits, &lower_bounds, distance);
+                        self.offer_rows(&current, near_bits, &lower_bounds, unit_error);
                     }
                 }
             },
@@ -237,14 +221,9 @@ impl<'a> ClusterScan<'a, '_> {
         current: &MatchingBlock,
         near_bits: u16,
         lower_bounds: &[f32; BLOCK_ROW_COUNT],
-        centroid_distance: f32,
+        unit_error: f32,
     ) {
         let (block, column_index) = (open_block(self.get_bytes(current)), self.column_index);
-        let unit_error = self.compute_unit_error(centroid_distance);
-        let denoised = self.denoised.and_then(|query| {
-            let error = query.compute_unit_error(centroid_distance, unit_error)?;
-            Some((score_block(self.get_bytes(current), &query.tables, centroid_distance), error))
-        });
         let cluster = &self.clusters[current.list_index as usize].bytes;
         for row_index in iterate_set_bits((current.row_bits & near_bits).into()) {
             let position = match current.start {
@@ -261,40 +240,13 @@ impl<'a> ClusterScan<'a, '_> {
             let scale = get_scale(block, row_index as usize);
             let error = unit_error * scale;
             let estimate = lower_bound + self.error_count * error;
-            let mut candidate = Candidate {
-                lower_bound,
-                estimate,
-                error,
-                scale,
-                denoised_bound: 0.0,
-                column_index,
-                position,
-            };
-            if let Some((estimates, unit_error)) = denoised {
-                self.denoise_candidate(&mut candidate, estimates[row_index as usize], unit_error);
-                if candidate.lower_bound > self.collector.get_threshold() {
-                    continue;
-                }
-            }
+            let candidate =
+                Candidate { lower_bound, estimate, error, scale, column_index, position };
             if self.offered.as_mut().is_some_and(|offered| !offered.insert(position)) {
                 self.collector.add_further_estimate(candidate);
             } else {
                 self.collector.add_candidate(candidate);
             }
-        }
-    }
-
-    /// Gives `candidate` its denoised `estimate`, or its plain one with a penalty if that has a lesser bound.
-    fn denoise_candidate(&self, candidate: &mut Candidate, estimate: f32, unit_error: f32) {
-        let (error, penalty) =
-            (unit_error * candidate.scale, PLAIN_PENALTY_ERROR_COUNT * candidate.error);
-        let estimate = estimate - DENOISED_BIAS_ERROR_COUNT * error;
-        let lower_bound = estimate - self.error_count * error;
-        candidate.denoised_bound = estimate - REFUTING_ERROR_COUNT * error;
-        candidate.estimate += penalty;
-        candidate.lower_bound += penalty;
-        if lower_bound < candidate.lower_bound {
-            *candidate = Candidate { lower_bound, estimate, error, ..*candidate };
         }
     }
 }

@@ -135,7 +135,6 @@ pub(super) fn scan_copy(
                             estimate,
                             error,
                             scale: get_scale(block, lane),
-                            denoised_bound: 0.0,
                             column_index,
                             position,
                         });

@@ -11,7 +11,6 @@ mod loader;
 mod matrix;
 mod ordered_copy;
 mod points;
-mod principal_axes;
 mod reassignment;
 mod residual_lists;
 mod shaping;
@@ -27,7 +26,6 @@ use self::encoding::{ClusterEncoder, Encoder};
 use self::loader::VectorLoader;
 pub(crate) use self::ordered_copy::{BucketedAttribute, OrderingAttributes};
 use self::ordered_copy::{CopyOrder, write_copy};
-use self::principal_axes::train_axes;
 use self::residual_lists::{ResidualLists, ResidualLoader};
 use super::calibration::Calibration;
 use super::codes::{BlockWriter, ErrorSample, get_block_length};
@@ -177,11 +175,11 @@ impl VectorLayout {
         let encoder = Encoder::train(&loader, clustered, &center, !self.is_provisional)?;
         let encoder = ClusterEncoder { loader: &loader, center: &center, encoder: &encoder };
         let (mut header, mut directory, clusters) = self.write_clusters(&encoder, output)?;
-        let get_members = |Range { start, end }| &self.order[start as usize..end as usize];
-        let members = Vec::from_iter(clusters.iter().map(|c| get_members(c.positions.clone())));
-        let residuals = ResidualLoader { loader: &loader, center: &center, clusters: &members };
         let mut residual_rows = Vec::new();
         if self.is_routed {
+            let get_members = |Range { start, end }| &self.order[start as usize..end as usize];
+            let members = Vec::from_iter(clusters.iter().map(|c| get_members(c.positions.clone())));
+            let residuals = ResidualLoader { loader: &loader, center: &center, clusters: &members };
             let (routing, bytes, order) =
                 Self::build_routing(encoder.encoder, &residuals, source, &clusters)?;
             header.routing = Some(routing);
@@ -211,15 +209,6 @@ impl VectorLayout {
         }
         header.is_directory_in_root =
             directory.len() <= resolve_threshold(ROOT_DIRECTORY_LENGTH_MAX);
-        // The axes of a smaller column would enlarge the root.
-        if self.is_routed
-            && self.version >= FormatVersion::V5
-            && !header.is_directory_in_root
-            && let Some((axes, bytes)) = train_axes(&residuals, clustered.len())?
-        {
-            header.axes = Some(axes);
-            directory.extend(bytes);
-        }
         if let Some(ordinals) = ordinals {
             header.has_ordinals = true;
             let encode_ordinal = |&index: &u32| ordinals[index as usize].to_le_bytes();
@@ -360,7 +349,6 @@ impl VectorLayout {
             extensions,
             digest_tables: DigestTables::default(),
             routing: None,
-            axes: None,
         };
         Ok((header, directory, clusters))
     }

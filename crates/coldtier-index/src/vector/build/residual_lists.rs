@@ -146,9 +146,11 @@ impl ResidualLoader<'_> {
         Ok(result)
     }
 
-    /// Returns the covariance of the directions of a sample of the `row_count` residuals.
-    pub(super) fn compute_residual_covariance(&self, row_count: usize) -> Result<Vec<f32>> {
+    fn train_metric(&self, row_count: usize) -> Result<Metric> {
         let size = self.loader.bit_count;
+        if size > WHITENED_DIMENSION_COUNT_MAX {
+            return Ok(Metric { diagonal: vec![1.0; size], off_diagonal: None });
+        }
         let cluster_count =
             (SAMPLE_COUNT_PER_DIMENSION * size * self.clusters.len()).div_ceil(row_count);
         let indexes = select_sample(&self.list_clusters(), cluster_count);
@@ -162,15 +164,8 @@ impl ResidualLoader<'_> {
             Ok(elements.copied().map(f32::from).collect())
         };
         let indexes = sample.list_indexes();
-        compute_covariance(size, &indexes, load_directions, self.loader.parallelism)
-    }
-
-    fn train_metric(&self, row_count: usize) -> Result<Metric> {
-        let size = self.loader.bit_count;
-        if size > WHITENED_DIMENSION_COUNT_MAX {
-            return Ok(Metric { diagonal: vec![1.0; size], off_diagonal: None });
-        }
-        let mut matrix = self.compute_residual_covariance(row_count)?;
+        let mut matrix =
+            compute_covariance(size, &indexes, load_directions, self.loader.parallelism)?;
         matrix.iter_mut().step_by(size + 1).for_each(|variance| *variance += VARIANCE_FLOOR);
         invert_matrix(&mut matrix, size);
         let diagonal = Vec::from_iter(matrix.iter_mut().step_by(size + 1).map(std::mem::take));

@@ -221,7 +221,6 @@ pub(super) fn create_foreign_candidates(estimates: &[Estimate]) -> Vec<Candidate
         estimate,
         error,
         scale: 0.0,
-        denoised_bound: 0.0,
         column_index: 0,
         position: 0,
     };

@@ -4,7 +4,7 @@ mod build;
 mod cosine_bounds;
 mod earlier_versions;
 mod exact;
-mod principal_axes;
+mod large_columns;
 mod reads;
 mod recall;
 mod scan_depth;

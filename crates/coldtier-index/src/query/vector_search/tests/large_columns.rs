@@ -1,4 +1,4 @@
-//! Columns with principal axes, and the denoised estimates that those permit.
+//! Recall in columns whose directory is outside the root, and whose variance is concentrated in few axes.
 
 use super::*;
 use crate::vector::VectorIndex;
@@ -42,7 +42,7 @@ fn generate_embeddings(seed: u64, count: usize) -> Vec<Vec<f32>> {
 fn build_large(metric: DistanceMetric, vectors: Vec<Vec<f32>>, sizes: &[usize]) -> Fixture {
     let build = || Fixture::build_with(metric, ElementType::F32, FIRST_COLUMN, vectors, sizes);
     let fixture = run_with_divided_thresholds(DIVISOR, build);
-    assert!(get_index(&fixture).header.axes.is_some());
+    assert!(!get_index(&fixture).header.is_directory_in_root);
     fixture
 }
 
@@ -91,24 +91,15 @@ fn measure_reads(fixture: &Fixture, queries: &[Vec<f32>]) -> Reads {
 }
 
 #[test]
-fn large_column_reads_fewer_rows_for_an_isotropic_query() {
-    let vectors = generate_embeddings(1, ROW_COUNT);
-    let small = Fixture::build(CosineDistance, vectors.clone());
-    assert!(get_index(&small).header.axes.is_none());
-    let fixtures = [&small, &build_large(CosineDistance, vectors, &[ROW_COUNT])];
-
-    let queries = generate_embeddings(2, QUERY_COUNT);
-    let reads = measure_reads(fixtures[1], &queries);
+fn ordinary_query_takes_three_rounds_and_isotropic_one_has_recall() {
+    let fixture = build_large(CosineDistance, generate_embeddings(1, ROW_COUNT), &[ROW_COUNT]);
+    let reads = measure_reads(&fixture, &generate_embeddings(2, QUERY_COUNT));
     assert!(reads.rounds < 3.05, "{reads:?}");
-
-    let queries = generate_isotropic(2, QUERY_COUNT);
-    let reads @ [before, after] = &fixtures.map(|fixture| measure_reads(fixture, &queries));
-    assert!(after.row_blocks < 0.5 * before.row_blocks, "{reads:?}");
-    assert_recall("isotropic", fixtures[1], (&queries, 10), |_| true);
+    assert_recall("isotropic", &fixture, (&generate_isotropic(2, QUERY_COUNT), 10), |_| true);
 }
 
 #[test]
-fn recall_holds_with_axes() {
+fn recall_holds_for_each_metric_and_filter() {
     let queries = generate_embeddings(2, QUERY_COUNT);
     for metric in [CosineDistance, EuclideanSquared] {
         let mut vectors = generate_embeddings(1, ROW_COUNT);
@@ -127,7 +118,7 @@ fn recall_holds_with_axes() {
 }
 
 #[test]
-fn recall_holds_for_units_with_axes() {
+fn recall_holds_for_two_units() {
     let fixture =
         build_large(CosineDistance, generate_embeddings(1, 2 * ROW_COUNT), &[ROW_COUNT; 2]);
     for queries in [generate_embeddings(2, QUERY_COUNT), generate_isotropic(2, QUERY_COUNT)] {
@@ -157,33 +148,6 @@ fn recall_holds_for_topics_outside_the_axes() {
         let mut queries = generate_embeddings(2, 40);
         queries.iter_mut().zip(&topics[120..]).for_each(|(q, topic)| add_scaled(q, weight, topic));
         assert_recall(&format!("with a subject, {weight}"), &fixture, (&queries, 10), |_| true);
-    }
-}
-
-#[test]
-fn column_of_isotropic_vectors_or_of_version_4_has_no_axes() {
-    let cases = [
-        (generate_embeddings(1, 20_000), FormatVersion::V5, true),
-        (generate_embeddings(1, 20_000), FormatVersion::V4, false),
-        (generate_isotropic(1, 20_000), FormatVersion::V5, false),
-    ];
-    for (vectors, version, has_axes) in cases {
-        let (dimension_count, element_type) = (DIMENSION_COUNT as u32, ElementType::F32);
-        let vector_type = VectorType { dimension_count, element_type, metric: CosineDistance };
-        let root = run_with_divided_thresholds(DIVISOR, || {
-            let schema = Arc::new(create_schema(vector_type, 1));
-            let mut builder = SegmentBuilder::new(schema, version, None);
-            for (vector, id) in vectors.into_iter().zip(0..) {
-                let attributes = vec![(FIRST_COLUMN, Value::Vector(Vector::F32(vector)))];
-                builder.add_document(&Document { id: Id::Uint(id), attributes }).unwrap();
-            }
-            builder.write_segment(&mut Vec::new()).unwrap().root
-        });
-        let location = DataLocation::Object(SegmentName { generation: 0, nonce: 0 });
-        let segment = Segment::open(root, location).unwrap();
-        let header = &segment.get_vector_index(FIRST_COLUMN).unwrap().header;
-        assert!(header.routing.is_some() && !header.is_directory_in_root);
-        assert_eq!(header.axes.is_some(), has_axes, "version {version}");
     }
 }
 
@@ -222,5 +186,37 @@ fn recall_holds_if_every_row_has_a_rare_topic_outside_the_axes() {
         let queries = generate_rows(2, 5 * QUERY_COUNT, &|_| weight).into_iter().step_by(5);
         let queries = Vec::from_iter(queries);
         assert_recall(&format!("weight {weight}"), &fixture, (&queries, 10), |_| true);
+    }
+}
+
+/// Rows lie in a sixth of the dimensions, and have noise in the others, where a twentieth have more. A query is a
+/// topic in those, which 60 rows have about as strongly as the noisiest rows do by chance.
+#[test]
+fn recall_holds_for_weak_topics_beside_noisy_rows() {
+    let generate_parts = |seed, count, is_inner: bool| {
+        let mut vectors = generate_uniform(seed, count, DIMENSION_COUNT);
+        for vector in &mut vectors {
+            let (inner, outer) = vector.split_at_mut(DIMENSION_COUNT / 6);
+            inner.iter_mut().zip(5u16..).for_each(|(x, axis)| *x *= f32::from(axis).powf(-0.25));
+            if is_inner { outer } else { inner }.fill(0.0);
+            normalize_vector(CosineDistance, vector);
+        }
+        vectors
+    };
+    let (weights, topics) = ([0.07, 0.08, 0.09], generate_parts(3, 3 * QUERY_COUNT, false));
+    let (mut vectors, noise) =
+        (generate_parts(1, ROW_COUNT, true), generate_parts(2, ROW_COUNT, false));
+    for (index, (vector, noise)) in vectors.iter_mut().zip(&noise).enumerate() {
+        let noise_weight =
+            if index % 20 == 0 { 0.25 + (index % 920) as f32 / 2000.0 } else { 0.15 };
+        add_scaled(vector, noise_weight, noise);
+    }
+    for (index, vector) in vectors[1..].iter_mut().step_by(10).take(60 * topics.len()).enumerate() {
+        let topic_index = index % topics.len();
+        add_scaled(vector, weights[topic_index / QUERY_COUNT], &topics[topic_index]);
+    }
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT]);
+    for (queries, weight) in topics.chunks(QUERY_COUNT).zip(weights) {
+        assert_recall(&format!("weight {weight}"), &fixture, (queries, 10), |_| true);
     }
 }
