@@ -1,5 +1,7 @@
 # Denoised estimates for isotropic queries
 
+**They were withdrawn,** since they [lowered the recall](bugs/denoised-estimates-miss-weak-topics.md). `experiments/denoised-estimates.patch` restores them.
+
 ## Problem
 
 A vector that is unrelated to the rows reads all codes, and then thousands of rows: 451 MB in 4,600 GETs and 9 rounds at 1M rows. [Noise shaping](code-width.md) moves the error of a code into the directions in which rows have little variance.

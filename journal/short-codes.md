@@ -1,6 +1,6 @@
 # Short codes for the unlikely clusters of a large column
 
-**They were withdrawn,** since they [lowered the recall](bugs/short-codes-miss-rare-topics.md). `experiments/short-codes.patch` restores them.
+**They were withdrawn,** since they [lowered the recall](bugs/short-codes-miss-rare-topics.md). `experiments/short-codes.patch` restores them, after that of the denoised estimates.
 
 ## Problem
 

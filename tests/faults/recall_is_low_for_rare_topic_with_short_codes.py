@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Promise: mean recall@10 is at least 0.9.
 
-Trigger: a column that is large enough for principal axes. Each row has a part in 128 of 768 dimensions, and a rare
+Trigger: a column whose directory is outside the root. Each row has a part in 128 of 768 dimensions, and a rare
 topic of ten rows with one of five weights. A query is a new row of a rare topic with the fourth weight, or has
-that topic with a weight of 0.7. The axes omit about as much of it as of the rows.
-Control: the same rows and queries with `--max-format-version=4`, which has no axes.
+that topic with a weight of 0.7. The principal axes omit about as much of it as of the rows.
+Control: the same rows and queries with `--max-format-version=4`.
 Options: --NAME=VALUE for each element of DEFAULTS. A run takes 2 to 4 minutes, 3 GB of memory and 2.5 GB of disk.
 """
 
