@@ -5,8 +5,9 @@
 //! connections to the peer, and the rules for a broken link apply. A failure of new connections that all
 //! nodes share, as of name resolution, closes none: it would evict every node but one.
 //!
-//! The test messages are large, so the check also covers links that lose only large packets. No
-//! connection then carries a forwarded request, so that counts even if all links share it.
+//! The test messages are large, so the check also covers links that lose only large packets. A node
+//! then sends small ones. If that does not help, no connection carries a forwarded request, so the fault
+//! counts even if all links share it.
 
 use std::sync::Arc;
 
@@ -79,6 +80,13 @@ impl ConnectionChecker {
         // The failure detector covers a peer that does not answer at all.
         self.test_exchange(map, member, &Message::Heartbeat).await.then_some(())?;
         let can_connect = || self.test_exchange(map, member, &Message::TestConnection);
+        if self.links.can_reduce_packet_size() {
+            (!can_connect().await).then_some(())?;
+            if self.loses_large_messages(map, member).await && self.links.can_reduce_packet_size() {
+                tracing::warn!(member.name, "large packets to a member are lost; using small ones");
+                self.links.reduce_packet_size(map);
+            }
+        }
         // Failures before and after each comparison exclude a short fault that all nodes share.
         for _ in 0..COMPARISON_COUNT {
             if can_connect().await
@@ -106,13 +114,16 @@ impl ConnectionChecker {
     /// Returns whether the failure of a test concerns the link to `peer`, and is no shared failure of new
     /// connections, which would spare a large message on an established one.
     async fn is_link_fault(&self, map: &RoutingMap, peer: &Member) -> bool {
+        self.test_other_connections(map, peer).await || self.loses_large_messages(map, peer).await
+    }
+
+    async fn loses_large_messages(&self, map: &RoutingMap, peer: &Member) -> bool {
         let request =
             create_peer_request(CONTROL_PATH, &Message::Heartbeat).map(|body| pad_message(&body));
-        self.test_other_connections(map, peer).await
-            || !self.links.test_direct_link(map, peer, request).await
-                // Under congestion, a message of any size can be late.
-                && self.test_exchange(map, peer, &Message::Heartbeat).await
-                && !self.links.is_congested()
+        !self.links.test_direct_link(map, peer, request).await
+            // Under congestion, a message of any size can be late.
+            && self.test_exchange(map, peer, &Message::Heartbeat).await
+            && !self.links.is_congested()
     }
 
     /// Returns whether this node can open a connection to a successor other than `peer`, or any

@@ -429,6 +429,16 @@ impl Links {
         self.start_check(map, member);
     }
 
+    pub(super) fn can_reduce_packet_size(&self) -> bool {
+        self.client.transport.can_reduce_packet_size()
+    }
+
+    /// Uses small packets to all peers, until this process ends.
+    pub(super) fn reduce_packet_size(&self, map: &RoutingMap) {
+        let addresses = Vec::from_iter(map.members.iter().map(|member| member.address.as_str()));
+        self.client.transport.reduce_packet_size(&addresses);
+    }
+
     /// Follows an eviction. If new connections have failed, this node must not rejoin on an old one.
     pub(crate) fn close_remaining_connections(&self, map: &RoutingMap) {
         if !self.peer_table.list_refusing_peers().is_empty() {

@@ -46,4 +46,12 @@ pub trait PeerTransport: Send + Sync + 'static {
 
     /// Makes the later membership messages to `address` use new connections.
     fn close_control_connections(&self, _address: &str) {}
+
+    /// Returns whether [`Self::reduce_packet_size`] would change anything.
+    fn can_reduce_packet_size(&self) -> bool {
+        false
+    }
+
+    /// Makes all new connections use small packets, and replaces the established ones to `addresses`.
+    fn reduce_packet_size(&self, _addresses: &[&str]) {}
 }

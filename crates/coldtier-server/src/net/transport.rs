@@ -8,6 +8,7 @@ mod control_pool_tests;
 mod forwarding_pool;
 
 use std::error::Error;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
@@ -49,6 +50,8 @@ pub(crate) struct HttpTransport {
     /// The connections of `forwarding_pool`. From `pool_size` on, they close after one request.
     counter: Arc<ConnectionCounter>,
     pool_size: usize,
+    /// Applies to new connections.
+    has_small_packets: Arc<AtomicBool>,
 }
 
 impl HttpTransport {
@@ -58,7 +61,9 @@ impl HttpTransport {
         tls: Option<&ClientConfig>,
         connection_count: usize,
     ) -> Self {
-        let create_connector = |counter| create_connector(runtime.clone(), counter);
+        let has_small_packets = Arc::<AtomicBool>::default();
+        let create_connector =
+            |counter| create_connector(runtime.clone(), counter, has_small_packets.clone());
         let forwarding_tls =
             tls.cloned().unwrap_or_else(|| create_client_config(RootCertStore::empty()));
         let counter = Arc::<ConnectionCounter>::default();
@@ -79,6 +84,7 @@ impl HttpTransport {
             budget: ConnectionBudget::new(connection_count / 2),
             counter,
             pool_size: connection_count / 2,
+            has_small_packets,
         }
     }
 
@@ -152,6 +158,19 @@ impl PeerTransport for HttpTransport {
 
     fn close_control_connections(&self, address: &str) {
         self.control_pool.close_connections(address);
+    }
+
+    fn can_reduce_packet_size(&self) -> bool {
+        !self.has_small_packets.load(Ordering::Relaxed)
+    }
+
+    fn reduce_packet_size(&self, addresses: &[&str]) {
+        self.has_small_packets.store(true, Ordering::Relaxed);
+        for address in addresses {
+            self.control_pool.close_connections(address);
+            self.forwarding_pool.close_idle_connections(address);
+            self.channel_pool.retire_channel(address);
+        }
     }
 }
 
