@@ -6,7 +6,7 @@
 The budgets of forwarded and of decompressed bodies had the same deadlock.
 
 **Fix.** A write that its client will confirm does not wait for a body budget while late polls of its API key hold a quarter of what that budget has granted. It gets a 429, which frees its connection.
-A poll is late after 500 ms. `Retry-After` grows with the retry count, and spreads the refused bytes at 12 MB/s. As long as such writes arrive, the bodies stay beyond 10 s, since their polls may follow a slow upload.
+A poll is late after 500 ms. `Retry-After` grows with the retry count, and spreads the refused bytes at 12 MB/s. While such writes arrive, the bodies stay for up to 30 s, since their polls may follow slow uploads. But a poll precedes the retries of those writes, so a retry waits, and displaces the bodies of over 10 s.
 
 | Rejected, by reasoning | Why |
 |---|---|
@@ -15,7 +15,9 @@ A poll is late after 500 ms. `Retry-After` grows with the retry count, and sprea
 | Answer without a challenge | It gives up the order behind a proxy |
 | A constant `Retry-After` | The retries form the same queue, so five attempts admit only five budgets |
 
-**Cost.** A client without retries sees 429s where it waited. After a client has abandoned large bodies, the next bulk write of its key can take 30 s instead of 10 s.
+**A regression of the first version**, found by the independent test of deploys: any series of refusals kept the bodies, for 75 s. After a worker had exited before its polls, 8 of 36 calls of its key failed. The test for abandoned bodies had only one later call, whose delays ended the series.
+
+**Cost.** A client without retries sees 429s where it waited. After a client has abandoned large bodies, the next bulk write of its key gets 429s instead of waiting, for up to 30 s if its client counts no retries.
 Other keys still displace a body after 10 s without a poll.
 
-**Tests.** `queued_polls_fail_sdk_bulk_writes.py`, and the module `operations::queued_polls`.
+**Tests.** `queued_polls_fail_sdk_bulk_writes.py`, `abandoned_bodies_block_writes_of_their_key.py`, and the module `operations::queued_polls`.

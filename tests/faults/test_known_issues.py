@@ -53,6 +53,7 @@ FIXED_SCRIPTS = [
     "scattered_distinct_exceeds_memory_bound.py",
     "copies_of_one_key_block_other_keys.py",
     "queued_polls_fail_sdk_bulk_writes.py",
+    "abandoned_bodies_block_writes_of_their_key.py",
     "sdk_retry_after_429_fails_for_repeated_body.py",
     "sdk_write_with_per_call_key_is_refused.py",
     "sdk_operations_route_is_missing.py",

@@ -21,16 +21,18 @@ const POLL_DELAY_MAX: Duration = Duration::from_millis(500);
 /// client is held only for this time, plus any `Retry-After`.
 pub(crate) const CONTENDED_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// An older body counts as abandoned, unless writes of its key still arrive at shorter intervals
-/// than this. Its poll may follow them.
+/// The poll of an older body may still follow a series of refused writes at shorter intervals than
+/// this. That of a body from before the series precedes their retries, so those wait, which drops it.
 const REFUSAL_INTERVAL_MAX: Duration = Duration::from_secs(5);
+/// From this age on, every write does.
+const QUEUED_POLL_DELAY_MAX: Duration = Duration::from_secs(30);
 
 /// Late polls block a budget if they hold what it has granted, divided by this.
 const BLOCKING_DIVISOR: u64 = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The least delay of each retry. Together they outlast abandoned bodies.
-const RETRY_DELAYS_SECONDS: [u16; 5] = [1, 4, 16, 30, 30];
+/// The least delay of each retry. The first three outlast [`CONTENDED_TIMEOUT`].
+const RETRY_DELAYS_SECONDS: [u16; 5] = [1, 3, 7, 10, 10];
 /// The same for a higher retry count, which the repeated attempt of an operation has.
 const POLL_RETRY_DELAY_SECONDS: u16 = 4;
 
@@ -49,9 +51,16 @@ pub(in crate::api) struct UnpolledBodies {
 struct KeyBodies {
     /// The bytes whose polls are expected from each time on.
     sizes: BTreeMap<Instant, u64>,
-    refused_at: Option<Instant>,
+    refusals: Option<RefusalSeries>,
     /// The end of the period over which the earlier retries are spread.
     retries_end_at: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct RefusalSeries {
+    /// The lowest retry count, and its first refusal.
+    first: (u32, Instant),
+    latest_at: Instant,
 }
 
 /// Counts a body as unpolled until it is dropped.
@@ -92,9 +101,9 @@ impl UnpolledBodies {
         let offset = loop {
             let (held_bytes, now) = (budget.get_held_amount(), self.runtime.now());
             if let Some(key) = self.keys.lock().get_mut(&api_key)
-                && key.sum_late_bytes(now) > held_bytes / BLOCKING_DIVISOR
+                && key.sum_late_bytes(retry_count, now) > held_bytes / BLOCKING_DIVISOR
             {
-                break key.schedule_retry(size, now);
+                break key.schedule_retry(size, retry_count, now);
             }
             self.runtime.sleep(CHECK_INTERVAL).await;
         };
@@ -106,19 +115,33 @@ impl UnpolledBodies {
 }
 
 impl KeyBodies {
-    fn sum_late_bytes(&self, now: Instant) -> u64 {
-        let has_queue = self.refused_at.is_some_and(|time| now - time < REFUSAL_INTERVAL_MAX);
+    fn get_current_series(&self, now: Instant) -> Option<RefusalSeries> {
+        self.refusals.filter(|series| now - series.latest_at < REFUSAL_INTERVAL_MAX)
+    }
+
+    /// Returns the bytes whose late polls may follow a write with `retry_count`.
+    fn sum_late_bytes(&self, retry_count: u32, now: Instant) -> u64 {
+        let first = self.get_current_series(now).map(|series| series.first);
+        let get_age_max = |expected_at| match first {
+            Some((count, time)) if retry_count <= count || expected_at > time => {
+                QUEUED_POLL_DELAY_MAX
+            }
+            _ => CONTENDED_TIMEOUT,
+        };
         let late = self.sizes.iter().take_while(|&(&time, _)| now - time >= POLL_DELAY_MAX);
-        let awaited = late.filter(|&(&time, _)| has_queue || now - time < CONTENDED_TIMEOUT);
-        awaited.map(|(_, size)| size).sum()
+        late.filter(|&(&time, _)| now - time < get_age_max(time)).map(|(_, size)| size).sum()
     }
 
     /// Returns the offset of the retry of `size` bytes.
-    fn schedule_retry(&mut self, size: usize, now: Instant) -> Duration {
+    fn schedule_retry(&mut self, size: usize, retry_count: u32, now: Instant) -> Duration {
         let offset = Some(self.retries_end_at - now).filter(|&offset| offset < RETRY_PERIOD);
         let offset = offset.unwrap_or_default();
         let duration = Duration::from_secs_f64(size as f64 / RETRIED_BYTES_PER_SECOND);
-        (self.refused_at, self.retries_end_at) = (Some(now), now + offset + duration);
+        let refusal = (retry_count, now);
+        let first =
+            self.get_current_series(now).map_or(refusal, |series| series.first.min(refusal));
+        self.refusals = Some(RefusalSeries { first, latest_at: now });
+        self.retries_end_at = now + offset + duration;
         offset
     }
 }

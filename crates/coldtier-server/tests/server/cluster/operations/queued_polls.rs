@@ -139,3 +139,21 @@ async fn abandoned_bodies_fail_no_call_of_their_key() {
     let write = timeout(Duration::from_secs(35), client.send_write(0, build_body(2, load)));
     assert_eq!(write.await.unwrap().status(), StatusCode::OK);
 }
+
+#[tokio::test(start_paused = true)]
+async fn continuous_writes_displace_abandoned_bodies() {
+    let (fixture, load) = (&Fixture::start().await, Load { body_bytes: 8 << 20, ..BULK_LOAD });
+    let client = &PooledClient { fixture, load, connections: Semaphore::new(100) };
+    let start_write = async |id| {
+        let path = format!("/v2/namespaces/n{}", id % load.namespace_count);
+        let request = Request::post(path).header("prefer", "respond-async");
+        fixture.send_request(0, request.body(build_body(id, load)).unwrap()).await
+    };
+    drop(timeout(Duration::from_secs(3), join_all((0..16).map(start_write))).await);
+    let writes = (0..36).map(async |id| {
+        sleep(Duration::from_secs(2 * id as u64)).await;
+        let write = timeout(Duration::from_secs(20), client.send_write(id, build_body(id, load)));
+        write.await.map(|response| response.status()).ok()
+    });
+    assert_eq!(join_all(writes).await, [Some(StatusCode::OK); 36]);
+}
