@@ -6,10 +6,12 @@
 //! distance then selects the candidates of any [remaining clusters](super::scan_depth).
 
 mod shared_steps;
+pub(super) mod unordered_groups;
 
 use roaring::RoaringBitmap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::unordered_groups::compute_nearest_error;
 use super::candidates::{
     Candidate, CandidateCollector, CollectorLimits, FURTHER_CANDIDATE_COUNT_MAX,
 };
@@ -209,7 +211,9 @@ struct Progress {
     is_query_outlier: Option<bool>,
     /// The true error of an estimate, relative to its standard error.
     error_factor: f32,
-    are_projections_checked: bool,
+    /// The mean standard error of the nearest first candidates.
+    nearest_error: f32,
+    are_omitted_rows_checked: bool,
     are_estimates_uninformative: bool,
     /// The unscored candidates of other units, until this one has compared its own with the neighbors.
     foreign_candidates: Vec<Candidate>,
@@ -243,7 +247,8 @@ impl<'a> ApproximateSearch<'a> {
             has_many_ties: false,
             is_query_outlier: None,
             error_factor: 1.0,
-            are_projections_checked: false,
+            nearest_error: 0.0,
+            are_omitted_rows_checked: false,
             are_estimates_uninformative: search.depth == SearchDepth::WHOLE_SCAN,
             foreign_candidates: Vec::new(),
         };
@@ -251,6 +256,10 @@ impl<'a> ApproximateSearch<'a> {
         let mut waiting_peers = self.peers;
         loop {
             let (mut candidates, own_threshold) = self.select_candidates(&probes, &progress);
+            if progress.is_query_outlier.is_none() {
+                let estimates = candidates.iter().map(|c| [c.estimate, c.error]).collect();
+                progress.nearest_error = compute_nearest_error(estimates, neighbor_count);
+            }
             let (mut threshold, mut dropped) = (own_threshold, Vec::new());
             let mut shared = None::<(&Peers, Thresholds)>;
             if let Some(peers) = waiting_peers {
@@ -342,10 +351,15 @@ impl<'a> ApproximateSearch<'a> {
                 && (is_unchanged
                     || self.compute_distance_bound(&progress) < threshold
                         && self.are_negligible(&dropped, &progress));
-            if is_verified && !std::mem::replace(&mut progress.are_projections_checked, true) {
-                let candidates = self.select_misprojected_candidates(&probes, &progress);
-                self.score_candidates(&mut progress, candidates, vec![Vec::new(); rows.len()])
-                    .await?;
+            if is_verified && !std::mem::replace(&mut progress.are_omitted_rows_checked, true) {
+                for select in [Self::select_misprojected_candidates, Self::select_group_candidates]
+                {
+                    let candidates = select(self, &probes, &progress);
+                    if !candidates.is_empty() {
+                        let positions = vec![Vec::new(); rows.len()];
+                        self.score_candidates(&mut progress, candidates, positions).await?;
+                    }
+                }
             }
             let distances = self.iterate_squared_distances(&progress).collect();
             if is_verified

@@ -8,6 +8,9 @@ use super::{
 };
 use crate::model::SearchDepth;
 use crate::query::rank::RankedRow;
+use crate::query::vector_search::approximate::unordered_groups::{
+    are_neighbors_unordered, compute_nearest_error,
+};
 use crate::query::vector_search::approximate::{
     CHANCE_ERROR_FACTOR_MAX, INFORMATIVE_CANDIDATE_SHARE_MAX, UnscoredTest,
     compute_dense_error_count, has_many_ties,
@@ -70,11 +73,13 @@ impl UnitProgress {
 pub(in crate::query) struct Reduction {
     goal: Goal,
     bounds: SearchBounds,
+    /// The mean standard error of the nearest estimates of all units.
+    nearest_error: f32,
 }
 
 impl Reduction {
     pub(in crate::query) fn new(top_k: usize, depth: SearchDepth) -> Self {
-        Self { goal: Goal::new(top_k, depth), bounds: SearchBounds::default() }
+        Self { goal: Goal::new(top_k, depth), bounds: SearchBounds::default(), nearest_error: 0.0 }
     }
 
     /// Answers the earliest step at which one of `units` waits. Returns the index and the bounds of each
@@ -96,7 +101,12 @@ impl Reduction {
         }
         self.bounds.step = Some(step);
         match step {
-            SearchStep::Estimates => self.bounds.thresholds = self.derive_thresholds(&estimates),
+            SearchStep::Estimates => {
+                self.bounds.thresholds = self.derive_thresholds(&estimates);
+                let estimates =
+                    estimates.iter().flat_map(|r| r.estimates.iter().copied()).collect();
+                self.nearest_error = compute_nearest_error(estimates, self.goal.neighbor_count);
+            }
             SearchStep::Distances => return self.verify_result(units),
         }
         reports.map(|(index, _)| (index, self.bounds.clone())).collect()
@@ -172,8 +182,10 @@ impl Reduction {
             Vec::from_iter(others.flat_map(|(_, report)| report.unscored.iter().copied()))
         };
         let are_negligible = test.are_negligible(&create_foreign_candidates(&list_unscored(None)));
+        let is_unordered = are_neighbors_unordered(&distances, count, self.nearest_error);
         let must_continue = |(_, report): &(usize, &UnitDistances)| {
             is_unreliable
+                || is_unordered
                 || test.last_distance >= report.verified_distance
                 || !(are_negligible
                     || test.are_excluded(&create_foreign_candidates(&report.unscored)))

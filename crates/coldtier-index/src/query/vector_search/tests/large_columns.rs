@@ -39,6 +39,18 @@ fn generate_embeddings(seed: u64, count: usize) -> Vec<Vec<f32>> {
     vectors
 }
 
+/// Returns unit vectors in the first sixth of the dimensions if `is_inner`, and otherwise in the rest.
+fn generate_parts(seed: u64, count: usize, is_inner: bool) -> Vec<Vec<f32>> {
+    let mut vectors = generate_uniform(seed, count, DIMENSION_COUNT);
+    for vector in &mut vectors {
+        let (inner, outer) = vector.split_at_mut(DIMENSION_COUNT / 6);
+        inner.iter_mut().zip(5u16..).for_each(|(x, axis)| *x *= f32::from(axis).powf(-0.25));
+        if is_inner { outer } else { inner }.fill(0.0);
+        normalize_vector(CosineDistance, vector);
+    }
+    vectors
+}
+
 fn build_large(metric: DistanceMetric, vectors: Vec<Vec<f32>>, sizes: &[usize]) -> Fixture {
     let build = || Fixture::build_with(metric, ElementType::F32, FIRST_COLUMN, vectors, sizes);
     let fixture = run_with_divided_thresholds(DIVISOR, build);
@@ -193,16 +205,6 @@ fn recall_holds_if_every_row_has_a_rare_topic_outside_the_axes() {
 /// topic in those, which 60 rows have about as strongly as the noisiest rows do by chance.
 #[test]
 fn recall_holds_for_weak_topics_beside_noisy_rows() {
-    let generate_parts = |seed, count, is_inner: bool| {
-        let mut vectors = generate_uniform(seed, count, DIMENSION_COUNT);
-        for vector in &mut vectors {
-            let (inner, outer) = vector.split_at_mut(DIMENSION_COUNT / 6);
-            inner.iter_mut().zip(5u16..).for_each(|(x, axis)| *x *= f32::from(axis).powf(-0.25));
-            if is_inner { outer } else { inner }.fill(0.0);
-            normalize_vector(CosineDistance, vector);
-        }
-        vectors
-    };
     let (weights, topics) = ([0.07, 0.08, 0.09], generate_parts(3, 3 * QUERY_COUNT, false));
     let (mut vectors, noise) =
         (generate_parts(1, ROW_COUNT, true), generate_parts(2, ROW_COUNT, false));
@@ -219,4 +221,23 @@ fn recall_holds_for_weak_topics_beside_noisy_rows() {
     for (queries, weight) in topics.chunks(QUERY_COUNT).zip(weights) {
         assert_recall(&format!("weight {weight}"), &fixture, (queries, 10), |_| true);
     }
+}
+
+/// The rows of a topic differ in their distances by a fraction of a code's error, and all others are far.
+#[test]
+fn recall_holds_for_a_group_that_no_estimate_orders() {
+    let (sizes, topics) = ([20, 30, 60, 120], generate_parts(3, 4 * QUERY_COUNT, false));
+    let mut vectors = generate_parts(1, ROW_COUNT, true);
+    for (vector, noise) in vectors.iter_mut().zip(generate_parts(2, ROW_COUNT, false)) {
+        add_scaled(vector, 0.15, &noise);
+    }
+    let members = topics.iter().zip(0..).flat_map(|(t, i)| vec![t; sizes[i / QUERY_COUNT]]);
+    vectors.iter_mut().step_by(7).zip(members).for_each(|(row, t)| add_scaled(row, 0.35, t));
+    let fixture = build_large(CosineDistance, vectors.clone(), &[ROW_COUNT]);
+    for (queries, size) in topics.chunks(QUERY_COUNT).zip(sizes) {
+        assert_recall(&format!("{size} rows"), &fixture, (queries, 10), |_| true);
+    }
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT / 2; 2]);
+    let assert_recall = || fixture.assert_shared_recall("units", (&topics, 10), None);
+    run_with_divided_thresholds(DIVISOR, assert_recall);
 }
