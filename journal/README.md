@@ -38,8 +38,10 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [What a congested node may attempt and move](congested-membership.md)
 - [Congestion control](congestion-control.md)
 - [Verifying copies without reading each one back](copy-verification.md)
+- [A window for the reads of copies](copy-window.md)
 - [Cosine bounds](cosine-bounds.md)
 - [Aggregates, asynchronous copies and pinning](current-sdk.md)
+- [The rows of a large write stay in its body](deferred-rows.md)
 - [Denoised estimates for isotropic queries](denoised-estimates.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
 - [Refusing before the HTTP library](early-refusals.md)
@@ -99,6 +101,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Regular expressions, globs and substrings](pattern-search.md)
 - [Channels between peers](peer-channels.md)
 - [Cold queries beside LanceDB and Infino](peers.md)
+- [Pins that follow their namespace](pin-transfer.md)
 - [Checking the promises from recorded histories](promise-check.md)
 - [Each promise, and the recorded check of it](promises-and-their-checks.md)
 - [Four fixes narrowed another promise](promises-that-fixes-narrowed.md)
@@ -122,6 +125,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Restore points](restore-points.md)
 - [When a checkpoint goes](retention-rule.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
+- [Review of the relaxed checks](review-of-relaxed-checks.md)
 - [Review of the tests that format version 4 changed](review-of-tests-for-format-version-4.md)
 - [Review of the tests that format version 5 changed](review-of-tests-for-format-version-5.md)
 - [Review of the tests that the speed work changed](review-of-tests-for-speed-work.md)

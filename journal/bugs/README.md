@@ -6,6 +6,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A copy whose client had left ran to its end](abandoned-copy-runs-to-its-end.md)
 - [Abandoned upsert undoes filter write](abandoned-upsert-undoes-filter-write.md)
 - [An absent name depended on listings](absent-name-needs-listing.md)
+- [`ANN` pages repeat a row across the upgrade from 0.4.0](ann-pages-repeat-rows-across-upgrade.md)
 - [The retry of an applied write got a refusal](applied-retry-gets-refusal.md)
 - [A link that was slow in one direction reordered writes](asymmetric-link-reorders-writes.md)
 - [The asynchronous copy was neither ordered, confirmed nor deduplicated](asynchronous-copy-bypasses-write-protocol.md)
@@ -23,6 +24,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The scan after a lost index took 240 ms for each branch](branch-scan-follows-references-serially.md)
 - [A branch shows a write before its source does](branch-shows-write-before-its-source.md)
 - [During an upgrade, a node that could not write to one bucket stayed a member](bucket-fault-during-an-upgrade.md)
+- [Probes of buckets starved the checks of links](bucket-probes-starve-link-checks.md)
 - [The rollback of one bucket destroyed a branch in another](bucket-rollback-loses-branch.md)
 - [The busiest namespaces failed queries after a cache loss](busiest-namespaces-fail-after-cache-loss.md)
 - [The head of a busy source did not record its branch index](busy-source-unrecorded-index.md)
@@ -35,6 +37,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The fault checks left promises out](check-5-gaps-of-the-fault-checks.md)
 - [Fixes had no test](check-6-fixes-without-tests.md)
 - [The simulation's check of an unreachable bucket failed under overload](check-of-buckets-fails-under-overload.md)
+- [A client that polled only its first `Location` never finished a deletion](client-polls-only-its-first-location.md)
 - [One wrong clock made retries apply twice](clock-step-expires-receipts.md)
 - [A clock step during a failover hid a newer write](clock-step-hides-newer-write.md)
 - [A clock step hid the time that a forwarded write had spent in transit](clock-step-hides-transit-time.md)
@@ -81,6 +84,7 @@ Each entry has a bug's trigger, cause and fix.
 - [One Greek word panicked the stemmer](crash-9-greek-stemmer-panic.md)
 - [Write faults of two nodes in different buckets left no ready node](crossed-bucket-faults-leave-no-ready-node.md)
 - [Two nodes waited for each other's cancellation](crossed-cancellations-of-remote-builds.md)
+- [One damaged namespace stopped the backup's reported time](damaged-namespace-stops-reported-time.md)
 - [One damaged segment stalled the sweep, and made a purge a 429](damaged-segment-stalls-sweep.md)
 - [Damage in either store stopped a backup until an operator acted](damaged-segment-stops-backup.md)
 - [A delayed challenge backdated the newer write](delayed-challenge-backdates-newer-write.md)
@@ -88,6 +92,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Deleting thousands of branches made purges of other namespaces fail](deleted-branches-saturate-storage.md)
 - [`DELETE` ignored its body and parameters](deletion-ignores-its-body.md)
 - [Demotions followed the load](demotions-follow-the-load.md)
+- [Denoised estimates missed the rows of a weak topic](denoised-estimates-miss-weak-topics.md)
 - [A search in a dense group blocked the async threads](dense-vector-search-on-async-thread.md)
 - [A member's departure expired the receipts of a node with a wrong clock](departure-expires-receipts.md)
 - [A deploy failed a slow commit](deploy-during-slow-commit.md)
@@ -130,6 +135,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A full cache disk failed every purge](full-cache-disk-blocks-purge.md)
 - [A full cache disk repeated the load of a segment](full-cache-disk-repeats-loads.md)
 - [A fusion returned another subquery's value under a shared label](fused-label-collision.md)
+- [A group of rows at nearly one distance lost neighbors](group-of-near-distances-loses-neighbors.md)
 - [A slow handover gave unconfirmed writes a 429](handover-refuses-waiting-writes.md)
 - [An index rebuild never ended](hang-1-rebuild-never-ends.md)
 - [An isolated node took over, and locked the majority out](hang-10-takeover-by-isolated-node.md)
@@ -170,6 +176,7 @@ Each entry has a bug's trigger, cause and fix.
 - [`import` refused two-level Parquet lists](import-misreads-two-level-list.md)
 - [`import` refused, dropped or converted `[]` among scalars](import-of-empty-list-among-scalars.md)
 - [An import of an invalid long row erased the stored row](import-of-invalid-long-row-erases-stored-row.md)
+- [Writes during an import of lost commits shadowed it, or restarted it forever](import-races-for-versions.md)
 - [`import` refused a changed type or metric of a Parquet export](import-refuses-changed-type.md)
 - [`import` refused an exported row of control characters](import-refuses-escaped-row.md)
 - [`import` refused `[null]` among lists of objects](import-refuses-list-of-nulls.md)
@@ -189,22 +196,33 @@ Each entry has a bug's trigger, cause and fix.
 - [The writes of the Go and Java SDKs were not confirmed](known-1-2-go-and-java-writes-were-unconfirmed.md)
 - [A late repeat of a poll reported a second attempt](known-18-late-poll-reports-second-attempt.md)
 - [Hundreds of nodes on few cores did not recover](known-22-starved-nodes-do-not-recover.md)
+- [One write of millions of values exceeded the memory bound](known-23-large-writes-exceed-memory-bound.md)
+- [One row of long arrays or distinct tokens exceeded the memory bound](known-24-large-rows-exceed-memory-bound.md)
 - [Without a scratch disk, merges exceeded the memory bound or never ended](known-25-39-builds-without-scratch-disk.md)
+- [Stalled connections exceeded the memory bound in an overload](known-26-stalled-connections-exceed-memory-bound.md)
 - [Joined vector searches held all their codes at once](known-27-joined-searches-hold-their-codes.md)
 - [Each sweep restarted a merge that outlasted its interval](known-28-sweep-restarts-merge.md)
 - [known-29: the fault of another bucket blocked an eviction](known-29-crossed-bucket-faults.md)
 - [A wrong wall clock expired a key, or a new restore point](known-3-wrong-clock-expires-keys-and-restore-points.md)
 - [known-30: a slow store suspended failure detection](known-30-slow-store-suspends-takeover.md)
 - [known-31: the loss of large packets on all links was ignored](known-31-all-links-lose-large-packets.md)
+- [known-33: no node started while any bucket was unreachable](known-33-start-needs-every-bucket.md)
 - [A serial write kept its memory while it waited](known-35-serial-write-waits-with-its-memory.md)
 - [What a reader or a writer of the bucket, and a token, can still do](known-42-43-46-limits-of-isolation.md)
 - [`read_only` committed but returned a 503 while the key was revoked](known-44-revocation.md)
 - [A tenant could name any encryption key](known-45-tenant-names-any-encryption-key.md)
 - [A write condition's automaton was built again for each row](known-47-condition-pattern-for-each-row.md)
 - [known-5, known-6: one lost or rolled-back record destroyed a branch](known-5-6-single-record-of-a-branch.md)
+- [known-52: a move refused a delayed write that overlapped nothing](known-52-move-refuses-disjoint-write.md)
 - [known-55: a deploy restarted a slow write, which outlasted its deadline](known-55-deploy-restarts-slow-write.md)
+- [A burst of compressed writes gets some 503s](known-57-compressed-bursts-reach-deadline.md)
 - [A slow or hanging scratch disk failed ordinary patches](known-58-patch-waits-for-scratch-disk.md)
+- [Four limits of queries that remain](known-59-66-75-77-not-fixed.md)
+- [Restores from a backup on a slow link never ended, and a copy failed other requests (known-60)](known-60-copies-fill-a-slow-link.md)
+- [known-63: a pin ended when its namespace moved](known-63-pin-ends-with-a-move.md)
+- [Two limits of a first write that stay](known-64-and-80-first-write.md)
 - [A write's filter refused untyped attributes beyond 1,024](known-67-write-filter-refuses-untyped-name.md)
+- [A repeated poll of a schema update lacked its version](known-68-poll-lacks-schema-version.md)
 - [A cold burst on a large namespace waited for one link](known-69-72-cold-burst-waits-for-one-link.md)
 - [Vector queries of large namespaces exceed the latency limits](known-69-vector-queries-of-large-namespaces.md)
 - [A namespace's backup stopped until an operator acted](known-7-backup-stops-after-lost-commits.md)
@@ -233,7 +251,9 @@ Each entry has a bug's trigger, cause and fix.
 - [Grouping and ordering by long strings exceeded the memory bound](long-keys-exhaust-memory.md)
 - [Pages with long keys were refused](long-keys-refused.md)
 - [A merge of long keys with one prefix exceeded the memory bound](long-keys-with-one-prefix-exceed-memory-bound.md)
+- [Long links counted as congestion](long-links-count-as-congestion.md)
 - [A list of over 4.19M elements parsed only as the first value of its body](long-list-parses-only-as-first-value.md)
+- [An order by long keys with one prefix was refused in many namespaces](long-tied-keys-refuse-query.md)
 - [A long Turkish word in capitals had no highlight](long-turkish-word-had-no-highlight.md)
 - [An expired `Idempotency-Key` discarded a write](loss-1-expired-idempotency-key.md)
 - [A clock offset evicted the newest receipt](loss-10-receipt-eviction-order.md)
@@ -288,12 +308,14 @@ Each entry has a bug's trigger, cause and fix.
 - [A lost swap hid a newer write](lost-swap-hides-newer-write.md)
 - [A store that lost some responses evicted healthy nodes](lost-test-writes-evict-healthy-nodes.md)
 - [`ANN` kept every row at one distance](many-equal-distances.md)
+- [A query of many large overlays was refused behind its own sessions](many-overlays-refuse-their-query.md)
 - [A collection never ended if its source had very many unused branch references](many-unused-references-block-collection.md)
 - [Two reads of the map passed the download lock to each other forever](map-download-livelock.md)
 - [A short storage fault failed a first write](marker-retries-without-backoff.md)
 - [A patch of 1,000 rows waited for large patches](medium-write-behind-large-patches.md)
 - [The probe for a member's key reaches another bucket](member-probe-reaches-another-bucket.md)
 - [A large patch waited for memory inside its commit](memory-wait-of-patch-blocks-namespace.md)
+- [A merge failed forever if its live rows were far larger than the mean](merge-of-large-surviving-rows-fails.md)
 - [A merge of long filterable values held all of them in memory](merge-of-long-values.md)
 - [On MinIO, a node that pauses within a PUT blocks its key](minio-paused-upload.md)
 - [The head of another namespace was valid](misplaced-head.md)
@@ -303,6 +325,7 @@ Each entry has a bug's trigger, cause and fix.
 - [`NotEq` counted as two operators](negated-operator-count.md)
 - [A new node misjudged the time of a commit from before its start](new-node-misjudges-earlier-commit.md)
 - [New pins kept the objects of deleted rows](new-pins-keep-erased-rows.md)
+- [The outage of another bucket failed a restore from the backup](next-bucket-blocks-backup-restore.md)
 - [`$ref_new` refused attributes of different numeric types](numeric-reference-types.md)
 - [A purge left the objects of an interrupted restore](objects-above-the-counters-of-their-head.md)
 - [One of two nodes that could not write to the store was never evicted](one-of-two-nodes-cannot-write.md)
@@ -312,9 +335,11 @@ Each entry has a bug's trigger, cause and fix.
 - [An attribute named `Attribute` or `Highlight` could not be ordered by](operator-named-attribute.md)
 - [A query that is nearly orthogonal to all rows reads most of them](orthogonal-query-reads-most-rows.md)
 - [A long outage ended the pin of a branch](outage-ends-pin-of-branch.md)
+- [After an outage, a transient error was not retried](outage-leaves-no-retries.md)
 - [Overlay queries failed while both namespaces were written](overlay-query-fails-while-both-are-written.md)
 - [A filter refused a long identifier with short parts](overlong-identifier-refused.md)
 - [Ordinary upserts removed the restore point of a wrong patch](overwrites-displace-restore-points.md)
+- [Pins, repairs and imports missed what only a page of restore points names](pages-of-restore-points-are-missed.md)
 - [One bit in a Parquet export hid its checksum and its schema](parquet-footer-hides-checksum.md)
 - [Partial faults blocked writes while 0.2.0 members remained](partial-faults-during-an-upgrade.md)
 - [Partial patch repeats never end](partial-patch-repeats-never-end.md)
@@ -344,8 +369,11 @@ Each entry has a bug's trigger, cause and fix.
 - [The schema of an earlier index did not recreate it](promise-26-schema-does-not-recreate-index.md)
 - [A restore from the backup ignored `--max-format-version` (promise-27)](promise-27-backup-restore-above-format-version.md)
 - [No alert fired while every SDK write failed](promise-28-failed-sdk-writes-raise-no-alert.md)
+- [A temporary error of KMS failed requests, or passed for a revocation (promise-29)](promise-29-temporary-kms-errors.md)
 - [A branch's head kept a row that its source had purged](promise-3-deleted-row-in-branch-head.md)
+- [Each sweep called the key service for every idle namespace (promise-30)](promise-30-sweep-unwraps-idle-keys.md)
 - [An SDK write with its API key in the call's headers was refused](promise-31-poll-lacks-key-of-call.md)
+- [A restore exceeded the storage quota (promise-32)](promise-32-restore-exceeds-quota.md)
 - [`replace` from an encrypted source added encryption, and could not be undone (promise-33)](promise-33-replacement-adds-encryption.md)
 - [`import` refused a Parquet file with an empty page](promise-34-empty-parquet-page.md)
 - [The TypeScript SDK's `operations()` was a 404](promise-35-sdk-operation-routes.md)
@@ -358,6 +386,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A hanging bucket stopped the sweep of the others](promise-sweep-of-hanging-bucket.md)
 - [One overtaken write made a namespace refuse small writes](protection-blocks-disjoint-writes.md)
 - [The audit log called a failed purge successful](purge-audit-outcome.md)
+- [After a second rollback, a purge erased the commits that the first had lost](purge-erases-first-of-two-losses.md)
 - [The repeat of a keyed purge removed newer restore points](purge-ignores-idempotency-key.md)
 - [Purge ignores running large patch](purge-ignores-running-large-patch.md)
 - [A purge missed the pages under an unfinished cache record](purge-misses-pages-under-unfinished-record.md)
@@ -365,6 +394,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A purge during an upgrade reported an absent namespace](purge-on-older-owner.md)
 - [A purge succeeded although it retained segments that no branch shared](purge-retains-unshared-segments.md)
 - [A purge skipped the cache of an evicted node](purge-skips-absent-node.md)
+- [A purge after a rollback to a deletion erased the lost commits](purge-takes-tombstone-for-deletion.md)
 - [Rank fusion ordered ties by rounding error](rank-fusion-ties.md)
 - [Recall was low for a query with a rare and a common topic](recall-is-low-for-query-with-rare-and-common-topic.md)
 - [Recall was low for a query without the rows' dominant factor](recall-is-low-for-query-without-dominant-factor.md)
@@ -409,6 +439,8 @@ Each entry has a bug's trigger, cause and fix.
 - [Scores rounded integers above 2^53](scores-rounded-large-integers.md)
 - [Reproduction scripts that still fail](scripts-that-still-fail.md)
 - [Some SDKs could not complete a confirmed write](sdk-cannot-follow-challenge.md)
+- [The reports of vector searches grew with the units](search-reports-grow-with-units.md)
+- [A write got its 202 although its second node had refused the body](second-holder-refuses-body-silently.md)
 - [A client without a key got a healthy node evicted](security-1-keyless-control-requests.md)
 - [A deletion let a restore bypass a revoked key, and revert a rotation (security-10)](security-10-restore-bypasses-revoked-key.md)
 - [A purge succeeded, and its rows stayed in the backup](security-11-purge-misses-backup.md)
@@ -444,6 +476,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Copies behind deletions bypassed their queue](stale-copies-bypass-their-queue.md)
 - [Large stale writes deadlocked on the memory of parsed bodies](stale-writes-deadlock-on-parsed-bodies.md)
 - [A starting node failed polls](starting-node-fails-polls.md)
+- [The statistics of a score were copied for each unit](statistics-grow-with-units.md)
 - [`configuracion` misses `configuración` (specified)](stemming-before-folding.md)
 - [An identifier of stop words scanned all text](stop-word-identifier-scans-all-text.md)
 - [A striped copy failed while a larger one ran](striped-copy-waits-until-its-deadline.md)
@@ -457,6 +490,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Throttling restarted the scan after a lost index](throttling-restarts-branch-scan.md)
 - [A store's throttling with status 400 was not retried](throttling-with-status-400.md)
 - [A time selected the wrong snapshot after a repair](time-selection-after-repair.md)
+- [After an import of lost commits, a time selected an older snapshot](time-selects-wrong-snapshot-after-import.md)
 - [Capitals changed which words a Turkish index of 0.2.0 dropped](turkish-capitals-changed-dropped-words.md)
 - [A Turkish index of 0.2.0 missed `İti`](turkish-stem-of-one-letter.md)
 - [A Turkish stop word in an identifier in capitals misses rows](turkish-stop-word-in-identifier-misses-rows.md)
@@ -477,6 +511,7 @@ Each entry has a bug's trigger, cause and fix.
 - [The first write of a connection could be late without a probe](write-after-late-handshake.md)
 - [The first write after a SYN cookie could be late without a probe](write-after-syn-cookie.md)
 - [A delete by an unknown attribute removed every row](write-filter-on-unrecorded-name.md)
+- [A key with only `write` read values through its errors](write-key-reads-through-errors.md)
 - [A key with only `write` read values through its filters](write-key-reads-through-filters.md)
 - [A write overtook a queued copy after 2 s](write-overtakes-queued-copy.md)
 - [Recall collapsed for vectors of unequal norms](wrong-1-unequal-norms.md)
@@ -527,3 +562,4 @@ Each entry has a bug's trigger, cause and fix.
 - [`ANN` pages of one version repeated rows across a merge](wrong-7-pages-across-a-merge.md)
 - [A retry reported a won compare-and-set as lost](wrong-8-retry-hides-false-condition.md)
 - [Strong reads went backwards](wrong-9-strong-reads-go-backwards.md)
+- [A wrong clock prolongs an `Idempotency-Key`](wrong-clock-prolongs-idempotency-key.md)
