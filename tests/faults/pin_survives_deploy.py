@@ -1,7 +1,7 @@
 """Promise: a rolling deploy fails no request, and a pin serves its snapshot meanwhile.
 
 Trigger: three nodes restart in turn, while pinned snapshots of written namespaces are queried. With `--kill`, each is
-killed instead. The control restarts none.
+killed instead. The control restarts none. `--format-4` holds the format version of release 0.4.0.
 """
 
 import signal
@@ -18,7 +18,7 @@ QUERY = {"rank_by": ["id", "asc"], "top_k": 1, "include_attributes": ["value"]}
 
 def check_pins_survive(cluster: Cluster, is_control: bool) -> str | None:
     cluster.start_store("instant")
-    nodes = cluster.start_nodes(3, ["--drain-delay=0s"])
+    nodes = cluster.start_nodes(3, ["--drain-delay=0s", *["--max-format-version=4"] * ("--format-4" in sys.argv)])
     wait_until_balanced(nodes)
     routes = []
     for namespace in NAMESPACES:

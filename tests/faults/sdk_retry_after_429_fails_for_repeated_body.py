@@ -3,10 +3,12 @@
 "idle" and "busy" again. Its key's rate limit refuses the first attempt of the third call, so the SDK retries. The SDK
 confirms its writes, so no attempt without a poll can have applied. Yet the fingerprint of the first call makes the retry
 ambiguous, and it gets `unknown_outcome` with `x-should-retry: false`. In the control, the third body is new.
+`--format-4` holds the format version of release 0.4.0.
 """
 
 import hashlib
 import json
+import sys
 import time
 from typing import Any, cast
 
@@ -22,7 +24,8 @@ def check_retry(cluster: Cluster, is_control: bool) -> str | None:
     key_settings = key | {"permissions": ["read", "write"], "requests_per_second_per_node": 1}
     (key_path := cluster.directory / "keys.json").write_text(json.dumps({"keys": [key_settings]}))
     cluster.start_store()
-    (node,) = cluster.start_nodes(1, [f"--api-keys-file={key_path}"])
+    options = ["--max-format-version=4"] * ("--format-4" in sys.argv)
+    (node,) = cluster.start_nodes(1, [f"--api-keys-file={key_path}", *options])
     namespace = turbopuffer.Turbopuffer(base_url=node.url, api_key=API_KEY).namespace("jobs")
     for state in ("busy", "idle"):
         namespace.write(upsert_rows=[cast(Any, {"id": 1, "state": state})])

@@ -19,12 +19,16 @@ TIMEOUT_SECONDS, OPEN_ISSUE_TIMEOUT_SECONDS = 240, 480
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
     "incomplete_listing_hides_objects.py",
+    "bucket_faults_block_writes.py --start",
+    "sdk_retry_after_429_fails_for_repeated_body.py --format-4",
     "wrong_clock_prolongs_idempotency_key.py",
 ]
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
     "held_replica_misses_writes_after_rollback.py",
-    "overlay_query_fails_while_both_are_written.py --profile=s3",
+    "bucket_faults_block_writes.py",
+    "bucket_faults_block_writes.py --crossed",
+    "pin_survives_deploy.py --format-4",
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
     "compressed_write_burst_reaches_deadline.py",
@@ -42,6 +46,7 @@ TIMED_SCRIPTS = [
     "memory_bound_has_exceptions.py --long-ids",
 ]
 FIXED_SCRIPTS = [
+    "overlay_query_fails_while_both_are_written.py --profile=s3",
     "pin_survives_deploy.py",
     "node_starts_during_bucket_outage.py",
     "node_starts_during_bucket_outage.py --own-fault",
