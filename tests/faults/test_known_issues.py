@@ -31,6 +31,7 @@ TIMED_SCRIPTS = [
     "pin_survives_deploy.py --format-4",
     "long_request_outlasts_shutdown_time.py",
     "slow_queries_refuse_other_namespaces.py --first-query --contended",
+    "joined_unrelated_searches_exceed_memory_bound.py",
     "compressed_write_burst_reaches_deadline.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
