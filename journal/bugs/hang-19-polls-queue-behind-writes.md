@@ -6,7 +6,7 @@
 The budgets of forwarded and of decompressed bodies had the same deadlock.
 
 **Fix.** A write that its client will confirm does not wait for a body budget while late polls of its API key hold a quarter of what that budget has granted. It gets a 429, which frees its connection.
-A poll is late after 500 ms. `Retry-After` grows with the retry count, and spreads the refused bytes at 12 MB/s. While such writes arrive, the bodies stay for up to 30 s, since their polls may follow slow uploads. But a poll precedes the retries of those writes, so a retry waits, and displaces the bodies of over 10 s.
+A poll is late after 2 s, or after 500 ms for a small write, which is refused within 750 ms anyway. `Retry-After` grows with the retry count, and spreads the refused bytes at 12 MB/s. While such writes arrive, the bodies stay for up to 30 s, since their polls may follow slow uploads. But a poll precedes the retries of those writes, so a retry waits, and displaces the bodies of over 10 s.
 
 | Rejected, by reasoning | Why |
 |---|---|
@@ -15,7 +15,8 @@ A poll is late after 500 ms. `Retry-After` grows with the retry count, and sprea
 | Answer without a challenge | It gives up the order behind a proxy |
 | A constant `Retry-After` | The retries form the same queue, so five attempts admit only five budgets |
 
-**A regression of the first version**, found by the independent test of deploys: any series of refusals kept the bodies, for 75 s. After a worker had exited before its polls, 8 of 36 calls of its key failed. The test for abandoned bodies had only one later call, whose delays ended the series.
+**Two regressions of the first version**, found by the independent test of deploys: any series of refusals kept the bodies, for 75 s. After a worker had exited before its polls, 8 of 36 calls of its key failed. The test for abandoned bodies had only one later call, whose delays ended the series.
+That version also used 500 ms for bulk writes, so a client with a round trip of 0.7 s got 63 to 92 needless 429s in 320 calls.
 
 **Cost.** A client without retries sees 429s where it waited. After a client has abandoned large bodies, the next bulk write of its key gets 429s instead of waiting, for up to 30 s if its client counts no retries.
 Other keys still displace a body after 10 s without a poll.

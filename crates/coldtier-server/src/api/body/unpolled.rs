@@ -11,11 +11,14 @@ use std::time::Duration;
 use coldtier_runtime::{FairQueue, Instant, Runtime};
 use parking_lot::Mutex;
 
+use super::SMALL_BODY_BYTES;
 use super::gzip::{GZIP_MAGIC, get_declared_size};
 use crate::api::error::{ApiError, ErrorKind};
 
-/// A poll is late after this time, which exceeds a client's round trip.
-const POLL_DELAY_MAX: Duration = Duration::from_millis(500);
+/// A poll is late after this time, which exceeds the round trip of a distant client.
+const POLL_DELAY_MAX: Duration = Duration::from_secs(2);
+/// The same for a small write, whose wait ends with a 429 before that time anyway.
+const SMALL_WRITE_POLL_DELAY_MAX: Duration = Duration::from_millis(500);
 
 /// While other requests wait for its memory or the node shuts down, a body without a request of its
 /// client is held only for this time, plus any `Retry-After`.
@@ -101,7 +104,7 @@ impl UnpolledBodies {
         let offset = loop {
             let (held_bytes, now) = (budget.get_held_amount(), self.runtime.now());
             if let Some(key) = self.keys.lock().get_mut(&api_key)
-                && key.sum_late_bytes(retry_count, now) > held_bytes / BLOCKING_DIVISOR
+                && key.sum_late_bytes(size, retry_count, now) > held_bytes / BLOCKING_DIVISOR
             {
                 break key.schedule_retry(size, retry_count, now);
             }
@@ -119,8 +122,10 @@ impl KeyBodies {
         self.refusals.filter(|series| now - series.latest_at < REFUSAL_INTERVAL_MAX)
     }
 
-    /// Returns the bytes whose late polls may follow a write with `retry_count`.
-    fn sum_late_bytes(&self, retry_count: u32, now: Instant) -> u64 {
+    /// Returns the bytes whose late polls may follow a write of `size` bytes with `retry_count`.
+    fn sum_late_bytes(&self, size: usize, retry_count: u32, now: Instant) -> u64 {
+        let delay_max =
+            if size > SMALL_BODY_BYTES { POLL_DELAY_MAX } else { SMALL_WRITE_POLL_DELAY_MAX };
         let first = self.get_current_series(now).map(|series| series.first);
         let get_age_max = |expected_at| match first {
             Some((count, time)) if retry_count <= count || expected_at > time => {
@@ -128,7 +133,7 @@ impl KeyBodies {
             }
             _ => CONTENDED_TIMEOUT,
         };
-        let late = self.sizes.iter().take_while(|&(&time, _)| now - time >= POLL_DELAY_MAX);
+        let late = self.sizes.iter().take_while(|&(&time, _)| now - time >= delay_max);
         late.filter(|&(&time, _)| now - time < get_age_max(time)).map(|(_, size)| size).sum()
     }
 

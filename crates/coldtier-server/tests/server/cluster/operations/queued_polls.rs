@@ -157,3 +157,18 @@ async fn continuous_writes_displace_abandoned_bodies() {
     });
     assert_eq!(join_all(writes).await, [Some(StatusCode::OK); 36]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_of_a_distant_client_wait_for_memory() {
+    let (fixture, load) = (&Fixture::start().await, BULK_LOAD);
+    let client = &PooledClient { fixture, load, connections: Semaphore::new(load.write_count) };
+    let writes = (0..load.write_count).map(async |id| {
+        let path = format!("/v2/namespaces/n{id}");
+        let request = Request::post(&path).header("prefer", "respond-async");
+        let response = fixture.send_request(0, request.body(build_body(id, load)).unwrap()).await;
+        let path = resolve_location(&path, &response.unwrap());
+        sleep(Duration::from_millis(1500)).await;
+        client.send_request(id, &path, Bytes::new()).await.status()
+    });
+    assert_eq!(join_all(writes).await, [StatusCode::OK; BULK_LOAD.write_count]);
+}
