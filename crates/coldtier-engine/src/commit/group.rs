@@ -268,9 +268,7 @@ impl Committer {
             // of that owner includes the swap, so the clients can be answered as if it carried them.
             if let Err(error) = permit.wait_for_lease(deadline).await {
                 drop(permit);
-                let has_client = group[..outcomes.len()].iter().any(|p| p.options.is_some());
-                if !(has_client && self.ownership.request_recommit(&namespace.name, deadline).await)
-                {
+                if !self.ownership.request_recommit(&namespace.name, deadline).await {
                     return Err(EngineError::UnknownOutcome(format!("lease lost: {error}")));
                 }
             }

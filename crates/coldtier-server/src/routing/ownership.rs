@@ -23,6 +23,8 @@ use crate::rpc::{PEER_PATH, PeerClient, PeerMessage};
 use crate::scatter::Scatter;
 
 const OWNER_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The caller holds its commit lock, which the next owner needs if the slot returns meanwhile.
+const RECOMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOMMIT_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub(crate) struct ClusterOwnership {
@@ -118,6 +120,7 @@ impl Ownership for ClusterOwnership {
 
     async fn request_recommit(&self, name: &NamespaceName, deadline: Instant) -> bool {
         let peers = PeerClient { runtime: self.runtime.clone(), cluster: self.cluster.clone() };
+        let deadline = deadline.min(self.runtime.now() + RECOMMIT_TIMEOUT);
         while self.runtime.now() < deadline {
             let map_epoch = self.cluster.get_map().get_epoch();
             // A commit on this node would wait for the caller's.

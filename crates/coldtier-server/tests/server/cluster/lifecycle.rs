@@ -456,3 +456,21 @@ async fn swap_that_outlasts_its_term_is_acknowledged_once_the_next_owner_has_it(
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn deploy_does_not_fail_a_purge_with_a_slow_swap() {
+    let cluster = TestCluster::start(2).await;
+    let name = cluster.find_namespace(1);
+    let client = cluster.create_client(0, &name);
+    client.write_value(1).await.unwrap();
+    let fault = StorageFault::DelayHeadResponse(Duration::from_millis(2800));
+    cluster.set_storage_fault(1..2, Some(fault));
+    let request = Request::post(format!("/v2/namespaces/{name}/purge")).body(Bytes::new());
+    // The purge reads the head before it swaps.
+    let drain = async {
+        tokio::time::sleep(Duration::from_millis(2900)).await;
+        cluster.get_node(1).drain().await;
+    };
+    let ((status, body), ()) = join(client.send_request(request.unwrap()), drain).await;
+    assert_eq!(status, StatusCode::OK, "{body}");
+}
