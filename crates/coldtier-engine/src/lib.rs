@@ -91,7 +91,7 @@ pub use replication::preload::ActiveNamespace;
 pub use replication::working_set::WorkingSet;
 pub use replication::{HeadRequest, HeadUpdate, HeadVersion};
 pub use retention::audit::skip_audit_of_new_store;
-pub use retention::pin_copies::{PinCopy, PinKey};
+pub use retention::pin_copies::{PinCopy, PinKey, PinState};
 pub use types::*;
 pub use unit::cold_search::ColdSearch;
 pub use unit::scan::ScanPart;

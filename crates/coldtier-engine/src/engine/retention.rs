@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use coldtier_runtime::Instant;
-
-use crate::{CheckpointReply, CheckpointRequest, Engine, NamespaceName, PinCopy, PinKey};
+use crate::{CheckpointReply, CheckpointRequest, Engine, NamespaceName, PinCopy, PinKey, PinState};
 
 impl Engine {
     /// Answers the `request` of another node's branch operation about the owned namespace `name`.
@@ -22,8 +20,8 @@ impl Engine {
         self.retention.list_pinned_keys(name, incarnation)
     }
 
-    /// Returns the expiry of each pin, or copy of one, that another owner could serve.
-    pub fn list_transferable_pins(&self) -> BTreeMap<PinKey, Instant> {
+    /// Returns the state of each pin, or copy of one, that another owner could serve.
+    pub fn list_transferable_pins(&self) -> BTreeMap<PinKey, PinState> {
         self.retention.list_transferable_pins()
     }
 
@@ -32,8 +30,8 @@ impl Engine {
         self.retention.wait_for_pin_change().await
     }
 
-    /// Returns a copy of the pin `key`, and the expiry of that copy.
-    pub fn export_pin(&self, key: &PinKey) -> Option<(PinCopy, Instant)> {
+    /// Returns a copy of the pin `key`, and the state of that copy.
+    pub fn export_pin(&self, key: &PinKey) -> Option<(PinCopy, PinState)> {
         self.retention.export_pin(key)
     }
 

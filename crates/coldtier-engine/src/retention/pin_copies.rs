@@ -33,6 +33,14 @@ const TRANSFER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A namespace and one of its snapshot versions.
 pub type PinKey = (NamespaceName, u64);
 
+/// Orders the pins of one key. A merge or a purge gives a version a later head, which outlasts the earlier.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PinState {
+    sequence: u64,
+    /// When the pin ends, unless it is used.
+    pub expires_at: Instant,
+}
+
 /// A pin in a message to another node.
 #[derive(Serialize, Deserialize)]
 pub struct PinCopy {
@@ -53,6 +61,10 @@ impl fmt::Debug for PinCopy {
 }
 
 impl SnapshotPin {
+    pub(super) fn get_state(&self) -> PinState {
+        PinState { sequence: self.stored.head.log.sequence, expires_at: self.expires_at }
+    }
+
     fn is_transferable(&self, now: Instant) -> bool {
         self.expires_at > now && self.transferable_until > Some(now)
     }
@@ -91,24 +103,24 @@ impl Retention {
     }
 
     /// Implements [`crate::Engine::list_transferable_pins`].
-    pub(crate) fn list_transferable_pins(&self) -> BTreeMap<PinKey, Instant> {
-        let (mut expiries, now) = (BTreeMap::<_, Instant>::new(), self.runtime.now());
+    pub(crate) fn list_transferable_pins(&self) -> BTreeMap<PinKey, PinState> {
+        let (mut states, now) = (BTreeMap::<_, PinState>::new(), self.runtime.now());
         let mut pins = self.snapshot_pins.0.lock();
         pins.retain(|pin| pin.expires_at > now);
         for pin in pins.iter().filter(|pin| pin.is_transferable(now)) {
             let key = (pin.name.clone(), pin.stored.head.log.snapshot_version);
-            let expires_at = expiries.entry(key).or_default();
-            *expires_at = pin.expires_at.max(*expires_at);
+            let state = states.entry(key).or_default();
+            *state = pin.get_state().max(*state);
         }
-        expiries
+        states
     }
 
     /// Implements [`crate::Engine::export_pin`].
-    pub(crate) fn export_pin(&self, (name, version): &PinKey) -> Option<(PinCopy, Instant)> {
+    pub(crate) fn export_pin(&self, (name, version): &PinKey) -> Option<(PinCopy, PinState)> {
         let (pins, now) = (self.snapshot_pins.0.lock(), self.runtime.now());
         let candidates =
             pins.iter().filter(|pin| pin.has_snapshot(name, *version) && pin.is_transferable(now));
-        let pin = candidates.max_by_key(|pin| pin.expires_at)?;
+        let pin = candidates.max_by_key(|pin| pin.get_state())?;
         let expires_at = pin.expires_at + RENEWAL_INTERVAL * u32::from(pin.activated_at.is_some());
         let (stored, lifetime) = (pin.stored.clone(), pin.transferable_until? - now);
         drop(pins);
@@ -121,7 +133,7 @@ impl Retention {
             timeout: expires_at - now,
             lifetime,
         };
-        Some((copy, expires_at))
+        Some((copy, PinState { sequence: stored.head.log.sequence, expires_at }))
     }
 
     /// Implements [`crate::Engine::import_pin`].
@@ -144,7 +156,7 @@ impl Retention {
         };
         // A purge on this node must not keep the objects of a copy that arrives during it.
         if !pin.is_purged(&namespace.get_cached_head().stored.head.log)
-            && !pins.iter().any(|other| is_copy(other) && other.expires_at >= pin.expires_at)
+            && !pins.iter().any(|other| is_copy(other) && other.get_state() >= pin.get_state())
         {
             pins.retain(|other| !is_copy(other));
             push_pin(&mut pins, pin);

@@ -89,7 +89,7 @@ impl SnapshotPins {
         // The heads of one version give the same answers, and the current one retains no garbage.
         let stored = match current.head.log.snapshot_version == version {
             true => current,
-            false => pins.iter().find(is_valid)?.stored.clone(),
+            false => pins.iter().filter(is_valid).max_by_key(|pin| pin.get_state())?.stored.clone(),
         };
         let is_same_head = |pin: &&SnapshotPin| {
             pin.name == *name && pin.stored.head.log.sequence == stored.head.log.sequence

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldtier_cluster::{Incarnation, Member};
-use coldtier_engine::{NamespaceName, PinCopy, PinKey};
-use coldtier_runtime::Instant;
+use coldtier_engine::{NamespaceName, PinCopy, PinKey, PinState};
 use futures::{StreamExt, stream};
 
 use super::Handover;
@@ -22,8 +21,8 @@ const PASS_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(30);
 
-/// For each pin, another node that has it, and until when.
-pub(crate) type PinHolders = BTreeMap<PinKey, (Incarnation, Instant)>;
+/// For each pin, another node that has it, and the state of its copy.
+pub(crate) type PinHolders = BTreeMap<PinKey, (Incarnation, PinState)>;
 
 impl Handover {
     pub(super) async fn copy_pins(self: Arc<Self>) {
@@ -33,8 +32,8 @@ impl Handover {
             let pins = self.engine.list_transferable_pins();
             self.pin_holders.lock().retain(|key, _| pins.contains_key(key));
             // An expired pin is freed by the next pass.
-            let last_expiry = pins.values().copied().max();
-            let copies = stream::iter(pins).map(|(key, expires_at)| self.copy_pin(key, expires_at));
+            let last_expiry = pins.values().map(|state| state.expires_at).max();
+            let copies = stream::iter(pins).map(|(key, state)| self.copy_pin(key, state));
             let results: Vec<_> = copies.buffer_unordered(SEND_CONCURRENCY).collect().await;
             retry_delay = match results.contains(&false) {
                 true => (retry_delay * 2).clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX),
@@ -61,17 +60,17 @@ impl Handover {
     }
 
     /// Returns false if the pin `key` is missing on a node that needs it.
-    async fn copy_pin(&self, key: PinKey, expires_at: Instant) -> bool {
+    async fn copy_pin(&self, key: PinKey, state: PinState) -> bool {
         let Some(receiver) = self.find_pin_receiver(&key.0) else { return true };
         let holder = self.pin_holders.lock().get(&key).copied();
-        if holder.is_some_and(|(node, until)| node == receiver.incarnation && until >= expires_at) {
+        if holder.is_some_and(|(node, copied)| node == receiver.incarnation && copied >= state) {
             return true;
         }
-        let Some((copy, until)) = self.engine.export_pin(&key) else { return true };
+        let Some((copy, copied)) = self.engine.export_pin(&key) else { return true };
         let (message, deadline) =
             (PeerMessage::KeepPin(copy.into()), self.runtime.now() + SEND_TIMEOUT);
         let is_kept = self.peers.send_message(&receiver, &message, deadline).await == Some(true);
-        self.pin_holders.lock().extend(is_kept.then_some((key, (receiver.incarnation, until))));
+        self.pin_holders.lock().extend(is_kept.then_some((key, (receiver.incarnation, copied))));
         is_kept
     }
 
@@ -92,8 +91,8 @@ impl Handover {
         // A successor does not send the pin back.
         let owner = self.cluster.get_map().get_slot(key.0.compute_slot()).owner;
         let owner = owner.filter(|&owner| owner != self.cluster.get_incarnation());
-        let expires_at = self.engine.list_transferable_pins().remove(&key);
-        self.pin_holders.lock().extend(owner.zip(expires_at).map(|holder| (key, holder)));
+        let state = self.engine.list_transferable_pins().remove(&key);
+        self.pin_holders.lock().extend(owner.zip(state).map(|holder| (key, holder)));
         true
     }
 }

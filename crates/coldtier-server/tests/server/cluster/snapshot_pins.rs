@@ -169,3 +169,23 @@ async fn copy_of_a_pin_serves_no_purged_row_of_a_tail() {
         assert_eq!(status, StatusCode::GONE, "{level}: {body}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn version_that_is_pinned_again_after_a_purge_outlasts_a_move() {
+    let mut cluster = TestCluster::start(3).await;
+    let namespace = cluster.find_namespace(0);
+    let client = cluster.create_client(1, &namespace);
+    client.write_value(1).await.unwrap();
+    assert_eq!(send_operation(&cluster, 1, &namespace, "pin_snapshot").await.0, StatusCode::OK);
+    let purge = Request::post(format!("/v2/namespaces/{namespace}/purge"));
+    assert_eq!(client.send_request(purge.body("".into()).unwrap()).await.0, StatusCode::OK);
+    assert_eq!(
+        send_operation(&cluster, 1, &namespace, "pin_snapshot").await.1["snapshot_version"],
+        1
+    );
+    client.write_value(2).await.unwrap();
+    stop_node(&mut cluster, 0).await;
+    let (_, body) =
+        send_operation(&cluster, 1, &namespace, "query_snapshot?snapshot_version=1").await;
+    assert_eq!(body["rows"][0]["value"], 1, "{body}");
+}
