@@ -36,3 +36,5 @@ On processes, one run each: a restore at 2 MB/s takes 46 s and 89 MB, and 32 res
 
 A node's first large copy from a bucket needs three more round trips of a part: by calculation 0.5 s on S3, and 12 s at 2 MB/s for each connection.
 The eight members of a striped object can be in eight buckets, and so still start eight reads. The uploads of a copy have no such window.
+
+A read that has had its permit for 8 s [counts only against its own tenant](bugs/hanging-copy-blocks-other-tenants.md).

@@ -2,8 +2,10 @@
 //!
 //! A read of a copy is megabytes long and cannot be paused, so a burst of them occupies a slow link for
 //! longer than the timeouts of all other requests. The window therefore starts with one read. It doubles
-//! in each round trip, and halves once its reads slow each other down.
+//! in each round trip, and halves once its reads slow each other down. An overdue read may hang, so it
+//! delays only its own tenant.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,13 +24,19 @@ const MEASURED_DURATION_MIN: Duration = Duration::from_secs(1);
 const SLOW_RATE_FACTOR: f64 = 0.6;
 /// A connection that gets the same share of this rate delays no other request.
 const CONNECTION_RATE_MAX: f64 = 8e6;
+/// A read is overdue once it has had its permit for this long.
+const OVERDUE_AGE: Duration = Duration::from_secs(8);
+const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct CopyWindow {
     runtime: Runtime,
     /// Held by the read that starts next. Tenants take turns.
     turn: Arc<FairQueue>,
     state: Mutex<State>,
+    /// Wakes the read that has the turn.
     permit_released: Notify,
+    /// Wakes all waiting reads, when a permit is released while another is overdue.
+    overdue_check_requested: Notify,
 }
 
 #[derive(Default)]
@@ -38,11 +46,35 @@ struct State {
     /// The highest bytes per second of a read, since the last long one that ran alone.
     connection_rate: f64,
     decreased_at: Instant,
+    /// By id, so the oldest first.
+    permits: BTreeMap<u64, PermitRecord>,
+    last_permit_id: u64,
+}
+
+struct PermitRecord {
+    tenant: u64,
+    weight_bytes: u64,
+    overdue_at: Instant,
+}
+
+impl State {
+    fn list_overdue_permits(&self, now: Instant) -> impl Iterator<Item = &PermitRecord> {
+        self.permits.values().take_while(move |permit| permit.overdue_at <= now)
+    }
+
+    /// Reports whether only the overdue reads of tenants other than `tenant` fill the window.
+    fn can_bypass_turn(&self, tenant: u64, now: Instant) -> bool {
+        let overdue_bytes: u64 = self.list_overdue_permits(now).map(|p| p.weight_bytes).sum();
+        overdue_bytes > 0
+            && self.used_bytes - overdue_bytes < self.limit_bytes
+            && self.list_overdue_permits(now).all(|permit| permit.tenant != tenant)
+    }
 }
 
 /// The share of the window that one read has.
 pub(super) struct ReadPermit {
     window: Arc<CopyWindow>,
+    id: u64,
     length: u64,
     is_alone: bool,
 }
@@ -51,7 +83,8 @@ impl CopyWindow {
     pub(super) fn new(runtime: Runtime) -> Arc<Self> {
         let state = State { limit_bytes: LIMIT_BYTES_MIN, ..State::default() }.into();
         let turn = FairQueue::new("a read of a copy", 1, 1);
-        Arc::new(Self { runtime, turn, state, permit_released: Notify::new() })
+        let (permit_released, overdue_check_requested) = Default::default();
+        Arc::new(Self { runtime, turn, state, permit_released, overdue_check_requested })
     }
 
     /// Waits until a read of `length` bytes of `key` may start. It may exceed the limit.
@@ -61,21 +94,43 @@ impl CopyWindow {
         length: u64,
         context: &RequestContext,
     ) -> Result<ReadPermit, StorageError> {
-        let try_acquire = || {
-            let mut state = self.state.lock();
-            (state.used_bytes < state.limit_bytes).then(|| {
-                let is_alone = state.used_bytes == 0;
-                state.used_bytes += length.max(WEIGHT_BYTES_MIN);
-                ReadPermit { window: self.clone(), length, is_alone }
+        let (tenant, weight_bytes) = (context.tenant, length.max(WEIGHT_BYTES_MIN));
+        let try_acquire = |has_turn: bool| {
+            let (mut state, now) = (self.state.lock(), self.runtime.now());
+            let has_capacity = has_turn && state.used_bytes < state.limit_bytes;
+            (has_capacity || state.can_bypass_turn(tenant, now)).then(|| {
+                let (id, is_alone) = (state.last_permit_id + 1, state.used_bytes == 0);
+                let overdue_at = now + OVERDUE_AGE;
+                state.permits.insert(id, PermitRecord { tenant, weight_bytes, overdue_at });
+                (state.last_permit_id, state.used_bytes) = (id, state.used_bytes + weight_bytes);
+                ReadPermit { window: self.clone(), id, length, is_alone }
             })
         };
-        let acquire = async {
+        // The tenant of an overdue read may hold the turn.
+        let bypass_turn = async {
+            loop {
+                if let Some(permit) = try_acquire(false) {
+                    return permit;
+                }
+                let check_at = self.runtime.now() + OVERDUE_CHECK_INTERVAL;
+                let _ =
+                    self.runtime.run_until(check_at, self.overdue_check_requested.notified()).await;
+            }
+        };
+        let wait_for_turn = async {
             let _turn = self.turn.acquire_permit(&self.runtime, context.tenant, 1).await;
             loop {
-                match try_acquire() {
+                match try_acquire(true) {
                     Some(permit) => return permit,
                     None => self.permit_released.notified().await,
                 }
+            }
+        };
+        let acquire = async {
+            tokio::select! {
+                biased;
+                permit = wait_for_turn => permit,
+                permit = bypass_turn => permit,
             }
         };
         let result = self.runtime.run_until(context.deadline, acquire).await;
@@ -116,7 +171,12 @@ impl ReadPermit {
 
 impl Drop for ReadPermit {
     fn drop(&mut self) {
-        self.window.state.lock().used_bytes -= self.get_weight();
+        let mut state = self.window.state.lock();
+        state.used_bytes -= self.get_weight();
+        state.permits.remove(&self.id);
+        if state.list_overdue_permits(self.window.runtime.now()).next().is_some() {
+            self.window.overdue_check_requested.notify_waiters();
+        }
         self.window.permit_released.notify_one();
     }
 }

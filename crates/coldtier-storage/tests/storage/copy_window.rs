@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use coldtier_storage::{RequestClass, RequestContext};
+use coldtier_storage::{RequestClass, RequestContext, UploadSource};
 use tokio::time::Instant;
 
-use crate::model_store::ModelStore;
+use crate::model_store::{Behavior, ModelStore};
 use crate::support::{Client, Fixture, KEY};
 
 const OBJECT_BYTES: u64 = 160_000_000;
@@ -60,5 +60,37 @@ async fn transfer_opens_further_connections_while_they_keep_their_rate() {
         let (duration, _) = time_transfer(&fixture).await;
         println!("{megabytes_per_second} MB/s for each connection: {duration:?}");
         assert!(duration.as_secs_f64() < expected_seconds, "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_reads_of_one_tenant_do_not_block_the_transfers_of_another() {
+    let (fixture, other_key) = (Fixture::new(40_000_000).await, "0000/other/object");
+    let (source, destination) = (&fixture.client, Client::new(ModelStore::new()));
+    let deadline = source.runtime.now() + Duration::from_secs(600);
+    let contexts = [1, 2].map(|tenant| RequestContext::new(RequestClass::Bulk, tenant, deadline));
+    let (length, body) = (40_000_000, UploadSource::Bytes(fixture.contents.clone()));
+    source.create_cache(0, None).upload_object(other_key, body, &contexts[1]).await.unwrap();
+    fixture.store.set_script(|r| if r.key == KEY { Behavior::HANG } else { Behavior::NORMAL });
+    let copier = destination.create_copier();
+    let run_transfer = |key, index: usize| {
+        copier.transfer_object(&source.storage, key, key, length, &contexts[index])
+    };
+    let run_other_transfers = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        // The first waits until the hanging read is overdue.
+        for expected_seconds in [10, 3] {
+            let started_at = Instant::now();
+            run_transfer(other_key, 1).await.unwrap();
+            assert!(
+                started_at.elapsed().as_secs() < expected_seconds,
+                "{:?}",
+                started_at.elapsed()
+            );
+        }
+    };
+    tokio::select! {
+        result = run_transfer(KEY, 0) => panic!("the hanging transfer has ended first: {result:?}"),
+        () = run_other_transfers => {}
     }
 }
