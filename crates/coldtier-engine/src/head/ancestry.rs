@@ -107,6 +107,13 @@ impl Ancestry {
 
     /// Makes `other` an ancestor, although its commits are lost. The next commit starts a run.
     pub(crate) fn merge_ancestry(&mut self, other: &Self) {
+        // Without its earlier runs, an old deletion would count as one that this head lacks.
+        let earlier_runs = other.runs.split_last().map_or(&[][..], |(_, runs)| runs);
+        let missing_runs = Vec::from_iter(earlier_runs.iter().copied().filter(|&run| {
+            run.run_id != DELETION_MARKER_ID && self.find_missing_commit(run).is_some()
+        }));
+        self.runs.splice(..0, missing_runs);
+        self.dropped_sequence = self.dropped_sequence.max(other.dropped_sequence);
         self.runs.extend(other.get_last_commit());
         self.attempted_sequence = None;
     }

@@ -31,10 +31,18 @@ impl Head {
         })
     }
 
-    /// Returns the restore point that a purge keeps. It has rows that nobody has deleted.
+    /// Returns the version of the latest restore point with lost commits.
+    fn find_latest_lost_version(&self) -> Option<u64> {
+        let points = self.log.get_restore_points().get_points().iter();
+        let lost_points = points.filter(|point| point.reason == RestorePointReason::LostCommits);
+        lost_points.map(|point| point.snapshot_version).max()
+    }
+
+    /// Returns the latest restore point that a purge keeps. It has rows that nobody has deleted, and is
+    /// that of an earlier loss if the lost copy was a tombstone.
     pub(crate) fn get_unpurgeable_version(&self) -> Option<u64> {
-        let lost = self.get_lost_copy()?;
-        lost.snapshot_version.filter(|_| !(lost.is_deleted && self.contents.is_none()))
+        let lost = self.log.extension_v5.lost_copy?;
+        self.find_latest_lost_version().filter(|_| !(lost.is_deleted && self.contents.is_none()))
     }
 
     /// Returns a test for the restore points that a purge keeps: that one, and those of earlier losses.
@@ -62,15 +70,25 @@ impl Head {
             self.remove_restore_points(now_ms, |point| {
                 Some(point.snapshot_version) == lost.snapshot_version
             });
+            self.select_earlier_loss(lost);
         }
     }
 
     /// Makes the restore point of the lost copy an ordinary one.
     pub(crate) fn release_lost_copy(&mut self, now_ms: i64) {
-        let version = self.log.extension_v5.lost_copy.take().and_then(|lost| lost.snapshot_version);
+        let Some(lost) = self.log.extension_v5.lost_copy.take() else { return };
+        let version = lost.snapshot_version;
         let points = &mut self.log.extension.checkpoints.restore_points.points;
         for point in points.iter_mut().filter(|point| Some(point.snapshot_version) == version) {
             (point.reason, point.replaced_at_ms) = (RestorePointReason::Restore, now_ms);
         }
+        self.select_earlier_loss(lost);
+    }
+
+    /// Makes the loss before the `decided` one the lost copy, since it needs a decision of its own.
+    fn select_earlier_loss(&mut self, decided: LostCopy) {
+        self.log.extension_v5.lost_copy = self
+            .find_latest_lost_version()
+            .map(|version| LostCopy { snapshot_version: Some(version), ..decided });
     }
 }

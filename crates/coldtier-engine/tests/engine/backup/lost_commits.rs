@@ -172,3 +172,37 @@ async fn purge_keeps_the_commits_of_both_of_two_losses() {
     let ids = node.query_earlier_ids(SnapshotSelector::Version(first_version)).await;
     assert_eq!(ids.expect("the first loss is erased"), Vec::from_iter(0..3000));
 }
+
+#[tokio::test(start_paused = true)]
+async fn purge_keeps_the_first_of_two_losses_until_it_has_its_own_decision() {
+    for second_loss in ["deletion", "restored", "overwritten"] {
+        let mut fixture = start_after_rollback().await;
+        let node = fixture.node.clone();
+        node.write_rows(create_upsert(7000..7001)).await.unwrap();
+        fixture.wait_for_backup().await;
+        let first_version = find_lost_version(&node).await.unwrap();
+        let lost_writes = async {
+            node.write_rows(create_upsert(7001..7002)).await.unwrap();
+            if second_loss == "deletion" {
+                node.delete_namespace().await.unwrap();
+            }
+        };
+        fixture.roll_back_head(&node, lost_writes).await;
+        let node = &fixture.node;
+        node.write_rows(create_upsert(7002..7003)).await.unwrap();
+        fixture.wait_for_backup().await;
+        if second_loss == "restored" {
+            fixture.restore_from_backup(node, node).await.unwrap();
+        } else if second_loss == "overwritten" {
+            node.engine.overwrite_backup(&node.name, node.create_options()).await.unwrap();
+        }
+        let outcome = node.engine.purge_namespace(&node.name).await.unwrap();
+        assert!(outcome.retained_object_count > 0, "{second_loss}");
+        let ids = node.query_earlier_ids(SnapshotSelector::Version(first_version)).await;
+        assert_eq!(ids.expect(second_loss), Vec::from_iter(0..3000));
+
+        node.delete_namespace().await.unwrap();
+        assert_eq!(node.engine.purge_namespace(&node.name).await.unwrap().retained_object_count, 0);
+        assert_eq!(list_objects(&fixture.backup), Vec::<String>::new(), "{second_loss}");
+    }
+}

@@ -103,3 +103,23 @@ async fn failed_copy_into_a_rolled_back_tombstone_is_no_deletion() {
     node.engine.purge_namespace(&node.name).await.unwrap();
     fixture.assert_copy_ids(0..3000).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn tombstone_from_before_the_repair_of_a_corrupt_head_is_no_new_deletion() {
+    let (mut fixture, key) = (Fixture::start().await, keys::get_head_key("repository"));
+    fixture.node.write_rows(create_upsert(0..1)).await.unwrap();
+    fixture.node.delete_namespace().await.unwrap();
+    let tombstone = fixture.node.store.objects.get_object(&key);
+    fixture.fail_over().await;
+    fixture.node.write_rows(create_upsert(0..1)).await.unwrap();
+    fixture.wait_for_backup().await;
+    flip_bit(&fixture.node.store, &key);
+    fixture.fail_over().await;
+    fixture.restore_from_backup(&fixture.node, &fixture.node).await.unwrap();
+    fixture.node.write_rows(create_upsert(0..3000)).await.unwrap();
+    fixture.wait_for_backup().await;
+    replace_object(&fixture.node.store, &key, tombstone);
+    fixture.fail_over().await;
+    drop(fixture.node.engine.purge_namespace(&fixture.node.name).await);
+    fixture.assert_copy_ids(0..3000).await;
+}
