@@ -11,7 +11,7 @@ A diverged copy with a revoked key also kept its namespace's later writes from t
 
 - A task that fails on damage in the store stops holding the watermark, but only once the backup's stored state names it. So whoever reads the time also reads its exceptions:
   the status, `coldtier backup`, a restore and a promotion. `coldtier backup` still fails, and `ColdtierBackupFailing` fires. The state names 16 namespaces, and further ones hold the time. At first a 17th could displace one that the time had passed, which a test found; a named one now stays.
-- The task keeps retrying, so the copy resumes when the object is put back. After a failover, the name is missing from the state for a few rounds.
+- The task keeps retrying, so the copy resumes when the object is put back. At first the name was missing from the state for a few rounds after a failover, [which made the time false](status-omits-excluded-namespace.md).
 - A snapshot with a revoked key is imported sealed. Its objects keep their names, which are in the ciphertext, and are copied back where the store lacks them.
 
 **Rejected.** Copying a head without its lost segment would replace the only complete snapshot, from which the namespace is repaired. An automatic restore would discard later writes,

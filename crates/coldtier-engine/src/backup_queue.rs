@@ -38,6 +38,11 @@ pub(crate) fn format_origins_prefix(name: &NamespaceName) -> String {
     format!("store/backup-origins/{:032x}/o-", XxHash3_128::oneshot(name.as_str().as_bytes()))
 }
 
+/// Reports whether `error` describes damage in the primary store, which no retry repairs.
+pub(crate) fn is_damage(error: &str) -> bool {
+    error.ends_with(BackupStatus::DAMAGE_SUFFIX)
+}
+
 /// What the backup of one namespace needs.
 #[derive(Clone, Default)]
 pub(crate) struct Task {
@@ -539,24 +544,19 @@ impl BackupQueue {
 
     /// Returns for each slot the time before which the backup has every acknowledged write, as far as
     /// this node knows. `leased_slots` has the activations from after the latest reading of the clock.
-    /// A damaged namespace is exempt if it is among the `stored_failures`, which accompany the time.
+    /// The result excludes the namespaces with `excluded_names`, which must accompany it.
     pub(crate) fn compute_watermarks(
         &self,
         leased_slots: &[(u16, Instant)],
-        stored_failures: &[(NamespaceName, String)],
+        excluded_names: &[&NamespaceName],
     ) -> Vec<i64> {
-        let is_damage = |error: &str| error.ends_with(BackupStatus::DAMAGE_SUFFIX);
-        let is_exempt = |name: &NamespaceName, entry: &Entry| {
-            entry.error.as_deref().is_some_and(is_damage)
-                && stored_failures.iter().any(|(other, error)| other == name && is_damage(error))
-        };
         let (state, mut watermarks) = (self.state.lock(), vec![NO_WATERMARK_MS; SLOT_COUNT]);
         for &(slot, activated_at) in leased_slots {
             if state.slots.get_state(slot) == Some(SlotState::Tracked(activated_at)) {
                 watermarks[usize::from(slot)] = state.clock_ms.unwrap_or(NO_WATERMARK_MS);
             }
         }
-        let entries = state.entries.iter().filter(|(name, entry)| !is_exempt(name, entry));
+        let entries = state.entries.iter().filter(|(name, _)| !excluded_names.contains(name));
         let tasks = entries.filter_map(|(name, entry)| {
             let waiting_ms = entry.waiting.as_ref().and_then(|(_, task)| task.since_ms);
             let running_ms = entry.running.and_then(|(since_ms, _)| since_ms);

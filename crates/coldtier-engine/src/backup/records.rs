@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::source::ForeignCause;
-use crate::backup_queue::NO_WATERMARK_MS;
+use crate::backup_queue::{NO_WATERMARK_MS, is_damage};
 use crate::head::is_stored_corrupt;
 use crate::{BackupStatus, EngineError, NamespaceName, Result};
 
@@ -173,11 +173,18 @@ impl Watermarks {
 impl Progress {
     pub(super) const FAILURE_COUNT_MAX: usize = 16;
 
-    /// Returns the sum of the progress of `nodes`, in which no watermark of `self` falls.
+    /// Reports whether the failures name `name` as damaged, so that the watermarks may exclude it.
+    pub(super) fn has_damage(&self, name: &NamespaceName) -> bool {
+        self.failures.iter().any(|(other, error)| other == name && is_damage(error))
+    }
+
+    /// Returns the sum of the progress of `nodes`, in which no watermark of `self` falls. It names a
+    /// damaged namespace until a node reaches the watermark of its slot without excluding it.
     pub(super) fn merge_nodes<'a>(&self, nodes: impl Iterator<Item = &'a Self>) -> Self {
         let (mut times_ms, mut sum) =
             (Vec::from_iter(self.watermarks.iter_times()), Self::default());
-        for node in nodes {
+        let nodes = Vec::from_iter(nodes);
+        for node in &nodes {
             for (time_ms, node_ms) in times_ms.iter_mut().zip(node.watermarks.iter_times()) {
                 *time_ms = node_ms.max(*time_ms);
             }
@@ -187,7 +194,26 @@ impl Progress {
             sum.copied_bytes += node.copied_bytes;
             sum.copied_head_count += node.copied_head_count;
         }
+        // Stale progress may repeat a name, which must not displace another.
+        let mut damaged_names = BTreeSet::new();
+        sum.failures
+            .retain(|(name, error)| !is_damage(error) || damaged_names.insert(name.clone()));
+        for (name, error) in self.failures.iter().filter(|(_, error)| is_damage(error)) {
+            let slot = name.compute_slot();
+            let is_copied = nodes.iter().any(|node| {
+                !node.has_damage(name)
+                    && node.watermarks.get_slot_time(slot) >= times_ms[usize::from(slot)]
+            });
+            if !is_copied && damaged_names.insert(name.clone()) {
+                sum.failure_count += u64::from(sum.failures.iter().all(|(other, _)| other != name));
+                sum.failures.push((name.clone(), error.clone()));
+            }
+        }
         self.truncate_failures(&mut sum.failures);
+        for name in damaged_names.iter().filter(|name| !sum.has_damage(name)) {
+            let slot = name.compute_slot();
+            times_ms[usize::from(slot)] = self.watermarks.get_slot_time(slot);
+        }
         Self { watermarks: Watermarks::new(&times_ms), ..sum }
     }
 
@@ -195,8 +221,7 @@ impl Progress {
     /// passed the damaged namespaces that it names, so these stay.
     pub(super) fn truncate_failures(&self, failures: &mut Vec<(NamespaceName, String)>) {
         failures.sort_by_key(|(name, error)| {
-            let is_named = self.failures.iter().any(|(other, _)| other == name);
-            let is_exempt = is_named && error.ends_with(BackupStatus::DAMAGE_SUFFIX);
+            let is_exempt = is_damage(error) && self.has_damage(name);
             (!is_exempt, error.ends_with(BackupStatus::CONTINUATION_SUFFIX))
         });
         failures.truncate(Self::FAILURE_COUNT_MAX);

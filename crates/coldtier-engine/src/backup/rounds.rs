@@ -22,7 +22,7 @@ use super::records::{
 };
 use super::store::create_store_context;
 use super::{Backup, View};
-use crate::backup_queue::{CLOCK_MARGIN_MS, NO_WATERMARK_MS};
+use crate::backup_queue::{CLOCK_MARGIN_MS, NO_WATERMARK_MS, is_damage};
 use crate::context::create_sweep_context;
 use crate::{BackupStatus, EngineError, NamespaceName, OwnershipError, Result};
 
@@ -140,13 +140,23 @@ impl Backup {
 
     fn get_progress(&self, leased_slots: &[(u16, Instant)], state: &BackupState) -> Progress {
         let (pending_count, mut failures) = self.queue.describe_tasks();
+        // Release 0.4.0 applies the time to all namespaces, so damage must stop it like any failure.
+        if self.format.get_write_version() < FormatVersion::V5 {
+            for (_, error) in failures.iter_mut().filter(|(_, error)| is_damage(error)) {
+                error.truncate(error.len() - BackupStatus::DAMAGE_SUFFIX.len());
+            }
+        }
         let is_owned = |name: &NamespaceName| {
             self.ownership.get_activation_time(name.compute_slot()).is_some()
         };
         failures.extend(self.queue.list_notices(is_owned));
         let failure_count = failures.len() as u64;
         state.progress.truncate_failures(&mut failures);
-        let watermarks = self.queue.compute_watermarks(leased_slots, &state.progress.failures);
+        let excluded = failures
+            .iter()
+            .filter(|(name, error)| is_damage(error) && state.progress.has_damage(name));
+        let excluded_names = Vec::from_iter(excluded.map(|(name, _)| name));
+        let watermarks = self.queue.compute_watermarks(leased_slots, &excluded_names);
         Progress {
             watermarks: Watermarks::new(&watermarks),
             pending_count: pending_count as u64,
