@@ -25,6 +25,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 ]
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
+    "stalled_copy_fails_other_copies.py",
     "held_replica_misses_writes_after_rollback.py",
     "bucket_faults_block_writes.py",
     "bucket_faults_block_writes.py --crossed",
