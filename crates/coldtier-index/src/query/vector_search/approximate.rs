@@ -206,6 +206,8 @@ struct Progress {
     estimates: Vec<(Neighbor, Candidate)>,
     /// The positions of each column that were scored, or are surplus copies of a neighbor.
     scored: Vec<RoaringBitmap>,
+    /// The squared distances of the rows that were scored as candidates.
+    scored_distances: Vec<f32>,
     has_many_ties: bool,
     /// The result of [`is_query_outlier`] for the first candidates.
     is_query_outlier: Option<bool>,
@@ -244,6 +246,7 @@ impl<'a> ApproximateSearch<'a> {
             neighbors: Vec::new(),
             estimates: Vec::new(),
             scored: vec![RoaringBitmap::new(); rows.len()],
+            scored_distances: Vec::new(),
             has_many_ties: false,
             is_query_outlier: None,
             error_factor: 1.0,
@@ -679,12 +682,17 @@ impl<'a> ApproximateSearch<'a> {
         let reads = self.rows.iter().zip(positions).map(|(rows, some)| rows.read_ordinals(some));
         let mut ordinals = try_join_all(reads).await?;
         let search = &VectorSearch { top_k: progress.neighbor_count, ..*self.search };
-        let reads = self
-            .rows
-            .iter()
-            .zip(&ordinals)
-            .map(|(rows, some)| rows.score_ordinals(some.clone(), search));
-        progress.neighbors.extend(try_join_all(reads).await?.concat());
+        let reads = self.rows.iter().zip(&ordinals).map(|(rows, some)| async move {
+            let mut distances = Vec::with_capacity(some.len());
+            let visit =
+                |distance| distances.push(convert_to_squared_distance(search.metric, distance));
+            let neighbors = rows.visit_scored_ordinals(some.clone(), search, visit).await?;
+            Result::<_>::Ok((neighbors, distances))
+        });
+        for (neighbors, distances) in try_join_all(reads).await? {
+            progress.neighbors.extend(neighbors);
+            progress.scored_distances.extend(distances);
+        }
         retain_nearest(&mut progress.neighbors, progress.neighbor_count);
 
         let nearest = progress.neighbors.iter().take(progress.neighbor_count);

@@ -304,8 +304,18 @@ impl MatchingRows<'_> {
     /// Like [`Self::score_rows`], for `ordinals`.
     pub(super) async fn score_ordinals(
         &self,
+        ordinals: Vec<u32>,
+        search: &VectorSearch<'_>,
+    ) -> Result<Vec<Neighbor>> {
+        self.visit_scored_ordinals(ordinals, search, |_| ()).await
+    }
+
+    /// Like [`Self::score_ordinals`], and passes the distance of every row to `visit`.
+    pub(super) async fn visit_scored_ordinals(
+        &self,
         mut ordinals: Vec<u32>,
         search: &VectorSearch<'_>,
+        mut visit: impl FnMut(f64),
     ) -> Result<Vec<Neighbor>> {
         if ordinals.is_empty() {
             return Ok(Vec::new());
@@ -334,6 +344,7 @@ impl MatchingRows<'_> {
                 let upcoming = vectors.get(row_index + PREFETCHED_VECTOR_COUNT);
                 prefetch_far_bytes(upcoming.copied().unwrap_or_default());
                 let distance = scorer.compute_distance(stored)?;
+                visit(distance);
                 neighbors.push(Neighbor { segment_index, ordinal, distance, digest: None });
             }
             if !search.is_exact {

@@ -9,6 +9,10 @@ use crate::query::vector_search::candidates::{Candidate, CandidateCollector, Col
 /// Estimates order the neighbors if the distances of the farther two thirds span this many standard errors.
 const ORDERED_SPAN_MIN: f32 = 0.35;
 
+/// Behind some nearer rows, a group shows in the scored rows: most are within this many standard errors of the
+/// last neighbor, and they outnumber the neighbors.
+const GROUP_RADIUS: f32 = 0.5;
+
 /// The rows of a group share a feature with the query, and then have up to 1.6 times the standard error.
 const GROUP_ERROR_COUNT: f32 = 4.0;
 
@@ -45,12 +49,16 @@ impl<'a> ApproximateSearch<'a> {
     ) -> Vec<Candidate> {
         let (count, error) = (progress.neighbor_count, progress.nearest_error);
         let distances = Vec::from_iter(self.iterate_squared_distances(progress).take(count));
+        let bound = self.compute_distance_bound(progress);
+        let is_in_group = |distance: &&f32| (**distance - bound).abs() < GROUP_RADIUS * error;
+        let group_size = progress.scored_distances.iter().filter(is_in_group).count();
+        let has_group = group_size > count.max(progress.scored_distances.len() / 2)
+            || are_neighbors_unordered(&distances, count, error);
         // A strict search has wide bounds already.
-        if progress.is_strict() || !are_neighbors_unordered(&distances, count, error) {
+        if progress.is_strict() || !has_group {
             return Vec::new();
         }
         let limits = CollectorLimits::create_one_sided(GROUP_ERROR_COUNT);
-        let bound = self.compute_distance_bound(progress);
         let mut collector = CandidateCollector::new(count, limits, bound, &progress.scored);
         for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {
             probe.iter().for_each(|probe| probe.scan_codes(rows, column_index, &mut collector));

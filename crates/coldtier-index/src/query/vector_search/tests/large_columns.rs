@@ -241,3 +241,22 @@ fn recall_holds_for_a_group_that_no_estimate_orders() {
     let assert_recall = || fixture.assert_shared_recall("units", (&topics, 10), None);
     run_with_divided_thresholds(DIVISOR, assert_recall);
 }
+
+#[test]
+fn recall_holds_for_a_group_behind_nearer_rows() {
+    let (sizes, topics) = ([24, 34, 64], generate_parts(3, 3 * QUERY_COUNT, false));
+    let mut vectors = generate_parts(1, ROW_COUNT, true);
+    for (vector, noise) in vectors.iter_mut().zip(generate_parts(2, ROW_COUNT, false)) {
+        add_scaled(vector, 0.15, &noise);
+    }
+    let members = topics.iter().zip(0..).flat_map(|(topic, index)| {
+        (0..sizes[index / QUERY_COUNT]).map(move |rank| (topic, if rank < 4 { 0.6 } else { 0.35 }))
+    });
+    for (row, (topic, weight)) in vectors.iter_mut().step_by(7).zip(members) {
+        add_scaled(row, weight, topic);
+    }
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT]);
+    for (queries, size) in topics.chunks(QUERY_COUNT).zip(sizes) {
+        assert_recall(&format!("{size} rows"), &fixture, (queries, 10), |_| true);
+    }
+}
