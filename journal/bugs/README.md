@@ -162,6 +162,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Concurrent branch operations of one source timed out](hang-branch-index-contention.md)
 - [Many deleted branches stopped the collection of their source](hang-deleted-branch-references.md)
 - [A copy that outlasted the sweep interval never committed](hang-sweep-restarts-copy.md)
+- [One namespace's hanging reads blocked all copies from its bucket](hanging-copy-blocks-other-tenants.md)
 - [Closing a scratch file blocked merges and request threads](hanging-scratch-close.md)
 - [Late heartbeats opened connections faster than a proxy accepted them](heartbeat-connection-storm.md)
 - [Token filters with many identifiers exhausted the memory of several nodes](identifier-filters-exhaust-memory.md)
@@ -328,14 +329,17 @@ Each entry has a bug's trigger, cause and fix.
 - [The outage of another bucket failed a restore from the backup](next-bucket-blocks-backup-restore.md)
 - [`$ref_new` refused attributes of different numeric types](numeric-reference-types.md)
 - [A purge left the objects of an interrupted restore](objects-above-the-counters-of-their-head.md)
+- [After the repair of a corrupt head, an old tombstone counted as a new deletion](old-tombstone-after-repair-counts-as-deletion.md)
 - [One of two nodes that could not write to the store was never evicted](one-of-two-nodes-cannot-write.md)
 - [Writes stayed blocked if half of the nodes accepted no connections](one-way-majority-vetoes-takeovers.md)
 - [Open findings of the simulation](open-findings-of-the-simulation.md)
+- [Open bugs beside the fixes of backups and of large packets](open-finds-of-the-last-fixes.md)
 - [A code index of 0.2.0 mishandled an operand with two symbols](operand-with-two-symbols.md)
 - [An attribute named `Attribute` or `Highlight` could not be ordered by](operator-named-attribute.md)
 - [A query that is nearly orthogonal to all rows reads most of them](orthogonal-query-reads-most-rows.md)
 - [A long outage ended the pin of a branch](outage-ends-pin-of-branch.md)
 - [After an outage, a transient error was not retried](outage-leaves-no-retries.md)
+- [The successor kept an outdated copy of a pin](outdated-copy-of-pin.md)
 - [Overlay queries failed while both namespaces were written](overlay-query-fails-while-both-are-written.md)
 - [A filter refused a long identifier with short parts](overlong-identifier-refused.md)
 - [Ordinary upserts removed the restore point of a wrong patch](overwrites-displace-restore-points.md)
@@ -387,6 +391,7 @@ Each entry has a bug's trigger, cause and fix.
 - [One overtaken write made a namespace refuse small writes](protection-blocks-disjoint-writes.md)
 - [The audit log called a failed purge successful](purge-audit-outcome.md)
 - [After a second rollback, a purge erased the commits that the first had lost](purge-erases-first-of-two-losses.md)
+- [A purge erased an earlier loss once the latest had no snapshot](purge-erases-undecided-earlier-loss.md)
 - [The repeat of a keyed purge removed newer restore points](purge-ignores-idempotency-key.md)
 - [Purge ignores running large patch](purge-ignores-running-large-patch.md)
 - [A purge missed the pages under an unfinished cache record](purge-misses-pages-under-unfinished-record.md)
@@ -477,6 +482,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Large stale writes deadlocked on the memory of parsed bodies](stale-writes-deadlock-on-parsed-bodies.md)
 - [A starting node failed polls](starting-node-fails-polls.md)
 - [The statistics of a score were copied for each unit](statistics-grow-with-units.md)
+- [The backup's time excluded a namespace that its status no longer named](status-omits-excluded-namespace.md)
 - [`configuracion` misses `configuración` (specified)](stemming-before-folding.md)
 - [An identifier of stop words scanned all text](stop-word-identifier-scans-all-text.md)
 - [A striped copy failed while a larger one ran](striped-copy-waits-until-its-deadline.md)

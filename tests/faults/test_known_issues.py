@@ -10,6 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from partition import can_filter_packets
+
 DIRECTORY = Path(__file__).parent
 BINARY = os.environ.get("COLDTIER_BINARY", str(DIRECTORY / "../../target/debug/coldtier"))
 CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
@@ -28,6 +30,10 @@ TIMED_SCRIPTS = [
     "stalled_copy_fails_other_copies.py",
     "held_replica_misses_writes_after_rollback.py",
     "bucket_faults_block_writes.py",
+    "restart_hides_missing_head_from_backup.py",
+    "purge_after_rollback_to_uncopied_deletion_erases_lost_commits.py",
+    "decision_on_pending_loss_ends_earlier_loss.py",
+    "restarted_node_never_joins_while_large_packets_are_lost.py",
     "bucket_faults_block_writes.py --crossed",
     "pin_survives_deploy.py --format-4",
     "long_request_outlasts_shutdown_time.py",
@@ -197,6 +203,8 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]
 def test_promise_holds(request: pytest.FixtureRequest, results: dict[str, Future[Result]], script: str) -> None:
     if script.startswith("minio_") and "COLDTIER_MINIO_BINARY" not in os.environ:
         pytest.skip("COLDTIER_MINIO_BINARY is not set")
+    if "large_packets" in script and not can_filter_packets():
+        pytest.skip("this process cannot filter packets in a network namespace")
     result, is_deterministic = results[script].result(), script in DETERMINISTIC_SCRIPTS
     has_verdict = result.returncode == 0 or (result.returncode == 1 and "BROKEN" in result.stdout)
     assert has_verdict, f"the set-up has failed with exit status {result.returncode}: {result.stderr}"

@@ -242,9 +242,9 @@ fn recall_holds_for_a_group_that_no_estimate_orders() {
     run_with_divided_thresholds(DIVISOR, assert_recall);
 }
 
-#[test]
-fn recall_holds_for_a_group_behind_nearer_rows() {
-    let (sizes, topics) = ([24, 34, 64], generate_parts(3, 3 * QUERY_COUNT, false));
+/// Returns rows and topics. Each topic has one of `sizes` rows, of which four are nearer than the others.
+fn generate_groups_behind_nearer_rows(sizes: [usize; 3]) -> [Vec<Vec<f32>>; 2] {
+    let topics = generate_parts(3, 3 * QUERY_COUNT, false);
     let mut vectors = generate_parts(1, ROW_COUNT, true);
     for (vector, noise) in vectors.iter_mut().zip(generate_parts(2, ROW_COUNT, false)) {
         add_scaled(vector, 0.15, &noise);
@@ -255,6 +255,23 @@ fn recall_holds_for_a_group_behind_nearer_rows() {
     for (row, (topic, weight)) in vectors.iter_mut().step_by(7).zip(members) {
         add_scaled(row, weight, topic);
     }
+    [vectors, topics]
+}
+
+/// A known issue: the coordinator sees only the nearest rows of each unit.
+#[test]
+#[should_panic(expected = "units")]
+fn recall_of_units_holds_for_a_group_behind_nearer_rows() {
+    let [vectors, topics] = generate_groups_behind_nearer_rows([24, 34, 64]);
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT / 2; 2]);
+    let assert_recall = || fixture.assert_shared_recall("units", (&topics, 10), None);
+    run_with_divided_thresholds(DIVISOR, assert_recall);
+}
+
+#[test]
+fn recall_holds_for_a_group_behind_nearer_rows() {
+    let sizes = [24, 34, 64];
+    let [vectors, topics] = generate_groups_behind_nearer_rows(sizes);
     let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT]);
     for (queries, size) in topics.chunks(QUERY_COUNT).zip(sizes) {
         assert_recall(&format!("{size} rows"), &fixture, (queries, 10), |_| true);
