@@ -128,6 +128,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Review of the relaxed checks](review-of-relaxed-checks.md)
 - [Review of the tests that format version 4 changed](review-of-tests-for-format-version-4.md)
 - [Review of the tests that format version 5 changed](review-of-tests-for-format-version-5.md)
+- [Review of the tests for hangs and deploys](review-of-tests-for-hangs-and-deploys.md)
 - [Review of the tests that the speed work changed](review-of-tests-for-speed-work.md)
 - [One query on many nodes](scatter.md)
 - [The request scheduler](scheduler.md)

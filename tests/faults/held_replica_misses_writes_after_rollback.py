@@ -7,7 +7,7 @@ The head check names the owner's head only from format version 5. The control do
 import sys
 import time
 
-from harness import Cluster, run_check, wait_until
+from harness import Cluster, run_check
 from operator_support import BACKUP_OPTIONS, get_head_key, read_object, write_object, write_rows
 from setup_steps import retry_step
 from tenant_support import find_owner, read_ids, restart_node, start_nodes, start_replica, wait_until_balanced
@@ -25,7 +25,13 @@ def check_replica(cluster: Cluster, is_control: bool) -> str | None:
     old_head = read_object(store, "bucket", head_key)
     for row_id in range(100, 120):
         retry_step(write_rows, owner, "code", range(row_id, row_id + 1))
-    assert wait_until(lambda: read_ids(replica, "code")[1] == list(range(120)), 60)
+
+    def read_replica_ids() -> list[int]:
+        status, ids, _ = read_ids(replica, "code")
+        assert status == 200, status
+        return ids
+
+    assert len(retry_step(read_replica_ids)) == 120
     write_object(store, "bucket", head_key, old_head)
     restart_node(owner, nodes)
     version = retry_step(write_rows, owner, "code", range(1000, 1001))

@@ -47,7 +47,7 @@ def check_overlay_availability(cluster: Cluster, is_control: bool) -> str | None
         revision = 0
         while time.monotonic() < deadline:
             revision += 1
-            retry_step(upsert_rows, namespace, [create_row(0, 0, revision)])
+            upsert_rows(namespace, [create_row(0, 0, revision)])
 
     def query_until_deadline() -> list[tuple[float, str | None]]:
         results: list[tuple[float, str | None]] = []

@@ -33,6 +33,7 @@ TIMED_SCRIPTS = [
     "restart_hides_missing_head_from_backup.py",
     "purge_after_rollback_to_uncopied_deletion_erases_lost_commits.py",
     "decision_on_pending_loss_ends_earlier_loss.py",
+    "repair_restores_undecided_earlier_loss.py",
     "restarted_node_never_joins_while_large_packets_are_lost.py",
     "bucket_faults_block_writes.py --crossed",
     "pin_survives_deploy.py --format-4",
