@@ -145,3 +145,22 @@ The main number is 6% lower, for 4% more requests. On seeds 21 and 22 it was 319
 The slowest 1% need 38 ms of the link for their own bytes, and take about 70 ms more than their limit. A fifth of them have a fourth round, and the others wait for the link.
 
 **Warm throughput is about 12% below that of 0.4.0,** and lower in every pair of runs. The commit that costs it was not found. [A profile](query-cpu.md#a-profile-of-vector-queries) of vector queries is flat.
+
+### After the fixes of hangs and deploys
+
+The same commands, in three alternating runs on a virtual machine whose host was busy. No query failed, and no checked answer was wrong. The two series are not comparable.
+
+| | `e650dd83` | `ed738198` |
+|---|---|---|
+| First queries' p99, ms | 341, 343, 341 | **759**, 331, 340 |
+| Later queries' p99; p50 | 291, 294, 291; 3.9, 6.1, 4.6 | 557, 288, 294; 103, 6.0, 9.2 |
+| Requests; MB, for each query | 7.12, 7.13, 7.11; 1.96, 1.96, 1.95 | 7.58, 7.38, 7.38; 1.66, 1.93, 1.91 |
+| Node CPU time for each query, ms | 7.2, 7.2, 6.3 | 10.4, 7.5, 8.1 |
+| The mix with writes, queries a second and core | 722, 447, 708 | 690, 586, 590 |
+| Warm vector queries a second and core | 1,674, 1,775, 2,078 | 1,834, 1,553, 1,710 |
+| The cores' wait for the host, s | 270, 115, 68 | **949**, 43, 101 |
+
+The main number shows no gain here. In the run of 759 ms the load generator was 45 ms late at p99, which points to the host, but that was not isolated. CPU time is higher in every pair.
+
+To find the lost throughput, `e650dd83` and `aab95011` ran at once on the same cores, at a fixed rate, in one pair of profiles each. Vector queries took 5% more samples, a quarter of them in the scan of codes, which the recall fix lengthened.
+The mix took 2% more, on the threads of builds and bulk transfers. Both builds refused some queries of the mix, and the later one some vector queries. No single cause of 12% appeared.
