@@ -78,3 +78,10 @@ Half of the nodes answered 80% of their queries warm after 4 s, 90% of them afte
   Probably a replica's check waits for an owner that commits 41 writes a second on three cores.
 - **The load took 8 minutes,** of which the last three were for the ten namespaces of 1M rows. One merge of that size takes up to three minutes here, and its writers wait for it.
   At a median of 78% of the cores, the load caused 143 demotions and 15 evictions of running nodes.
+
+## Questions for the release
+
+Recall fixes, task budgets and pins have changed the query path since, and the cold replicas have never run at this size.
+
+1. On 30 machines: do the busiest namespaces still survive a cache loss as in [cold replicas](cold-replicas.md#measurements)? One machine has neither their links nor their cores.
+2. On 300 machines, with the release's code: how many queries does a cache loss fail now, and is every checked answer right?
