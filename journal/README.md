@@ -52,6 +52,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Losing a node at peak load](failover.md)
 - [Failures at peak load](failures-at-peak.md)
 - [Fairness between namespaces](fairness.md)
+- [Figures of development builds](figures-of-development-builds.md)
 - [Figures until 0.3.0](figures-until-0.3.0.md)
 - [The main job with the routed vector index](figures-with-routing.md)
 - [Filtered vector search from the root](filtered-vector-search.md)
