@@ -34,7 +34,6 @@ TIMED_SCRIPTS = [
     "purge_after_rollback_to_uncopied_deletion_erases_lost_commits.py",
     "decision_on_pending_loss_ends_earlier_loss.py",
     "repair_restores_undecided_earlier_loss.py",
-    "restarted_node_never_joins_while_large_packets_are_lost.py",
     "bucket_faults_block_writes.py --crossed",
     "pin_survives_deploy.py --format-4",
     "long_request_outlasts_shutdown_time.py",
@@ -138,6 +137,9 @@ FIXED_SCRIPTS = [
     "isolated_node_locks_out_majority.py",
     "restarted_majority_stays_locked_out.py",
     "refused_new_connections_block_writes.py",
+    "restarted_node_never_joins_while_large_packets_are_lost.py",
+    "tls_nodes_never_join_while_large_packets_are_lost.py",
+    "short_client_timeout_hides_loss_of_large_packets.py",
     "keyless_tls_connections_block_clients.py",
     "early_refusals_match_other_refusals.py",
     "slow_queries_refuse_other_namespaces.py --contended",
@@ -204,8 +206,6 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]
 def test_promise_holds(request: pytest.FixtureRequest, results: dict[str, Future[Result]], script: str) -> None:
     if script.startswith("minio_") and "COLDTIER_MINIO_BINARY" not in os.environ:
         pytest.skip("COLDTIER_MINIO_BINARY is not set")
-    if "large_packets" in script and not can_filter_packets():
-        pytest.skip("this process cannot filter packets in a network namespace")
     result, is_deterministic = results[script].result(), script in DETERMINISTIC_SCRIPTS
     has_verdict = result.returncode == 0 or (result.returncode == 1 and "BROKEN" in result.stdout)
     assert has_verdict, f"the set-up has failed with exit status {result.returncode}: {result.stderr}"
@@ -215,5 +215,7 @@ def test_promise_holds(request: pytest.FixtureRequest, results: dict[str, Future
 
 @pytest.mark.parametrize("script", FIXED_SCRIPTS)
 def test_fixed_issue_stays_fixed(results: dict[str, Future[Result]], script: str) -> None:
+    if "large_packets" in script and not can_filter_packets():
+        pytest.skip("this process cannot filter packets in a network namespace")
     result = results[script].result()
     assert result.returncode == 0, result.stdout + result.stderr

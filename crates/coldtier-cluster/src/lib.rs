@@ -50,7 +50,8 @@ pub use map::{
 pub use map_sync::find_mirror_key;
 pub use peer::{
     CONTROL_PATH, ControlOptions, ControlToken, PeerRejection, PeerRequest, PeerTransport,
-    REJECTION_HEADER, SIGNATURE_HEADER, TransportError, compute_control_token, sign_request,
+    REJECTION_HEADER, SIGNATURE_HEADER, SmallPackets, TransportError, compute_control_token,
+    sign_request,
 };
 pub use slowness::SlowResource;
 pub use timing::LEASE_DURATION;

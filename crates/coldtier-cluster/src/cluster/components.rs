@@ -58,11 +58,7 @@ impl Components {
 
         let peer_table = Arc::new(PeerTable::default());
         let links = Arc::new(Links::new(runtime.clone(), client.clone(), peer_table.clone()));
-        let peers = Arc::new(PeerClient {
-            runtime: runtime.clone(),
-            peer_table: peer_table.clone(),
-            links: links.clone(),
-        });
+        let peers = Arc::new(PeerClient::new(runtime.clone(), peer_table.clone(), links.clone()));
         let connections = Arc::new(ConnectionChecker {
             runtime: runtime.clone(),
             view: view.clone(),

@@ -82,9 +82,8 @@ impl ConnectionChecker {
         let can_connect = || self.test_exchange(map, member, &Message::TestConnection);
         if self.links.can_reduce_packet_size() {
             (!can_connect().await).then_some(())?;
-            if self.loses_large_messages(map, member).await && self.links.can_reduce_packet_size() {
-                tracing::warn!(member.name, "large packets to a member are lost; using small ones");
-                self.links.reduce_packet_size(map);
+            if self.loses_large_messages(map, member).await {
+                self.links.reduce_packet_size(map, member);
             }
         }
         // Failures before and after each comparison exclude a short fault that all nodes share.

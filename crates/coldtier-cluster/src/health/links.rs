@@ -100,7 +100,10 @@ impl Links {
         request: Request<Bytes>,
     ) -> impl Future<Output = Result<Response<Bytes>, TransportError>> {
         let report_failure = |recipient| self.peer_table.request_connection_check(recipient);
-        self.client.send_request(map, relay, target, request, report_failure)
+        let report_cancellation = |recipient, duration| {
+            self.peer_table.record_canceled_request(recipient, duration, self.runtime.now())
+        };
+        self.client.send_request(map, relay, target, request, report_failure, report_cancellation)
     }
 
     /// Returns the time to add to the wait for one reply on an established connection to `member`.
@@ -433,10 +436,13 @@ impl Links {
         self.client.transport.can_reduce_packet_size()
     }
 
-    /// Uses small packets to all peers, until this process ends.
-    pub(super) fn reduce_packet_size(&self, map: &RoutingMap) {
-        let addresses = Vec::from_iter(map.members.iter().map(|member| member.address.as_str()));
-        self.client.transport.reduce_packet_size(&addresses);
+    /// Uses small packets to all peers, until this process ends. `peer` may be a joiner.
+    pub(super) fn reduce_packet_size(&self, map: &RoutingMap, peer: &Member) {
+        if self.can_reduce_packet_size() {
+            tracing::warn!(peer.name, "large packets to a peer are lost; using small ones");
+            let addresses = map.members.iter().chain([peer]).map(|node| node.address.as_str());
+            self.client.transport.reduce_packet_size(&Vec::from_iter(addresses));
+        }
     }
 
     /// Follows an eviction. If new connections have failed, this node must not rejoin on an old one.

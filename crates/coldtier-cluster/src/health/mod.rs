@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | `links` | A late reply | The route to the peer, or that it is unreachable |
 //! | `connection_check` | A failed request that may need a new connection | Whether the peer refuses connections |
+//! | `packet_size` | A failed join | Whether this node needs small packets |
 //! | `peer_client` | A caller that needs the peer's status | A probe that callers share |
 //! | `delay_monitor` | Every heartbeat interval | Whether this node is much slower than its peers |
 //! | `bucket_check` | A failed storage request | Whether this node alone cannot write to the bucket |
@@ -25,6 +26,7 @@ mod delay_monitor;
 mod links;
 mod local_delay;
 mod node;
+mod packet_size;
 mod peer_client;
 mod peer_state;
 mod peer_table;

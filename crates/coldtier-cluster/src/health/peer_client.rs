@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::links::Links;
+use super::packet_size::PacketSizeChecker;
 use super::peer_state::Probe;
 use super::peer_table::PeerTable;
 use crate::map::{Incarnation, Member, RoutingMap};
@@ -50,6 +51,7 @@ pub(crate) struct PeerClient {
     pub(crate) runtime: Runtime,
     pub(crate) peer_table: Arc<PeerTable>,
     pub(crate) links: Arc<Links>,
+    pub(crate) packet_size: Arc<PacketSizeChecker>,
 }
 
 /// A probe's task keeps the table alive, so dropping the table would not cancel it.
@@ -60,6 +62,11 @@ impl Drop for PeerClient {
 }
 
 impl PeerClient {
+    pub(crate) fn new(runtime: Runtime, peer_table: Arc<PeerTable>, links: Arc<Links>) -> Self {
+        let packet_size = Arc::new(PacketSizeChecker::new(runtime.clone(), links.clone()));
+        Self { runtime, peer_table, links, packet_size }
+    }
+
     /// Sends `message`. Yields `None` unless the incarnation of `member` answers within `timeout`,
     /// which a slow link extends.
     pub(crate) fn send(

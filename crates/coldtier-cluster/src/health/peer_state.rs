@@ -70,6 +70,8 @@ pub(super) struct PeerHealth {
     refusing_since: Option<Instant>,
     /// The first and the latest of the peer's requests without a gap of [`SUSPICION_TIMEOUT`].
     inbound_period: Option<(Instant, Instant)>,
+    /// The total duration of the canceled requests that have requested no check, and the end of the last.
+    canceled_requests: Option<(Duration, Instant)>,
     is_connection_check_requested: bool,
     connection_checked_at: Option<Instant>,
     /// While this node observes the peer: its last healthy reply, or the start of the observation.
@@ -135,6 +137,14 @@ impl PeerHealth {
         let LinkState::Unreachable { checked_at, .. } = self.link else { return false };
         self.inbound_period
             .is_some_and(|(start, end)| start <= checked_at && now - end < SUSPICION_TIMEOUT)
+    }
+
+    /// Returns whether the canceled requests have together waited as long as a late one. Clients with a
+    /// short timeout would otherwise hide every fault.
+    pub(super) fn record_canceled_request(&mut self, duration: Duration, now: Instant) -> bool {
+        let total = duration + self.canceled_requests.map_or(Duration::ZERO, |(total, _)| total);
+        self.canceled_requests = (total < SUSPICION_TIMEOUT).then_some((total, now));
+        self.canceled_requests.is_none()
     }
 
     /// Returns false if a request is already pending.
@@ -217,7 +227,9 @@ impl PeerHealth {
         }
         self.probe.take_if(|probe| now - probe.started_at >= probe.timeout + AVAILABILITY_TIMEOUT);
         self.connection_checked_at.take_if(|&mut at| now - at >= CONNECTION_CHECK_INTERVAL);
+        self.canceled_requests.take_if(|&mut (_, at)| now - at >= LINK_RETENTION);
         self.link_check.is_some()
+            || self.canceled_requests.is_some()
             || self.probe.is_some()
             || self.is_connection_check_requested
             || self.connection_checked_at.is_some()

@@ -113,6 +113,18 @@ impl PeerTable {
         }
     }
 
+    /// Records a request that its caller has canceled after `duration` without a reply.
+    pub(super) fn record_canceled_request(
+        &self,
+        peer: Incarnation,
+        duration: Duration,
+        now: Instant,
+    ) {
+        if self.update_peer(peer, |health| health.record_canceled_request(duration, now)) {
+            self.request_connection_check(peer);
+        }
+    }
+
     /// Consumes all requests for connection checks. Returns up to `count_max` peers whose check starts.
     pub(super) fn start_connection_checks(
         &self,

@@ -190,8 +190,7 @@ mod tests {
         let client = Arc::new(SigningClient::new(runtime.clone(), Arc::new(DisconnectedTransport)));
         let peer_table = Arc::new(PeerTable::default());
         let links = Arc::new(Links::new(runtime.clone(), client.clone(), peer_table.clone()));
-        let peers =
-            Arc::new(PeerClient { runtime: runtime.clone(), peer_table, links: links.clone() });
+        let peers = Arc::new(PeerClient::new(runtime.clone(), peer_table, links.clone()));
         let map_sync = MapSync {
             runtime,
             storage,

@@ -87,10 +87,13 @@ impl MembershipDriver {
                     true => Message::Join(identity.clone(), identity.profile),
                     false => Message::Submit(change),
                 };
-                self.peers.send(map, member, &message, PROBE_TIMEOUT * 2).await;
+                if self.peers.send(map, member, &message, PROBE_TIMEOUT * 2).await.is_none() {
+                    self.peers.packet_size.start_check(map, &[member]);
+                }
             }
             return true;
         }
+        self.peers.packet_size.start_check(map, &candidates);
         if is_superseded || !(has_predecessor || map.members.is_empty()) {
             return false;
         }

@@ -112,6 +112,7 @@ impl Inbox {
                     member.address,
                     "refused a join: the node is unreachable"
                 );
+                self.peers.packet_size.start_check(&self.view.get_map(), &[member]);
                 return;
             };
             member.format_version = Some(status.format_version);

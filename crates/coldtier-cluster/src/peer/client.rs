@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use coldtier_runtime::Runtime;
@@ -36,7 +37,8 @@ impl SigningClient {
     }
 
     /// Sends `request` to `relay`, or else to `target`. Calls `report_failure` with that recipient if
-    /// the request may need a new connection, and the transport fails or is late.
+    /// the request may need a new connection, and the transport fails or is late, and
+    /// `report_cancellation` with the time waited if it is dropped before that.
     pub(crate) async fn send_request(
         &self,
         map: &RoutingMap,
@@ -44,6 +46,7 @@ impl SigningClient {
         target: &Member,
         request: Request<Bytes>,
         report_failure: impl Fn(Incarnation),
+        report_cancellation: impl Fn(Incarnation, Duration),
     ) -> Result<Response<Bytes>, TransportError> {
         map.check_member_versions().map_err(|error| TransportError::NotSent(error.to_string()))?;
         let Some(sender) = *self.proven_incarnation.read() else {
@@ -70,7 +73,10 @@ impl SigningClient {
         let exchange = self.transport.send(address, Request::from_parts(parts, body));
         let mut response = match options.is_none_or(|options| options.requires_new_connection) {
             true => {
-                self.observe_exchange(exchange, || report_failure(recipient.incarnation)).await?
+                let peer = recipient.incarnation;
+                let report_cancellation = |duration| report_cancellation(peer, duration);
+                self.observe_exchange(exchange, || report_failure(peer), report_cancellation)
+                    .await?
             }
             false => exchange.await?,
         };
@@ -96,10 +102,14 @@ impl SigningClient {
         &self,
         exchange: impl Future<Output = Result<T, E>>,
         report_failure: impl Fn(),
+        report_cancellation: impl Fn(Duration),
     ) -> Result<T, E> {
         let mut exchange = std::pin::pin!(exchange);
-        let overdue_at = self.runtime.now() + SUSPICION_TIMEOUT;
-        let result = match self.runtime.run_until(overdue_at, &mut exchange).await {
+        let sent_at = self.runtime.now();
+        let guard = scopeguard::guard((), |()| report_cancellation(self.runtime.now() - sent_at));
+        let result = self.runtime.run_until(sent_at + SUSPICION_TIMEOUT, &mut exchange).await;
+        scopeguard::ScopeGuard::into_inner(guard);
+        let result = match result {
             Ok(result) => result,
             Err(_) => {
                 report_failure();

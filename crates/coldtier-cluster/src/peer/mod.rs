@@ -18,4 +18,4 @@ pub(crate) use signature::compute_token_tag;
 pub(crate) use store_proof::{
     StoreProofs, create_record_context, create_request_context, list_keys,
 };
-pub use transport::{ControlOptions, PeerTransport, TransportError};
+pub use transport::{ControlOptions, PeerTransport, SmallPackets, TransportError};

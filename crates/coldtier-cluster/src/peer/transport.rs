@@ -32,6 +32,10 @@ pub struct ControlOptions {
     pub requires_new_connection: bool,
 }
 
+/// An extension of a test on a new connection, which then has small packets.
+#[derive(Clone, Copy, Debug)]
+pub struct SmallPackets;
+
 /// Sends HTTP requests to other nodes.
 #[async_trait]
 pub trait PeerTransport: Send + Sync + 'static {

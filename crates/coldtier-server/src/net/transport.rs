@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, ControlToken, PeerTransport, TransportError};
+use coldtier_cluster::{CONTROL_PATH, ControlToken, PeerTransport, SmallPackets, TransportError};
 use coldtier_runtime::{ConnectionBudget, RequestKind, Runtime};
 use http::uri::{PathAndQuery, Scheme};
 use http::{HeaderValue, Request, Response, Uri, header};
@@ -39,6 +39,8 @@ pub(crate) struct HttpTransport {
     /// A connection is driven by the executor that opened it. Only the control thread uses this
     /// pool, so request load cannot delay heartbeats.
     control_pool: ControlPool<Socket>,
+    /// Replaces `control_pool` for tests with [`SmallPackets`], and keeps no connection.
+    small_packet_pool: ControlPool<Socket>,
     /// `None` for plain HTTP.
     control_tls: Option<TlsConnector>,
     /// Replaces `control_tls` for requests with a [`ControlToken`], which never changes.
@@ -62,6 +64,8 @@ impl HttpTransport {
         connection_count: usize,
     ) -> Self {
         let has_small_packets = Arc::<AtomicBool>::default();
+        let small_packet_connector =
+            create_connector(runtime.clone(), Arc::default(), Arc::new(true.into()));
         let create_connector =
             |counter| create_connector(runtime.clone(), counter, has_small_packets.clone());
         let forwarding_tls =
@@ -77,6 +81,7 @@ impl HttpTransport {
         });
         Self {
             control_pool: ControlPool::new(create_connector(Arc::default()), handle_loss),
+            small_packet_pool: ControlPool::new(small_packet_connector, Arc::new(|_| ())),
             control_tls: tls.map(|tls| create_control_tls(tls, None)),
             token_tls: OnceLock::new(),
             forwarding_pool,
@@ -130,7 +135,11 @@ impl PeerTransport for HttpTransport {
     ) -> Result<Response<Bytes>, TransportError> {
         if request.uri().path() == CONTROL_PATH {
             let tls = self.select_control_tls(request.extensions().get().copied());
-            return Box::pin(self.control_pool.send_request(address, tls, request)).await;
+            let pool = match request.extensions().get() {
+                Some(SmallPackets) => &self.small_packet_pool,
+                None => &self.control_pool,
+            };
+            return Box::pin(pool.send_request(address, tls, request)).await;
         }
         let kind = get_current_request_kind();
         let _permit =

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
-use coldtier_cluster::{CONTROL_PATH, ControlOptions, PeerTransport, TransportError};
+use coldtier_cluster::{CONTROL_PATH, ControlOptions, PeerTransport, SmallPackets, TransportError};
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use coldtier_server::ClientConnection;
 use coldtier_storage::keys::{MAP_KEY, compute_slot, parse_marker_bucket};
@@ -88,6 +88,7 @@ pub(crate) struct Process {
     state_changed: Notify,
     pub(crate) storage_fault: Mutex<Option<StorageFault>>,
     pub(crate) wall_clock_offset: Mutex<Duration>,
+    pub(crate) has_small_packets: Mutex<bool>,
     pub(crate) disk_delay: Mutex<Duration>,
     pub(crate) query_delay: Mutex<Duration>,
     /// The functions of queries that have been passed to the pool.
@@ -223,6 +224,10 @@ pub(crate) struct Environment {
     pub(crate) is_refusal_silent: Mutex<bool>,
     /// The pairs of addresses that lose the requests above [`PACKET_BYTES`].
     pub(crate) narrow_links: Mutex<BTreeSet<(String, String)>>,
+    /// `narrow_links` also lose small requests, as on a new connection with TLS.
+    pub(crate) has_large_handshakes: Mutex<bool>,
+    /// A process can change to small packets, which pass `narrow_links`.
+    pub(crate) supports_small_packets: Mutex<bool>,
     /// The extra time that a forwarded request takes, as when its packets are retransmitted.
     pub(crate) forwarding_delay: Mutex<Duration>,
     /// The extra time that each request takes, by source and target address.
@@ -321,9 +326,12 @@ impl PeerTransport for Endpoint {
                 (link.clone(), self.environment.control_traffic.lock());
             *traffic.message_counts.entry(source).or_default().entry(target).or_default() += 1;
         }
+        let has_large_packets = !*self.process.has_small_packets.lock()
+            && request.extensions().get::<SmallPackets>().is_none()
+            && (request.body().len() > PACKET_BYTES
+                || *self.environment.has_large_handshakes.lock());
         if self.environment.broken_links.lock().contains(&link)
-            || request.body().len() > PACKET_BYTES
-                && self.environment.narrow_links.lock().contains(&link)
+            || has_large_packets && self.environment.narrow_links.lock().contains(&link)
         {
             return pending().await;
         }
@@ -359,6 +367,14 @@ impl PeerTransport for Endpoint {
     fn close_control_connections(&self, address: &str) {
         let link = (self.address.clone(), address.to_owned());
         self.environment.refusing_links.lock().entry(link).and_modify(|is_open| *is_open = false);
+    }
+
+    fn can_reduce_packet_size(&self) -> bool {
+        *self.environment.supports_small_packets.lock() && !*self.process.has_small_packets.lock()
+    }
+
+    fn reduce_packet_size(&self, _addresses: &[&str]) {
+        *self.process.has_small_packets.lock() = true;
     }
 }
 

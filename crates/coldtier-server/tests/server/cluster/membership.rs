@@ -2,6 +2,7 @@
 
 mod link_graphs;
 mod partial_faults;
+mod small_packets;
 
 use std::time::Duration;
 

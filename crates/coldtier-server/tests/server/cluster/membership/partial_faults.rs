@@ -617,7 +617,7 @@ async fn loss_of_large_packets_is_treated_as_the_loss_of_all() {
 }
 
 /// Returns a write that does not fit into one packet.
-fn create_large_write() -> serde_json::Value {
+pub(super) fn create_large_write() -> serde_json::Value {
     // Random digits do not compress.
     let generator = VirtualPlatform::new(0);
     let text =
