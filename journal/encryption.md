@@ -41,7 +41,7 @@ Memory holds plaintext, so a query from there only checks its key's age. A cold 
 
 ## What the simulation found
 
-`experiments/encrypted-simulation.patch` encrypts every namespace, with a key lifetime of 0.5 to 10 s and up to 60% of the service's calls failing. Of 1,200 seeds, 18 failed:
+A patch of the simulation, since [replaced by `--encrypted`](simulation-workloads.md), encrypted every namespace, with a key lifetime of 0.5 to 10 s and up to 60% of the service's calls failing. Of 1,200 seeds, 18 failed:
 
 - Two hit the encoder's check for mixed segments. `load_deletions` shares the known head's segments, and so put decrypted ones into a sealed head. The decoder had been changed for that, and this second place was missed.
   Without the check, their roots and keys would have been stored in plaintext. Both places now keep placeholders, and a test has the sequence.

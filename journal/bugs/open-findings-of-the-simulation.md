@@ -23,10 +23,16 @@ Counting the members that have missed several polls, and not only expired leases
 ## The first read after the faults gets a 429 (seed 15890)
 
 The namespace is absent, so the check has no write or collection to wait for, and reads in the same instant as the traffic stops. The node permits 8 storage requests,
-and was refusing the other readers too. The check should probably wait for the requests in flight. It is unchanged.
+and was refusing the other readers too. The check should probably wait for the requests in flight.
+
+**Fixed in the check.** The first read now waits for the readers' queries in flight, until at most 5 s after the traffic has stopped, which is the longest wait in a node's queue. It must still succeed at once.
+The seed was not replayed, since its schedule has changed.
 
 ## A repeated poll commits again (seed 58370)
 
 The check reports `DuplicateWrite`. A poll was repeated 13 s after its write, whose receipt had expired. The manual permits that if the write changes nothing, and no write had touched its row since the first commit.
 It then shared a swap with two later upserts of that row, and the head lists it first. The check infers the order within a swap, trying keyed writes first, and probably put it second, where it would change the row.
-That is read from the log and not confirmed. The check is unchanged.
+That was read from the log.
+
+**Fixed in the check.** `late_repeat_may_precede_two_upserts_of_its_row_in_one_group` gives the checker that swap, and got the same `DuplicateWrite`. It now prefers an order in which no repeat changes a row.
+The seed itself was not replayed. A repeat after 13 s is [now a failure](../simulation-workloads.md#repeated-polls) unless the namespace is busy.

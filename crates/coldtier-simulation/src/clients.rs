@@ -106,7 +106,7 @@ async fn run_branch_client(world: Arc<World>) {
 async fn run_restore_client(world: Arc<World>) {
     while wait_think_time(&world).await {
         let source_index = world.sample_namespace_index();
-        let points = world.checker.lock().get_head(source_index).restore_points.clone();
+        let points = world.checker.lock().list_restore_points(source_index);
         if points.is_empty() {
             continue;
         }
@@ -124,6 +124,9 @@ async fn run_restore_client(world: Arc<World>) {
         let write = Write::Restore { source_index, version };
         if let Some(Reply::Success(_)) = send_write(&world, target, &write, None).await {
             world.count_event(if index == source_index { "restores" } else { "restored branches" });
+            if world.checker.lock().is_paged_point(source_index, version) {
+                world.count_event("restores of paged points");
+            }
         }
     }
 }
@@ -151,9 +154,7 @@ async fn run_backup_restore_client(world: Arc<World>) {
 }
 
 async fn query_restore_point(world: Arc<World>, namespace_index: usize, version: u64) {
-    let mut request = Read::new(Query::Scan).encode(&world.scenario.namespaces[namespace_index]);
-    let uri = format!("{}?as_of={version}", request.uri());
-    *request.uri_mut() = uri.parse().expect("a version is a valid parameter");
+    let request = Read::encode_scan(&world.scenario.namespaces[namespace_index], Some(version));
     let sent_at = world.executor.get_time();
     let Ok(response) = send_request(&world, None, world.sample_node_index(), request).await else {
         return;
@@ -171,6 +172,9 @@ async fn query_restore_point(world: Arc<World>, namespace_index: usize, version:
         Reply::Error(error) => checker.check_transient_error(&error),
         Reply::Success(body) => {
             world.count_event("reads of restore points");
+            if checker.is_paged_point(namespace_index, version) {
+                world.count_event("reads of paged restore points");
+            }
             let rows = checker.get_rows(namespace_index, version);
             if rows.is_some_and(|rows| Query::Scan.is_answered_by(rows, &body.rows)) {
                 return Ok(());
@@ -287,7 +291,11 @@ fn start_read(world: &Arc<World>, target: Target, known_version: u64) {
         min_snapshot_version: random.choose_item(&[0, 0, known_version]),
     };
     let client_world = world.clone();
-    world.spawn_task(async move { drop(send_read(&client_world, target, read).await) });
+    world.pending_read_count.fetch_add(1, Ordering::Relaxed);
+    world.spawn_task(async move {
+        send_read(&client_world, target, read).await;
+        client_world.pending_read_count.fetch_sub(1, Ordering::Relaxed);
+    });
 }
 
 /// Sends `read` once and checks the reply. Returns `None` if there is none.
@@ -313,7 +321,7 @@ pub(crate) async fn send_read(world: &Arc<World>, target: Target, read: Read) ->
 }
 
 /// Like [`send_probe_write`], unless the writers are paused.
-async fn send_write(
+pub(crate) async fn send_write(
     world: &Arc<World>,
     target: Target,
     write: &Write,
@@ -336,7 +344,7 @@ pub(crate) async fn send_probe_write(
     let Target { namespace_index, node_index, .. } = target;
     let id =
         checker.lock().record_attempt(namespace_index, write, idempotency_key, executor.get_time());
-    let mut request = write.encode(&world.scenario.namespaces, namespace_index);
+    let mut request = write.encode(&world.scenario, namespace_index);
     let attempt_name = id.to_string();
     for (name, value) in
         [(ATTEMPT_HEADER, Some(&*attempt_name)), ("idempotency-key", idempotency_key)]

@@ -46,6 +46,7 @@
 //! | The backup stores a head or deletes an object | Each of its heads is a committed snapshot with all its objects | `InvalidHead`, `MissingObject` |
 //! | A node reports the backup's watermark | The backup has every write that was acknowledged before it | `LostWrite` |
 //! | A duplicate of the backup is promoted | Purges of all its namespaces change no row | `WrongResult` |
+//! | An encrypted run stores an object | It names no attribute | `StoredPlaintext` |
 //! | A request fails | An injected fault explains the error code | `UnexpectedError` |
 //! | A map or a head is stored | Every member permits its format version, which never falls | `IncompatibleFormat` |
 //! | A converged cluster has had one isolated node, or a fault of the map's bucket | No other node was evicted | `UnjustifiedEviction` |
@@ -57,7 +58,9 @@
 //!
 //! Half of the writers confirm by polls, through a proxy that picks any node, hides closes, and
 //! delays or repeats a tenth of the requests. Such a write never commits after an overlapping one
-//! that was sent after its call ended. The following rules apply to the other writers, since TCP
+//! that was sent after its call ended. A repeated poll gets the first result for 120 s, or for 10 s in a
+//! busy namespace, unless the log of receipts is full. Only later may it commit again, if that
+//! changes no row. The following rules apply to the other writers, since TCP
 //! probes are not simulated.
 //!
 //! A write that was answered with `unknown_outcome` never commits after a write that was sent later
@@ -72,7 +75,11 @@
 //! the request, plus a tenth of its age for the clock rates. Before that, the abandoned request and
 //! a later one are concurrent writes.
 //!
-//! # The life cycle workload
+//! # Other workloads
+//!
+//! [`run_encrypted_seed`] encrypts every namespace. Keys last 0.5 to 10 s, and calls of their service fail or hang.
+//!
+//! [`run_paged_seed`] starts with so many restore points that they move to pages. `paging.rs` describes it.
 //!
 //! [`run_lifecycle_seed`] runs another workload, in which the store loses data. `lifecycle/mod.rs` describes it.
 //!
@@ -91,6 +98,7 @@ mod environment;
 mod faults;
 mod lifecycle;
 mod model;
+mod paging;
 mod polling;
 mod promotion;
 mod random;
@@ -114,7 +122,9 @@ pub use violation::{Violation, ViolationKind};
 
 use crate::environment::disk::DiskState;
 use crate::environment::executor::{Executor, Process};
+use crate::scenario::Variant;
 use crate::world::World;
+use crate::world::key_service::KEY_RECOVERY_DELAY;
 
 /// A run that needs more polls has a task that spins. The longest correct runs need a tenth.
 const POLL_COUNT_MAX: u64 = 5_000_000;
@@ -149,7 +159,21 @@ impl Report {
 
 /// Runs the simulation of `seed` on the calling thread.
 pub fn run_seed(seed: u64) -> Report {
-    let world = World::new(seed);
+    run_variant(seed, Variant::default())
+}
+
+/// Like [`run_seed`], with encrypted namespaces and faults of their key service.
+pub fn run_encrypted_seed(seed: u64) -> Report {
+    run_variant(seed, Variant { is_encrypted: true, has_pages: false })
+}
+
+/// Like [`run_seed`], with pages of restore points. Odd seeds are also encrypted.
+pub fn run_paged_seed(seed: u64) -> Report {
+    run_variant(seed, Variant { is_encrypted: seed % 2 == 1, has_pages: true })
+}
+
+fn run_variant(seed: u64, variant: Variant) -> Report {
+    let world = World::new(seed, variant);
     let (executor, environment) = (&world.executor, &world.environment);
     run_until_violation(executor, environment, &world.violation, run_phases(world.clone()));
     world.shut_down();
@@ -185,6 +209,10 @@ fn run_until_violation(
 async fn run_phases(world: Arc<World>) -> violation::Check {
     tracing::info!(scenario = ?world.scenario);
     world.hosts.iter().for_each(|host| host.start_node(&world, DiskState::Empty));
+    if world.scenario.variant.has_pages {
+        recovery::wait_for_convergence(&world, recovery::CONVERGENCE_TIMEOUT).await?;
+        paging::create_restore_points(&world).await?;
+    }
     clients::start_clients(&world);
     world.spawn_task(faults::run_sweeps(world.clone()));
     world.spawn_task(promotion::run_backup_checks(world.clone()));
@@ -193,7 +221,9 @@ async fn run_phases(world: Arc<World>) -> violation::Check {
     stability::check_stability(&world).await?;
     faults::inject_faults(&world).await;
     // The traffic goes on for a moment, because a repair releases what was held up.
-    world.executor.sleep_for(Duration::from_secs(1)).await;
+    let is_encrypted = world.scenario.variant.is_encrypted;
+    let delay = if is_encrypted { KEY_RECOVERY_DELAY } else { Duration::from_secs(1) };
+    world.executor.sleep_for(delay).await;
     world.is_fault_phase.store(false, Ordering::Relaxed);
     tracing::info!("all faults are repaired");
     recovery::check_recovery(&world).await

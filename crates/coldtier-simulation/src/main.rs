@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use coldtier_simulation::{run_lifecycle_seed, run_seed, run_workload};
+use coldtier_simulation::{
+    run_encrypted_seed, run_lifecycle_seed, run_paged_seed, run_seed, run_workload,
+};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -24,8 +26,14 @@ struct Args {
     #[arg(long, default_value_t = 1)]
     threads: usize,
     /// Runs the life cycle workload: branches, restores, rollbacks, repairs and promotions.
-    #[arg(long)]
+    #[arg(long, group = "workload")]
     lifecycle: bool,
+    /// Encrypts every namespace, and injects faults into the key service.
+    #[arg(long, group = "workload")]
+    encrypted: bool,
+    /// Creates pages of restore points before the faults. Odd seeds are also encrypted.
+    #[arg(long, group = "workload")]
+    paged: bool,
     /// Runs the remaining seeds after a failure.
     #[arg(long)]
     keep_going: bool,
@@ -36,14 +44,19 @@ struct Args {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    if let Some(filter) = args.log.map(EnvFilter::new) {
+    if let Some(filter) = args.log.as_ref().map(EnvFilter::new) {
         let subscriber = tracing_subscriber::fmt().with_env_filter(filter);
         subscriber.without_time().with_target(false).with_ansi(false).init();
     }
     let started_at = Instant::now();
     let (mut seed_count, mut failure_count, mut virtual_time) = (0, 0, Duration::ZERO);
     let mut event_counts = BTreeMap::<_, u64>::new();
-    let workload = if args.lifecycle { run_lifecycle_seed } else { run_seed };
+    let workload = match args {
+        Args { lifecycle: true, .. } => run_lifecycle_seed,
+        Args { encrypted: true, .. } => run_encrypted_seed,
+        Args { paged: true, .. } => run_paged_seed,
+        _ => run_seed,
+    };
     run_workload(
         workload,
         args.seed..args.seed.saturating_add(args.count),

@@ -21,6 +21,7 @@ use crate::random::Random;
 use crate::violation::{Check, ViolationKind};
 use crate::world::World;
 use crate::world::backup::{Backup, list_required_keys};
+use crate::world::key_service::SimulatedKeyService;
 use crate::world::store_reader::StoreReader;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -36,6 +37,18 @@ pub(crate) async fn run_backup_checks(world: Arc<World>) {
         }
         world.executor.sleep_for(CHECK_INTERVAL).await;
     }
+}
+
+/// Waits until the backup has every write that has been acknowledged.
+pub(crate) async fn wait_for_watermark(world: &World, backup: &Backup) -> Check {
+    let started_at = world.executor.get_time();
+    while world.check_watermark(backup)? < started_at {
+        if world.executor.get_time() >= started_at + CATCH_UP_TIMEOUT {
+            return ViolationKind::NoRecovery.fail("the backup's watermark has stopped".into());
+        }
+        world.executor.sleep_for(CHECK_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Sweeps until the backup has every write, and no segment that its heads do not need.
@@ -94,6 +107,7 @@ fn check_promotion(world: &World, backup: &Backup) -> Check {
         promote_backup(vec![promoted_store.clone()], true, &runtime).await?;
         let mut config = NodeConfig::new("promoted");
         config.engine.version_floor = read_version_floor(promoted_store.clone(), &runtime).await?;
+        config.engine.key_service = Some(Arc::new(SimulatedKeyService(None)));
         let node = Node::start(config, runtime.clone(), promoted_store, Arc::new(NoPeers));
         while !node.get_cluster().is_ready() {
             runtime.sleep(CHECK_INTERVAL).await;

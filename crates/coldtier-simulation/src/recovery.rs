@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coldtier_runtime::{Platform, TaskClass};
@@ -32,17 +33,30 @@ const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
 /// Covers the backoff of a merge that a fault has failed.
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A node refuses a query that would wait this long behind others.
+const QUEUE_DELAY_MAX: Duration = Duration::from_secs(5);
+
 pub(crate) async fn check_recovery(world: &Arc<World>) -> Check {
+    let drain_deadline = world.executor.get_time() + QUEUE_DELAY_MAX;
     let deadline = world.executor.get_time() + CONVERGENCE_TIMEOUT;
     wait_for_convergence(world, deadline).await?;
     let namespace_indexes = 0..world.scenario.namespaces.len();
     // An untouched namespace must be collected too.
     let written = namespace_indexes.clone().filter(|_| world.random.sample_bool(0.7));
     try_join_all(written.map(|index| wait_for_write(world, index, deadline))).await?;
+    if world.scenario.variant.has_pages {
+        crate::paging::check_restore_points(world).await?;
+    }
     wait_for_collection(world).await?;
     crate::promotion::wait_for_backup(world).await?;
 
     wait_for_convergence(world, world.executor.get_time() + CONVERGENCE_TIMEOUT).await?;
+    // If nothing above has waited, the readers' last queries may still fill a queue.
+    while world.pending_read_count.load(Ordering::Relaxed) > 0
+        && world.executor.get_time() < drain_deadline
+    {
+        world.executor.sleep_for(CHECK_INTERVAL).await;
+    }
     let targets = namespace_indexes.flat_map(|index| {
         world.list_running_nodes().into_iter().map(move |node| Target::new(index, node))
     });

@@ -16,8 +16,20 @@ use crate::random::Random;
 /// The slowest and the fastest clock differ by just under the assumed 10%.
 const CLOCK_RATES: [f64; 3] = [0.953, 1.0, 1.048];
 
+/// What a run adds to the scenario of its seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Variant {
+    /// Every namespace is encrypted.
+    pub(crate) is_encrypted: bool,
+    /// One namespace has pages of restore points.
+    pub(crate) has_pages: bool,
+}
+
 #[derive(Debug)]
 pub(crate) struct Scenario {
+    pub(crate) variant: Variant,
+    /// The share of the calls of the key service that fail or hang while faults are injected.
+    pub(crate) key_fault_probability: f64,
     pub(crate) node_count: usize,
     pub(crate) namespaces: Vec<NamespaceName>,
     pub(crate) writer_count: usize,
@@ -61,7 +73,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub(crate) fn generate(random: &Random) -> Self {
+    pub(crate) fn generate(random: &Random, variant: Variant) -> Self {
         let create_name = |index| {
             let name = format!("namespace{index}-{}", random.sample_range(0..1000));
             NamespaceName::parse(&name).expect("letters, digits and hyphens are valid")
@@ -70,6 +82,8 @@ impl Scenario {
         let is_long = random.sample_bool(0.04);
         let time_scale = if is_long { 5.0 } else { 1.0 };
         let mut scenario = Self {
+            variant,
+            key_fault_probability: 0.0,
             node_count: random.choose_item(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 5]),
             namespaces: (0..random.choose_item(&[1, 1, 2, 2, 3, 4])).map(create_name).collect(),
             writer_count: random.sample_range(1..=4),
@@ -139,6 +153,15 @@ impl Scenario {
         scenario.engine.inline_deletion_count_max = random.choose_item(&[0, 1, 32 << 10]);
         scenario.engine.delegated_body_bytes_min = random.choose_item(&[0, usize::MAX]);
         scenario.engine.delegating_write_count_min = random.choose_item(&[0, 0, 1]);
+        if variant.is_encrypted {
+            scenario.engine.key_lifetime = random.sample_duration(500.0..=10_000.0);
+            scenario.key_fault_probability = random.choose_item(&[0.0, 0.2, 0.6]);
+        }
+        if variant.has_pages {
+            // Pages exist since format version 5.
+            scenario.old_version_probability = 0.0;
+            scenario.engine.restore_point_retention = Duration::from_secs(86_400);
+        }
         scenario
     }
 

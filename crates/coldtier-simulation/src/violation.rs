@@ -40,6 +40,8 @@ pub enum ViolationKind {
     UnexpectedError,
     /// The store has a format version that a member does not permit, or that version fell.
     IncompatibleFormat,
+    /// An object of an encrypted namespace contains plaintext.
+    StoredPlaintext,
     /// A fault evicted a member of the majority.
     UnjustifiedEviction,
     /// The cluster did not recover after the faults stopped.

@@ -8,10 +8,6 @@ use crate::environment::executor::Time;
 use crate::model::{Contents, Write};
 use crate::violation::{Check, ViolationKind};
 
-/// The least time for which a head keeps the receipt of a write without a key. It counts from the
-/// application, which can precede a delayed swap by seconds.
-const RECEIPT_LIFETIME: Time = Time::from_secs(10);
-
 /// The index of a write, and the counts in its receipt.
 type Receipt = (usize, RowCounts);
 
@@ -25,6 +21,7 @@ impl Checker {
                 keys.into_iter().flatten().chain(records)
             })
             .any(|k| k == key)
+            || self.retained_points.as_ref().is_some_and(|points| points.keys.contains(key))
         {
             return ViolationKind::MissingObject.fail(format!("{key} was deleted while live"));
         }
@@ -39,6 +36,9 @@ impl Checker {
         contents: Contents,
         now: Time,
     ) -> Check {
+        if let Some(points) = &mut self.retained_points {
+            points.record_head(namespace_index, &head);
+        }
         let history = &mut self.namespaces[namespace_index];
         let old_head = std::mem::replace(&mut history.head, head.clone());
         let old_contents = history.snapshots[old_head.snapshot_version as usize].contents.clone();
@@ -60,7 +60,11 @@ impl Checker {
         let receipts: Vec<Receipt> = receipts.collect::<Check<_>>()?;
         let (keyed, unkeyed): (Vec<_>, Vec<_>) =
             receipts.iter().partition(|(index, _)| self.writes[*index].has_key);
-        let Some(order) = self.find_order(&old_contents, [&keyed, &unkeyed], &contents) else {
+        // The head does not show the order. Prefer one in which no repeat changes a row.
+        let find_order = |has_neutral_repeats| {
+            self.find_order(&old_contents, [&keyed, &unkeyed], &contents, has_neutral_repeats)
+        };
+        let Some(order) = find_order(true).or_else(|| find_order(false)) else {
             let writes: Vec<_> = receipts.iter().map(|r| (&self.writes[r.0].write, r.1)).collect();
             return ViolationKind::InvalidHead.fail(format!(
                 "no order of {writes:?} turns {old_contents:?} into {contents:?} in {head:?}"
@@ -68,22 +72,10 @@ impl Checker {
         };
 
         self.record_displaced_receipts(&old_head, &head);
-        let mut previous = old_contents;
-        // An earlier write of a group can displace the receipt of a later one.
-        let may_displace =
-            order.len() > 1 && old_head.receipt_keys.len() + order.len() > self.receipt_count_max;
-        for &(index, counts) in &order {
-            let next = self.list_results((index, counts), &previous).pop().unwrap_or_default();
-            let mut old_keys = old_head.receipt_keys.iter();
-            let may_have_expired =
-                now - self.writes[index].get_first_send_time() >= RECEIPT_LIFETIME;
-            if may_have_expired
-                || may_displace
-                || !old_keys.any(|&key| self.write_indexes.get(&(key as u64)) == Some(&index))
-            {
-                self.allow_neutral_repeat(index, next == previous);
+        for &((index, counts), changes_nothing) in &order {
+            if changes_nothing {
+                self.allow_neutral_repeat(index, order.len() - 1, now);
             }
-            previous = next;
             let rows_affected = counts.upserted + counts.patched + counts.deleted;
             self.check_commit(
                 index,
@@ -94,7 +86,7 @@ impl Checker {
         if version_step == 1 {
             let is_deletion =
                 |r: &Receipt| matches!(self.writes[r.0].write, Write::DeleteNamespace);
-            let was_absent = order.iter().any(is_deletion);
+            let was_absent = receipts.iter().any(is_deletion);
             self.namespaces[namespace_index].snapshots.push(Snapshot { contents, was_absent });
         }
         Ok(())
@@ -123,24 +115,28 @@ impl Checker {
         }
     }
 
-    /// Returns an interleaving of the two `queues` that turns `contents` into `expected`.
+    /// Returns an interleaving of the two `queues` that turns `contents` into `expected`, and for each
+    /// write whether it changes nothing. With `has_neutral_repeats`, no repeat without a key changes a row.
     fn find_order(
         &self,
         contents: &Contents,
         queues: [&[Receipt]; 2],
         expected: &Contents,
-    ) -> Option<Vec<Receipt>> {
+        has_neutral_repeats: bool,
+    ) -> Option<Vec<(Receipt, bool)>> {
         if queues.iter().all(|queue| queue.is_empty()) {
             return (contents == expected).then(Vec::new);
         }
         (0..queues.len()).find_map(|queue_index| {
             let (&first, mut rest) = (queues[queue_index].first()?, queues);
             rest[queue_index] = &queues[queue_index][1..];
+            let must_be_neutral = has_neutral_repeats && self.writes[first.0].is_unkeyed_repeat();
             let results = self.list_results(first, contents);
-            let mut order =
-                results.iter().find_map(|next| self.find_order(next, rest, expected))?;
-            order.insert(0, first);
-            Some(order)
+            results.iter().filter(|&next| !must_be_neutral || next == contents).find_map(|next| {
+                let mut order = self.find_order(next, rest, expected, has_neutral_repeats)?;
+                order.insert(0, (first, next == contents));
+                Some(order)
+            })
         })
     }
 

@@ -6,6 +6,9 @@
 mod heads;
 mod reads;
 mod references;
+mod restore_points;
+#[cfg(test)]
+mod tests;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -15,6 +18,7 @@ use coldtier_engine::HeadSummary;
 
 pub(crate) use writes::AttemptId;
 
+use self::restore_points::RetainedPoints;
 use self::writes::WriteRecord;
 use crate::environment::executor::Time;
 use crate::model::{Contents, ErrorBody, Rows};
@@ -35,6 +39,7 @@ pub(crate) struct Checker {
     outage_start: Option<Time>,
     has_corrupt_reads: bool,
     receipt_count_max: usize,
+    retained_points: Option<RetainedPoints>,
 }
 
 struct NamespaceHistory {
@@ -103,21 +108,6 @@ impl Checker {
     /// Reports whether a request that was sent at `sent_at` may find the namespace absent.
     pub(crate) fn was_absent_since(&self, namespace_index: usize, sent_at: Time) -> bool {
         self.namespaces[namespace_index].get_snapshots_since(sent_at).iter().any(|s| s.was_absent)
-    }
-
-    /// Reports whether a request that was sent at `sent_at` may miss the restore point with `version`:
-    /// a head has removed it, its record was not yet stored, or its snapshot was not yet acknowledged.
-    pub(crate) fn may_miss_restore_point(
-        &self,
-        namespace_index: usize,
-        version: u64,
-        sent_at: Time,
-    ) -> bool {
-        let history = &self.namespaces[namespace_index];
-        let point = history.head.restore_points.iter().find(|(other, _)| *other == version);
-        let stored_at = point.and_then(|(_, key)| self.creation_times.get(key));
-        stored_at.is_none_or(|&time| time >= sent_at)
-            || history.get_acknowledged_version(sent_at) < version
     }
 
     pub(crate) fn set_outage_start(&mut self, start: Option<Time>) {

@@ -20,6 +20,12 @@ const EVICTION_VISIBILITY_DELAY: Duration = Duration::from_millis(2100);
 /// The 400 ms within which an owner lets overlapping writes pass each other, on the slowest clock.
 const REORDERING_TOLERANCE: Duration = Duration::from_millis(420);
 
+/// The time for which the repeat of a poll gets the first result, and that time in a *busy* namespace,
+/// which has had this many writes within the former.
+const POLL_WINDOW: Duration = Duration::from_secs(120);
+const BUSY_POLL_WINDOW: Duration = Duration::from_secs(10);
+const BUSY_WRITE_COUNT: usize = 256;
+
 /// Identifies one HTTP request of a write.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct AttemptId {
@@ -86,7 +92,7 @@ enum Confirmation {
     #[default]
     Connection,
     Poll,
-    /// A refusal for the state of the namespace describes only the last of the repeats.
+    /// After the receipt has gone, a refusal for the state of the namespace describes only the last repeat.
     RepeatedPoll,
 }
 
@@ -119,6 +125,11 @@ impl Attempt {
 impl WriteRecord {
     pub(super) fn get_first_send_time(&self) -> Time {
         self.attempts[0].sent_at
+    }
+
+    /// Reports whether a further commit would repeat a write without a key.
+    pub(super) fn is_unkeyed_repeat(&self) -> bool {
+        !self.has_key && !self.commits.is_empty()
     }
 }
 
@@ -207,8 +218,10 @@ impl Checker {
             Reply::Error(error) => {
                 self.check_write_error(id, error)?;
                 let denies_application = matches!(&*error.code, "unavailable" | "overloaded");
+                let may_be_retry =
+                    !denies_application && self.may_lack_receipt(id.write_index, 0, now);
                 match self.get_attempt(id).confirmation {
-                    Confirmation::RepeatedPoll if !denies_application => Ok(()),
+                    Confirmation::RepeatedPoll if may_be_retry => Ok(()),
                     _ => self.check_refusal(id),
                 }
             }
@@ -260,11 +273,44 @@ impl Checker {
         Ok(())
     }
 
-    /// Permits another commit of a polled write whose receipt is gone, if that `changes_nothing`.
-    pub(super) fn allow_neutral_repeat(&mut self, write_index: usize, changes_nothing: bool) {
+    /// Permits another commit of a polled write that changes nothing, if its receipt may be gone. Its
+    /// group has `other_write_count` further writes.
+    pub(super) fn allow_neutral_repeat(
+        &mut self,
+        write_index: usize,
+        other_write_count: usize,
+        now: Time,
+    ) {
+        let may_lack_receipt = self.may_lack_receipt(write_index, other_write_count, now);
         let record = &mut self.writes[write_index];
         let is_polled = record.attempts.iter().any(|a| a.confirmation != Confirmation::Connection);
-        record.is_repeatable |= is_polled && changes_nothing && !record.commits.is_empty();
+        record.is_repeatable |= is_polled && may_lack_receipt;
+    }
+
+    /// Reports whether the write has committed, and the promised window of its receipt has ended. That
+    /// follows from the times and the number of writes, whichever receipts the heads have.
+    fn may_lack_receipt(&self, write_index: usize, pending_write_count: usize, now: Time) -> bool {
+        let record = &self.writes[write_index];
+        let Some(latest) = record.commits.last() else { return false };
+        let earlier_writes = self.writes.iter().filter(|other| {
+            other.namespace_index == record.namespace_index
+                && other
+                    .commits
+                    .first()
+                    .is_some_and(|c| c.snapshot_version <= latest.snapshot_version)
+        });
+        // A full log displaces the receipts without a key first.
+        let preferred_count =
+            earlier_writes.clone().filter(|w| w.has_key && !record.has_key).count();
+        let write_count = self.count_writes_since_commit(write_index) + pending_write_count;
+        // The window counts from the application, which can precede a delayed swap by seconds.
+        let sent_at = record.get_first_send_time();
+        let is_recent =
+            |w: &&WriteRecord| w.has_key || w.get_first_send_time() + POLL_WINDOW >= sent_at;
+        let is_busy = earlier_writes.filter(is_recent).count() > BUSY_WRITE_COUNT;
+        let window = if is_busy { BUSY_POLL_WINDOW } else { POLL_WINDOW };
+        write_count + preferred_count >= self.receipt_count_max
+            || (!record.has_key && now - sent_at >= window)
     }
 
     /// Checks that the write at `write_index` may commit now.

@@ -126,6 +126,7 @@ pub(crate) async fn inject_faults(world: &Arc<World>) {
         FaultRule { node_index: None, class: RequestScope::All, fault, probability }
     };
     *world.storage_rules.lock() = background_faults.map(create_rule).collect();
+    world.has_key_faults.store(true, Ordering::Relaxed);
     let share = random.choose_item(&[0.0, 0.15, 0.4, 0.4]);
     let mut enabled: Vec<_> = FAULTS.into_iter().filter(|_| random.sample_bool(share)).collect();
     enabled.push(random.choose_item(&FAULTS));
@@ -147,6 +148,7 @@ pub(crate) async fn inject_faults(world: &Arc<World>) {
     }
     join_all(repairs).await;
     world.storage_rules.lock().clear();
+    world.has_key_faults.store(false, Ordering::Relaxed);
 }
 
 /// Replaces the processes by new ones in turn, from halfway through the faults.
@@ -224,7 +226,8 @@ pub(crate) async fn run_sweeps(world: Arc<World>) {
         let interval = world.random.sample_duration(200.0..=world.scenario.sweep_interval_ms_max);
         world.executor.sleep_for(interval).await;
         drop(start_sweep(&world, world.sample_namespace_index()));
-        if world.random.sample_bool(0.3) {
+        // A purge would remove the restore points.
+        if world.random.sample_bool(0.3) && !world.scenario.variant.has_pages {
             start_purge(&world, world.sample_namespace_index());
         }
     }

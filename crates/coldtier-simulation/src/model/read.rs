@@ -37,6 +37,16 @@ impl Read {
         Self { query, max_staleness: None, min_snapshot_version: 0 }
     }
 
+    /// Returns a strong scan of namespace `name`, or of its restore point with `version`.
+    pub(crate) fn encode_scan(name: &NamespaceName, version: Option<u64>) -> Request<Bytes> {
+        let mut request = Self::new(Query::Scan).encode(name);
+        if let Some(version) = version {
+            let uri = format!("{}?as_of={version}", request.uri());
+            *request.uri_mut() = uri.parse().expect("a version is a valid parameter");
+        }
+        request
+    }
+
     pub(crate) fn encode(&self, name: &NamespaceName) -> Request<Bytes> {
         let mut body = match self.query {
             Query::Scan => json!({"rank_by": ["id", "asc"]}),

@@ -1,7 +1,7 @@
 //! Writes, and their effect on the model.
 
 use bytes::Bytes;
-use coldtier_engine::{NamespaceName, RowCounts};
+use coldtier_engine::RowCounts;
 use http::Request;
 use serde_json::{Value, json};
 
@@ -80,13 +80,14 @@ impl Write {
         }
     }
 
-    pub(crate) fn encode(&self, namespaces: &[NamespaceName], index: usize) -> Request<Bytes> {
+    pub(crate) fn encode(&self, scenario: &Scenario, index: usize) -> Request<Bytes> {
+        let (namespaces, is_encrypted) = (&scenario.namespaces, scenario.variant.is_encrypted);
         let path = format!("/v2/namespaces/{}", namespaces[index]);
         let encode_body = |body: Value| Request::post(&path).body(body.to_string().into());
         let request = match self {
-            Self::Rows(write) => encode_body(write.encode(None)),
+            Self::Rows(write) => encode_body(write.encode(None, is_encrypted)),
             Self::Invalid(write) => {
-                encode_body(write.encode(Some(json!({"id": 1000, "vector": [1.0]}))))
+                encode_body(write.encode(Some(json!({"id": 1000, "vector": [1.0]})), is_encrypted))
             }
             Self::DeleteNamespace => Request::delete(&path).body(Bytes::new()),
             Self::CopyNamespace { source_index, field, replaces_rows } => {
@@ -120,6 +121,17 @@ impl RowWrite {
         Self { value, upserts: vec![row], ..Self::default() }
     }
 
+    /// Returns an upsert of one row that also deletes every other id below `id_count`.
+    pub(crate) fn generate_replacement(
+        random: &Random,
+        id: u64,
+        id_count: u64,
+        value: u64,
+    ) -> Self {
+        let deleted_ids = (0..id_count).filter(|&other_id| other_id != id).collect();
+        Self { deleted_ids, ..Self::generate_upsert(random, id, value) }
+    }
+
     fn generate(random: &Random, scenario: &Scenario, value: u64) -> Self {
         let id_count = scenario.id_count;
         let changes_schema = || random.sample_bool(scenario.schema_change_probability);
@@ -148,7 +160,7 @@ impl RowWrite {
         write
     }
 
-    fn encode(&self, extra_upsert: Option<Value>) -> Value {
+    fn encode(&self, extra_upsert: Option<Value>, is_encrypted: bool) -> Value {
         let mut body = json!({
             "distance_metric": "euclidean_squared",
             "schema": {
@@ -158,6 +170,9 @@ impl RowWrite {
                 "vector": {"type": "[4]f32", "ann": true},
             },
         });
+        if is_encrypted {
+            body["encryption"] = json!({"mode": "customer-managed", "key_name": "file:tenant"});
+        }
         if let Some(tokenizer) = self.tokenizer {
             body["schema"]["text"]["full_text_search"] = json!({"tokenizer": tokenizer});
         }

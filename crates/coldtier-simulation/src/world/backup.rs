@@ -66,6 +66,9 @@ impl World {
         let (key, is_deletion) =
             (request.key.clone(), matches!(request.operation, Operation::Delete));
         let response = backup.store.apply_request(request)?;
+        if matches!(response, Response::Stored(_)) {
+            self.enforce_check(self.check_encryption(&backup.store, &key));
+        }
         let mut namespaces = self.scenario.namespaces.iter();
         if is_deletion && parse_object_key(&key).is_some() {
             self.count_event("backup deletions");
@@ -101,8 +104,19 @@ impl World {
         let points = head.restore_points.iter();
         let points = points.filter(|(_, key)| backup.store.get_object(key).is_some());
         let current_version = contents.as_ref().map(|_| head.snapshot_version);
-        let versions = points.map(|&(version, _)| version).chain(current_version).collect();
-        self.checker.lock().set_copied_versions(namespace_index, versions);
+        let mut versions =
+            Vec::from_iter(points.map(|&(version, _)| version).chain(current_version));
+        let mut checker = self.checker.lock();
+        if self.scenario.variant.has_pages {
+            let paged = checker.list_restore_points(namespace_index).into_iter().filter(
+                |(version, key)| {
+                    *version < head.snapshot_version && !checker.is_optional_record(key)
+                },
+            );
+            versions.extend(paged.map(|(version, _)| version));
+        }
+        checker.set_copied_versions(namespace_index, versions);
+        drop(checker);
         if head.sequence <= old_head.sequence
             || contents.as_ref()
                 != self.checker.lock().get_rows(namespace_index, head.snapshot_version)

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::environment::disk::{Disk, DiskState};
 use crate::environment::platform::SimulatedPlatform;
 use crate::world::World;
+use crate::world::key_service::SimulatedKeyService;
 use crate::world::network::PeerClient;
 use crate::world::store::StoreClient;
 
@@ -124,6 +125,9 @@ impl Host {
             |is_backup| Arc::new(StoreClient { world: world.clone(), node_index, is_backup });
         config.engine.backup_store =
             world.backup.as_ref().map(|_| BackupStore(vec![create_client(true)]));
+        if world.scenario.variant.is_encrypted {
+            config.engine.key_service = Some(Arc::new(SimulatedKeyService(Some(world.clone()))));
+        }
         let node = Node::start(
             config,
             Runtime::new(platform.clone()),

@@ -2,13 +2,14 @@
 
 pub(crate) mod backup;
 pub(crate) mod host;
+pub(crate) mod key_service;
 pub(crate) mod network;
 pub(crate) mod store;
 pub(crate) mod store_reader;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,11 +31,14 @@ use self::store_reader::StoreReader;
 use crate::checker::Checker;
 use crate::environment::executor::{Executor, Process};
 use crate::random::Random;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Variant};
 use crate::violation::{Check, Violation, ViolationKind};
 use crate::world::host::{Host, parse_address};
 use crate::world::network::Network;
 use crate::world::store::{FaultRule, is_mirror_key};
+
+/// The name of an attribute, which the head of a namespace without encryption contains.
+const PLAINTEXT_MARKER: &[u8] = b"padding";
 
 pub(crate) struct World {
     pub(crate) random: Random,
@@ -56,6 +60,10 @@ pub(crate) struct World {
     pub(crate) is_fault_phase: AtomicBool,
     /// While it is true, only probes send writes.
     pub(crate) are_writers_paused: AtomicBool,
+    /// The background queries that have no response yet.
+    pub(crate) pending_read_count: AtomicUsize,
+    /// True while the key service has faults.
+    pub(crate) has_key_faults: AtomicBool,
     /// True once no new process imitates the earlier release.
     pub(crate) is_upgrading: AtomicBool,
     pub(crate) violation: Mutex<Option<Violation>>,
@@ -64,13 +72,19 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub(crate) fn new(seed: u64) -> Arc<Self> {
+    pub(crate) fn new(seed: u64, variant: Variant) -> Arc<Self> {
         let random = Random::new(seed);
-        let scenario = Scenario::generate(&random);
+        let scenario = Scenario::generate(&random, variant);
         let store = Arc::new(MemoryBackend::new());
         let create_host = |index| Host::new(index, scenario.has_disks);
+        let mut checker =
+            Checker::new(scenario.namespaces.len(), scenario.engine.receipt_count_max);
+        if variant.has_pages {
+            checker.retain_restore_points();
+        }
         Arc::new(Self {
-            old_format_version: 3 + (seed % 2) as u8,
+            // Encryption exists since format version 4.
+            old_format_version: if variant.is_encrypted { 4 } else { 3 + (seed % 2) as u8 },
             executor: Executor::new(random.clone()),
             environment: Process::new("environment".into()),
             hosts: (0..scenario.node_count).map(create_host).collect(),
@@ -80,12 +94,11 @@ impl World {
             backup: scenario.has_backup.then(|| Backup::new(scenario.namespaces.len())),
             storage_rules: Mutex::default(),
             map_changed: Notify::new(),
-            checker: Mutex::new(Checker::new(
-                scenario.namespaces.len(),
-                scenario.engine.receipt_count_max,
-            )),
+            checker: Mutex::new(checker),
             is_fault_phase: AtomicBool::new(true),
             are_writers_paused: AtomicBool::new(false),
+            pending_read_count: AtomicUsize::new(0),
+            has_key_faults: AtomicBool::new(false),
             is_upgrading: AtomicBool::new(false),
             violation: Mutex::default(),
             event_counts: Mutex::default(),
@@ -172,8 +185,18 @@ impl World {
         }
         let (key, old_object) = (request.key.clone(), self.store.get_object(&request.key));
         let response = self.store.apply_request(request)?;
+        self.enforce_check(self.check_encryption(&self.store, &key));
         self.enforce_check(self.check_object_change(&key, old_object));
         Ok(response)
+    }
+
+    fn check_encryption(&self, store: &MemoryBackend, key: &str) -> Check {
+        let object = store.get_object(key).filter(|_| self.scenario.variant.is_encrypted);
+        let object = object.unwrap_or_default();
+        match object.windows(PLAINTEXT_MARKER.len()).any(|bytes| bytes == PLAINTEXT_MARKER) {
+            true => ViolationKind::StoredPlaintext.fail(format!("{key} names an attribute")),
+            false => Ok(()),
+        }
     }
 
     fn check_head_exists(&self, key: &str, name: &str) -> Check {

@@ -15,9 +15,10 @@ use http::{Request, Response};
 
 use crate::environment::executor::Executor;
 use crate::environment::platform::{SimulatedPlatform, Timing};
-use crate::model::{Contents, Query, Read, Reply};
+use crate::model::{Contents, Read, Reply};
 use crate::random::Random;
 use crate::violation::{Check, ViolationKind};
+use crate::world::key_service::SimulatedKeyService;
 use crate::world::network::call_router;
 
 /// A node on an executor of its own. It never sees the map, so it reads the head for every query.
@@ -35,21 +36,31 @@ impl StoreReader {
             Timing { clock_rate: 1.0, wall_clock_skew: Duration::ZERO, blocking_ms_max: 0.01 };
         let platform = SimulatedPlatform::new("reader".into(), executor.clone(), random, timing);
         let (runtime, endpoint) = (Runtime::new(platform.clone()), Arc::new(Isolation(store)));
-        let node = Node::start(NodeConfig::new("reader"), runtime, endpoint.clone(), endpoint);
+        let mut config = NodeConfig::new("reader");
+        config.engine.key_service = Some(Arc::new(SimulatedKeyService(None)));
+        let node = Node::start(config, runtime, endpoint.clone(), endpoint);
         Self { executor, platform, node }
     }
 
     pub(crate) fn read_contents(&self, name: &NamespaceName) -> Check<Contents> {
-        let call = call_router(self.node.get_router(), Read::new(Query::Scan).encode(name));
+        self.read_snapshot(name, None)
+    }
+
+    /// Returns the rows of the restore point with `version`, or else the current ones.
+    pub(crate) fn read_snapshot(
+        &self,
+        name: &NamespaceName,
+        version: Option<u64>,
+    ) -> Check<Contents> {
+        let call = call_router(self.node.get_router(), Read::encode_scan(name, version));
         let response = self.executor.run_to_completion(&self.platform.process, call, || false);
         match Reply::decode(&response.expect("a query has a timeout"))? {
             Reply::Success(body) => {
                 Ok(Some(body.rows.into_iter().map(|r| (r.id, r.row)).collect()))
             }
             Reply::Error(error) if error.code == "not_found" => Ok(None),
-            Reply::Error(error) => {
-                ViolationKind::InvalidHead.fail(format!("cannot read {name}: {error:?}"))
-            }
+            Reply::Error(error) => ViolationKind::InvalidHead
+                .fail(format!("cannot read {name} as of {version:?}: {error:?}")),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The quick set of seeds, and the determinism of a run.
 
 mod lifecycle;
+mod variants;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,8 @@ fn quick_seeds_keep_every_guarantee() {
         }
         true
     });
+    // The load alone fails 1 probe in 600. A slowdown by the outage of a bucket would fail more.
+    assert!(event_counts.get("probes without other writers") <= Some(&1), "{event_counts:?}");
     // A run without traffic or faults would pass too.
     for name in ["acknowledged writes", "answered reads", "object deletions", "map swaps"] {
         assert!(event_counts[name] > 1000, "{event_counts:?}");
