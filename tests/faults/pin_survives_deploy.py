@@ -28,13 +28,16 @@ def check_pins_survive(cluster: Cluster, is_control: bool) -> str | None:
         routes.append(f"/v2/namespaces/{namespace}/query_snapshot?snapshot_version={version}")
 
     failures: list[str] = []
+    wrong_answers: list[str] = []
 
     def send_queries(entry: Server, is_finished: threading.Event) -> None:
         while not is_finished.wait(0.02):
             for route in routes:
                 status, body = entry.send_request("POST", route, QUERY)
-                if status != 200 or body["rows"][0]["value"] != 1:
+                if status != 200:
                     failures.append(f"{status} {body}")
+                elif [row["value"] for row in body["rows"]] != [1]:
+                    wrong_answers.append(str(body))
 
     for index, node in enumerate(nodes):
         is_finished = threading.Event()
@@ -49,6 +52,8 @@ def check_pins_survive(cluster: Cluster, is_control: bool) -> str | None:
             wait_until_balanced(nodes)
         is_finished.set()
         thread.join()
+    # The expected failure of --format-4 must not cover these.
+    assert not wrong_answers, f"{len(wrong_answers)} pinned queries have wrong rows, the first {wrong_answers[0]}"
     return f"{len(failures)} pinned queries failed, the first with {failures[0]}" if failures else None
 
 

@@ -15,8 +15,8 @@ from partition import can_filter_packets
 DIRECTORY = Path(__file__).parent
 BINARY = os.environ.get("COLDTIER_BINARY", str(DIRECTORY / "../../target/debug/coldtier"))
 CORES_PER_SCRIPT, PORTS_PER_SCRIPT, FIRST_PORT = 4, 200, 8_000
-# The script of an open issue may wait for all its own timeouts, and repeat steps of its set-up.
-TIMEOUT_SECONDS, OPEN_ISSUE_TIMEOUT_SECONDS = 240, 480
+# A script of TIMED_SCRIPTS may wait for all its own timeouts, and repeat steps of its set-up.
+TIMEOUT_SECONDS, TIMED_SCRIPT_TIMEOUT_SECONDS = 240, 480
 
 # These show their issue in every run, so a pass means that it is fixed.
 DETERMINISTIC_SCRIPTS: list[str] = [
@@ -188,7 +188,7 @@ def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]
 
     def run_script(script: str) -> Result:
         (name, *options), port = script.split(), first_ports.get()
-        timeout_seconds = TIMEOUT_SECONDS if script in FIXED_SCRIPTS else OPEN_ISSUE_TIMEOUT_SECONDS
+        timeout_seconds = TIMED_SCRIPT_TIMEOUT_SECONDS if script in TIMED_SCRIPTS else TIMEOUT_SECONDS
         command = ["timeout", str(timeout_seconds), sys.executable, str(DIRECTORY / name), BINARY, *options]
         environment = os.environ | {"COLDTIER_PORTS": f"{port}-{port + PORTS_PER_SCRIPT - 1}"}
         try:

@@ -67,12 +67,12 @@ def has_wrong_answer(result: Result) -> bool:
 
 
 def run_script(script: str, cores: list[int]) -> Result | None:
-    """Repeats only a run without a verdict. Returns `None` if that has failed while other processes use `cores`."""
+    """Repeats only a failed set-up. Returns `None` if that has failed while other processes use `cores`."""
     command = ["taskset", "--cpu-list", ",".join(map(str, cores)), "timeout", str(TIMEOUT_SECONDS), sys.executable]
     name, *arguments = script.split()
     for _ in range(SETUP_ATTEMPT_COUNT):
         result = subprocess.run([*command, DIRECTORY / name, BINARY, *arguments], capture_output=True, text=True)
-        if has_verdict(result) or has_wrong_answer(result):
+        if result.returncode in (0, 1) or has_wrong_answer(result):
             break
         if not set(cores) <= set(list_usable_cores()):
             return None
@@ -96,7 +96,7 @@ def test_overload_ends_with_its_cause(results: dict[str, Future[Result | None]],
     if result is None:
         pytest.xfail(f"no verdict: it needs root, network namespaces and {CORE_COUNTS[script]} idle cores")
     assert not has_wrong_answer(result), result.stdout
-    assert has_verdict(result), f"the set-up has failed with exit status {result.returncode}: {result.stdout}{result.stderr}"
+    assert has_verdict(result), f"no verdict, with exit status {result.returncode}: {result.stdout}{result.stderr}"
     if result.returncode == 1 and (script in KNOWN_ISSUE_SCRIPTS or BINARY.parent.name == "debug"):
         pytest.xfail(result.stdout[-300:])
     assert result.returncode == 0, result.stdout + result.stderr

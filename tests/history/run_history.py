@@ -106,7 +106,8 @@ def run_faults(cluster: Cluster, arguments: argparse.Namespace) -> None:
         cluster.set_store_faults([{"kind": {"type": "outage"}, "bucket": BACKUP_BUCKET}])
 
 
-def record_history(arguments: argparse.Namespace, directory: Path) -> None:
+def record_history(arguments: argparse.Namespace, directory: Path) -> bool:
+    """Returns whether every client process has finished its record."""
     node_options = [f"--store=s3://bucket-{index}" for index in range(arguments.bucket_count)] + arguments.node_option
     if arguments.encryption:
         node_options += [
@@ -165,6 +166,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> None:
         monitor.stop_threads()
         if arguments.has_backup:
             promote_backup(cluster, arguments.binary)
+        return not any(worker.exitcode for worker in workers)
     finally:
         for proxy in proxies.values():
             proxy.stop_process()
@@ -182,10 +184,10 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     directory = arguments.output_directory.resolve()
     directory.mkdir(parents=True)
-    record_history(arguments, directory)
+    is_complete = record_history(arguments, directory)
     # A worker of the checker would inherit the handler, and may then outlast the termination of its pool.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    return check_directory(directory)
+    return check_directory(directory) or (0 if is_complete else 2)
 
 
 if __name__ == "__main__":

@@ -115,12 +115,13 @@ class Workload:
             self.commit_write(name, {"as_of": version}, SNAPSHOTS[name][find_snapshot_index(name, version)].rows, RESTORE_ROUTE)
 
     def run_writer(self, name: str) -> None:
-        generator = random.Random(f"{self.seed}-{name}")
+        generator, restore_generator = random.Random(f"{self.seed}-{name}"), random.Random(f"{self.seed}-{name}-restores")
         while not self.is_stopping:
             time.sleep(generator.expovariate(1 / (10 * self.pause_seconds)) if generator.random() < 0.98 else 7)
-            if generator.random() < 0.06:
-                self.restore_namespace(name, generator)
-                continue
+            if restore_generator.random() < 0.06:
+                self.restore_namespace(name, restore_generator)
+                # Queries see the restored snapshot meanwhile.
+                time.sleep(restore_generator.expovariate(1 / (10 * self.pause_seconds)))
             rows, stamp, choice = dict(SNAPSHOTS[name][-1].rows), next(self.stamps), generator.random()
             ids = generator.sample(range(ID_COUNTS[name]), min(generator.choice([2, 5, 12, 200]), ID_COUNTS[name] // 2))
             body: Json = {}

@@ -105,6 +105,8 @@ class Recorder:
     def __init__(self, options: WorkloadOptions, worker_index: int, output: BinaryIO) -> None:
         self.options, self.output = options, output
         self.generator = random.Random(options.seed * 1000 + worker_index)
+        # Decides about tokens and affected ids, so that they change no other request of a seed.
+        self.extra_generator = random.Random(f"extra-{options.seed}-{worker_index}")
         self.stamps = itertools.count((worker_index + 1) * 10**9)
         self.is_stopping = False
         context = ssl.create_default_context(cafile=options.directory / "ca.pem") if options.use_tls else True
@@ -126,18 +128,20 @@ class Recorder:
         self.token: str | None = None
 
     async def create_token(self) -> None:
-        """A cluster at format version 3 may have no tokens, so a refusal is only printed."""
+        """Only an earlier release, which may have no tokens, may refuse it."""
         body = orjson.dumps({"namespaces": ["*"], "filters": TOKEN_FILTER, "expires_in_seconds": 86_400})
         attempt, content, _ = await self.send_attempt("POST", "/v1/tokens", body, 15)
         self.token = content.get("token")
         if not self.token:
+            assert self.options.has_earlier_release, f"the creation of the token has failed: {attempt}"
             print(f"no query uses a token, since its creation has failed: {attempt}", flush=True)
 
-    def choose_credentials(self) -> tuple[dict[str, str], Json]:
-        """Returns the headers of a query of the current snapshot, and the fields of its record."""
-        if not self.token or self.generator.random() >= 0.2:
-            return {}, {}
-        return {"Authorization": f"Bearer {self.token}"}, {"token_filter": TOKEN_FILTER}
+    def should_add_token_query(self) -> bool:
+        return bool(self.token) and self.extra_generator.random() < 0.25
+
+    def get_credentials(self, uses_token: bool) -> tuple[dict[str, str], Json]:
+        """Returns the headers of a query, and the fields of its record."""
+        return ({"Authorization": f"Bearer {self.token}"}, {"token_filter": TOKEN_FILTER}) if uses_token else ({}, {})
 
     def choose_node(self) -> int:
         """Prefers the nodes without a recent connection failure, as a load balancer does."""
@@ -249,10 +253,11 @@ class Recorder:
             if len(self.union_names) >= 2:
                 names = self.generator.sample(self.union_names, min(self.generator.randint(2, 4), len(self.union_names)))
                 path, body, details = build_union_query(self.generator, names, ["id", "Lt", FIRST_BALLAST_ID])
-                headers, token_fields = self.choose_credentials()
-                attempt, content, _ = await self.send_attempt("POST", path, orjson.dumps(body), 4, headers)
-                for record in list_union_records(names, attempt, content, details | token_fields):
-                    self.write_record(record)
+                for uses_token in [False, True] if self.should_add_token_query() else [False]:
+                    headers, token_fields = self.get_credentials(uses_token)
+                    attempt, content, _ = await self.send_attempt("POST", path, orjson.dumps(body), 4, headers)
+                    for record in list_union_records(names, attempt, content, details | token_fields):
+                        self.write_record(record)
 
     def write_record(self, record: Json) -> None:
         self.output.write(orjson.dumps(record, option=orjson.OPT_APPEND_NEWLINE))
@@ -347,7 +352,7 @@ class NamespaceWorkload:
 
     async def send_write(self, body: Json, mode: str, kind: str = "write", route: str = "", **details: Any) -> bool:
         """`mode` is "single", "abandon", "retry" (as the SDKs), "keyed", "persistent" (keyed, unlimited), "sdk" or "confirmed"."""
-        if kind == "write" and self.generator.random() < 0.4:
+        if kind == "write" and self.recorder.extra_generator.random() < 0.4:
             body = body | {"return_affected_ids": True}
         recorder, wire_body = self.recorder, body
         if self.copy_count > 1:
@@ -415,9 +420,12 @@ class NamespaceWorkload:
             else:
                 await self.send_write({"read_only": False}, "persistent", "read_only")
 
-    async def send_query(self, level: str, name: str | None = None, **details: Any) -> list[Any] | None:
+    async def send_query(
+        self, level: str, name: str | None = None, *, uses_token: bool = False, **details: Any
+    ) -> list[Any] | None:
         """`level` is "strong", "eventual", "minimum", "pinned" or "as_of" (of `details["pinned_version"]`). Returns the rows."""
-        generator, path = self.generator, f"/v2/namespaces/{name or self.name}/query"
+        generator = self.recorder.extra_generator if uses_token else self.generator
+        path = f"/v2/namespaces/{name or self.name}/query"
         group, word = generator.randrange(3), f"word{generator.randrange(3)}"
         id_filter = ["id", "Lt", FIRST_BALLAST_ID]
         queries: list[Json] = [
@@ -444,8 +452,7 @@ class NamespaceWorkload:
             path += f"_snapshot?snapshot_version={self.pinned_version}"
         elif level == "as_of":
             path += f"?as_of={details['pinned_version']}"
-        uses_all_rows = name or "pinned_version" in details or details.get("is_final")
-        headers, token_fields = ({}, {}) if uses_all_rows else self.recorder.choose_credentials()
+        headers, token_fields = self.recorder.get_credentials(uses_token)
         timeout = 8 if level == "pinned" else 4
         attempt, content, _ = await self.recorder.send_attempt("POST", path, orjson.dumps(body), timeout, headers)
         record: Json = {
@@ -615,6 +622,8 @@ class NamespaceWorkload:
                 await self.send_metadata_request(level)
             elif level != "pinned" or self.pinned_version is not None:
                 await self.send_query(level)
+                if level != "pinned" and self.recorder.should_add_token_query():
+                    await self.send_query(level, uses_token=True)
 
     async def run_clients(self) -> None:
         if self.kind != "new":
