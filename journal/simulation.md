@@ -116,6 +116,21 @@ change a constant or a struct, and two of the 79, which gave the same first seed
   `release-before-swaps-finish` had needed 17, and now passes 400. Whether newer rules overlap these, or the fault schedule
   reaches them less often, was not determined.
 
+### Patches that nothing detected
+
+Thirteen patches, two of the backup and `mirror-no-delay` had no demonstrated detection. They were compiled into the test binaries, with an environment variable at each changed expression.
+
+**Wrong guess:** that other rules had made them harmless. Ten failed existing tests, which had never been run against them. Six needed a new one, because the tests of their rules are covered by a second rule:
+
+| Patch | What hid it | The new test |
+|---|---|---|
+| `commit-absence-beyond-swap-ids` | The receipt answers the second application | Displaces the receipt too |
+| `read-head-before-activation` | A strong query also needs a fenced head | Sends an eventual one |
+| `replay-ignores-forwarder` | The owner's challenge fails first | Pauses the forwarder after the challenge |
+| `order-no-handover-check` | No test returned a superseded write | Does so |
+| `inherit-from-any-tenure` | No test skipped a term | Drains two nodes while the third cannot read the map |
+| `backup-checkpoint-removed-early` | Probably the audit after a promotion | Reads the copied head |
+
 ### Earlier results
 
 The results with a † are from commit `b19eca2`, or for `commit-stale-resolution` from `995359a`. The `branch-*` and `checkpoint-*` patches and results follow commit `aa10685`. The others are from release 0.2.0 or earlier.

@@ -27,6 +27,7 @@ for patch in "${patches[@]}"; do
   cargo build --quiet --package coldtier-simulation 2>build.log || { cat build.log; exit 1; }
   options=()
   [[ $(basename "$patch") != lifecycle-* ]] || options=(--lifecycle)
+  [[ $(basename "$patch") != paged-* ]] || options=(--paged)
   # Seeds start in ascending order, so the lowest failed seed is the first one that fails.
   target/debug/coldtier-simulation "${options[@]}" --count "${SEED_COUNT:-10000}" --threads "${THREAD_COUNT:-4}" \
     >run.log 2>&1 || true

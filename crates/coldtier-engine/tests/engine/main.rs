@@ -19,6 +19,7 @@ mod lifecycle;
 mod lost_checkpoints;
 mod markers;
 mod oracle;
+mod overlapping_rules;
 mod recall_audit;
 mod receipts;
 mod refusals;

@@ -35,6 +35,7 @@ mod scatter;
 mod scratch;
 mod sdk_retries;
 mod shared_delay;
+mod skipped_terms;
 mod slow_nodes;
 mod snapshot_pins;
 mod task_groups;

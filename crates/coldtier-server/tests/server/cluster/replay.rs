@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::environment::ProcessState;
+use crate::cluster::environment::{ProcessState, StorageFault};
 use crate::cluster::harness::{TestCluster, format_address};
 
 /// Pauses node `paused_index` just before value 1 reaches it through node `entry_index`, writes
@@ -162,5 +163,33 @@ async fn write_that_reaches_the_owner_after_its_deadline() {
         assert_eq!(result, Ok(Err("unknown_outcome".into())));
         cluster.run_for(Duration::from_secs(10)).await;
         assert_eq!(owner.read_value().await, Ok(1));
+    }
+}
+
+/// The owner has challenged the client before the pause, so only the check of the forwarder refuses it.
+#[tokio::test(start_paused = true)]
+async fn queued_write_whose_forwarder_is_evicted_before_its_swap() {
+    for (is_paused, expected_ids) in [(false, vec![1, 2, 3]), (true, vec![1, 2])] {
+        let cluster = TestCluster::start(3).await;
+        let namespace = cluster.find_namespace(1);
+        let [entry, owner] = [0, 1].map(|index| cluster.create_client(index, &namespace));
+        owner.write_value(1).await.unwrap();
+        cluster.set_storage_fault(1..2, Some(StorageFault::LoseLargeWrites));
+        let text = String::from_iter((0..2000_u32).map(|number| number.pow(2).to_string()));
+        let large_write = owner.send_write(json!({"upsert_rows": [{"id": 2, "text": text}]}));
+        let queue_write = async {
+            sleep(Duration::from_millis(200)).await;
+            tokio::spawn(
+                async move { entry.send_write(json!({"upsert_rows": [{"id": 3}]})).await },
+            );
+            sleep(Duration::from_millis(200)).await;
+            cluster.set_storage_fault(1..2, None);
+            if is_paused {
+                cluster.set_state(0, ProcessState::Paused);
+            }
+        };
+        tokio::join!(large_write, queue_write).0.unwrap();
+        cluster.run_for(Duration::from_secs(12)).await;
+        assert_eq!(owner.list_ids().await, expected_ids);
     }
 }
