@@ -7,9 +7,16 @@
 - **Fix.** If the farther two thirds of the neighbors span under 0.35 standard errors, a verified search also scores the rows within 4 errors: the likeliest ones, and at most as many as it has scored, or 512. In a scattered query, every unit does.
 - **The first fix was incomplete,** as the independent test of the last fixes showed: three to five nearer rows hid the group (0.84 to 0.89). So a search also takes that step if over half of its scored rows are within 0.5 errors of the last neighbor.
   The span of only the last four neighbors was rejected: by calculation, 3% of ordinary queries would take a further round.
-- **Open.** The coordinator of a scattered query has only each unit's nearest rows, so it has only the first rule. Recall is 0.884 on 1.6M rows. `recall_of_units_holds_for_a_group_behind_nearer_rows` is the expected failure.
+- **The second fix was incomplete too.** The coordinator of a scattered query had only each unit's nearest rows, and so only the first rule: 0.884 on 1.6M rows.
+  Now a unit also reports its next 256 scored rows, and one that continues gets those of the others. The coordinator and every search call one function.
+  The rows extend lists that release 0.4.0 already cuts, so no message has changed. A segment that a node of 0.4.0 searches keeps that release's recall.
+- **Small segments hid the group,** as new layouts showed: 100 rows in four segments gave 0.89 on one node. All of them are scored, so the group was no longer half of the scored rows. Rows beyond 4 errors now do not count.
+  Over eight layouts (four seeds, 2 to 9 segments, both metrics, 3 to 7 nearer rows, groups of 11 to 296, a filter) a scattered search has 0.975 to 1.0, instead of 0.895 to 1.0.
+  The least of one search is 0.92, as before, for a group of eleven behind seven rows, whose scored part does not outnumber the neighbors.
+  For 100 ordinary queries of two kinds in four units, with 10, 100 and 1,000 neighbors, the rounds, tasks, ranges and bytes are the same as before.
 - **Failed attempt.** Only refusing to neglect the unscored candidates gave 0.930 instead of 0.925. Their usual bounds had already excluded the missed rows.
 - **Wrong guess:** that the topic had no residual list, and its clusters were not read.
 - **Cost.** One more scan and round for such a query. For 2,000 standard queries of each kind on 50,000 and 200,000 rows, recall, bytes and requests are unchanged to the printed digits.
 - **Tests.** `recall_holds_for_a_group_that_no_estimate_orders` had 0.925 against its limit of 0.95, and has 1.0. `tests/faults/recall_is_low_for_strong_topic_of_many_rows.py` is the original case.
   `recall_holds_for_a_group_behind_nearer_rows` ran only with the fix; its script, `recall_is_low_for_group_behind_nearer_rows.py`, failed before and has 1.0.
+  `recall_of_units_holds_for_a_group_behind_nearer_rows` had 0.917. The layouts of `recall_holds_for_a_group_that_is_spread_over_many_units` and `recall_holds_for_a_group_beside_small_segments` had 0.91 and 0.89.

@@ -206,8 +206,10 @@ struct Progress {
     estimates: Vec<(Neighbor, Candidate)>,
     /// The positions of each column that were scored, or are surplus copies of a neighbor.
     scored: Vec<RoaringBitmap>,
-    /// The squared distances of the rows that were scored as candidates.
+    /// The squared distances of the scored rows, with the nearest ones of other units.
     scored_distances: Vec<f32>,
+    /// The scored rows of a unit, until it has reported them.
+    unreported_rows: Option<Vec<Neighbor>>,
     has_many_ties: bool,
     /// The result of [`is_query_outlier`] for the first candidates.
     is_query_outlier: Option<bool>,
@@ -247,6 +249,7 @@ impl<'a> ApproximateSearch<'a> {
             estimates: Vec::new(),
             scored: vec![RoaringBitmap::new(); rows.len()],
             scored_distances: Vec::new(),
+            unreported_rows: self.peers.map(|_| Vec::new()),
             has_many_ties: false,
             is_query_outlier: None,
             error_factor: 1.0,
@@ -682,16 +685,22 @@ impl<'a> ApproximateSearch<'a> {
         let reads = self.rows.iter().zip(positions).map(|(rows, some)| rows.read_ordinals(some));
         let mut ordinals = try_join_all(reads).await?;
         let search = &VectorSearch { top_k: progress.neighbor_count, ..*self.search };
+        let is_unreported = progress.unreported_rows.is_some();
         let reads = self.rows.iter().zip(&ordinals).map(|(rows, some)| async move {
-            let mut distances = Vec::with_capacity(some.len());
-            let visit =
-                |distance| distances.push(convert_to_squared_distance(search.metric, distance));
+            let (mut distances, mut unreported) = (Vec::with_capacity(some.len()), Vec::new());
+            let visit = |row: Neighbor| {
+                distances.push(convert_to_squared_distance(search.metric, row.distance));
+                unreported.extend(is_unreported.then_some(row));
+            };
             let neighbors = rows.visit_scored_ordinals(some.clone(), search, visit).await?;
-            Result::<_>::Ok((neighbors, distances))
+            Result::<_>::Ok((neighbors, distances, unreported))
         });
-        for (neighbors, distances) in try_join_all(reads).await? {
+        for (neighbors, distances, unreported) in try_join_all(reads).await? {
             progress.neighbors.extend(neighbors);
             progress.scored_distances.extend(distances);
+            if let Some(rows) = &mut progress.unreported_rows {
+                rows.extend(unreported);
+            }
         }
         retain_nearest(&mut progress.neighbors, progress.neighbor_count);
 

@@ -310,12 +310,12 @@ impl MatchingRows<'_> {
         self.visit_scored_ordinals(ordinals, search, |_| ()).await
     }
 
-    /// Like [`Self::score_ordinals`], and passes the distance of every row to `visit`.
+    /// Like [`Self::score_ordinals`], and passes every row to `visit`.
     pub(super) async fn visit_scored_ordinals(
         &self,
         mut ordinals: Vec<u32>,
         search: &VectorSearch<'_>,
-        mut visit: impl FnMut(f64),
+        mut visit: impl FnMut(Neighbor),
     ) -> Result<Vec<Neighbor>> {
         if ordinals.is_empty() {
             return Ok(Vec::new());
@@ -344,8 +344,9 @@ impl MatchingRows<'_> {
                 let upcoming = vectors.get(row_index + PREFETCHED_VECTOR_COUNT);
                 prefetch_far_bytes(upcoming.copied().unwrap_or_default());
                 let distance = scorer.compute_distance(stored)?;
-                visit(distance);
-                neighbors.push(Neighbor { segment_index, ordinal, distance, digest: None });
+                let neighbor = Neighbor { segment_index, ordinal, distance, digest: None };
+                visit(neighbor);
+                neighbors.push(neighbor);
             }
             if !search.is_exact {
                 add_digests(&mut neighbors[batch_start..], &vectors, search.top_k);

@@ -1,5 +1,6 @@
 //! A unit's side of the [steps of a shared search](crate::query::vector_search::sharing).
 
+use super::unordered_groups::SHARED_EXTRA_ROW_COUNT;
 use super::{ApproximateSearch, Probes, Progress, create_goal};
 use crate::model::Result;
 use crate::query::vector_search::candidates::{Candidate, CollectorLimits};
@@ -53,6 +54,7 @@ impl<'a> ApproximateSearch<'a> {
             verified_distance =
                 probed_distance.min(listed_distance).min(self.find_unordered_distance(progress));
         }
+        let farther_rows = progress.take_farther_rows();
         let convert_neighbor = |neighbor: &Neighbor| {
             let estimate = progress.estimates.iter().find(|pair| pair.0 == *neighbor);
             ScoredRow {
@@ -71,7 +73,7 @@ impl<'a> ApproximateSearch<'a> {
         unscored.retain(|[estimate, error]| estimate - error_count * error <= distance_max);
         let neighbors = progress.neighbors.iter().take(progress.neighbor_count);
         let report = UnitDistances {
-            rows: neighbors.map(convert_neighbor).collect(),
+            rows: neighbors.chain(&farther_rows).map(convert_neighbor).collect(),
             verified_distance,
             unscored,
             trusts_estimates: progress.trusts_estimates(),
@@ -79,6 +81,9 @@ impl<'a> ApproximateSearch<'a> {
             has_remaining_clusters: probes.iter().flatten().any(|p| p.has_remaining_clusters()),
         };
         let foreign = peers.exchange_distances(report).await;
+        let convert_distance =
+            |row: &(f64, _)| convert_to_squared_distance(self.search.metric, row.0);
+        progress.scored_distances.extend(foreign.neighbors.iter().map(convert_distance));
         progress.neighbors.extend((0..).zip(foreign.neighbors).map(Neighbor::create_foreign));
         retain_nearest(&mut progress.neighbors, progress.neighbor_count);
         progress.foreign_candidates = create_foreign_candidates(&foreign.unscored);
@@ -103,5 +108,16 @@ impl<'a> ApproximateSearch<'a> {
         let distances =
             ties.map(|pair| pair[0].distance).chain(has_zeros.then_some(ZERO_VECTOR_DISTANCE));
         convert_to_squared_distance(self.search.metric, distances.fold(f64::INFINITY, f64::min))
+    }
+}
+
+impl Progress {
+    /// Returns the nearest unreported rows beyond the neighbors, in ascending order.
+    fn take_farther_rows(&mut self) -> Vec<Neighbor> {
+        let mut rows = self.unreported_rows.take().unwrap_or_default();
+        rows.retain(|row| self.neighbors.last().is_some_and(|last| row.distance > last.distance));
+        retain_nearest(&mut rows, SHARED_EXTRA_ROW_COUNT);
+        rows.truncate(SHARED_EXTRA_ROW_COUNT);
+        rows
     }
 }

@@ -16,16 +16,24 @@ const GROUP_RADIUS: f32 = 0.5;
 /// The rows of a group share a feature with the query, and then have up to 1.6 times the standard error.
 const GROUP_ERROR_COUNT: f32 = 4.0;
 
+/// The units of a search exchange the distances of this many scored rows beyond the neighbors.
+pub(in crate::query::vector_search) const SHARED_EXTRA_ROW_COUNT: usize = 256;
+
 /// Reports whether estimates with the standard `error` cannot order the `neighbor_count` first of the ascending
-/// squared `distances`.
+/// squared `distances`. `scored_distances` are those of all scored rows.
 pub(in crate::query::vector_search) fn are_neighbors_unordered(
     distances: &[f32],
+    scored_distances: &[f32],
     neighbor_count: usize,
     error: f32,
 ) -> bool {
-    let span =
-        distances.get(neighbor_count - 1).map(|last| last - distances[neighbor_count / 3 - 1]);
-    span.is_some_and(|span| span < ORDERED_SPAN_MIN * error)
+    let Some(last) = distances.get(neighbor_count - 1) else { return false };
+    let offsets = scored_distances.iter().map(|distance| distance - last);
+    let group_size = offsets.clone().filter(|offset| offset.abs() < GROUP_RADIUS * error).count();
+    // A column with few matches is scored without estimates, however far its rows are.
+    let near_count = offsets.filter(|&offset| offset < GROUP_ERROR_COUNT * error).count();
+    group_size > neighbor_count.max(near_count / 2)
+        || last - distances[neighbor_count / 3 - 1] < ORDERED_SPAN_MIN * error
 }
 
 /// Returns the mean standard error of the `neighbor_count` least `estimates`, which each have theirs.
@@ -49,15 +57,13 @@ impl<'a> ApproximateSearch<'a> {
     ) -> Vec<Candidate> {
         let (count, error) = (progress.neighbor_count, progress.nearest_error);
         let distances = Vec::from_iter(self.iterate_squared_distances(progress).take(count));
-        let bound = self.compute_distance_bound(progress);
-        let is_in_group = |distance: &&f32| (**distance - bound).abs() < GROUP_RADIUS * error;
-        let group_size = progress.scored_distances.iter().filter(is_in_group).count();
-        let has_group = group_size > count.max(progress.scored_distances.len() / 2)
-            || are_neighbors_unordered(&distances, count, error);
+        let has_group =
+            are_neighbors_unordered(&distances, &progress.scored_distances, count, error);
         // A strict search has wide bounds already.
         if progress.is_strict() || !has_group {
             return Vec::new();
         }
+        let bound = self.compute_distance_bound(progress);
         let limits = CollectorLimits::create_one_sided(GROUP_ERROR_COUNT);
         let mut collector = CandidateCollector::new(count, limits, bound, &progress.scored);
         for ((rows, probe), column_index) in self.rows.iter().zip(probes).zip(0..) {

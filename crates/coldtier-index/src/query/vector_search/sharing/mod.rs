@@ -69,7 +69,7 @@ pub(super) struct UnitEstimates {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct UnitDistances {
-    /// Ascending. The rows within `verified_distance` have no ties.
+    /// The neighbors and the next scored rows, ascending. The neighbors within `verified_distance` have no ties.
     pub(super) rows: Vec<ScoredRow>,
     /// If the last neighbor of all units is within this squared distance, the unit needs no further step,
     /// unless the `unscored` candidates of all units are too many.
@@ -129,7 +129,7 @@ pub(super) struct Thresholds {
 /// What the other units have found, for a unit that must continue.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ForeignRows {
-    /// The distances of their neighbors, and the digests of those that have a copy.
+    /// The distances of their neighbors and next scored rows, and the digests of the neighbors that have a copy.
     pub(super) neighbors: Vec<(f64, Option<u32>)>,
     pub(super) unscored: Vec<Estimate>,
     /// The true error of an estimate, relative to its standard error.

@@ -9,7 +9,7 @@ use super::{
 use crate::model::SearchDepth;
 use crate::query::rank::RankedRow;
 use crate::query::vector_search::approximate::unordered_groups::{
-    are_neighbors_unordered, compute_nearest_error,
+    SHARED_EXTRA_ROW_COUNT, are_neighbors_unordered, compute_nearest_error,
 };
 use crate::query::vector_search::approximate::{
     CHANCE_ERROR_FACTOR_MAX, INFORMATIVE_CANDIDATE_SHARE_MAX, UnscoredTest,
@@ -155,8 +155,10 @@ impl Reduction {
             reports.clone().flat_map(|(index, r)| r.rows.iter().map(move |row| (index, row))),
         );
         rows.sort_by(|a, b| a.1.distance.total_cmp(&b.1.distance));
-        rows.truncate(count);
-        let distances = Vec::from_iter(rows.iter().map(|(_, row)| row.squared_distance));
+        rows.truncate(count + SHARED_EXTRA_ROW_COUNT);
+        let scored_distances = Vec::from_iter(rows.iter().map(|(_, row)| row.squared_distance));
+        let farther_rows = rows.split_off(count.min(rows.len()));
+        let distances = &scored_distances[..rows.len()];
 
         // The copies of a vector have one error.
         let mut digests = FxHashSet::default();
@@ -165,7 +167,7 @@ impl Reduction {
         let error_sum: f32 = distinct_rows.iter().map(|row| row.squared_error).sum();
         let error_factor = Some((error_sum / count as f32).sqrt())
             .filter(|&factor| factor > CHANCE_ERROR_FACTOR_MAX);
-        let is_unreliable = error_factor.is_some() || has_many_ties(distances.clone(), count);
+        let is_unreliable = error_factor.is_some() || has_many_ties(distances.to_vec(), count);
         let repeated_digests = FxHashSet::from_iter(copies.iter().filter_map(|row| row.digest));
 
         let test = UnscoredTest {
@@ -182,7 +184,8 @@ impl Reduction {
             Vec::from_iter(others.flat_map(|(_, report)| report.unscored.iter().copied()))
         };
         let are_negligible = test.are_negligible(&create_foreign_candidates(&list_unscored(None)));
-        let is_unordered = are_neighbors_unordered(&distances, count, self.nearest_error);
+        let is_unordered =
+            are_neighbors_unordered(distances, &scored_distances, count, self.nearest_error);
         let must_continue = |(_, report): &(usize, &UnitDistances)| {
             is_unreliable
                 || is_unordered
@@ -195,8 +198,11 @@ impl Reduction {
                 let digest = row.digest.filter(|d| is_unreliable && repeated_digests.contains(d));
                 (row.distance, digest)
             });
+            let farther_rows = farther_rows.iter().filter(|row| row.0 != index);
             let foreign_rows = ForeignRows {
-                neighbors: neighbors.collect(),
+                neighbors: neighbors
+                    .chain(farther_rows.map(|(_, row)| (row.distance, None)))
+                    .collect(),
                 unscored: list_unscored(Some(index)),
                 error_factor: error_factor.unwrap_or(1.0),
             };

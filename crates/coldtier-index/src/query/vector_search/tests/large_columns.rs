@@ -242,27 +242,41 @@ fn recall_holds_for_a_group_that_no_estimate_orders() {
     run_with_divided_thresholds(DIVISOR, assert_recall);
 }
 
-/// Returns rows and topics. Each topic has one of `sizes` rows, of which four are nearer than the others.
-fn generate_groups_behind_nearer_rows(sizes: [usize; 3]) -> [Vec<Vec<f32>>; 2] {
-    let topics = generate_parts(3, 3 * QUERY_COUNT, false);
-    let mut vectors = generate_parts(1, ROW_COUNT, true);
-    for (vector, noise) in vectors.iter_mut().zip(generate_parts(2, ROW_COUNT, false)) {
-        add_scaled(vector, 0.15, &noise);
-    }
-    let members = topics.iter().zip(0..).flat_map(|(topic, index)| {
-        (0..sizes[index / QUERY_COUNT]).map(move |rank| (topic, if rank < 4 { 0.6 } else { 0.35 }))
-    });
-    for (row, (topic, weight)) in vectors.iter_mut().step_by(7).zip(members) {
-        add_scaled(row, weight, topic);
-    }
-    [vectors, topics]
+/// Each topic has one of `sizes` rows, of which `nearer_count` are nearer than the others.
+#[derive(Clone, Copy, Debug)]
+struct GroupLayout {
+    seed: u64,
+    sizes: [usize; 3],
+    nearer_count: usize,
+    /// Whether the rows of a topic are in all parts of the column, instead of one.
+    is_spread: bool,
 }
 
-/// A known issue: the coordinator sees only the nearest rows of each unit.
+impl GroupLayout {
+    const DEFAULT: Self = Self { seed: 0, sizes: [24, 34, 64], nearer_count: 4, is_spread: false };
+
+    fn generate_rows_and_topics(self) -> [Vec<Vec<f32>>; 2] {
+        let Self { seed, sizes, nearer_count, is_spread } = self;
+        let topics = generate_parts(seed + 3, 3 * QUERY_COUNT, false);
+        let mut vectors = generate_parts(seed + 1, ROW_COUNT, true);
+        for (vector, noise) in vectors.iter_mut().zip(generate_parts(seed + 2, ROW_COUNT, false)) {
+            add_scaled(vector, 0.15, &noise);
+        }
+        let members = topics.iter().zip(0..).flat_map(|(topic, index)| {
+            let get_weight = move |rank| if rank < nearer_count { 0.6 } else { 0.35 };
+            (0..sizes[index / QUERY_COUNT]).map(move |rank| (topic, get_weight(rank)))
+        });
+        let stride = if is_spread { 30_557 } else { 7 };
+        for (index, (topic, weight)) in members.enumerate() {
+            add_scaled(&mut vectors[index * stride % ROW_COUNT], weight, topic);
+        }
+        [vectors, topics]
+    }
+}
+
 #[test]
-#[should_panic(expected = "units")]
 fn recall_of_units_holds_for_a_group_behind_nearer_rows() {
-    let [vectors, topics] = generate_groups_behind_nearer_rows([24, 34, 64]);
+    let [vectors, topics] = GroupLayout::DEFAULT.generate_rows_and_topics();
     let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT / 2; 2]);
     let assert_recall = || fixture.assert_shared_recall("units", (&topics, 10), None);
     run_with_divided_thresholds(DIVISOR, assert_recall);
@@ -270,10 +284,35 @@ fn recall_of_units_holds_for_a_group_behind_nearer_rows() {
 
 #[test]
 fn recall_holds_for_a_group_behind_nearer_rows() {
-    let sizes = [24, 34, 64];
-    let [vectors, topics] = generate_groups_behind_nearer_rows(sizes);
+    let [vectors, topics] = GroupLayout::DEFAULT.generate_rows_and_topics();
     let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT]);
-    for (queries, size) in topics.chunks(QUERY_COUNT).zip(sizes) {
+    for (queries, size) in topics.chunks(QUERY_COUNT).zip(GroupLayout::DEFAULT.sizes) {
         assert_recall(&format!("{size} rows"), &fixture, (queries, 10), |_| true);
     }
+}
+
+/// No unit has as many rows of a group as there are neighbors.
+#[test]
+fn recall_holds_for_a_group_that_is_spread_over_many_units() {
+    let layout = GroupLayout { seed: 30, sizes: [18, 60, 150], nearer_count: 7, is_spread: true };
+    let [vectors, topics] = layout.generate_rows_and_topics();
+    let sizes = [&[24_000][..], &[7000; 8]].concat();
+    run_with_divided_thresholds(DIVISOR, || {
+        let fixture =
+            Fixture::build_with(EuclideanSquared, ElementType::F32, FIRST_COLUMN, vectors, &sizes);
+        let queries = (&topics[QUERY_COUNT..2 * QUERY_COUNT], 10);
+        fixture.assert_shared_recall("all rows", queries, None);
+        fixture.assert_shared_recall("filter", queries, Some(&|row| row % 11 != 0));
+    });
+}
+
+/// All rows of the small segments are scored, and they outnumber the group.
+#[test]
+fn recall_holds_for_a_group_beside_small_segments() {
+    let layout = GroupLayout { seed: 40, sizes: [16, 30, 300], nearer_count: 4, is_spread: true };
+    let [vectors, topics] = layout.generate_rows_and_topics();
+    let fixture = build_large(CosineDistance, vectors, &[ROW_COUNT - 100, 25, 25, 25, 25]);
+    let queries = (&topics[QUERY_COUNT..2 * QUERY_COUNT], 10);
+    assert_recall("one search", &fixture, queries, |_| true);
+    run_with_divided_thresholds(DIVISOR, || fixture.assert_shared_recall("units", queries, None));
 }
