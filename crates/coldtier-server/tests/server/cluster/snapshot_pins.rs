@@ -1,5 +1,7 @@
 //! Pins stay on the owner while other nodes cannot reach it, and follow their namespace when it moves.
 
+mod revoked_keys;
+
 use std::time::Duration;
 
 use http::{Request, StatusCode};
