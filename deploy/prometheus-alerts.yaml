@@ -2,22 +2,24 @@
 groups:
   - name: coldtier
     rules:
-      # A confirmed write gets a 202 or a 307, and its outcome under poll_write.
+      # A confirmed write gets a 202 or a 307, and its outcome under poll_write. A request whose client has left has a 499.
       - alert: ColdtierWritesFailing
         expr: |
-          sum(rate(coldtier_http_request_duration_seconds_count{source="client",route=~"write|poll_write|delete_namespace|update_.+|.+_copy|purge_namespace|restore_.+|overwrite_backup",status=~"429|503"}[5m]))
+          sum(rate(coldtier_http_request_duration_seconds_count{source="client",route=~"write|poll_write|delete_namespace|update_.+|.+_copy|purge_namespace|restore_.+|overwrite_backup",status=~"429|499|503"}[5m]))
             / sum(rate(coldtier_http_request_duration_seconds_count{source="client",route=~"write|poll_write|delete_namespace|update_.+|.+_copy|purge_namespace|restore_.+|overwrite_backup",status!~"202|307"}[5m])) > 0.01
         for: 5m
         labels: { severity: critical }
-        annotations: { summary: Over 1% of writes are refused or have an unknown outcome }
+        annotations: { summary: "Over 1% of writes are refused, time out or have an unknown outcome" }
 
       - alert: ColdtierQueriesFailing
         expr: |
           sum(rate(coldtier_http_request_duration_seconds_count{source="client",route=~"query.*|explain_query|pin_snapshot",status=~"429|503"}[5m]))
             / sum(rate(coldtier_http_request_duration_seconds_count{source="client",route=~"query.*|explain_query|pin_snapshot"}[5m])) > 0.001
+          or sum(rate(coldtier_http_request_duration_seconds_count{source="client",route=~"query.*|explain_query|pin_snapshot",status="499"}[5m]))
+            / sum(rate(coldtier_http_request_duration_seconds_count{source="client",route=~"query.*|explain_query|pin_snapshot"}[5m])) > 0.01
         for: 5m
         labels: { severity: critical }
-        annotations: { summary: Over 0.1% of queries are refused }
+        annotations: { summary: "Over 0.1% of queries are refused, or over 1% time out" }
 
       - alert: ColdtierLeaseExpired
         expr: coldtier_lease_age_seconds > 2

@@ -25,6 +25,9 @@ use super::{
 
 const REQUEST_ID_BYTES_MAX: usize = 64;
 
+/// In the metrics, the status of a request whose client has disconnected, as in nginx.
+const DISCONNECTED_STATUS: u16 = 499;
+
 /// A read ends with an error before the SDKs' timeout of 60 s.
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(55);
 
@@ -69,6 +72,10 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     let is_sdk_write = !is_read && request.headers().contains_key(SDK_LANGUAGE_HEADER);
     let polled_name =
         route.as_ref().ok().filter(|_| is_sdk_write).and_then(Route::get_namespace).cloned();
+    let disconnection_guard = scopeguard::guard((), |()| {
+        let status = StatusCode::from_u16(DISCONNECTED_STATUS).expect("it has three digits");
+        api.metrics.record_request(label, is_forwarded, status, api.runtime.now() - started_at);
+    });
 
     let (mut parts, mut body) = request.into_parts();
     let is_bulk = is_large_body(&body);
@@ -154,6 +161,7 @@ pub(crate) async fn process_request<F: Future<Output = Response>>(
     if status.is_success() && !is_forwarded {
         api.admission.record_answer(holder.api_key);
     }
+    scopeguard::ScopeGuard::into_inner(disconnection_guard);
     let duration = api.runtime.now() - started_at;
     if !is_rate_limited {
         api.metrics.record_request(label, is_forwarded, status, duration);
