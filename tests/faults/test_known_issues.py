@@ -56,6 +56,9 @@ TIMED_SCRIPTS = [
 FIXED_SCRIPTS = [
     "overlay_query_fails_while_both_are_written.py --profile=s3",
     "pin_survives_deploy.py",
+    "revoked_key_delays_pin_copies_of_other_tenants.py",
+    "timed_out_queries_raise_no_alert.py",
+    "stop_of_all_nodes_loses_usage.py",
     "node_starts_during_bucket_outage.py",
     "node_starts_during_bucket_outage.py --own-fault",
     "bucket_rollback_keeps_branch.py",

@@ -273,6 +273,13 @@ impl Node {
         self.get_cluster().drain().await;
     }
 
+    /// Sends the usage so far, for up to [`USAGE_REPORT_TIMEOUT`].
+    pub(crate) async fn report_usage(&self) {
+        let (runtime, report) =
+            (&self.routing.runtime, self.routing.metering.report_usage().boxed());
+        let _ = runtime.run_until(runtime.now() + USAGE_REPORT_TIMEOUT, report).await;
+    }
+
     /// Waits for up to `drain_delay` while load balancers check this node. Run it with [`Self::drain`].
     pub async fn wait_for_load_balancers(&self, drain_delay: Duration) {
         self.health_checks.wait_for_load_balancers(drain_delay).await;
@@ -287,8 +294,7 @@ impl Node {
     /// [`Self::drain`], once all requests have been answered.
     pub async fn leave(&self) {
         let runtime = &self.routing.runtime;
-        let report = self.routing.metering.report_usage().boxed();
-        let _ = runtime.run_until(runtime.now() + USAGE_REPORT_TIMEOUT, report).await;
+        self.report_usage().await;
         let sync =
             runtime.run_until(runtime.now() + DISK_SYNC_TIMEOUT, self.block_cache.close_disk());
         let _ = futures::join!(self.get_cluster().leave(), self.storage.stop_uploads(), sync);

@@ -231,6 +231,8 @@ pub async fn serve(args: ServeArgs, purge_freed_memory: fn()) -> Result<(), Serv
 
     tracing::info!("draining");
     listener.serve_until(node.preload_successors()).await.map_err(convert_error)?;
+    // Once all members have drained, the usage namespace has no owner.
+    listener.serve_until(node.report_usage()).await.map_err(convert_error)?;
     listener.disable_keep_alive();
     let drain = futures::future::join(node.drain(), node.wait_for_load_balancers(args.drain_delay));
     listener.serve_until(drain.map(drop)).await.map_err(convert_error)?;
