@@ -18,7 +18,7 @@ Its output is the next sweep's orphan. No merge commits, and writes get a 429. T
 
 A second bucket is unreachable for 4 s. As it returns, three of five nodes lose the routing map. The first of them is evicted 1.6 s later, and the coordinator reports the other two leases as expired 0.24 s after that.
 So it had counted one expired lease, which is no shared fault. The node was probably still a suspect from the first outage, and so was examined before the usual delay; that is not confirmed.
-Counting the members that have missed several polls, and not only expired leases, should close it. The evicted node had no lease, and could serve nothing anyway.
+It has since been [confirmed and fixed](known-50-shared-fault-evicts-earlier-suspect.md). The evicted node had no lease, and could serve nothing anyway.
 
 ## The first read after the faults gets a 429 (seed 15890)
 

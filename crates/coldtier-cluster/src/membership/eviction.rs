@@ -190,7 +190,9 @@ impl EvictionPolicy {
             .collect_statuses(map, voters.iter().collect(), usize::MAX, VETO_TIMEOUT)
             .await;
         let healthy_count = statuses.values().filter(|status| status.is_healthy()).count();
-        let expired_count = statuses.len() - healthy_count;
+        // The leases of nodes that lose the store together expire up to one poll apart.
+        let is_expiring = |status: &&Status| status.lease_age + POLL_INTERVAL >= LEASE_DURATION;
+        let expired_count = statuses.values().filter(is_expiring).count();
         if expired_count > (voters.len() / SHARED_FAULT_DIVISOR).max(1) {
             tracing::warn!(
                 expired_count,

@@ -1,7 +1,9 @@
 //! Membership converges and then stays unchanged. All durations are virtual.
 
+mod known_issues;
 mod link_graphs;
 mod partial_faults;
+mod shared_outage;
 mod small_packets;
 
 use std::time::Duration;

@@ -234,7 +234,11 @@ async fn throttled_writes_of_all_nodes_evict_nobody() {
 }
 
 /// Makes new connections from `sources` to `targets` fail, while the established ones continue.
-fn refuse_connections(cluster: &TestCluster, sources: Range<usize>, targets: Range<usize>) {
+pub(super) fn refuse_connections(
+    cluster: &TestCluster,
+    sources: Range<usize>,
+    targets: Range<usize>,
+) {
     let mut links = cluster.environment.refusing_links.lock();
     for source in sources {
         let create_link = |target| ((format_address(source), format_address(target)), true);
