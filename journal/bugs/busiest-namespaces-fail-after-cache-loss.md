@@ -10,3 +10,5 @@
 The test that only two replicas stay now applies to a large namespace in one partition, with the same assertions.
 
 **Open.** `cache_loss_exceeds_limits.py --busy` is the expected failure: on one node with a link of 70 MB/s, most of 200 queries get a 429 for query memory, as on 0.4.0. Its control holds.
+
+[Concurrent loads](../concurrent-loads.md) has the cause for a large namespace in one bucket, and a prototype.
