@@ -44,7 +44,7 @@
 //! | | The store has not been down for longer than a lease plus the requested staleness | `AnswerDuringOutage` |
 //! | A restore point is queried, branched or restored, also from the backup | It has the rows of its version, and is refused only if the store lacks it | `WrongResult`, `InvalidHead`, `StaleRead` |
 //! | The backup stores a head or deletes an object | Each of its heads is a committed snapshot with all its objects | `InvalidHead`, `MissingObject` |
-//! | A node reports the backup's watermark | The backup has every write that was acknowledged before it | `LostWrite` |
+//! | A node reports the backup's watermark | The backup has every write that was acknowledged before it, except to a namespace that the same status names as damaged after a corrupt read | `LostWrite` |
 //! | A duplicate of the backup is promoted | Purges of all its namespaces change no row | `WrongResult` |
 //! | An encrypted run stores an object | It names no attribute | `StoredPlaintext` |
 //! | A request fails | An injected fault explains the error code | `UnexpectedError` |

@@ -1,12 +1,12 @@
 //! The backup store, and the checks of what reaches it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use coldtier_engine::HeadSummary;
+use coldtier_engine::{BackupStatus, HeadSummary};
 use coldtier_storage::backend::{Operation, Request, Response};
-use coldtier_storage::keys::{get_head_key, parse_object_key};
+use coldtier_storage::keys::{get_head_key, parse_member_key, parse_object_key};
 use coldtier_storage::{BackendError, MemoryBackend};
 use parking_lot::Mutex;
 
@@ -23,6 +23,8 @@ pub(crate) struct Backup {
     pub(crate) heads: Mutex<Vec<HeadSummary>>,
     /// When the primary store last wrote each head and the clock, in whole seconds as on S3.
     write_times_ms: Mutex<BTreeMap<String, i64>>,
+    /// The namespaces for whose objects the primary store has returned a corrupt body.
+    corrupt_names: Mutex<BTreeSet<String>>,
     reader: StoreReader,
 }
 
@@ -41,7 +43,13 @@ impl Backup {
             store,
             heads: Mutex::new(vec![HeadSummary::default(); namespace_count]),
             write_times_ms: Mutex::default(),
+            corrupt_names: Mutex::default(),
         }
+    }
+
+    pub(super) fn record_corrupt_read(&self, key: &str) {
+        let object = parse_object_key(parse_member_key(key).map_or(key, |(key, _)| key));
+        self.corrupt_names.lock().extend(object.map(|(name, _)| name.to_owned()));
     }
 
     /// Gives the primary store's `response` for `key` the times of modification that a backup uses.
@@ -127,20 +135,43 @@ impl World {
         Ok(())
     }
 
-    /// Checks that the backup has every write from before the time that a node reports. Returns that time.
+    /// Checks that the backup has every write from before the time that each node reports. Returns the
+    /// latest of those times that excludes no namespace.
     pub(crate) fn check_watermark(&self, backup: &Backup) -> Check<Duration> {
         let nodes = self.hosts.iter().filter_map(|host| host.get_node());
-        let times_ms =
-            nodes.filter_map(|n| n.node.get_engine().get_backup_status()?.complete_until_ms);
-        let time = Duration::from_millis(times_ms.max().map_or(0, |ms| ms - STORE_EPOCH_MS) as u64);
-        for (index, head) in backup.heads.lock().iter().enumerate() {
-            let version = self.checker.lock().get_acknowledged_version(index, time);
-            if head.snapshot_version < version {
-                return ViolationKind::LostWrite.fail(format!(
-                    "the backup is complete until {time:?}, but {head:?} lacks version {version}"
-                ));
+        let mut latest_time = Duration::ZERO;
+        for status in nodes.filter_map(|node| node.node.get_engine().get_backup_status()) {
+            let Some(time_ms) = status.complete_until_ms else { continue };
+            let time = Duration::from_millis((time_ms - STORE_EPOCH_MS).max(0) as u64);
+            let mut has_exclusion = false;
+            for (index, head) in backup.heads.lock().iter().enumerate() {
+                let is_excluded = self.is_excluded_namespace(backup, &status, index);
+                has_exclusion |= is_excluded;
+                let version = self.checker.lock().get_acknowledged_version(index, time);
+                if head.snapshot_version >= version {
+                    continue;
+                }
+                if !is_excluded {
+                    return ViolationKind::LostWrite.fail(format!(
+                        "the backup is complete until {time:?}, but {head:?} lacks version {version}: {status:?}"
+                    ));
+                }
+                self.count_event("watermarks past a damaged namespace");
+            }
+            if !has_exclusion {
+                latest_time = latest_time.max(time);
             }
         }
-        Ok(time)
+        Ok(latest_time)
+    }
+
+    /// Reports whether `status` names the namespace as damaged, and corrupt reads of its objects or of
+    /// those that it shares explain that.
+    fn is_excluded_namespace(&self, backup: &Backup, status: &BackupStatus, index: usize) -> bool {
+        let (name, checker) = (&self.scenario.namespaces[index], self.checker.lock());
+        let origins = checker.get_head(index).shared_segments.iter().map(|(origin, _)| origin);
+        let mut failures = status.failures.iter();
+        failures.any(|(other, error)| other == name && error.ends_with(BackupStatus::DAMAGE_SUFFIX))
+            && origins.chain([name]).any(|name| backup.corrupt_names.lock().contains(name.as_str()))
     }
 }

@@ -231,6 +231,9 @@ async fn serve_request(
                 bytes.truncate(world.random.sample_range(0..=bytes.len()));
             }
             world.checker.lock().allow_internal_errors();
+            if let Some(backup) = world.backup.as_ref().filter(|_| !is_backup) {
+                backup.record_corrupt_read(&key);
+            }
             Some(Ok(Response::Object { bytes: bytes.into(), etag, object_length }))
         }
         (_, outcome) => Some(outcome),
