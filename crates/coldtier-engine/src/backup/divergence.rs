@@ -5,9 +5,11 @@
 //! [`Head::supersede_copy`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_index::format::FormatVersion;
+use coldtier_runtime::Instant;
 use coldtier_storage::Storage;
 
 use super::Backup;
@@ -17,8 +19,19 @@ use crate::backup_queue::Task;
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
 use crate::context::{compute_remaining_time, create_sweep_context};
 use crate::error::{CommitError, CommitResult};
-use crate::head::{Contents, Divergence, Head, Log, StoredHead};
+use crate::head::{CommitId, Contents, Divergence, Head, Log, StoredHead};
 use crate::{BackupStatus, EngineError, NamespaceName, Result, RowCounts, WriteOutcome};
+
+/// A deletion waits this long for the backup. Afterwards a purge keeps the commits of a diverged copy.
+const COPY_READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a deletion needs of the namespace's copy.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CopySummary {
+    pub(crate) last_commit: Option<CommitId>,
+    /// Whether it has rows that no client has deleted.
+    pub(crate) has_rows: bool,
+}
 
 /// Commits the snapshots of a diverged copy as restore points.
 #[async_trait]
@@ -80,6 +93,8 @@ pub(crate) struct CopyOverwrite {
     pub(crate) copy: Arc<StoredHead>,
     pub(crate) recovery_id: u128,
     pub(crate) requires_tombstone: bool,
+    /// Whether it discards the head's lost copy instead, if the head descends from `copy`.
+    pub(crate) discards_lost_copy: bool,
 }
 
 impl PreparedMutation for CopyOverwrite {}
@@ -91,7 +106,10 @@ impl Mutation for CopyOverwrite {
         if self.requires_tombstone && head.contents.is_some() {
             head.log.check_descent(&scope.namespace.name, &self.copy.head.log)?;
         }
-        head.discard_lost_copy(scope.now_ms);
+        if self.discards_lost_copy && head.log.find_divergence(&self.copy.head.log).is_none() {
+            head.discard_lost_copy(scope.now_ms);
+        }
+        head.select_remaining_loss(None);
         head.supersede_copy(&self.copy.head.log, self.recovery_id);
         let upserted = head.contents.as_ref().map_or(0, Contents::count_rows);
         let row_counts = RowCounts { upserted, ..RowCounts::default() };
@@ -106,6 +124,33 @@ impl Backup {
             Err(EngineError::CorruptHead { .. }) => Ok(Arc::default()),
             result => result,
         }
+    }
+
+    /// Returns the default summary unless the backup answers.
+    pub(crate) async fn read_copy_summary(&self, name: &NamespaceName) -> CopySummary {
+        if !self.may_be_reachable() {
+            return CopySummary::default();
+        }
+        let read =
+            self.runtime.run_until(self.runtime.now() + COPY_READ_TIMEOUT, self.read_copy(name));
+        let Ok(Ok(copy)) = read.await else { return CopySummary::default() };
+        CopySummary {
+            last_commit: copy.head.log.extension.ancestry.get_last_commit(),
+            has_rows: copy.head.contents.is_some() || copy.head.get_unpurgeable_version().is_some(),
+        }
+    }
+
+    /// Waits until the head of namespace `name` has the snapshots of its diverged copy as restore points.
+    pub(crate) async fn wait_for_import(
+        &self,
+        name: &NamespaceName,
+        deadline: Instant,
+    ) -> Result<()> {
+        let task = Task { needs_read: true, needs_import: true, ..Task::default() };
+        self.runtime.run_until(deadline, self.wait_for_task(name, task)).await.map_err(|_| {
+            let cause = self.queue.get_error(name).unwrap_or_else(|| "their copy continues".into());
+            create_error(format!("the lost commits of {name} are no restore points yet: {cause}"))
+        })
     }
 
     /// Returns the copy of namespace `name`, and a head that is at least as new unless commits are lost.
@@ -163,7 +208,7 @@ impl Backup {
         if head.log.find_divergence(copied_log).is_none() {
             return Ok(false);
         }
-        if !head.is_deleted_after(copied_log) {
+        if head.contents.is_some() || !head.is_deleted_after(copied_log) {
             self.wait_for_task(
                 name,
                 Task { needs_read: true, needs_import: true, ..Task::default() },
@@ -173,7 +218,12 @@ impl Backup {
         }
         self.retention.add_holders_of_copy(name, &self.storage, &copy.head.log).await?;
         let recovery_id = self.runtime.generate_u128();
-        let overwrite = Arc::new(CopyOverwrite { copy, recovery_id, requires_tombstone: true });
+        let overwrite = Arc::new(CopyOverwrite {
+            copy,
+            recovery_id,
+            requires_tombstone: true,
+            discards_lost_copy: false,
+        });
         let namespace = self.registry.open_namespace(name);
         match self.committer.commit_mutation(&namespace, overwrite, None).await {
             Ok(_) => Ok(true),

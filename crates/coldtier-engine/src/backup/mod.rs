@@ -24,6 +24,7 @@
 //! | `releases` | What waits for the copies of branches |
 //! | `copy_index` | The ETags of the copied heads |
 //! | `reconcile` | The listing of received and swept slots |
+//! | `missing_heads` | The namespaces that such a listing lacks |
 //! | `links` | The records of branches for release 0.4.0 |
 //! | `purge` | Purges |
 //! | `promotion`, `verification` | Work on stores, without a node |
@@ -33,6 +34,7 @@ mod attachment;
 mod copy_index;
 pub(crate) mod divergence;
 mod links;
+mod missing_heads;
 pub(crate) mod promotion;
 mod purge;
 mod reconcile;

@@ -1,7 +1,7 @@
 //! Finds the changes that no commit of this node has queued.
 //!
 //! A slot that this node has received may have changes of its earlier owners: the heads that its index
-//! lacks. A slot that the sweep has visited is compared with the backup key by key, which finds what
+//! lacks, and the missing ones. A slot that the sweep has visited is compared with the backup key by key, which finds what
 //! either store has lost, and the deletions that a failed node has not repeated.
 
 use std::collections::BTreeSet;
@@ -15,6 +15,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::sync::OnceCell;
 
 use super::Backup;
+use super::missing_heads::{MarkerListings, may_lack_heads};
 use super::records::BackupState;
 use super::releases::list_shared_objects;
 use super::store::{
@@ -44,10 +45,13 @@ impl Backup {
     }
 
     async fn list_received_slots(&self) {
+        let mut markers = MarkerListings::new(&self.primary);
         loop {
             let state = &self.wait_for_state().await;
+            markers.start_pass(self.runtime.now());
+            let markers = &markers;
             let list_group = |group| async move {
-                if let Err(error) = self.list_group(group, state).await {
+                if let Err(error) = self.list_group(group, state, markers).await {
                     tracing::warn!(%error, "cannot list a slot for the backup");
                 }
             };
@@ -58,8 +62,14 @@ impl Backup {
         }
     }
 
-    async fn list_group(&self, group: u16, state: &BackupState) -> Result<()> {
-        let leased_slots = Vec::from_iter(self.list_leased_slots(list_group_slots(group)));
+    async fn list_group(
+        &self,
+        group: u16,
+        state: &BackupState,
+        markers: &MarkerListings,
+    ) -> Result<()> {
+        let mut leased_slots = Vec::from_iter(self.list_leased_slots(list_group_slots(group)));
+        leased_slots.retain(|&(_, activated_at)| activated_at <= markers.started_at);
         let slots = {
             // A round that finds another backup invalidates the slots under this lock.
             let view = self.view.lock();
@@ -74,14 +84,27 @@ impl Backup {
         };
         let (mut lister, mut slots) =
             (SlotLister::new(&self.primary), slots.into_iter().peekable());
+        let mut copy_lister = SlotLister::new(&self.storage);
         while slots.peek().is_some() {
             // The indexes of small slots are read together.
             let (mut listings, mut namespace_count) = (Vec::new(), 0);
             while namespace_count < LIST_PAGE_SIZE
                 && let Some(slot) = slots.next()
             {
-                let listing =
+                let marked_names = markers.list_names(slot, &self.runtime).await?;
+                let mut listing =
                     lister.list_slot(slot, || create_sweep_context(&self.runtime)).await?;
+                let mut names = marked_names.map_or(Vec::new(), <[_]>::to_vec);
+                if marked_names.is_none() || may_lack_heads(&listing) {
+                    let copies =
+                        copy_lister.list_slot(slot, || create_store_context(&self.runtime));
+                    names.extend(copies.await?.namespaces.into_keys());
+                }
+                let failures = state.progress.failures.iter().map(|(name, _)| name);
+                names.extend(failures.filter(|name| name.compute_slot() == slot).cloned());
+                for name in names {
+                    listing.namespaces.entry(name).or_default();
+                }
                 namespace_count += listing.namespaces.len();
                 listings.push((slot, listing));
             }
@@ -98,7 +121,7 @@ impl Backup {
                     if listed
                         .head
                         .as_ref()
-                        .is_some_and(|head| !index.contains_head(name, head, None))
+                        .is_none_or(|head| !index.contains_head(name, head, None))
                     {
                         let task = create_task(name, listed, &listing);
                         let since_ms = Some(NO_WATERMARK_MS);

@@ -217,6 +217,12 @@ impl Backup {
         Ok(RequestContext::new(RequestClass::Foreground, 0, view.lease_end))
     }
 
+    /// Reports whether this node may write to the backup, or awaits its first round.
+    pub(super) fn may_be_reachable(&self) -> bool {
+        let view = self.view.lock();
+        self.runtime.now() < view.lease_end || (view.error.is_none() && self.check_format().is_ok())
+    }
+
     /// Makes every node copy its changes now. Returns the watermark that will include all writes that
     /// were acknowledged before this call.
     pub(crate) async fn request_flush(&self) -> Result<i64> {
@@ -257,7 +263,7 @@ impl Backup {
     }
 
     /// Waits for the first round of a node that has just joined its cluster.
-    pub(super) async fn wait_for_attachment(&self) {
+    pub(crate) async fn wait_for_attachment(&self) {
         let deadline = self.runtime.now() + 2 * ROUND_INTERVAL_MAX;
         let is_first_round = || {
             let view = self.view.lock();

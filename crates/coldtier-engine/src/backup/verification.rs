@@ -224,7 +224,12 @@ impl Verifier {
                 return Ok((result, false));
             }
         };
-        if let Some(kind) = self.check_completeness(name, &head, backup).await? {
+        let is_outdated = self.options.is_other_backup
+            && self.other.is_some()
+            && backup.is_some()
+            && head.get_lost_copy().is_some_and(|lost| !lost.is_superseded);
+        let kind = self.check_completeness(name, &head, backup).await?;
+        if let Some(kind) = kind.or(is_outdated.then_some(DamageKind::Outdated)) {
             let key = keys::get_head_key(name.as_str());
             result.damages.push(Damage { key, kind, is_current: true, is_repaired: false });
         }
@@ -363,8 +368,7 @@ impl Verifier {
             };
             let is_absent = stored.etag.is_none();
             let divergence = stored.head.log.find_divergence(&copy.head.log);
-            let is_outdated = divergence == Some(Divergence::Proven)
-                || (copy.etag.is_some() && stored.head.get_lost_copy().is_some());
+            let is_outdated = divergence == Some(Divergence::Proven);
             match is_absent {
                 true if has_marker || is_outdated => return Ok(Err(DamageKind::Missing)),
                 true if self.has_confirmed_marker(name, context).await? => has_marker = true,

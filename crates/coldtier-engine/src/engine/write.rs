@@ -128,12 +128,7 @@ impl Engine {
         name: &NamespaceName,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
-        match (self.lifecycle.delete_namespace(name, options.clone()).await, &self.backup) {
-            (Err(EngineError::NamespaceNotFound(_)), Some(backup)) => {
-                Box::pin(self.lifecycle.delete_lost_namespace(backup, name, options)).await
-            }
-            (result, _) => result,
-        }
+        self.lifecycle.delete_namespace(self.backup.as_deref(), name, options).await
     }
 
     /// Makes the namespace refuse or accept writes.

@@ -4,13 +4,14 @@
 //! a series of commits, each on the head that the previous one left in one process's memory. So a run
 //! never forks, and a head that was read from the store starts a new one.
 //!
-//! The run with a client's latest deletion follows a *deletion marker*, which has the sequence of that
-//! commit. Release 0.4.0 keeps it like any run.
+//! A client's deletion adds a *deletion marker* for the diverged copy that the backup then has: a run
+//! whose id is the hash of that copy's last commit. Release 0.4.0 keeps it like any run.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use super::{Head, Log};
 use crate::HeadId;
@@ -22,13 +23,21 @@ const RUN_COUNT_MAX: usize = 1024;
 
 /// Stands for all swaps before format version 4, which ended before any backup.
 const UNRECORDED_RUN_ID: u64 = 0;
-const DELETION_MARKER_ID: u64 = u64::MAX;
 
 /// Names a commit.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CommitId {
     run_id: u64,
     sequence: u64,
+}
+
+impl CommitId {
+    fn create_deletion_marker(self) -> Self {
+        Self {
+            run_id: XxHash3_64::oneshot_with_seed(self.sequence, &self.run_id.to_le_bytes()),
+            sequence: 0,
+        }
+    }
 }
 
 /// The commits that have led to a head.
@@ -41,9 +50,6 @@ pub(crate) struct Ancestry {
     /// The sequence of the last commit that was attempted in the last run. All clones share it.
     #[serde(skip)]
     attempted_sequence: Option<Arc<AtomicU64>>,
-    /// Whether the next commit carries a client's deletion.
-    #[serde(skip)]
-    has_pending_deletion: bool,
 }
 
 /// Why a head is not known to descend from another.
@@ -65,32 +71,27 @@ impl Ancestry {
         self.runs.last().copied()
     }
 
-    /// Adds the commit with `sequence` and the unique `swap_id`.
-    pub(crate) fn record_commit(&mut self, sequence: u64, swap_id: u64) {
-        self.extend_runs(sequence, swap_id);
-        if std::mem::take(&mut self.has_pending_deletion) {
-            self.runs.retain(|run| run.run_id != DELETION_MARKER_ID);
-            let marker = CommitId { run_id: DELETION_MARKER_ID, sequence };
-            self.runs.insert(self.runs.len() - 1, marker);
+    /// Records that the next commit carries a client's deletion, which follows the copy with `commit`.
+    pub(crate) fn record_deletion(&mut self, commit: CommitId) {
+        let marker = commit.create_deletion_marker();
+        if self.lacks_commit(commit) && !self.runs.contains(&marker) {
+            self.runs.insert(self.runs.len().saturating_sub(1), marker);
         }
     }
 
-    /// Records that the next commit carries a client's deletion of the namespace.
-    pub(crate) fn record_deletion(&mut self) {
-        self.has_pending_deletion = true;
+    /// Reports whether this ancestry has a client's deletion that has named the diverged `copy`. The
+    /// two ancestries alone do not tell whether a deletion is older than the commits of `copy`.
+    pub(crate) fn has_deletion_after(&self, copy: &Self) -> bool {
+        copy.get_last_commit()
+            .is_some_and(|last| self.runs.contains(&last.create_deletion_marker()))
     }
 
-    /// Reports whether this ancestry has a client's deletion that `other` certainly lacks.
-    pub(crate) fn has_deletion_beyond(&self, other: &Self) -> bool {
-        let is_beyond = |[marker, run]: &[CommitId; 2]| {
-            marker.run_id == DELETION_MARKER_ID
-                && other.find_missing_commit(CommitId { sequence: marker.sequence, ..*run })
-                    == Some(Divergence::Proven)
-        };
-        self.has_pending_deletion || self.runs.array_windows().any(is_beyond)
+    pub(crate) fn lacks_commit(&self, commit: CommitId) -> bool {
+        self.find_missing_commit(commit).is_some()
     }
 
-    fn extend_runs(&mut self, sequence: u64, swap_id: u64) {
+    /// Adds the commit with `sequence` and the unique `swap_id`.
+    pub(crate) fn record_commit(&mut self, sequence: u64, swap_id: u64) {
         if let Some((last, attempted)) = self.runs.last_mut().zip(self.attempted_sequence.as_ref())
             && (attempted)
                 .compare_exchange(last.sequence, sequence, Ordering::Relaxed, Ordering::Relaxed)
@@ -100,18 +101,16 @@ impl Ancestry {
             return;
         }
         self.drop_runs(RUN_COUNT_MAX - 1);
-        let run_id = swap_id.clamp(UNRECORDED_RUN_ID + 1, DELETION_MARKER_ID - 1);
-        self.runs.push(CommitId { run_id, sequence });
+        self.runs.push(CommitId { run_id: swap_id.max(UNRECORDED_RUN_ID + 1), sequence });
         self.attempted_sequence = Some(Arc::new(AtomicU64::new(sequence)));
     }
 
     /// Makes `other` an ancestor, although its commits are lost. The next commit starts a run.
     pub(crate) fn merge_ancestry(&mut self, other: &Self) {
-        // Without its earlier runs, an old deletion would count as one that this head lacks.
+        // Without its earlier runs, an ancestor of `other` would have commits beyond this head.
         let earlier_runs = other.runs.split_last().map_or(&[][..], |(_, runs)| runs);
-        let missing_runs = Vec::from_iter(earlier_runs.iter().copied().filter(|&run| {
-            run.run_id != DELETION_MARKER_ID && self.find_missing_commit(run).is_some()
-        }));
+        let missing_runs =
+            Vec::from_iter(earlier_runs.iter().copied().filter(|&run| self.lacks_commit(run)));
         self.runs.splice(..0, missing_runs);
         self.dropped_sequence = self.dropped_sequence.max(other.dropped_sequence);
         self.runs.extend(other.get_last_commit());
@@ -213,8 +212,12 @@ mod tests {
                 ancestry = reload_ancestry(&ancestry);
             }
             if random.random_bool(0.1) {
-                ancestry.record_deletion();
-                deletions.push(index);
+                let copy_index = random.random_range(1..index.max(2)).min(index - 1);
+                if let Some(commit) = heads[copy_index].0.get_last_commit() {
+                    ancestry.record_deletion(commit);
+                    deletions
+                        .extend((!ancestors.contains(&copy_index)).then_some((index, copy_index)));
+                }
             }
             ancestry.record_commit(ancestors.len() as u64, random.random());
             ancestors.push(index);
@@ -223,13 +226,11 @@ mod tests {
         for (ancestry, ancestors) in &heads {
             let mut shortened = ancestry.clone();
             shortened.drop_runs(2);
-            let deletion = ancestors.iter().rfind(|index| deletions.contains(index));
-            for (index, (other, other_ancestors)) in heads.iter().enumerate() {
-                let is_beyond = deletion.is_some_and(|index| !other_ancestors.contains(index));
-                assert_eq!(ancestry.has_deletion_beyond(other), is_beyond);
-                let mut other_shortened = other.clone();
-                other_shortened.drop_runs(2);
-                assert!(is_beyond || !shortened.has_deletion_beyond(&other_shortened));
+            for (index, (other, _)) in heads.iter().enumerate() {
+                let is_named = (deletions.iter())
+                    .any(|(deletion, copy)| *copy == index && ancestors.contains(deletion));
+                assert_eq!(ancestry.has_deletion_after(other), is_named);
+                assert!(is_named || !shortened.has_deletion_after(other));
                 let expected = (!ancestors.contains(&index)).then_some(Divergence::Proven);
                 assert_eq!(ancestry.find_divergence(other), expected);
                 let actual = shortened.find_divergence(other);

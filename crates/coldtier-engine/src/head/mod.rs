@@ -28,7 +28,7 @@ use coldtier_storage::{ETag, keys};
 use serde::{Deserialize, Serialize};
 
 use crate::{EngineError, Idempotency, NamespaceName, Result, RowCounts};
-pub(crate) use ancestry::{Ancestry, Divergence, RUN_COUNT_MIN, SUPERSESSION_STEP};
+pub(crate) use ancestry::{Ancestry, CommitId, Divergence, RUN_COUNT_MIN, SUPERSESSION_STEP};
 pub(crate) use checkpoints::{
     BranchAttempt, Checkpoint, CheckpointPage, CheckpointTable, Holder, Recovery, ScanPosition,
 };

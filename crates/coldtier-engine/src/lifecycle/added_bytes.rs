@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Lifecycle;
+use super::backup_selection::select_lost_snapshot;
 use crate::backup::Backup;
 use crate::backup::store::{create_store_context, read_head};
 use crate::error::is_damaged_head;
@@ -47,8 +48,13 @@ impl Lifecycle {
             Some(backup) => read_head(&backup.storage, name, &[], context).await?,
             None => Arc::clone(&*self.head_cache.get_current_head(name).await?),
         };
-        let lost_version = backup.and(stored.head.get_lost_copy()).and_then(|c| c.snapshot_version);
-        let Some(selector) = selector.or(lost_version.map(SnapshotSelector::Version)) else {
+        let mut selector = selector;
+        if let Some(backup) = backup.filter(|_| selector.is_none()) {
+            let head = self.read_source_head(backup, name, &stored.head).await?;
+            selector = select_lost_snapshot(name, head.as_deref(), &stored.head, None)?
+                .and_then(|lost| lost.selector);
+        }
+        let Some(selector) = selector else {
             return Ok(estimate_live_bytes(&stored.head));
         };
         let _memory = self.reserve_record_memory(&stored).await?;

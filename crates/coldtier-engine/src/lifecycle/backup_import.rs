@@ -177,6 +177,7 @@ impl<'a> BackupImport<'a> {
 
     /// Copies the newest snapshot of the diverged `copy`, and its restore points that `head` lacks. A
     /// snapshot keeps its version, unless `head` may give that to another one. The newest gets `reason`.
+    /// Those with lost commits are copied also if the namespace gets no other restore points.
     pub(super) async fn copy_restore_points(
         &self,
         copy: &Arc<StoredHead>,
@@ -186,7 +187,8 @@ impl<'a> BackupImport<'a> {
         let Lifecycle { committer, runtime, .. } = self.lifecycle;
         let mut imported = ImportedPoints::default();
         let is_required = reason == RestorePointReason::LostCommits;
-        if !is_required && !committer.creates_restore_points(&head.log) {
+        let has_other_points = is_required || committer.creates_restore_points(&head.log);
+        if !has_other_points && copy.head.list_lost_points().next().is_none() {
             return Ok(imported);
         }
         let pages = head.log.get_restore_points().get_pages();
@@ -217,48 +219,55 @@ impl<'a> BackupImport<'a> {
         let mut free_version =
             log.snapshot_version.max(head.log.snapshot_version) + SUPERSESSION_STEP / 2;
         for mut point in log.get_restore_points().get_points().iter().copied().chain(newest) {
-            if own_points.contains(&point) || committer.get_restore_point_expiry(&point) <= now_ms {
+            let is_lost = point.reason == RestorePointReason::LostCommits;
+            if own_points.contains(&point)
+                || committer.get_restore_point_expiry(&point) <= now_ms
+                || !(has_other_points || is_lost)
+            {
                 continue;
             }
-            let is_lost = is_required && Some(point) == newest;
+            let is_newest = Some(point) == newest;
             let contents = async {
-                let stored = match Some(point) == newest {
+                let stored = match is_newest {
                     true => copy.clone(),
                     false => read_record(self.backup, self.source, &point, &self.context).await?,
                 };
                 match stored.clone().unseal(&self.lifecycle.key_ring).await {
                     // The revocation may end, and later writes need the backup meanwhile.
-                    Err(KeyError::Refused(_)) if is_required => {
+                    Err(KeyError::Refused(_)) if is_required || is_lost => {
                         self.copy_sealed_contents(&stored.head).await
                     }
                     result => {
-                        self.copy_segments(result?.head.get_contents(self.source)?, is_lost).await
+                        let stored = result?;
+                        let source = stored.head.get_contents(self.source)?;
+                        let mut contents = self.copy_segments(source, is_lost).await?;
+                        // A repair restores the namespace's settings too.
+                        if is_lost {
+                            (contents.read_only, contents.extension) =
+                                (source.read_only, source.extension.clone());
+                        }
+                        Ok(contents)
                     }
                 }
             };
             // A tenant gives up the snapshots of a key that it has replaced, but not those of its last one.
             let has_last_key = point.reason == RestorePointReason::NamespaceDeletion;
-            let mut contents = match contents.await {
+            let contents = match contents.await {
                 Err(error @ EngineError::Key(_)) if has_last_key => return Err(error),
-                Err(error) if is_unreadable(&error) && !is_lost => {
+                Err(error) if is_unreadable(&error) && !(is_lost && is_newest) => {
                     let (namespace, version) = (self.source, point.snapshot_version);
                     tracing::warn!(%namespace, version, %error, "the backup cannot give a snapshot");
                     continue;
                 }
                 result => result?,
             };
-            // A repair restores the namespace's settings too.
-            if let Some(source) = copy.head.contents.as_ref().filter(|_| is_lost) {
-                (contents.read_only, contents.extension) =
-                    (source.read_only, source.extension.clone());
-            }
             if used_versions.contains(&point.snapshot_version) {
                 free_version += 1;
                 point.snapshot_version = free_version;
             }
             point.record = self.create_name();
             self.store_record(&point, &contents).await?;
-            imported.lost_version = is_lost.then_some(point.snapshot_version);
+            imported.lost_version = (is_lost && is_newest).then_some(point.snapshot_version);
             imported.points.push((point, contents.list_objects()));
         }
         // A namespace that takes writes gives them the versions of the lost ones.

@@ -7,22 +7,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coldtier_index::format::FormatVersion;
 use coldtier_storage::{RequestClass, RequestContext, Storage, StorageError};
 use futures::future::ready;
 use parking_lot::Mutex;
 
 use super::Lifecycle;
 use super::backup_import::{BackupImport, ImportedPoints};
+use super::backup_selection::select_lost_snapshot;
 use super::clone::DestinationRule;
 use super::deletion::remove_contents;
 use super::restore::replace_contents;
 use crate::backup::Backup;
-use crate::backup::divergence::CopyOverwrite;
 use crate::backup::store::{create_store_context, read_head};
 use crate::commit::{CommitScope, Committer, Mutation, PreparedMutation, check_generation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult, is_damaged_head};
-use crate::head::{Contents, Head, HeadSegment, ObjectName, StoredHead};
+use crate::head::{
+    Contents, Divergence, Head, HeadSegment, LostCopy, ObjectName, RestorePoint, StoredHead,
+};
 use crate::key_ring::NamespaceKey;
 use crate::namespace::Namespace;
 use crate::ordering::WriteSet;
@@ -30,7 +33,7 @@ use crate::retention::restore_points::{SnapshotSelection, select_snapshot};
 use crate::snapshot::swap::SwapResult;
 use crate::{
     BackupRestoreRequest, EngineError, NamespaceName, RestoreCondition, RestorePointReason, Result,
-    SnapshotSelector, WriteOptions, WriteOutcome,
+    WriteOptions, WriteOutcome,
 };
 
 /// One attempt to restore a snapshot of the backup.
@@ -45,6 +48,12 @@ struct RestoreAttempt<'a> {
     own_copy: Option<Arc<StoredHead>>,
     /// The head that this node had cached, if the store has lost commits of it.
     lost_head: Option<Arc<StoredHead>>,
+    /// Whether the head lacked commits of `own_copy` when the snapshot was selected.
+    is_diverged: bool,
+    /// The restore point with the snapshot, as the head has it if its commits are lost.
+    point: Option<RestorePoint>,
+    /// Whether the snapshot was selected because it is the head's lost copy.
+    is_lost_copy: bool,
     uploaded_keys: Mutex<Vec<String>>,
     /// The duration of the copy, which does not count toward the deadline.
     copy_duration: Mutex<Duration>,
@@ -89,11 +98,30 @@ impl Lifecycle {
             let copy = read_head(storage, source, &[], &context).await?;
             // After a rotation, the current key also governs the earlier snapshots.
             let copy = copy.unseal(&self.key_ring).await?;
+            let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
+            let read_context = create_context(name, RequestClass::Foreground, options.deadline);
+            let mut read = self.head_cache.read_head(namespace, &read_context).await;
+            // An intact head that is older than the cached one may have writes that no other has.
+            if own_copy.is_some() && matches!(read, Err(EngineError::CorruptHead { .. })) {
+                let cached = namespace.get_cached_head().stored;
+                match self.head_cache.reload_head(namespace, &read_context).await {
+                    Err(error) if is_damaged_head(&error) => {}
+                    result => (read, lost_head) = (result, Some(cached)),
+                }
+            }
+            let source_head = match own_copy {
+                _ if selector.is_some() || lost_head.is_some() => None,
+                Some(_) => read.as_ref().ok().cloned(),
+                None => self.read_source_head(backup, source, &copy.head).await?,
+            };
+            let damaged_keys = match condition {
+                RestoreCondition::Damaged(keys) => Some(&keys[..]),
+                _ => None,
+            };
+            let lost =
+                select_lost_snapshot(source, source_head.as_deref(), &copy.head, damaged_keys)?;
             let mut selection = SnapshotSelection::default();
-            let lost = copy.head.get_lost_copy().filter(|_| selector.is_none());
-            let lost_selector =
-                lost.and_then(|lost| lost.snapshot_version).map(SnapshotSelector::Version);
-            if let Some(selector) = selector.or(lost_selector) {
+            if let Some(selector) = selector.or(lost.and_then(|lost| lost.selector)) {
                 match select_snapshot(
                     storage,
                     &self.key_ring,
@@ -112,30 +140,21 @@ impl Lifecycle {
                     result => selection = result?,
                 }
             }
+            let selected_point = selection.record.as_ref().map(|(point, _)| *point);
             let stored = selection.record.map_or_else(|| copy.clone(), |(_, record)| record);
             let key = copy.head.get_key().or(selection.last_key);
-            let is_lost_deletion = lost.is_some() && lost_selector.is_none();
+            let is_lost_deletion = lost.is_some_and(|lost| lost.point.is_none());
             let contents = stored.head.contents.as_ref().filter(|_| !is_lost_deletion);
-            let own_copy = (source == name && !backup.is_foreign()).then(|| copy.clone());
             if own_copy.is_none() || copy.etag.is_none() {
                 stored.head.get_contents(source)?;
                 contents.ok_or_else(|| EngineError::NamespaceNotFound(source.clone()))?;
-            }
-            let context = create_context(name, RequestClass::Foreground, options.deadline);
-            let mut read = self.head_cache.read_head(namespace, &context).await;
-            // An intact head that is older than the cached one may have writes that no other has.
-            if own_copy.is_some() && matches!(read, Err(EngineError::CorruptHead { .. })) {
-                let cached = namespace.get_cached_head().stored;
-                match self.head_cache.reload_head(namespace, &context).await {
-                    Err(error) if is_damaged_head(&error) => {}
-                    result => (read, lost_head) = (result, Some(cached)),
-                }
             }
             // A descendant of the copy has its holders, and needs no other bucket for them.
             let is_descendant = |stored: &Arc<StoredHead>| {
                 stored.head.log.find_divergence(&copy.head.log).is_none()
             };
-            if source == name && !read.as_ref().is_ok_and(is_descendant) {
+            let is_diverged = !read.as_ref().is_ok_and(is_descendant);
+            if source == name && is_diverged {
                 self.retention.add_holders_of_copy(name, storage, &copy.head.log).await?;
             }
             let (uploaded_keys, lost_head) = (Mutex::default(), lost_head.clone());
@@ -146,6 +165,9 @@ impl Lifecycle {
                 key,
                 own_copy,
                 lost_head,
+                is_diverged,
+                point: lost.map_or(selected_point, |lost| lost.point),
+                is_lost_copy: lost.is_some_and(|lost| lost.is_undecided),
                 uploaded_keys,
                 copy_duration: Mutex::default(),
             };
@@ -199,46 +221,6 @@ impl Lifecycle {
         }
     }
 
-    /// Implements [`crate::Engine::overwrite_backup`].
-    pub(crate) async fn overwrite_backup(
-        &self,
-        backup: &Backup,
-        name: &NamespaceName,
-        options: WriteOptions,
-    ) -> Result<WriteOutcome> {
-        if backup.is_foreign() {
-            return Err(EngineError::InvalidRequest("this cluster only reads the backup".into()));
-        }
-        let namespace = self.registry.open_namespace(name);
-        let context = &create_context(name, RequestClass::Foreground, options.deadline);
-        // This node's cached head may have lost commits too, and so may those of other nodes.
-        if self.head_cache.read_head(&namespace, context).await.is_err_and(|e| is_damaged_head(&e))
-        {
-            self.ownership.acquire_commit_permit(namespace.slot, options.deadline).await?;
-            let (copy, recovery_id) =
-                (namespace.get_cached_head().stored, self.runtime.generate_u128());
-            self.head_cache.reload_head(&namespace, context).await?;
-            let overwrite =
-                Arc::new(CopyOverwrite { copy, recovery_id, requires_tombstone: false });
-            if let Err(CommitError::Failed(error)) =
-                self.committer.commit_mutation(&namespace, overwrite, None).await
-            {
-                return Err(error);
-            }
-        }
-        let prepare = |current: Arc<StoredHead>| async move {
-            let (copy, recovery_id) = (backup.read_copy(name).await?, self.runtime.generate_u128());
-            if copy.etag.is_none() {
-                current.head.get_possibly_sealed_contents(name)?;
-            }
-            if current.head.log.find_divergence(&copy.head.log).is_some() {
-                self.retention.add_holders_of_copy(name, &backup.storage, &copy.head.log).await?;
-            }
-            Ok(CopyOverwrite { copy, recovery_id, requires_tombstone: false })
-        };
-        self.committer.commit_write(&namespace, &options, context, prepare).await
-    }
-
     /// Returns `None` if the head is not damaged, or another swap has replaced it.
     async fn restore_damaged_head(
         &self,
@@ -269,7 +251,7 @@ impl Lifecycle {
         head.contents = restore.contents;
         let now_ms = self.runtime.get_unix_time_ms();
         head.contents.iter_mut().for_each(|contents| contents.record_update(now_ms, true));
-        if self.replace_damaged_head(namespace, &damaged, Some(head), options, context).await?
+        if self.replace_damaged_head(namespace, &damaged, ready(Ok(head)), options, context).await?
             != SwapResult::Committed
         {
             return Ok(None);
@@ -314,8 +296,9 @@ impl Lifecycle {
         let RestoreAttempt { storage, request, own_copy, uploaded_keys, .. } = attempt;
         let lost_copy =
             own_copy.clone().filter(|c| head.log.find_divergence(&c.head.log).is_some());
-        let has_lost_commits =
-            lost_copy.is_some() || (own_copy.is_some() && head.get_lost_copy().is_some());
+        let restores_lost_copy =
+            own_copy.is_some() && attempt.is_lost_copy && head.get_lost_copy().is_some();
+        let has_lost_commits = lost_copy.is_some() || restores_lost_copy;
         let precondition = match &request.condition {
             RestoreCondition::Damaged(keys) if is_stored || lost_copy.is_some() => {
                 Precondition::Damage(self.find_damaged_objects(name, head, keys, context).await?)
@@ -326,7 +309,7 @@ impl Lifecycle {
             RestoreCondition::Empty => Precondition::Rule(DestinationRule::RequireEmpty),
             _ => Precondition::Rule(DestinationRule::Replace),
         };
-        precondition.check_head(name, head, lost_copy.as_deref())?;
+        precondition.check_head(name, head, has_lost_commits)?;
         if attempt.contents.is_none() && !has_lost_commits {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
@@ -353,19 +336,30 @@ impl Lifecycle {
             }
         }
         if let Some(copy) = &lost_copy {
-            points = import.copy_restore_points(copy, head, RestorePointReason::Restore).await?;
+            // The restore of an earlier snapshot is no decision on the lost one.
+            let is_undecided = is_stored
+                && attempt.point.is_some()
+                && head.log.find_divergence(&copy.head.log) == Some(Divergence::Proven)
+                && self.committer.require_version(FormatVersion::V5, "lost commits").is_ok();
+            let reason = match is_undecided {
+                true => RestorePointReason::LostCommits,
+                false => RestorePointReason::Restore,
+            };
+            points = import.copy_restore_points(copy, head, reason).await?;
         }
         if contents.is_some() {
             self.catalog.store_marker(name, head, context).await?;
         }
         scopeguard::ScopeGuard::into_inner(guard);
         let (incarnation, recovery_id) = (head.log.incarnation, self.runtime.generate_u128());
-        let is_in_place = own_copy.is_some();
         Ok(BackupRestore {
             contents,
             incarnation,
             precondition,
-            is_in_place,
+            own_copy: own_copy.clone(),
+            is_diverged: attempt.is_diverged,
+            restored_point: attempt.point.filter(|p| p.reason == RestorePointReason::LostCommits),
+            restored_loss: head.get_lost_copy().filter(|_| restores_lost_copy),
             lost_copy,
             lost_head: attempt.lost_head.clone(),
             points,
@@ -407,25 +401,17 @@ impl Lifecycle {
 /// What the head that a restore replaces must satisfy.
 enum Precondition {
     Rule(DestinationRule),
-    /// It uses one of these objects, or lacks commits of its copy. It may be read-only.
+    /// It uses one of these objects, or has lost the restored commits. It may be read-only.
     Damage(Vec<ObjectName>),
 }
 
 impl Precondition {
-    fn check_head(
-        &self,
-        name: &NamespaceName,
-        head: &Head,
-        copy: Option<&StoredHead>,
-    ) -> Result<()> {
+    fn check_head(&self, name: &NamespaceName, head: &Head, has_lost_commits: bool) -> Result<()> {
         let objects = match self {
             Self::Rule(rule) => return rule.check_head(name, head),
             Self::Damage(objects) => objects,
         };
-        if copy.is_some_and(|copy| head.log.find_divergence(&copy.head.log).is_some())
-            || head.get_lost_copy().is_some()
-            || head.list_live_objects().any(|object| objects.contains(&object))
-        {
+        if has_lost_commits || head.list_live_objects().any(|object| objects.contains(&object)) {
             return Ok(());
         }
         Err(EngineError::NotDamaged(name.clone()))
@@ -438,8 +424,13 @@ struct BackupRestore {
     /// The incarnation whose listing marker is stored.
     incarnation: u64,
     precondition: Precondition,
-    /// Whether the snapshot is from the namespace's own copy.
-    is_in_place: bool,
+    /// The namespace's copy, if the snapshot is from that, and whether the head lacked commits of it.
+    own_copy: Option<Arc<StoredHead>>,
+    is_diverged: bool,
+    /// The restore point with the snapshot, if that has lost commits.
+    restored_point: Option<RestorePoint>,
+    /// The head's lost copy, if the snapshot was selected as that.
+    restored_loss: Option<LostCopy>,
     /// The namespace's copy, if the head lacks commits of it, and its snapshots.
     lost_copy: Option<Arc<StoredHead>>,
     points: ImportedPoints,
@@ -456,6 +447,12 @@ impl BackupRestore {
             let rotated_at_ms = &mut head.log.extension_v5.key_rotated_at_ms;
             *rotated_at_ms = copy.head.log.extension_v5.key_rotated_at_ms.max(*rotated_at_ms);
             self.points.add_to_head(head);
+        }
+        if self.own_copy.is_some() {
+            let copied_loss =
+                self.lost_copy.as_ref().and_then(|c| c.head.log.extension_v5.lost_copy);
+            let is_deleted = self.points.get_lost_version().map(|_| false);
+            head.select_remaining_loss(is_deleted.or(copied_loss.map(|lost| lost.is_deleted)));
         }
         self.lost_head
             .iter()
@@ -481,7 +478,15 @@ impl Mutation for BackupRestore {
     }
 
     async fn apply(&self, scope: &CommitScope<'_>, head: &mut Head) -> CommitResult<WriteOutcome> {
-        match self.precondition.check_head(&scope.namespace.name, head, self.lost_copy.as_deref()) {
+        // An import or another decision has changed which snapshot the request names.
+        let is_diverged = |copy: &StoredHead| head.log.find_divergence(&copy.head.log).is_some();
+        if self.own_copy.as_deref().is_some_and(|copy| is_diverged(copy) != self.is_diverged)
+            || self.restored_loss.is_some_and(|lost| head.get_lost_copy() != Some(lost))
+        {
+            return Err(CommitError::Stale);
+        }
+        let has_lost_commits = self.lost_copy.is_some() || self.restored_loss.is_some();
+        match self.precondition.check_head(&scope.namespace.name, head, has_lost_commits) {
             Err(EngineError::NotDamaged(_)) => return Err(CommitError::Stale),
             result => result?,
         }
@@ -491,8 +496,8 @@ impl Mutation for BackupRestore {
         if head.log.incarnation != self.incarnation {
             return Err(CommitError::Stale);
         }
-        if self.is_in_place {
-            head.release_lost_copy(scope.now_ms);
+        if let Some(point) = self.restored_point.filter(|_| self.own_copy.is_some()) {
+            head.release_lost_point(point, scope.now_ms);
         }
         let Some(mut contents) = self.contents.clone() else {
             self.supersede_copy(scope.committer, scope.namespace, head);

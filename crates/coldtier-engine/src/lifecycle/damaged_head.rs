@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use coldtier_storage::{ETag, GetOutcome, RequestContext};
-use futures::future::try_join;
+use futures::future::{ready, try_join};
 
 use super::Lifecycle;
 use crate::catalog::objects::parse_segment_names;
-use crate::head::{Contents, Head, MisplacedHead, ObjectName};
+use crate::head::{CommitId, Contents, Head, MisplacedHead, ObjectName};
 use crate::namespace::Namespace;
 use crate::snapshot::swap::SwapResult;
 use crate::{EngineError, Result, RowCounts, WriteOptions, WriteOutcome};
@@ -26,6 +26,7 @@ impl Lifecycle {
     pub(super) async fn delete_damaged_namespace(
         &self,
         namespace: &Arc<Namespace>,
+        copied_commit: Option<CommitId>,
         error: EngineError,
         options: &WriteOptions,
         context: &RequestContext,
@@ -34,7 +35,14 @@ impl Lifecycle {
             let Some(damaged) = self.find_damaged_head(namespace, 0, context).await? else {
                 return Ok(None);
             };
-            self.replace_damaged_head(namespace, &damaged, None, options, context).await.map(Some)
+            let head = async {
+                let (name, sequence) = (&namespace.name, damaged.known_sequence);
+                let mut head =
+                    self.catalog.create_replacement_head(name, sequence, context).await?;
+                head.record_deletion(copied_commit);
+                Ok(head)
+            };
+            self.replace_damaged_head(namespace, &damaged, head, options, context).await.map(Some)
         };
         let is_replaced = match replacement.await {
             Ok(Some(result)) => result == SwapResult::Committed,
@@ -42,13 +50,15 @@ impl Lifecycle {
             Ok(None) | Err(_) => return Err(error),
         };
         // This commit finds the receipt of the replacement, and checks the lease.
-        self.commit_deletion(namespace, options, context).await.map_err(|cause| {
-            let may_have_applied = is_replaced || error.is_unknown_outcome();
-            match may_have_applied && !cause.is_unknown_outcome() {
-                true => EngineError::UnknownOutcome(cause.to_string()),
-                false => cause,
-            }
-        })
+        self.commit_deletion(namespace, ready(copied_commit), options, context).await.map_err(
+            |cause| {
+                let may_have_applied = is_replaced || error.is_unknown_outcome();
+                match may_have_applied && !cause.is_unknown_outcome() {
+                    true => EngineError::UnknownOutcome(cause.to_string()),
+                    false => cause,
+                }
+            },
+        )
     }
 
     /// Returns `None` unless the stored head is certainly damaged. The namespace has reached `sequence_min`.
@@ -83,26 +93,17 @@ impl Lifecycle {
         Ok(Some(DamagedHead { etag, known_sequence }))
     }
 
-    /// Replaces `damaged` by a head with the receipt of `options`: `replacement`, or else a tombstone.
+    /// Replaces `damaged` by `replacement`, with the receipt of `options`.
     pub(super) async fn replace_damaged_head(
         &self,
         namespace: &Arc<Namespace>,
         damaged: &DamagedHead,
-        replacement: Option<Head>,
+        replacement: impl Future<Output = Result<Head>>,
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<SwapResult> {
-        let (name, known_sequence) = (&namespace.name, damaged.known_sequence);
-        let head = async {
-            if let Some(head) = replacement {
-                return Ok(head);
-            }
-            let mut head =
-                self.catalog.create_replacement_head(name, known_sequence, context).await?;
-            head.record_deletion();
-            Ok(head)
-        };
-        let reads = try_join(head, self.catalog.list_stored_keys(name));
+        let name = &namespace.name;
+        let reads = try_join(replacement, self.catalog.list_stored_keys(name));
         let (mut head, stored_keys) = self.runtime.run_until(context.deadline, reads).await??;
         let used_objects = Vec::from_iter(
             head.list_live_objects().chain(head.log.get_restore_points().list_objects()),

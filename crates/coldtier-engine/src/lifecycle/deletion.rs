@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use coldtier_storage::{RequestClass, RequestContext};
-use futures::future::{join, pending, ready};
+use futures::future::{FutureExt, OptionFuture, join, join3, pending};
 use tokio::sync::oneshot;
 
 use super::Lifecycle;
+use crate::backup::Backup;
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
 use crate::context::create_context;
 use crate::error::{CommitResult, is_damaged_head};
-use crate::head::{Head, ObjectName};
+use crate::head::{CommitId, Head, ObjectName};
 use crate::namespace::Namespace;
 use crate::{EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
 
@@ -25,17 +26,29 @@ impl Lifecycle {
     /// Implements [`crate::Engine::delete_namespace`].
     pub(crate) async fn delete_namespace(
         self: &Arc<Self>,
+        backup: Option<&Backup>,
         name: &NamespaceName,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
         let context = create_context(name, RequestClass::Foreground, options.deadline);
-        let deletion = self.commit_deletion(&namespace, &options, &context);
-        let (result, listed) = join(deletion, self.catalog.list_markers(name, &context)).await;
+        let copy = OptionFuture::from(backup.map(|backup| backup.read_copy_summary(name).boxed()));
+        let copy = copy.map(Option::unwrap_or_default).shared();
+        let copied_commit = copy.clone().map(|copy| copy.last_commit).shared();
+        let deletion = self.commit_deletion(&namespace, copied_commit, &options, &context);
+        let (result, listed, copy) =
+            join3(deletion, self.catalog.list_markers(name, &context), copy).await;
         let result = match result {
             // A swap over a cached head that the store has since damaged has an unknown outcome.
             Err(error) if is_damaged_head(&error) || error.is_unknown_outcome() => {
-                Box::pin(self.delete_damaged_namespace(&namespace, error, &options, &context)).await
+                Box::pin(self.delete_damaged_namespace(
+                    &namespace,
+                    copy.last_commit,
+                    error,
+                    &options,
+                    &context,
+                ))
+                .await
             }
             result => result,
         };
@@ -43,16 +56,24 @@ impl Lifecycle {
             Box::pin(self.unlist_namespace(&namespace, listed.unwrap_or_default(), &context))
                 .await?;
         }
-        result
+        match (result, backup) {
+            (Err(EngineError::NamespaceNotFound(_)), Some(backup)) => {
+                Box::pin(self.delete_lost_namespace(backup, name, copy, options)).await
+            }
+            (result, _) => result,
+        }
     }
 
+    /// `copied_commit` yields the last commit of the namespace's copy, which the deletion then follows.
     pub(super) async fn commit_deletion(
         &self,
         namespace: &Arc<Namespace>,
+        copied_commit: impl Future<Output = Option<CommitId>> + Clone,
         options: &WriteOptions,
         context: &RequestContext,
     ) -> Result<WriteOutcome> {
-        self.committer.commit_write(namespace, options, context, |_| ready(Ok(Deletion))).await
+        let prepare = |_| copied_commit.clone().map(|commit| Ok(Deletion(commit)));
+        self.committer.commit_write(namespace, options, context, prepare).await
     }
 
     /// Deletes the markers of an absent namespace: those in its garbage, and the listed
@@ -144,7 +165,8 @@ impl Lifecycle {
     }
 }
 
-struct Deletion;
+/// Has the last commit of the namespace's copy.
+struct Deletion(Option<CommitId>);
 
 impl PreparedMutation for Deletion {}
 
@@ -159,7 +181,7 @@ impl Mutation for Deletion {
         head.check_writable(&scope.namespace.name)?;
         scope.check_change()?;
         remove_contents(head, scope.now_ms);
-        head.record_deletion();
+        head.record_deletion(self.0);
         Ok(WriteOutcome::default())
     }
 }

@@ -13,15 +13,12 @@ use parking_lot::Mutex;
 use super::Lifecycle;
 use super::backup_import::{BackupImport, ImportedPoints};
 use crate::backup::Backup;
-use crate::backup::divergence::CopyImporter;
+use crate::backup::divergence::{CopyImporter, CopySummary};
 use crate::commit::{CommitScope, Mutation, PreparedMutation};
 use crate::context::create_context;
 use crate::error::{CommitError, CommitResult};
-use crate::head::{Divergence, Head, LostCopy, StoredHead};
+use crate::head::{CommitId, Divergence, Head, LostCopy, StoredHead};
 use crate::{EngineError, NamespaceName, RestorePointReason, Result, WriteOptions, WriteOutcome};
-
-/// A deletion of an absent namespace waits this long for the backup.
-const COPY_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[async_trait]
 impl CopyImporter for Lifecycle {
@@ -109,7 +106,12 @@ impl Mutation for CopyImport {
         let snapshot_version = self.points.get_lost_version();
         if divergence == Divergence::Proven && snapshot_version.is_some() == copy.contents.is_some()
         {
-            head.log.extension_v5.lost_copy = Some(LostCopy { snapshot_version, is_deleted });
+            if copy.contents.is_none() && head.contents.is_none() {
+                head.select_remaining_loss(Some(is_deleted));
+            } else {
+                let lost = LostCopy { snapshot_version, is_deleted, is_superseded: false };
+                head.log.extension_v5.lost_copy = Some(lost);
+            }
         }
         Ok(WriteOutcome::default())
     }
@@ -118,28 +120,27 @@ impl Mutation for CopyImport {
 impl Lifecycle {
     /// Continues the deletion of the absent namespace `name`. If lost commits have its rows, it records
     /// the deletion, so that a purge erases them.
-    pub(crate) async fn delete_lost_namespace(
+    pub(super) async fn delete_lost_namespace(
         &self,
         backup: &Backup,
         name: &NamespaceName,
+        copy: CopySummary,
         options: WriteOptions,
     ) -> Result<WriteOutcome> {
         let namespace = self.registry.open_namespace(name);
         let stored = namespace.get_cached_head().stored;
-        let is_lost = |copy: Arc<StoredHead>| {
-            copy.head.contents.is_some()
-                && stored.head.log.find_divergence(&copy.head.log).is_some()
-        };
-        let read_copy =
-            self.runtime.run_until(self.runtime.now() + COPY_READ_TIMEOUT, backup.read_copy(name));
-        if stored.head.get_unpurgeable_version().is_none()
-            && (backup.create_write_context().is_err()
-                || !read_copy.await.is_ok_and(|copy| copy.is_ok_and(is_lost)))
-        {
+        let is_lost = |commit| stored.head.log.extension.ancestry.lacks_commit(commit);
+        let mut has_lost_rows = copy.has_rows && copy.last_commit.is_some_and(is_lost);
+        if has_lost_rows {
+            // The backup may belong to another store.
+            backup.wait_for_attachment().await;
+            has_lost_rows = backup.create_write_context().is_ok();
+        }
+        if !has_lost_rows && stored.head.get_unpurgeable_version().is_none() {
             return Err(EngineError::NamespaceNotFound(name.clone()));
         }
         let context = &create_context(name, RequestClass::Foreground, options.deadline);
-        let prepare = |_| ready(Ok(RepeatedDeletion));
+        let prepare = |_| ready(Ok(RepeatedDeletion(copy.last_commit)));
         let outcome = self.committer.commit_write(&namespace, &options, context, prepare).await?;
         let sequence = namespace.get_cached_head().stored.head.log.sequence;
         let result = self.catalog.store_head_record(name, sequence, context).await;
@@ -147,8 +148,8 @@ impl Lifecycle {
     }
 }
 
-/// Makes a tombstone that of a new deletion.
-struct RepeatedDeletion;
+/// Makes a tombstone that of a new deletion. It has the last commit of the namespace's copy.
+struct RepeatedDeletion(Option<CommitId>);
 
 impl PreparedMutation for RepeatedDeletion {}
 
@@ -160,7 +161,7 @@ impl Mutation for RepeatedDeletion {
             return Err(EngineError::NamespaceNotFound(scope.namespace.name.clone()).into());
         }
         scope.check_change()?;
-        head.record_deletion();
+        head.record_deletion(self.0);
         Ok(WriteOutcome::default())
     }
 }

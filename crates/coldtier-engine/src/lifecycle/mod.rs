@@ -3,7 +3,9 @@
 mod added_bytes;
 mod async_copy;
 mod backup_import;
+mod backup_overwrite;
 mod backup_restore;
+mod backup_selection;
 mod branch;
 pub(crate) mod clone;
 mod copy;
