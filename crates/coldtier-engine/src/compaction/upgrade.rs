@@ -13,12 +13,12 @@ use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
 
 use super::Compactor;
-use crate::NamespaceName;
 use crate::commit::HeadRewrite;
 use crate::context::create_sweep_context;
 use crate::error::{CommitError, CommitResult};
-use crate::head::{HeadSegment, StoredHead};
+use crate::head::{Contents, HeadSegment, StoredHead};
 use crate::namespace::Namespace;
+use crate::{EngineError, NamespaceName};
 
 /// It takes about a tenth of a core, and covers a node's daily 2,700 namespaces of 100 MB in a day.
 const UPGRADED_BYTES_PER_SECOND: f64 = 4e6;
@@ -102,7 +102,13 @@ impl Compactor {
     }
 
     fn is_outdated(&self, stored: &StoredHead) -> bool {
+        // A swap records that, so that later sweeps need no key.
+        let has_final_segments =
+            |contents: &Contents| !contents.is_sealed() && contents.has_final_segments();
         stored.etag.is_some() && stored.head.log.format_version < FormatVersion::V3
+            || stored.head.may_hide_rewrite()
+                && self.format.get_write_version() >= FormatVersion::V5
+                && stored.head.contents.as_ref().is_some_and(has_final_segments)
             || self.select_outdated(stored.head.get_segments()).next().is_some()
     }
 
@@ -187,6 +193,7 @@ impl Compactor {
             let context = create_sweep_context(&self.runtime);
             self.ownership.acquire_commit_permit(namespace.slot, context.deadline).await?;
             let stored = self.head_cache.read_head(&namespace, &context).await?;
+            stored.head.check_key().map_err(EngineError::from)?;
             if !self.is_outdated(&stored) {
                 return Ok(());
             }

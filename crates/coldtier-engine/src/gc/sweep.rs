@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coldtier_crypto::KeyError;
 use coldtier_index::format::FormatVersion;
 use coldtier_runtime::catch_panic;
 use coldtier_storage::{RequestClass, RequestContext, keys};
@@ -25,7 +26,7 @@ use crate::catalog::objects::{
 use crate::commit::{CommitScope, Mutation};
 use crate::context::create_sweep_context;
 use crate::error::CommitResult;
-use crate::head::{Head, LostPageRule, ObjectName};
+use crate::head::{Head, LostPageRule, ObjectName, StoredHead};
 use crate::namespace::observer::MaintenanceEvent;
 use crate::retention::holder_list::list_moved_keys;
 use crate::retention::references::parse_references;
@@ -145,7 +146,9 @@ impl Collector {
     ) -> CommitResult<()> {
         let context = create_sweep_context(&self.runtime);
         let stored = self.catalog.read_uncached_head(name, &context).await?;
-        self.compactor.upgrade_after_sweep(name, &stored);
+        let open_result = self.open_unfinished_head(name, &stored, &context).await;
+        let opened = open_result.as_ref().unwrap_or(&stored);
+        self.compactor.upgrade_after_sweep(name, opened);
         self.maintenance.sizes.record_head(name, &stored.head);
         let head = &stored.head;
         // The fence of an orphan would restart a running copy, whose objects look like orphans.
@@ -153,7 +156,7 @@ impl Collector {
         if is_copying && head.get_segments().is_empty() {
             return Ok(());
         }
-        if policy::needs_idle_compaction(head, &self.config)
+        if policy::needs_idle_compaction(&opened.head, &self.config)
             || self.get_collection_delay(name, &head.log).is_some()
             || self.compactor.get_trim_delay(name, head).is_some()
         {
@@ -193,7 +196,27 @@ impl Collector {
         });
         let segment_result = OptionFuture::from(delete_segments).await.transpose();
         let erasure_result = self.erase_overdue_rows(name, head).await;
-        marker_result.and(holder_result).and(segment_result).and(erasure_result)
+        marker_result.and(holder_result).and(segment_result).and(erasure_result)?;
+        Ok(open_result.map(drop)?)
+    }
+
+    /// Returns the decrypted head of namespace `name` if `stored` may hide a rewrite, and else `stored`.
+    async fn open_unfinished_head(
+        &self,
+        name: &NamespaceName,
+        stored: &Arc<StoredHead>,
+        context: &RequestContext,
+    ) -> Result<Arc<StoredHead>> {
+        if !stored.head.may_hide_rewrite() {
+            return Ok(stored.clone());
+        }
+        let opened =
+            self.head_cache.read_head(&self.registry.open_namespace(name), context).await?;
+        match opened.head.check_key() {
+            // Without its key, nobody can read or rewrite a head's rows.
+            Err(KeyError::Refused(_)) => Ok(stored.clone()),
+            result => Ok(result.map(|()| opened)?),
+        }
     }
 
     /// Deletes the segments and checkpoint pages among `listed_keys` that no namespace uses, and

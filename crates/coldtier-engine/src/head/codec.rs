@@ -81,6 +81,8 @@ impl Head {
     pub(crate) fn encode(&mut self, name: &NamespaceName, write_version: FormatVersion) -> Bytes {
         if let Some(sealed) = self.contents.as_ref().and_then(Contents::seal) {
             let contents = self.contents.replace(sealed);
+            self.log.extension_v5.has_final_segments =
+                contents.as_ref().is_some_and(Contents::has_final_segments);
             let bytes = self.encode(name, write_version);
             self.contents = contents;
             return bytes;

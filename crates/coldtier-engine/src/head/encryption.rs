@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use coldtier_crypto::{DataKey, KeyError};
+use coldtier_index::format::FormatVersion;
 use coldtier_index::model::{InferenceState, Schema};
 use coldtier_index::plan::DataLocation;
 use coldtier_index::segment::{LiveSegment, Segment};
@@ -56,6 +57,16 @@ impl Contents {
             Some(Encryption::Sealed(record)) => Some(record),
             _ => None,
         }
+    }
+
+    /// Reports whether no segment of these open contents awaits a rewrite that its placeholder hides.
+    pub(crate) fn has_final_segments(&self) -> bool {
+        let is_deferred = self.is_unchanged_branch();
+        self.segments.iter().all(|HeadSegment { live: LiveSegment { segment, .. }, .. }| {
+            segment.is_built_for(&self.schema)
+                && !segment.gains_routing(FormatVersion::LATEST)
+                && (is_deferred || !segment.is_provisional())
+        })
     }
 
     /// Makes `key` encrypt these open contents from their next swap on.
@@ -177,6 +188,13 @@ impl Contents {
 impl Head {
     pub(crate) fn is_sealed(&self) -> bool {
         self.contents.as_ref().is_some_and(Contents::is_sealed)
+    }
+
+    /// Reports whether only a decryption of the stored head tells if a segment awaits a rewrite.
+    pub(crate) fn may_hide_rewrite(&self) -> bool {
+        self.is_encrypted()
+            && !(self.log.format_version >= FormatVersion::V5
+                && self.log.extension_v5.has_final_segments)
     }
 
     /// Returns the key of a decrypted head.

@@ -113,6 +113,8 @@ pub(crate) struct LogExtensionV5 {
     pub(crate) lost_copy: Option<LostCopy>,
     /// The sequence of the last purge, which has ended the pins of all earlier heads.
     pub(crate) purge_sequence: u64,
+    /// [`Contents::has_final_segments`] of an encrypted head, which the sweep reads without its key.
+    pub(crate) has_final_segments: bool,
 }
 
 /// The result of a recent write, so that a repeat of it is not applied again.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use coldtier_crypto::{DataKey, KeyError, KeyService, TenantKey};
-use coldtier_index::model::WriteRequest;
+use coldtier_index::model::{AttributeChange, WriteRequest};
 
 use super::*;
 
@@ -98,6 +98,44 @@ async fn sweep_erases_the_overdue_rows_of_an_idle_encrypted_namespace() {
     sweep_and_collect(&[&fixture.node]).await;
     assert!(list_objects(&fixture.node.store).iter().all(|key| !earlier_keys.contains(key)));
     fixture.node.assert_ids(1..3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_erases_the_dropped_attribute_of_an_idle_encrypted_namespace() {
+    for version in [FormatVersion::V4, FormatVersion::V5] {
+        let (mut fixture, key_service) = start_with_keys().await;
+        fixture.node.set_write_version(version);
+        write_encrypted_rows(&fixture.node, "a", create_upsert(0..3000)).await;
+        sleep_seconds(2000).await;
+        let earlier_keys = list_objects(&fixture.node.store);
+        let change = AttributeChange { drop: true, ..AttributeChange::default() };
+        let request =
+            WriteRequest { schema: [("path".into(), change)].into(), ..Default::default() };
+        fixture.node.write_rows(request).await.unwrap();
+        fixture.fail_over().await;
+        let node = &fixture.node;
+        *key_service.hanging_name.lock() = "a";
+        sweep_and_collect(&[node]).await;
+        assert_eq!(list_objects(&node.store), earlier_keys);
+        *key_service.hanging_name.lock() = "";
+        sweep_and_collect(&[node]).await;
+        sweep_and_collect(&[node]).await;
+        assert!(list_objects(&node.store).iter().all(|key| !earlier_keys.contains(key)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_unwraps_the_key_of_an_idle_namespace_of_format_version_4_once() {
+    let (mut fixture, key_service) = start_with_keys().await;
+    fixture.node.set_write_version(FormatVersion::V4);
+    write_encrypted_rows(&fixture.node, "a", create_upsert(0..3000)).await;
+    sleep_seconds(2000).await;
+    for is_first_sweep in [true, false] {
+        fixture.fail_over().await;
+        key_service.unwrap_count.store(0, Ordering::Relaxed);
+        sweep_and_collect(&[&fixture.node]).await;
+        assert_eq!(key_service.unwrap_count.load(Ordering::Relaxed) > 0, is_first_sweep);
+    }
 }
 
 #[tokio::test(start_paused = true)]
