@@ -27,4 +27,4 @@ the heads and blocks that have had no use for 12 lifetimes. Those blocks stay in
 **Tests.** `revocation_removes_plaintext_from_memory`, `plaintext_leaves_the_memory_after_an_idle_hour_without_a_call`.
 
 **Open.** This does not stop whoever reads a node's memory. Freed memory is not overwritten, a replica or a pin keeps its head, and the cache's handle of an object keeps its data key.
-That needs keys that are never copied, and an allocator that overwrites each freed block, for plaintext namespaces too.
+That needs keys that are never copied, and an allocator that overwrites each freed block, for plaintext namespaces too. `revocation_leaves_plaintext_in_memory.py` is the expected failure.

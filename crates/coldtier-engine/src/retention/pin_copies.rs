@@ -165,17 +165,19 @@ impl Retention {
         Some((name, version))
     }
 
-    /// Like [`Self::renew_pin`], but also adopts a pin of an earlier ownership term.
+    /// Like [`Self::renew_pin`], but also adopts a pin of an earlier ownership term, and confirms its key.
     pub(crate) async fn load_pin(
         &self,
         name: &NamespaceName,
         version: u64,
         head: Arc<StoredHead>,
     ) -> Result<Arc<StoredHead>> {
-        match self.renew_pin(name, version, head) {
-            Err(EngineError::SnapshotExpired(_)) => Box::pin(self.adopt_pin(name, version)).await,
-            result => result,
-        }
+        let pinned = match self.renew_pin(name, version, head) {
+            Err(EngineError::SnapshotExpired(_)) => Box::pin(self.adopt_pin(name, version)).await?,
+            result => result?,
+        };
+        // After a rotation, the pinned head has another key than the current one.
+        Ok(Box::pin(pinned.unseal(&self.key_ring)).await?)
     }
 
     async fn adopt_pin(&self, name: &NamespaceName, version: u64) -> Result<Arc<StoredHead>> {
