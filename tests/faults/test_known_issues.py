@@ -28,6 +28,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
     "stalled_copy_fails_other_copies.py",
+    "revocation_leaves_plaintext_in_memory.py",
     "held_replica_misses_writes_after_rollback.py",
     "bucket_faults_block_writes.py",
     "bucket_faults_block_writes.py --crossed",
@@ -88,6 +89,8 @@ FIXED_SCRIPTS = [
     "prefix_restore_times_out_on_shared_link.py",
     "backup_restore_on_slow_link_never_ends.py",
     "kms_timeout_is_reported_as_revocation.py",
+    "pin_outlasts_revocation_after_rotation.py",
+    "promotion_keeps_usage_of_absent_namespace.py",
     "sweep_calls_kms_for_idle_namespaces.py",
     "copy_on_slow_link_fails_queries.py",
     "outage_of_next_bucket_blocks_backup_restore.py",

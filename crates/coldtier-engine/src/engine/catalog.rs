@@ -19,6 +19,11 @@ impl Engine {
         self.catalog.list_stored_keys(name).await
     }
 
+    /// Returns [`crate::EngineConfig::version_floor`]. A head of a promoted store has a higher sequence.
+    pub fn get_version_floor(&self) -> u64 {
+        self.environment.config.version_floor
+    }
+
     /// Returns the size of the stored head of namespace `name`, whatever this node has cached.
     pub async fn read_stored_size(&self, name: &NamespaceName) -> Result<NamespaceSize> {
         let context = create_sweep_context(&self.environment.runtime);

@@ -12,7 +12,7 @@ use coldtier_engine::{
     WriteOptions,
 };
 use coldtier_index::model::{
-    Aggregate, AggregateQuery, AttributeChange, DeclaredType, Filter, ID_ATTRIBUTE, Id,
+    Aggregate, AggregateQuery, AttributeChange, Comparison, DeclaredType, Filter, ID_ATTRIBUTE, Id,
     NamedValues, Predicate, Projection, Query, QueryRequest, Ranking, RowQuery, ScalarType,
     SortKey, UntypedRow, Value, WriteRequest,
 };
@@ -22,7 +22,7 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use twox_hash::XxHash3_128;
 
-use crate::rpc::{Usage, UsageBatch};
+use crate::rpc::{Usage, UsageBatch, UsageChange};
 
 const NAME_ATTRIBUTE: &str = "namespace";
 /// The sequence of the head whose size the row has.
@@ -32,6 +32,8 @@ const CACHED_PREFIX_COUNT_MAX: usize = 50_000;
 const SIZE_READ_CONCURRENCY: usize = 64;
 /// A size that is not confirmed in time is left to its next report.
 const SIZE_READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// The rows of a former store that one batch confirms, well within that time.
+const INHERITED_ROW_COUNT_MAX: usize = 256;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(super) struct Ledger {
@@ -101,6 +103,43 @@ impl Ledger {
         Ok(())
     }
 
+    /// Confirms the sizes of the next rows above `previous_id` that are from before the promotion of the
+    /// store. It may lack their namespaces, which no node then reports. Returns the id of the last one.
+    pub(super) async fn confirm_inherited_rows(
+        &self,
+        previous_id: Option<u128>,
+    ) -> Result<Option<u128>> {
+        let compare = |name: &str, comparison, value| {
+            Filter::Attribute(name.into(), Predicate::Compare(comparison, value))
+        };
+        let mut filters = vec![
+            compare(
+                SEQUENCE_ATTRIBUTE,
+                Comparison::Lt,
+                Value::Uint(self.engine.get_version_floor()),
+            ),
+            compare("namespace_count", Comparison::Gt, Value::Float(0.0)),
+        ];
+        filters
+            .extend(previous_id.map(|id| compare(ID_ATTRIBUTE, Comparison::Gt, Value::Uuid(id))));
+        let projection = Projection::Include(vec![NAME_ATTRIBUTE.into()]);
+        let query = create_row_query(Filter::And(filters), INHERITED_ROW_COUNT_MAX, projection);
+        let Some((_, QueryResult::Rows(rows))) = self.run_query(query).await? else {
+            return Ok(None);
+        };
+        // It differs from the row and is not newer, so the stored head decides.
+        let size = NamespaceSize { head_sequence: 0, exists: false, row_count: 0, live_bytes: 0 };
+        let change = UsageChange { size: Some(size), ..UsageChange::default() };
+        let changes = rows.iter().filter_map(|row| match row.attributes.first()? {
+            (_, Value::String(name)) => Some((NamespaceName::parse(name).ok()?, change.clone())),
+            _ => None,
+        });
+        let Some(&Id::Uuid(last_id)) = rows.last().map(|row| &row.id) else { return Ok(None) };
+        self.add_batch(UsageBatch { id: self.runtime.generate_u128(), changes: changes.collect() })
+            .await?;
+        Ok(Some(last_id))
+    }
+
     /// Returns the size that replaces the one of `row`. A `reported` size whose sequence is not higher is
     /// outdated, or else the row is from another store or from lost commits. The stored head decides.
     async fn confirm_size(
@@ -124,16 +163,9 @@ impl Ledger {
     /// Returns the version, and the head sequence and the usage in each row of `ids`.
     async fn read_rows(&self, ids: &[u128]) -> Result<(u64, BTreeMap<Id, (u64, Usage)>)> {
         let operands = ids.iter().copied().map(Value::Uuid).collect();
-        let key = SortKey { attribute: ID_ATTRIBUTE.into(), descending: false };
-        let query = Query::Rows(RowQuery {
-            ranking: Ranking::Attributes(vec![key]),
-            filter: Some(Filter::Attribute(ID_ATTRIBUTE.into(), Predicate::In(operands))),
-            limit: ids.len().max(1),
-            offset: 0,
-            limit_per_key: None,
-            projection: Projection::Exclude(vec![NAME_ATTRIBUTE.into()]),
-            computed_attributes: Vec::new(),
-        });
+        let filter = Filter::Attribute(ID_ATTRIBUTE.into(), Predicate::In(operands));
+        let projection = Projection::Exclude(vec![NAME_ATTRIBUTE.into()]);
+        let query = create_row_query(filter, ids.len().max(1), projection);
         let Some((version, QueryResult::Rows(rows))) = self.run_query(query).await? else {
             return Ok(Default::default());
         };
@@ -207,6 +239,20 @@ impl Ledger {
             }
         }
     }
+}
+
+/// Creates a query of rows in the order of their ids.
+fn create_row_query(filter: Filter, limit: usize, projection: Projection) -> Query {
+    let key = SortKey { attribute: ID_ATTRIBUTE.into(), descending: false };
+    Query::Rows(RowQuery {
+        ranking: Ranking::Attributes(vec![key]),
+        filter: Some(filter),
+        limit,
+        offset: 0,
+        limit_per_key: None,
+        projection,
+        computed_attributes: Vec::new(),
+    })
 }
 
 /// A name can be longer than a string id.

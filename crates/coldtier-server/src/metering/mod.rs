@@ -31,6 +31,10 @@ const PENDING_COUNT_MAX: usize = 100_000;
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The time between two batches of rows from before a promotion, and between two passes over them.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
+const CONFIRMATION_PASS_INTERVAL: Duration = Duration::from_secs(600);
+
 /// A write waits this long for the total of its quota, and then uses the previous one.
 const QUOTA_TIMEOUT: Duration = Duration::from_millis(500);
 const QUOTA_LIFETIME: Duration = Duration::from_secs(1);
@@ -113,9 +117,38 @@ impl Metering {
 
     /// Reports this node's usage in each interval.
     pub(crate) async fn run_reports(self: Arc<Self>) {
-        while self.has_ledger() {
-            self.peers.runtime.sleep(self.peers.runtime.add_jitter(self.interval)).await;
-            self.report_usage().await;
+        let report = async {
+            while self.has_ledger() {
+                self.peers.runtime.sleep(self.peers.runtime.add_jitter(self.interval)).await;
+                self.report_usage().await;
+            }
+        };
+        futures::join!(report, self.confirm_inherited_rows());
+    }
+
+    /// On a promoted store, lets the owner of the ledger confirm its rows until none is from before that.
+    async fn confirm_inherited_rows(&self) {
+        let Some(ledger) = self.ledger.as_ref().filter(|_| self.engine.get_version_floor() > 0)
+        else {
+            return;
+        };
+        let (PeerClient { runtime, cluster }, mut previous_id) = (&self.peers, None);
+        loop {
+            runtime.sleep(CONFIRMATION_INTERVAL).await;
+            let owner =
+                cluster.get_map().find_owner(ledger.name.compute_slot()).map(|o| o.incarnation);
+            if owner != Some(cluster.get_incarnation()) {
+                continue;
+            }
+            match ledger.confirm_inherited_rows(previous_id).await {
+                Ok(None) if previous_id.take().is_none() => return,
+                Ok(None) => runtime.sleep(CONFIRMATION_PASS_INTERVAL).await,
+                Ok(last_id) => previous_id = last_id,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot confirm the usage from before the promotion");
+                    runtime.sleep(LEDGER_TIMEOUT).await;
+                }
+            }
         }
     }
 
