@@ -315,7 +315,7 @@ fn check_pairs(prefix: &[Step]) {
     let actions = [Write, Delete, Restart, Repair, Restore, Overwrite];
     let pairs = faults.into_iter().flat_map(|fault| actions.map(|action| [fault, action]));
     for (index, pair) in pairs.enumerate() {
-        check_sequence(&[prefix, &pair].concat(), index / actions.len() % 2 == 0, false);
+        check_sequence(&[prefix, &pair].concat(), (index / actions.len()).is_multiple_of(2), false);
     }
 }
 
